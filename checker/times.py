@@ -12,7 +12,7 @@ GAP_S = 5  # without a commit, and without a read
 STATUS_S, SUBMIT_S, ALARM_S = 5, 10, 15
 SETTLED_S = 15  # from here on, the healthy nodes must do most of what they can
 LEAST_PACE = 0.85
-ROOMY_SHARE = 1 / 4  # of the cap
+ROOMY_FRACTION = 1 / 4  # of the cap
 BRIEF_S = 10  # a shorter fault has no file read again
 TOGETHER_S = 2  # faults that begin so close are one
 BEFORE_S = 8  # of calm, against which the pace is measured
@@ -150,7 +150,7 @@ def _starved_s(h: History, start: float, end: float, struck: set[str]) -> float:
     used, roomy_from = {}, start
     for row in h.between("buffer", 0, end):
         used[row["node"]] = row["bytes"] * (row["node"] not in struck)
-        if sum(used.values()) > ROOMY_SHARE * h.rows["site"][0]["cap_bytes"]:
+        if sum(used.values()) > ROOMY_FRACTION * h.rows["site"][0]["cap_bytes"]:
             roomy_from = max(row["at"], start)
     return end - roomy_from
 

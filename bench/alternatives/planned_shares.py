@@ -3,7 +3,7 @@
 It keeps the planner's order of reads and its certificate. Express campaigns may jump ahead in it,
 within the certificate's slack, by the same pure rules as today's scheduler. journal/steering.md has
 its figures. It replaces private parts of the scheduler, so it runs in a checkout of 25bf687, into
-whose bench/alternatives this file and e457525's src/carousel/core/plan/shares.py are copied:
+whose bench/alternatives this file and e457525's src/carousel/core/plan/allotments.py are copied:
 
 bench/compare.py 0-99 --policy bench.alternatives.planned_shares:scheduler --python OLD_PYTHON
 """

@@ -9,7 +9,7 @@ from carousel.consensus import backup, frames
 from carousel.consensus.frames import Base, Kind
 from carousel.consensus.history import piece_together
 from carousel.consensus.interface import Checkpoint
-from carousel.consensus.store import Claim
+from carousel.consensus.store import Tenure
 from tests.consensus.rig import needs_etcd, started
 from tests.consensus.test_recovery import carousel
 from tests.consensus.test_stored import chain, datas_in
@@ -24,8 +24,8 @@ async def test_a_lost_bid_for_the_lead_rolls_nothing_back(tmp_path: Path, later:
         store = (await cluster.leader()).log.membership.store
         seen = await store.open_view()
         leader = await cluster.write(later)
-        bid = Claim("c2", leader.term.epoch + 1, "late")
-        assert await store.claim(seen, bid, TIMEOUT_S) is None
+        bid = Tenure("c2", leader.term.epoch + 1, "late")
+        assert await store.take_office(seen, bid, TIMEOUT_S) is None
         await cluster.kill(*cluster.coordinators)
 
         path = tmp_path / "backup.tar"
@@ -58,7 +58,7 @@ async def test_a_refused_checkpoint_whose_files_are_gone_stops_no_start(tmp_path
         leader = await cluster.write(3)
         head, store = leader.term.head, leader.log.membership.store
         base = Base(Checkpoint(head.sequence, b"f" * 64, ["f" * 64]), head.digest)
-        deposed = replace((await store.open_view()).claim, nonce="deposed")
+        deposed = replace((await store.open_view()).tenure, nonce="deposed")
         assert await store.trim(deposed, base, 1, TIMEOUT_S) is None
         await cluster.settled()
         await cluster.kill(*cluster.coordinators)

@@ -16,7 +16,7 @@ from carousel.consensus.interface import MAX_ENTRY_BYTES, Checkpoint, Entry, Los
 from carousel.consensus.leadership import ReplicatedTerm
 from carousel.consensus.open import open_log
 from carousel.consensus.peers import Peers
-from carousel.consensus.store import Claim, Store
+from carousel.consensus.store import Store, Tenure
 from carousel.errors import BadInput, NotFound, Unavailable
 from carousel.net import security
 from tests.consensus.rig import Keeper, Rig, needs_etcd, rig, started
@@ -31,8 +31,8 @@ def followers(cluster: Rig, leader: Keeper) -> list[str]:
 async def depose(leader: Keeper) -> None:
     """Win an election behind the leader's back, as while it is paused."""
     store = leader.log.membership.store
-    # The claim alone: a real one also moves the head, which would hide a missing fence.
-    assert await store._put_claim([], Claim("c9", leader.term.epoch + 1, "x"), 10)
+    # The tenure alone: a real one also moves the head, which would hide a missing fence.
+    assert await store._put_tenure([], Tenure("c9", leader.term.epoch + 1, "x"), 10)
 
 
 @pytest.mark.parametrize("fenced", [True, False])
@@ -40,7 +40,7 @@ async def test_a_deposed_leader_cannot_append(tmp_path: Path, monkeypatch, fence
     """Without the fence it can, so that the next leader would act on a log that lacks the entry."""
     monkeypatch.setattr(ReplicatedTerm, "_beat", lambda term, last: term.lost())
     if not fenced:
-        monkeypatch.setattr(Store, "_fence", lambda store, claim: [])
+        monkeypatch.setattr(Store, "_fence", lambda store, tenure: [])
     async with started(tmp_path) as cluster:
         leader = await cluster.leader()
         store, sequence = leader.log.membership.store, len(leader.catalog)

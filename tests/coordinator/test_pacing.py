@@ -5,7 +5,7 @@ import pytest
 from carousel.coordinator.pacing import (
     LONGEST_PERIOD_S,
     STALE_S,
-    THREAD_SHARE,
+    THREAD_FRACTION,
     Pacer,
     Rests,
 )
@@ -53,7 +53,7 @@ def test_a_leader_that_has_stopped_stepping_is_not_busy():
     assert not pacer.busy(now + STALE_S)
 
 
-@pytest.mark.parametrize(("busy", "share"), [(True, THREAD_SHARE), (False, 1)])
+@pytest.mark.parametrize(("busy", "share"), [(True, THREAD_FRACTION), (False, 1)])
 def test_a_thread_rests_only_beside_a_busy_loop(busy, share):
     spent = [0.0]
     rest = Rests(lambda: busy, lambda: spent[0], spent.append)

@@ -32,7 +32,7 @@ Trait = Literal[
 TRAITS: tuple[Trait, ...] = get_args(Trait)
 
 MEAN_FILE_BYTES = 1_000_000
-DOOMED_SHARE = 0.02
+DOOMED_FRACTION = 0.02
 FOR_GOOD = 2**30  # failures
 MAX_CAMPAIGNS = 30
 URLS = ("/near", "/far")
@@ -148,7 +148,7 @@ def _declare(
     mean_s, flaky = rng.choice([5, 30, 120]), "flaky" in traits
     fails = [rng.choice([1, 1, 2]) if flaky and rng.random() < 0.1 else 0 for _ in inputs]
     if "doomed" in traits:
-        doomed = int(DOOMED_SHARE * len(inputs) + rng.random())
+        doomed = int(DOOMED_FRACTION * len(inputs) + rng.random())
         for task in rng.sample(range(len(inputs)), max(doomed, head.name == "c0")):
             fails[task] = FOR_GOOD
     names = [f"t{task}" for task in range(len(inputs))]

@@ -13,7 +13,7 @@ from carousel import units
 from carousel.cli import common
 from carousel.errors import BadInput
 
-CACHE_SHARE = 0.1  # of the scratch space, unless --cache says otherwise
+CACHE_FRACTION = 0.1  # of the scratch space, unless --cache says otherwise
 MAX_SLOTS = 100_000
 
 # These two have variables, which also reach the workers of `carousel up`.
@@ -89,7 +89,7 @@ def worker(
     if pool is None and len(site.cluster.pools) > 1:
         raise BadInput(f"choose a pool with --pool: {', '.join(site.cluster.pools)}")
     disk_bytes = units.parse_size(scratch_size) if scratch_size else machine.free_bytes(scratch)
-    cache_bytes = units.parse_size(cache) if cache else int(disk_bytes * CACHE_SHARE)
+    cache_bytes = units.parse_size(cache) if cache else int(disk_bytes * CACHE_FRACTION)
     if cache_bytes >= disk_bytes:
         raise BadInput(f"the cache leaves tasks none of the {units.size(disk_bytes)} of scratch")
     cores = cores or machine.cores()

@@ -30,7 +30,7 @@ SLOW_ECHO_S = 0.6
 ECHOES = 3  # in a row must be slow, and a rival's quick
 WRITES, WRITE_GAP_S, SLOW_WRITES_S = 5, 0.05, 1.75  # a disk is slow if they take longer in all
 STALL_S = SLOW_WRITES_S / 2
-RIVAL_SHARE = 1 / 2  # of those times, within which a rival must do the same
+RIVAL_FRACTION = 1 / 2  # of those times, within which a rival must do the same
 RIVAL_TIMEOUT_S = 5
 PAUSE_S = 1  # after a trial that has found nothing
 BUSY_LOOP_S = 0.01  # if a turn of the loop takes longer, the process is busy, and not its network
@@ -99,9 +99,9 @@ class Fitness:
     async def _is_quick(self, leader: str) -> bool:
         others = [name for name in self._others if name != leader]
         for _ in range(ECHOES):
-            if not is_most(await self._echoes(others, RIVAL_SHARE * SLOW_ECHO_S), len(others)):
+            if not is_most(await self._echoes(others, RIVAL_FRACTION * SLOW_ECHO_S), len(others)):
                 return False
-        return await self._writes(WRITES, RIVAL_SHARE * SLOW_WRITES_S)
+        return await self._writes(WRITES, RIVAL_FRACTION * SLOW_WRITES_S)
 
     async def _writes(self, count: int, timeout_s: float) -> bool:
         """Whether its disk answers in time. One that is full or broken is found elsewhere."""

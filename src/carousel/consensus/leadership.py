@@ -19,7 +19,7 @@ from carousel.consensus.interface import MAX_ENTRY_BYTES, ROUTES_PREFIX, Entry
 from carousel.consensus.marks import Marks, Sealed
 from carousel.consensus.peers import ANSWER_TIMEOUT_S, Peers, poll
 from carousel.consensus.spread import ReplicatedBlobs
-from carousel.consensus.store import Claim, Store, View
+from carousel.consensus.store import Store, Tenure, View
 from carousel.consensus.term import BaseTerm
 from carousel.errors import Unavailable
 from carousel.net import fair_clock
@@ -42,23 +42,23 @@ class ReplicatedTerm(BaseTerm):
         self,
         store: Store,
         seen: View,
-        claim: Claim,
+        tenure: Tenure,
         peers: Peers,
         blobs: ReplicatedBlobs,
         fitness: Fitness,
     ) -> None:
-        super().__init__(replace(seen.head, epoch=claim.epoch), seen.base_sequence, blobs)
+        super().__init__(replace(seen.head, epoch=tenure.epoch), seen.base_sequence, blobs)
         self.store = store
         self.begun = False
         self.ended_at = 0.0
         self.outdone = False  # it ended because this machine's network or disk is slow
         self._fitness = fitness
         self.stuck = False  # an entry has waited a whole lease for the witnesses
-        self._seen, self._claim, self._peers, self._spread = seen, claim, peers, blobs
+        self._seen, self._tenure, self._peers, self._spread = seen, tenure, peers, blobs
         self._lease_s = peers.site.cluster.timers.leader_lease_s
         self._marks = Marks(peers, self.head, self._confirm)
         self._task: asyncio.Task[None] | None = None
-        self._others = [name for name in peers.roster.coordinators if name != claim.name]
+        self._others = [name for name in peers.roster.coordinators if name != tenure.name]
         self._beaten_at = time.monotonic()  # when a beat was last answered
 
     @property
@@ -73,7 +73,7 @@ class ReplicatedTerm(BaseTerm):
     async def begin(self) -> None:
         """Raises Lost if another has won. The epoch is marked before anyone can hear of it."""
         try:
-            beat = await self.store.claim(self._seen, self._claim, ANSWER_TIMEOUT_S)
+            beat = await self.store.take_office(self._seen, self._tenure, ANSWER_TIMEOUT_S)
         except Unavailable as error:
             raise self.end(str(error)) from None
         if beat is None:
@@ -91,7 +91,7 @@ class ReplicatedTerm(BaseTerm):
     async def _store_link(self, entry: Entry, link: bytes, head: Head) -> None:
         store, old, began = self.store, self.head, time.monotonic()
         await self._write(
-            lambda s: store.advance(self._claim, old, head, link, entry.blobs, s), len(link)
+            lambda s: store.advance(self._tenure, old, head, link, entry.blobs, s), len(link)
         )
         self._spread.sequence = head.sequence
         self._marks.move(head)
@@ -100,7 +100,7 @@ class ReplicatedTerm(BaseTerm):
 
     async def _store_base(self, base: Base) -> None:
         revision = await self._write(
-            lambda s: self.store.trim(self._claim, base, self._base_sequence, s), MAX_ENTRY_BYTES
+            lambda s: self.store.trim(self._tenure, base, self._base_sequence, s), MAX_ENTRY_BYTES
         )
         # If it fails, the next checkpoint's compaction covers this one's too.
         with suppress(Unavailable):
@@ -131,7 +131,7 @@ class ReplicatedTerm(BaseTerm):
             self._go_on()
 
     async def _confirm(self) -> None:
-        if (await self.store.open_view()).claim != self._claim:
+        if (await self.store.open_view()).tenure != self._tenure:
             raise Unavailable(str(self.end("another coordinator leads")))
 
     async def _hold(self, beat: int) -> None:
@@ -152,7 +152,7 @@ class ReplicatedTerm(BaseTerm):
             self.ended_at = time.monotonic()
             log.info("no longer leading", extra={"cause": self.end("it stopped")})
         with suppress(Unavailable):
-            await self.store.resign(self._claim, FIRST_TIMEOUT_S)
+            await self.store.resign(self._tenure, FIRST_TIMEOUT_S)
 
     async def _beat(self, last: int) -> None:
         heard_at, missed = fair_clock.now(), 0
@@ -161,7 +161,7 @@ class ReplicatedTerm(BaseTerm):
             try:
                 # The later ones are patient, for a machine that is only slow.
                 timeout_s = FIRST_TIMEOUT_S * min(1 + missed, MISSED_BEATS)
-                revision = await self.store.beat(self._claim, last, timeout_s)
+                revision = await self.store.beat(self._tenure, last, timeout_s)
             except Unavailable:
                 self._fitness.wrote(timeout_s)
                 missed += 1

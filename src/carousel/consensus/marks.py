@@ -29,7 +29,7 @@ class Marks:
     def __init__(self, peers: Peers, head: Head, confirm: Callable[[], Awaitable[None]]) -> None:
         """`confirm` returns only if a majority has since agreed that this leader leads.
 
-        Make this before the claim is sent, which then confirms what is known of the witnesses.
+        Make this before the tenure is written, which then confirms what is known of the witnesses.
         """
         self._incarnations = dict(peers.incarnations)
         self._peers, self._head, self._confirm = peers, head, confirm

@@ -311,7 +311,7 @@ class Membership:
             if (seed := self.gate.standing.disk.head) and seed > view.head:
                 # A restore that the running cluster has overtaken must not come to life later.
                 self._folder.seed.unlink(missing_ok=True)
-        self.store, self.leader = local, view.claim.name or None
+        self.store, self.leader = local, view.tenure.name or None
         self.gate.standing.phase, self._stuck_s = Phase.SERVING, STUCK_S
 
     def _hopeless(self, mine: Generation, others: dict[str, Standing], in_reach_s: float) -> bool:

@@ -23,7 +23,7 @@ from carousel.consensus.leadership import BEAT_S, EPOCH_PATH, REACH_PATH, Replic
 from carousel.consensus.membership import Membership
 from carousel.consensus.peers import Peers, Phase, Refused, poll
 from carousel.consensus.spread import ReplicatedBlobs
-from carousel.consensus.store import Claim, Store, View, next_count
+from carousel.consensus.store import Store, Tenure, View, next_count
 from carousel.consensus.witness import Ask
 from carousel.errors import CarouselError, Corrupt, Unavailable
 from carousel.net import fair_clock
@@ -144,7 +144,7 @@ class ReplicatedLog:
                     view = await store.open_view(cursor.sequence, cursor.count)
                     silence.note(view)
                     self.blobs.sequence = view.head.sequence
-                    self.membership.leader = view.claim.name or None
+                    self.membership.leader = view.tenure.name or None
                     if view.base_sequence > min(cursor.collected, cursor.sequence):
                         async for checkpoint in self._take_base(store, cursor):
                             yield checkpoint
@@ -211,20 +211,20 @@ class ReplicatedLog:
         if time.monotonic() < self._rested_at:
             return False
         lease_s = self._peers.site.cluster.timers.leader_lease_s
-        if view.claim.name in ("", self._name) or silence.longer_than(lease_s):
+        if view.tenure.name in ("", self._name) or silence.longer_than(lease_s):
             return True
         if not silence.longer_than(SUSPECT_S):
             return False
         timeout_s = min(ASK_TIMEOUT_S, silence.since + lease_s - fair_clock.now())
         try:
-            return not (await self._peers.standing(view.claim.name, timeout_s)).leading
+            return not (await self._peers.standing(view.tenure.name, timeout_s)).leading
         except CarouselError as error:
             return isinstance(error, Refused)
 
     async def _stand(self, store: Store, view: View) -> ReplicatedTerm | None:
-        epoch = max(view.claim.epoch, view.head.epoch) + 1
-        claim = Claim(self._name, epoch, secrets.token_hex(8))
-        term = ReplicatedTerm(store, view, claim, self._peers, self.blobs, self._fitness)
+        epoch = max(view.tenure.epoch, view.head.epoch) + 1
+        tenure = Tenure(self._name, epoch, secrets.token_hex(8))
+        term = ReplicatedTerm(store, view, tenure, self._peers, self.blobs, self._fitness)
         self.membership.term = term
         try:
             await term.begin()

@@ -30,7 +30,7 @@ BULK_TIMEOUT_S = 10
 LAST_SEQUENCE = 2**63
 
 
-class Claim(msgspec.Struct, frozen=True):
+class Tenure(msgspec.Struct, frozen=True):
     name: str = ""  # empty once the leader has resigned
     epoch: int = 0
     nonce: str = ""
@@ -42,7 +42,7 @@ class View:
 
     revision: int
     state: bytes
-    claim: Claim
+    tenure: Tenure
     beat: int  # the revision at which `leader` was last written
     head_frame: bytes
     base_sequence: int
@@ -73,12 +73,12 @@ class Store:
             found.pop(key, Pair(key))
             for key in (self._state, self._leader, self._head, self._trimmed)
         )
-        claim = msgspec.json.decode(leader.value or b"{}", type=Claim)
+        tenure = msgspec.json.decode(leader.value or b"{}", type=Tenure)
         base_sequence = int(trimmed.value or b"0")
         links = [pair.value for pair in found.values()] if base_sequence <= after else []
         revision = reply.header.revision
         return View(
-            revision, state.value, claim, leader.mod_revision, head.value, base_sequence, links
+            revision, state.value, tenure, leader.mod_revision, head.value, base_sequence, links
         )
 
     async def open_view(self, after: int = 0, count: int = 0) -> View:
@@ -148,42 +148,42 @@ class Store:
     async def close(self) -> None:
         await self.gateway.txn([holds(self._state, OPEN)], [put(self._state, CLOSED)])
 
-    async def claim(self, seen: View, claim: Claim, timeout_s: float) -> int | None:
+    async def take_office(self, seen: View, tenure: Tenure, timeout_s: float) -> int | None:
         """Take over if nothing has happened since `seen`, and give the head the new epoch.
 
         Returns the revision of the heartbeat.
         """
         still = [changed_at(self._leader, seen.beat), holds(self._head, seen.head_frame)]
-        head = put(self._head, frames.encode_head(replace(seen.head, epoch=claim.epoch)))
-        return await self._put_claim(still, claim, timeout_s, head)
+        head = put(self._head, frames.encode_head(replace(seen.head, epoch=tenure.epoch)))
+        return await self._put_tenure(still, tenure, timeout_s, head)
 
-    async def beat(self, claim: Claim, last: int, timeout_s: float) -> int | None:
-        """None if the claim is no longer the leader's.
+    async def beat(self, tenure: Tenure, last: int, timeout_s: float) -> int | None:
+        """None if the tenure is no longer the leader's.
 
         It counts only if the last heartbeat was seen to land. So a leader that can send but not
         hear falls silent.
         """
-        still = [*self._fence(claim), changed_at(self._leader, last)]
-        return await self._put_claim(still, claim, timeout_s)
+        still = [*self._fence(tenure), changed_at(self._leader, last)]
+        return await self._put_tenure(still, tenure, timeout_s)
 
-    async def resign(self, claim: Claim, timeout_s: float) -> None:
-        vacant = put(self._leader, msgspec.json.encode(Claim(epoch=claim.epoch)))
-        await self.gateway.txn(self._fence(claim), [vacant], timeout_s=timeout_s)
+    async def resign(self, tenure: Tenure, timeout_s: float) -> None:
+        vacant = put(self._leader, msgspec.json.encode(Tenure(epoch=tenure.epoch)))
+        await self.gateway.txn(self._fence(tenure), [vacant], timeout_s=timeout_s)
 
     async def advance(
-        self, claim: Claim, old: Head, new: Head, link: bytes, blobs: list[str], timeout_s: float
+        self, tenure: Tenure, old: Head, new: Head, link: bytes, blobs: list[str], timeout_s: float
     ) -> bool:
-        """Move the head, over one link. False if the claim is no longer the leader's."""
+        """Move the head, over one link. False if the tenure is no longer the leader's."""
         frame = frames.encode_head(new)
         puts = self._puts_for_link(new.sequence, link, blobs)
-        still = [*self._fence(claim), holds(self._head, frames.encode_head(old))]
+        still = [*self._fence(tenure), holds(self._head, frames.encode_head(old))]
         reply = await self.gateway.txn(
             still, [*puts, put(self._head, frame)], [get(self._head)], timeout_s
         )
         return reply.succeeded or [pair.value for pair in reply.pairs] == [frame]
 
     async def trim(
-        self, claim: Claim, base: Base, old_sequence: int, timeout_s: float
+        self, tenure: Tenure, base: Base, old_sequence: int, timeout_s: float
     ) -> int | None:
         """Record a checkpoint. Returns a revision to compact to, or None as `beat` does."""
         sequence = base.checkpoint.sequence
@@ -195,7 +195,7 @@ class Store:
         older = {"key": self._trimmed, "target": "VALUE", "result": "LESS", "value": _pad(sequence)}
         first = changed_at(self._trimmed, 0)
         reply = await self.gateway.txn(
-            [*self._fence(claim), older if old_sequence else first],
+            [*self._fence(tenure), older if old_sequence else first],
             [*drops, *self._puts_for_base(base)],
             [get(self._trimmed)],
             timeout_s,
@@ -218,18 +218,18 @@ class Store:
     async def free_seat(self, taken_at: int) -> None:
         await self.gateway.txn([changed_at(self._seat, taken_at)], [delete(self._seat)])
 
-    async def _put_claim(
-        self, still: list[Json], claim: Claim, timeout_s: float, *also: Json
+    async def _put_tenure(
+        self, still: list[Json], tenure: Tenure, timeout_s: float, *also: Json
     ) -> int | None:
-        value = msgspec.json.encode(claim)
+        value = msgspec.json.encode(tenure)
         read = get(self._leader)
         reply = await self.gateway.txn(
             still, [put(self._leader, value), *also, read], [read], timeout_s
         )
         return next((pair.mod_revision for pair in reply.pairs if pair.value == value), None)
 
-    def _fence(self, claim: Claim) -> list[Json]:
-        return [holds(self._leader, msgspec.json.encode(claim))]
+    def _fence(self, tenure: Tenure) -> list[Json]:
+        return [holds(self._leader, msgspec.json.encode(tenure))]
 
     def _puts_for_link(self, sequence: int, frame: bytes, blobs: list[str]) -> list[Json]:
         named = [put(self._blobs(sequence), " ".join(blobs).encode())] if blobs else []

@@ -22,7 +22,7 @@ FULL_GC_S = 3_600
 COLLAPSE_S, LATEST_COLLAPSE_S = 2, 60
 GROWTH = 1.1
 MIN_COLLAPSE_KB = 8 * 1024
-MIN_RESIDENT_SHARE = 3 / 4  # a huge page takes memory for its holes too
+MIN_RESIDENT_FRACTION = 3 / 4  # a huge page takes memory for its holes too
 _MADV_COLLAPSE = 25  # Linux 6.1. An older kernel refuses it, and the leader is slower
 _ANONYMOUS = re.compile(
     rb"\n(\w+)-(\w+) rw-p \w+ 00:00 0 +(?:\[heap\])?\n.*?\nRss: +(\d+).*?\nAnonHugePages: +(\d+)",
@@ -65,7 +65,7 @@ def dense_ranges(smaps: bytes) -> list[tuple[int, int]]:
     ranges = []
     for start, end, resident_kb, huge_kb in _ANONYMOUS.findall(smaps):
         length = int(end, 16) - int(start, 16)
-        dense = int(resident_kb) * 1024 >= MIN_RESIDENT_SHARE * length
+        dense = int(resident_kb) * 1024 >= MIN_RESIDENT_FRACTION * length
         if dense and int(resident_kb) - int(huge_kb) >= MIN_COLLAPSE_KB:
             ranges.append((int(start, 16), length))
     return ranges

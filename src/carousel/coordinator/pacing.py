@@ -12,13 +12,13 @@ import time
 from collections.abc import Callable
 
 # Between these shares of a core, the period of the steps grows from nothing to its longest.
-IDLE_SHARE, BUSY_SHARE = 0.4, 0.6
+IDLE_FRACTION, BUSY_FRACTION = 0.4, 0.6
 LONGEST_PERIOD_S = 0.04
 WINDOW_S = 0.25  # over which the share is measured
 LATE_APPEND_S = 0.1
 STALE_S = 1  # a leader that has not stepped for this long is idle, or has been deposed
 # Beside a busy loop, a thread works for a turn, and has this share of the time.
-THREAD_TURN_S, THREAD_SHARE = 0.002, 1 / 30
+THREAD_TURN_S, THREAD_FRACTION = 0.002, 1 / 30
 LONGEST_REST_S = 0.1  # before it looks whether the loop is still busy
 
 
@@ -53,7 +53,7 @@ class Pacer:
         if now - began >= WINDOW_S:
             self._window = now, self._cpu_s()
             share = (self._window[1] - before_s) / (now - began)
-            load = min(max((share - IDLE_SHARE) / (BUSY_SHARE - IDLE_SHARE), 0), 1)
+            load = min(max((share - IDLE_FRACTION) / (BUSY_FRACTION - IDLE_FRACTION), 0), 1)
             # Halving damps the swing between a long period and the idle loop that it makes.
             self._period_s = (self._period_s + load * LONGEST_PERIOD_S) / 2 if load else 0
 
@@ -83,7 +83,7 @@ class Rests:
         if self._rested_at is None:
             self._rested_at = now
         elif now - self._rested_at >= THREAD_TURN_S:
-            owed_s = (now - self._rested_at) * (1 / THREAD_SHARE - 1)
+            owed_s = (now - self._rested_at) * (1 / THREAD_FRACTION - 1)
             while owed_s > 0 and self._busy():
                 self._sleep(min(owed_s, LONGEST_REST_S))
                 owed_s -= LONGEST_REST_S

@@ -20,7 +20,7 @@ from carousel.site.local import LocalCluster
 from carousel.tape import ingest
 from carousel.units import size
 
-BUFFER_SHARE = 0.01
+BUFFER_FRACTION = 0.01
 LEAST_BUFFER_FILES = 40
 SLOTS = (4, 16)  # one a core, within these
 POLL_S = 0.1
@@ -66,7 +66,7 @@ def _prepare(folder: Path, files: int, audience: Audience) -> tuple[Site, Path]:
     slots = min(max(os.cpu_count() or 1, SLOTS[0]), SLOTS[1])
     site = init.create(
         folder / "cluster",
-        cap_bytes=max(round(files * BUFFER_SHARE), LEAST_BUFFER_FILES) * archive.FILE_BYTES,
+        cap_bytes=max(round(files * BUFFER_FRACTION), LEAST_BUFFER_FILES) * archive.FILE_BYTES,
         coordinators=3 if has_etcd else 1,
         workers=[WorkerConfig(name="w1", pool="default", slots=slots)],
         tape=archive.LIBRARY,

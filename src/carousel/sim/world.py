@@ -42,7 +42,7 @@ MAX_TICK_S = 60  # a fifth of the five minutes that a release may take
 MIN_TICK_S = 0.001
 TICKS_PER_TASK = 50
 STORAGE_NODES = 3
-MIN_FILES_PER_SHARE = 30  # with fewer, the buffer is left in one piece, as the scenario has it
+MIN_FILES_PER_FRACTION = 30  # with fewer, the buffer is left in one piece, as the scenario has it
 MAX_ROUNDS_AT_ONCE = 50
 MAX_SAMPLES = 1_000
 MAX_BACKLOG_BYTES = 32_000_000  # that wait to be written to the trace
@@ -111,7 +111,7 @@ def simulate(
 ) -> Simulation:
     files, plays = _load(scenario)
     if storage_nodes is None:
-        coarse = files.size.max() * MIN_FILES_PER_SHARE * STORAGE_NODES > scenario.cap_bytes
+        coarse = files.size.max() * MIN_FILES_PER_FRACTION * STORAGE_NODES > scenario.cap_bytes
         storage_nodes = 1 if coarse else STORAGE_NODES
     with (
         TraceWriter(trace) if trace else nullcontext() as writer,

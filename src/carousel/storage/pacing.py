@@ -10,7 +10,7 @@ from collections import Counter
 from carousel.errors import NoRoom
 from carousel.protocol.storage import FREE_AGAIN_FRACTION, ROW_BYTES, PaceOutputs
 
-UNDELIVERED_SHARE = 0.6  # a little more than that at which the leader starts no more tasks
+UNDELIVERED_FRACTION = 0.6  # a little more than that at which the leader starts no more tasks
 
 
 class Pacing:
@@ -31,7 +31,7 @@ class Pacing:
             stored_bytes = self.stored.get(campaign, 0)
             own_bytes = stored_bytes + self.arriving[campaign]
             left_bytes = FREE_AGAIN_FRACTION * limit_bytes - (used_bytes - stored_bytes)
-            if own_bytes and own_bytes + size + ROW_BYTES > UNDELIVERED_SHARE * left_bytes:
+            if own_bytes and own_bytes + size + ROW_BYTES > UNDELIVERED_FRACTION * left_bytes:
                 raise NoRoom("outputs that wait for their destination fill their part of the area")
         if not (family := self._families.get(campaign)):
             return

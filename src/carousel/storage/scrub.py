@@ -20,7 +20,7 @@ SCRUB_REST_S = 600.0  # before each pass
 PATROL_OUTPUTS_PER_S = 1_000
 PATROL_REST_S = 5.0  # before each pass
 SECOND_LOOK = Backoff(1, 30)
-DISK_SHARE = 0.05  # of its time, for the patrol and for the second looks
+DISK_FRACTION = 0.05  # of its time, for the patrol and for the second looks
 
 
 async def scrub_for_ever(outputs: Outputs) -> None:
@@ -72,7 +72,7 @@ async def _patrol(outputs: Outputs) -> None:
         after = attempts[-1]
         if not lost:  # or else many more may be gone
             took_s = time.monotonic() - began
-            await asyncio.sleep(max(PAGE / PATROL_OUTPUTS_PER_S, took_s / DISK_SHARE))
+            await asyncio.sleep(max(PAGE / PATROL_OUTPUTS_PER_S, took_s / DISK_FRACTION))
 
 
 async def look_again_for_ever(outputs: Outputs) -> None:
@@ -84,7 +84,7 @@ async def look_again_for_ever(outputs: Outputs) -> None:
         began, before = time.monotonic(), len(outputs.bad)
         await _or_later(Outputs.look_again, outputs)
         in_vain = 0 < before <= len(outputs.bad)
-        rest_s = min(in_vain * (time.monotonic() - began) / DISK_SHARE, SCRUB_REST_S * 6)
+        rest_s = min(in_vain * (time.monotonic() - began) / DISK_FRACTION, SCRUB_REST_S * 6)
 
 
 async def _or_later(work: Callable[[Outputs], Awaitable[None]], outputs: Outputs) -> None:

@@ -18,7 +18,7 @@ from carousel.storage.outputs import Outputs
 
 LEAST_FREE_BYTES = 256 << 20  # for dispatch, with the room of the staged files
 LAST_FREE_BYTES = 64 << 20  # likewise, without it
-UNSTAGED_BYTES, UNSTAGED_SHARE = 128 << 20, 0.1  # what staged files leave free: the more
+UNSTAGED_BYTES, UNSTAGED_FRACTION = 128 << 20, 0.1  # what staged files leave free: the more
 MEASURE_S = 1.0
 
 
@@ -48,7 +48,7 @@ class Space:
             staged_bytes = min(staged_bytes, buffer.written_bytes)
             room_bytes = buffer_free + staged_bytes
             wanted_bytes = min(
-                outputs.limit_bytes - outputs.used_bytes, UNSTAGED_SHARE * room_bytes
+                outputs.limit_bytes - outputs.used_bytes, UNSTAGED_FRACTION * room_bytes
             )
             buffer.disk_bytes = room_bytes - shared * max(UNSTAGED_BYTES, wanted_bytes)
             short = buffer.disk_bytes < buffer.share_bytes

@@ -13,7 +13,7 @@ from carousel.core.tasks.queues import TaskQueues
 
 # A campaign that is only slow stands aside if it keeps more than this share of the drives idle
 # for as long as they would take to fill the buffer. Less is cheaper than reading its files again.
-IDLE_SHARE = 1 / 2
+IDLE_FRACTION = 1 / 2
 
 
 class Preemption:
@@ -86,11 +86,11 @@ class Preemption:
             and any(admission.holds_up(queue.id, other.id) for other in self._healthy(queue))
         )
         idle_share = 1 - len(self._visits.open) / admission.drives if in_the_way else 0
-        waste_s = max(self._waste_s.get(queue.id, 0) + (idle_share - IDLE_SHARE) * elapsed_s, 0)
+        waste_s = max(self._waste_s.get(queue.id, 0) + (idle_share - IDLE_FRACTION) * elapsed_s, 0)
         self._waste_s[queue.id] = waste_s
         stuck = queue.stalled or (queue.id in admission.budgets.hard and not queue.runs)
         keeps_out = self._replanner.keeps_out(queue)
-        if (in_the_way and stuck) or keeps_out or waste_s > IDLE_SHARE * self._fill_s():
+        if (in_the_way and stuck) or keeps_out or waste_s > IDLE_FRACTION * self._fill_s():
             if queue.slots and not queue.campaign.facts.paused:  # nothing will tell when it is well
                 away_s = 2 * max(self._away_s.get(queue.id, 0), self._fill_s())
                 self._away_s[queue.id] = away_s

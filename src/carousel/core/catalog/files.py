@@ -12,7 +12,9 @@ from numpy.typing import ArrayLike, NDArray
 from carousel.core.catalog.bulk import NO_CARTRIDGE, FileBatch, Places, TaskBatch, Texts, extended
 
 PART_ROWS = 2**16  # at a time: a thread gives up the interpreter lock in between
-TALLIED_SHARE = 1 / 4  # of the files: a list with fewer inputs is not worth a count for each file
+TALLIED_FRACTION = (
+    1 / 4
+)  # of the files: a list with fewer inputs is not worth a count for each file
 
 
 def parts_of(files: NDArray[np.int32]) -> Iterator[NDArray[np.int32]]:
@@ -67,7 +69,7 @@ class Files:
     def tally(self, tasks: TaskBatch) -> None:
         """Make beforehand, on a thread, the passes over a task list that would stall the loop."""
         tasks.input_bytes = self.bytes_of(tasks.inputs)
-        if len(tasks.inputs) > TALLIED_SHARE * len(self):
+        if len(tasks.inputs) > TALLIED_FRACTION * len(self):
             readers = np.zeros(int(tasks.inputs.max()) + 1, np.int32)
             count_into(readers, tasks.inputs)
             tasks.readers = readers.astype(np.uint8) if readers.max() < 2**8 else readers

@@ -9,7 +9,7 @@ from carousel.core.forecast.scene import Scene, Work
 from carousel.core.plan.demand import Flags, Floats
 
 ENDLESS = 1e12  # slots, where none is known
-RUNNING_SHARE = 0.85  # of the buffer: the most that running tasks get, since reads need room too
+RUNNING_FRACTION = 0.85  # of the buffer: the most that running tasks get, since reads need room too
 PHASES = 8  # that a running task passes through, so that tasks which start together end together
 GROUPS = 128  # of a campaign's tasks, by when they start, in working out when the last will end
 FEW = 1e-6  # tasks: so few are none
@@ -23,7 +23,7 @@ class Farm:
         self.run_s, self.task_bytes = self._column("run_s"), self._column("task_bytes")
         self.unready, self.waiting = self._column("unready"), self._column("ready")
         self.slots = np.minimum(self._column("slots"), ENDLESS)
-        self.allow(RUNNING_SHARE * scene.room_bytes)
+        self.allow(RUNNING_FRACTION * scene.room_bytes)
         self._width = np.maximum(self._column("width"), 1)
         self._phases = np.zeros((PHASES, count))
         for column, work in works.items():

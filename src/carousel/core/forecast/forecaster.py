@@ -16,7 +16,7 @@ from carousel.protocol.status import Limiter
 # A forecast stands for this long for each unit of its effort, which takes about 15 µs. So
 # forecasts cost the leader about a hundredth of its time, however often it is asked.
 KEEP_S_PER_EFFORT = 1.5e-3
-LEAST_KEPT_SHARE = 1 / 10  # of that, although campaigns have come or gone
+LEAST_KEPT_FRACTION = 1 / 10  # of that, although campaigns have come or gone
 
 
 @dataclass(frozen=True, slots=True)
@@ -37,7 +37,7 @@ class Forecaster:
     def job(self, rest: Callable[[], None]) -> Job | None:
         """If a new forecast is due. Its `then` must be called, with None if the work has failed."""
         made = self._made
-        too_soon = self._context.now < made.at + LEAST_KEPT_SHARE * (made.until - made.at)
+        too_soon = self._context.now < made.at + LEAST_KEPT_FRACTION * (made.until - made.at)
         return None if too_soon else self._job(rest)
 
     def _job(self, rest: Callable[[], None] = lambda: None) -> Job | None:

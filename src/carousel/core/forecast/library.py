@@ -13,9 +13,9 @@ import numpy as np
 from carousel.core.forecast.lengths import Tasks
 from carousel.core.forecast.scene import OpenVisit, Scene
 from carousel.core.forecast.visit import Visit, slices
+from carousel.core.plan.allotments import Allotment
 from carousel.core.plan.demand import Flags, Floats, Ints, spans
 from carousel.core.plan.planner import LEAD, MINOR
-from carousel.core.plan.shares import Share
 from carousel.core.recall.routes import LAST_ROUNDS, MAX_TRIES
 from carousel.protocol.travel import travel_s
 
@@ -149,7 +149,13 @@ class Library:
         return Tasks(size[last], -ends_s[last])
 
     def begin(
-        self, now: float, drive: int, column: int, open_: Flags, narrow: Flags | None, share: Share
+        self,
+        now: float,
+        drive: int,
+        column: int,
+        open_: Flags,
+        narrow: Flags | None,
+        allotment: Allotment,
     ) -> bool:
         """Visit the campaign's next cartridge, if it has one, for the kinds that are `open_`.
         Unless that feeds it well enough, read only for the columns in `narrow`.
@@ -167,10 +173,10 @@ class Library:
                 del cartridges[place]
             elif cartridge not in self._busy:
                 take = left * (open_[kind] & self._takes(kind, column))
-                take *= share.express | ~self._not_yet[kind, column]
+                take *= allotment.express | ~self._not_yet[kind, column]
                 if (own_bytes := take @ own) > 0:
                     drives = own_bytes / take.sum() * self._scene.drives
-                    only = narrow if drives < share.enough else None
+                    only = narrow if drives < allotment.enough else None
                     if only is not None:
                         take = self._narrowed(take, kind, column, only)
                     self._visit(now, drive, cartridge, column, take, only is not None)
@@ -196,17 +202,17 @@ class Library:
         return True
 
     def _least_left_out(self, cartridges: list[int], column: int, open_: Flags) -> list[int]:
-        """The best place among `cartridges`, if any, as `Router` chooses while gates are shut."""
+        """The best place among `cartridges`, if any, as `Router` chooses while filters are shut."""
         if not cartridges:
             return []
         by_cartridge = partial(
             np.bincount, self._plan.lot_cartridge, minlength=len(self._plan.rank)
         )
         passing, turn = self._left * open_[self._kind], np.array(cartridges[::-1])
-        share = by_cartridge(passing)[turn] / np.maximum(by_cartridge(self._left)[turn], 1)
+        fraction = by_cartridge(passing)[turn] / np.maximum(by_cartridge(self._left)[turn], 1)
         useful = by_cartridge(passing * self.readers[self._kind, column]) > 0
         useful[list(self._busy)] = False
-        quarters = np.where(useful[turn], np.ceil(4 - 4 * share), np.inf)
+        quarters = np.where(useful[turn], np.ceil(4 - 4 * fraction), np.inf)
         return [len(turn) - 1 - int(quarters.argmin())] * bool(useful[turn].any())
 
     def _takes(self, kind: Ints, column: int) -> Flags:

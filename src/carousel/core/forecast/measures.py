@@ -20,7 +20,7 @@ from carousel.core.tasks.runtimes import SAMPLES
 
 # Run times are taken over this much of a campaign, or this many tasks if that is more. So a change
 # is soon followed, and chance does not move the forecast.
-MEMORY_SHARE, MEMORY_TASKS = 1 / 10, 2_000
+MEMORY_FRACTION, MEMORY_TASKS = 1 / 10, 2_000
 MARKS = 8  # in that stretch
 MAX_EXAMINED = 512  # of a campaign's running tasks, and of its others
 PRIOR_ATTEMPTS = 10  # that are taken to have succeeded, so that one early failure means little
@@ -43,8 +43,8 @@ class Measures:
         for queue in self._of.queues.running.values():
             times, facts = queue.times, queue.campaign.facts
             marks = self._marks.setdefault(queue.id, deque([(0.0, 0)], MARKS + 1))
-            share = max(MEMORY_SHARE, MEMORY_TASKS / max(queue.campaign.tasks.count, 1))
-            if times.done_bytes - marks[-1][1] > share * facts.input_bytes / MARKS:
+            fraction = max(MEMORY_FRACTION, MEMORY_TASKS / max(queue.campaign.tasks.count, 1))
+            if times.done_bytes - marks[-1][1] > fraction * facts.input_bytes / MARKS:
                 marks.append((times.slot_s, times.done_bytes))
         self._observe_tape()
 

@@ -25,7 +25,9 @@ from carousel.protocol.forecast import Forecast, Neighbour
 from carousel.protocol.tape import Timing
 from carousel.units import duration
 
-CRAMPED_SHARE = 1 / 3  # of the buffer: if inputs that wait for others need more, drives will wait
+CRAMPED_FRACTION = (
+    1 / 3
+)  # of the buffer: if inputs that wait for others need more, drives will wait
 
 
 @dataclass(frozen=True, slots=True)
@@ -258,6 +260,6 @@ def _about_the_buffer(picture: Picture, plan: Plan, least_bytes: int) -> list[st
     found = []
     if not plan.certified:
         found.append("it starts now, though it would be queued until others have made room")
-    if least_bytes > CRAMPED_SHARE * sum(picture.demand.shares):
+    if least_bytes > CRAMPED_FRACTION * sum(picture.demand.shares):
         found.append("a tight buffer is used perfectly, so the real finish will be later")
     return found

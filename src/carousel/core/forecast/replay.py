@@ -1,4 +1,4 @@
-"""The rest of the work, played forward by the scheduler's own rules (`plan/shares.py`).
+"""The rest of the work, played forward by the scheduler's own rules (`plan/allotments.py`).
 
 Drives are played visit by visit. Each staged byte makes a part of its readers' tasks ready, which
 the pools work off by weight, and the backlogs steer the drives as they do in life.
@@ -12,15 +12,15 @@ from operator import itemgetter
 
 import numpy as np
 
-from carousel.core.forecast.farm import FEW, RUNNING_SHARE, Farm
+from carousel.core.forecast.farm import FEW, RUNNING_FRACTION, Farm
 from carousel.core.forecast.library import Library
 from carousel.core.forecast.scene import Scene
-from carousel.core.plan import shares as rules
+from carousel.core.plan import allotments as rules
 from carousel.core.plan.demand import Flags, Floats, Ints
-from carousel.core.recall.budgets import RESERVED_SHARE, SPILL_SHARE
-from carousel.core.recall.claims import UNFAIR_FACTOR
-from carousel.core.recall.course import WHOLE_SHARE
-from carousel.core.recall.orders import AHEAD_SHARE, START_SHARE, UNMOUNTED_SHARE
+from carousel.core.recall.bids import UNFAIR_FACTOR
+from carousel.core.recall.budgets import RESERVED_FRACTION, SPILL_FRACTION
+from carousel.core.recall.course import WHOLE_FRACTION
+from carousel.core.recall.orders import AHEAD_FRACTION, START_FRACTION, UNMOUNTED_FRACTION
 from carousel.core.recall.visits import FEW_READS
 from carousel.protocol.status import Limiter
 
@@ -28,11 +28,11 @@ FEWEST_STEPS, MOST_STEPS = 40, 300  # of the longest length, in which all the wo
 OWN_STEPS = 24  # for a short campaign, steps are so short that it has about this many
 # While a backlog steers the drives, a step stages at most this much of the buffer, unless that
 # would take so many times the steps. Longer ones would starve and flood the slots by turns.
-STEP_SHARE, MAX_REFINEMENT = 1 / 8, 4
+STEP_FRACTION, MAX_REFINEMENT = 1 / 8, 4
 # Of the buffer, and of a reserve: what ready and running tasks get where tasks have several inputs.
 # The rest goes to inputs that wait for one another.
 JOINED_USE = 0.7
-LEAST_RUNNING_SHARE = 0.3  # of the buffer: the others' needs hold no campaign's tasks below this
+LEAST_RUNNING_FRACTION = 0.3  # of the buffer: the others' needs hold no campaign's tasks below this
 MAX_LENGTHS = 20  # times as many steps: a campaign that has not ended by then has no forecast
 
 
@@ -101,7 +101,7 @@ class _Replay:
         length_s = max(tape_s, float(self._alone_s().max(initial=0)), 1e-6)
         cartridges = np.count_nonzero(scene.progress.left_bytes())
         steps = int(np.clip(cartridges, FEWEST_STEPS, MOST_STEPS))
-        fine_s = STEP_SHARE * scene.room_bytes / (scene.drives * scene.timing.drive_bytes_per_s)
+        fine_s = STEP_FRACTION * scene.room_bytes / (scene.drives * scene.timing.drive_bytes_per_s)
         for _ in range(MAX_LENGTHS * (steps + OWN_STEPS * len(self._works))):
             if not self._going.any():
                 break
@@ -131,11 +131,11 @@ class _Replay:
             c: self._load(c, drive_s.item(c), work_s[c]) for c in np.flatnonzero(going).tolist()
         }
         all_s = self._survey.all_s(max(self._library.unread_bytes, 0))
-        found = rules.shares(list(loads.values()), self._scene.drives, all_s)
-        shares = dict(zip(loads, found, strict=True))
-        self._read(loads, shares, step_s)
+        found = rules.allotments(list(loads.values()), self._scene.drives, all_s)
+        allotments = dict(zip(loads, found, strict=True))
+        self._read(loads, allotments, step_s)
         steps = {c: self._step_load(c, work_s[c]) for c in self._steps if self._going[c]}
-        self._work(rules.slot_weights(loads | steps, shares, self._scene.drives), step_s)
+        self._work(rules.slot_weights(loads | steps, allotments, self._scene.drives), step_s)
         self._now += step_s
         self._effort += 10 + len(loads)
 
@@ -148,7 +148,7 @@ class _Replay:
             pools=work.pools,
             drive_s=drive_s,
             sweep_s=drive_s * self._survey.dilution[column],
-            unread_share=min(unread_s / slot_s, 1) if slot_s > 0 else 1,
+            unread_fraction=min(unread_s / slot_s, 1) if slot_s > 0 else 1,
             slot_s=slot_s,
             buffer_s=slot_s * work.task_bytes / max(self._scene.room_bytes, 1),
             run_s=run_s,
@@ -164,17 +164,17 @@ class _Replay:
         return rules.step_load(work.priority, work.pools, *pace, work.deadline_s - self._now)
 
     def _read(
-        self, loads: dict[int, rules.Load], shares: dict[int, rules.Share], step_s: float
+        self, loads: dict[int, rules.Load], allotments: dict[int, rules.Allotment], step_s: float
     ) -> None:
         """Give out the drives that fall free in this step, by the backlogs at its start."""
         library, farm, until = self._library, self._farm, self._now + step_s
         waiting = farm.waiting * farm.task_bytes
         room_bytes = max(self._scene.room_bytes - float(farm.running @ farm.task_bytes), 0)
         limit = rules.backlog_limits(room_bytes, waiting.sum(), len(loads), stalled=False)[0]
-        crowded, fullness = waiting > max(limit, 1), waiting / max(rules.FED_SHARE * limit, 1)
+        crowded, fullness = waiting > max(limit, 1), waiting / max(rules.FED_FRACTION * limit, 1)
         fed = fullness >= 1
         self._steered = bool(fed.any())
-        fed[[column for column, share in shares.items() if share.critical]] = False
+        fed[[column for column, allotment in allotments.items() if allotment.critical]] = False
         riders_fed = np.zeros(len(fed), np.bool_)
         if fed.any():
             shared = library.shared_bytes()
@@ -188,24 +188,26 @@ class _Replay:
             chosen_at = now - max(ahead_s, few_s) - self._survey.toll_s
             step = bisect_right(self._backlogs, chosen_at + step_s / 2, key=itemgetter(0))
             state = self._backlogs[max(step - 1, 0)][1]
-            inflow = library.feeding(now + max(UNMOUNTED_SHARE * ahead_s, few_s)).tolist()
+            inflow = library.feeding(now + max(UNMOUNTED_FRACTION * ahead_s, few_s)).tolist()
             return {c: rules.Supply(inflow[c], *state[c]) for c in loads if library.wants(c)}
 
-        ahead_s = AHEAD_SHARE * (room_bytes - waiting.sum()) / self._scene.drives
+        ahead_s = AHEAD_FRACTION * (room_bytes - waiting.sum()) / self._scene.drives
         ahead_s *= self._scene.tape_factor / self._scene.timing.drive_bytes_per_s
         ahead_s = max(ahead_s, self._survey.toll_s)
         # A visit has all its reads on order so long before its end, and then feeds nobody.
-        few_s = min(self._few_s, START_SHARE / AHEAD_SHARE * ahead_s)
-        self._make_way(shares, supplies(self._now), crowded, ahead_s)
+        few_s = min(self._few_s, START_FRACTION / AHEAD_FRACTION * ahead_s)
+        self._make_way(allotments, supplies(self._now), crowded, ahead_s)
         open_, roomy = self._open_kinds(crowded), self._roomy()
         self._cramped_s += step_s * ~roomy
         in_vain = -math.inf  # when a drive last found nothing to do
         while free := library.next_drive(until):
             supply = supplies(free[0]) if free[0] != in_vain else {}
             self._effort += bool(supply) * (3 + len(supply) // 4)
-            order = sorted(supply, key=lambda c: rules.precedence(loads[c], shares[c], supply[c]))
+            order = sorted(
+                supply, key=lambda c: rules.precedence(loads[c], allotments[c], supply[c])
+            )
             if not any(
-                roomy[c] and self._visit(*free, c, shares[c], supply[c], open_) for c in order
+                roomy[c] and self._visit(*free, c, allotments[c], supply[c], open_) for c in order
             ):
                 library.rest(free[1], until)
                 in_vain = free[0]
@@ -215,7 +217,7 @@ class _Replay:
         Visits under way do not stop for want of room, so their tasks are kept waiting instead.
         """
         library, farm, scene = self._library, self._farm, self._scene
-        use = JOINED_USE if scene.progress.plan.starts else RUNNING_SHARE
+        use = JOINED_USE if scene.progress.plan.starts else RUNNING_FRACTION
         held, room_bytes = (farm.running + farm.waiting) * farm.task_bytes, use * scene.room_bytes
         reserves = use * self._reserves * (library.unread >= 1)
         needs = np.maximum(held, reserves)
@@ -226,7 +228,7 @@ class _Replay:
         full = bool(needs.sum() > room_bytes)
         self._steered |= full
         left_bytes = room_bytes - (needs.sum() - needs)
-        farm.allow(np.maximum(left_bytes, LEAST_RUNNING_SHARE * scene.room_bytes))
+        farm.allow(np.maximum(left_bytes, LEAST_RUNNING_FRACTION * scene.room_bytes))
         return (held <= np.maximum(reserves, farm.task_bytes)) | (not full)
 
     def _open_kinds(self, crowded: Flags) -> Flags:
@@ -235,7 +237,7 @@ class _Replay:
         wanting = readers & ~crowded
         open_: Flags = wanting.sum(axis=1) > 0
         if crowded.any():
-            spare_bytes = SPILL_SHARE * (1 - RESERVED_SHARE) * self._scene.room_bytes
+            spare_bytes = SPILL_FRACTION * (1 - RESERVED_FRACTION) * self._scene.room_bytes
             barring = self._library.shared_bytes()[crowded] > spare_bytes
             open_ &= (readers[:, crowded] @ barring & wanting).sum(axis=1) == 0
         return open_
@@ -245,21 +247,21 @@ class _Replay:
         now: float,
         drive: int,
         column: int,
-        share: rules.Share,
+        allotment: rules.Allotment,
         supply: rules.Supply,
         open_: Flags,
     ) -> bool:
-        if not rules.wants_more(share, supply):
+        if not rules.wants_more(allotment, supply):
             return False
         narrow = None
-        if rules.goes_narrow(share, supply):
+        if rules.goes_narrow(allotment, supply):
             narrow = self._favoured.copy()
             narrow[column] = True
-        return self._library.begin(now, drive, column, open_, narrow, share)
+        return self._library.begin(now, drive, column, open_, narrow, allotment)
 
     def _make_way(
         self,
-        shares: dict[int, rules.Share],
+        allotments: dict[int, rules.Allotment],
         supplies: dict[int, rules.Supply],
         crowded: Flags,
         ahead_s: float,
@@ -268,14 +270,14 @@ class _Replay:
         library, soon = self._library, self._now + ahead_s
         cut_at = soon if self._now else 0  # at the start, what each has on order is known
         for column, supply in supplies.items():
-            if not rules.is_pressing(share := shares[column], supply):
+            if not rules.is_pressing(allotment := allotments[column], supply):
                 continue
             for drive, visit in library.visits.items():
                 in_the_way = visit.column != column and 0 < 2 * visit.feeds[column] < 1
                 if in_the_way and self._is_tight(visit.cartridge):
                     library.cut_short(drive, soon)
             drives, inflow = supply.inflow, library.feeding(self._now)
-            enough = min(share.appetite, drives + library.free_cartridges(column))
+            enough = min(allotment.appetite, drives + library.free_cartridges(column))
             for *_, drive in sorted(
                 (visit.until > soon, visit.feeds.item(column), -visit.began, drive)
                 for drive, visit in library.visits.items()
@@ -283,7 +285,10 @@ class _Replay:
                 visit = library.visits[drive]
                 if drives >= enough or 2 * visit.feeds[column] >= 1 or visit.column == column:
                     continue
-                other, bar = shares.get(visit.column), UNFAIR_FACTOR * share.served(drives + 1)
+                other, bar = (
+                    allotments.get(visit.column),
+                    UNFAIR_FACTOR * allotment.served(drives + 1),
+                )
                 served = other.served(inflow[visit.column]) if other else math.inf
                 if served > bar or crowded[visit.column]:
                     drives += visit.times[-1] <= soon or library.cut_short(drive, cut_at)
@@ -291,7 +296,7 @@ class _Replay:
     def _is_tight(self, cartridge: int) -> bool:
         """A visit there soon lacks room and gives up its drive, so nobody waits for its end."""
         starts, room_bytes = self._scene.progress.plan.starts, self._scene.room_bytes
-        return bool(starts and starts.whole_bytes[cartridge] > WHOLE_SHARE * room_bytes)
+        return bool(starts and starts.whole_bytes[cartridge] > WHOLE_FRACTION * room_bytes)
 
     def _work(self, weights: dict[int, tuple[float, float]], step_s: float) -> None:
         library, farm, going = self._library, self._farm, self._going.copy()

@@ -109,8 +109,10 @@ def _tasks_each(reading: Reading, supply: Supply) -> float:
     files = 1 if supply.files_each is None else supply.files_each
     if not files:
         return 0
-    share = max(files / selection.most_files, (supply.bytes_each or 0) / selection.most_bytes)
-    return 1 / math.floor(1 / share) if share <= 1 else min(math.ceil(share), max(files, 1))
+    fraction = max(files / selection.most_files, (supply.bytes_each or 0) / selection.most_bytes)
+    return (
+        1 / math.floor(1 / fraction) if fraction <= 1 else min(math.ceil(fraction), max(files, 1))
+    )
 
 
 def _guesses(reading: Reading, supply: Supply) -> list[str]:

@@ -14,8 +14,8 @@ from carousel.core.outputs import verdicts
 from carousel.core.outputs.needs import Need, Needs
 from carousel.core.outputs.replacing import Turns, stale_at
 from carousel.core.outputs.room import (
-    UNDELIVERED_SHARE,
-    WITH_REFUSED_SHARE,
+    UNDELIVERED_FRACTION,
+    WITH_REFUSED_FRACTION,
     fills_its_part,
     mean_bytes,
 )
@@ -154,8 +154,8 @@ class Deliveries:
         backed_up = {
             root
             for root, its in waiting.items()
-            if fills_its_part(context, its - refused[root], UNDELIVERED_SHARE)
-            or fills_its_part(context, its, WITH_REFUSED_SHARE)
+            if fills_its_part(context, its - refused[root], UNDELIVERED_FRACTION)
+            or fills_its_part(context, its, WITH_REFUSED_FRACTION)
         }
         if backed_up != context.backed_up:
             context.backed_up = backed_up

@@ -23,7 +23,7 @@ from carousel.core.plan.joins import Joins
 
 # An order that needs less of the buffer than this is good enough, and gets the room to outlast the
 # loss of a node too: nodes fill evenly, so the others then have that much less to spare.
-SMALL_SHARE = 1 / 8
+SMALL_FRACTION = 1 / 8
 FRONT_TURNS = 512  # an early read is judged exactly if it is due within so many unfinished turns
 STRETCHES = 256  # of the order: other reads are judged by the tightest turn of each
 MAX_IMPROVISING_STEPS = 10**8  # tasks times inputs: about a second
@@ -110,11 +110,11 @@ def _best(
             need_bytes, holds = fit_by_turn(joins, turn, splits)
             if holds:
                 found.append((int(need_bytes.max()), turn, total_bytes - need_bytes))
-                if found[-1][0] <= SMALL_SHARE * total_bytes:
+                if found[-1][0] <= SMALL_FRACTION * total_bytes:
                     break
         if found:
             peak_bytes, turn, spare_bytes = min(found, key=lambda order: order[0])
-            if peak_bytes <= SMALL_SHARE * total_bytes:
+            if peak_bytes <= SMALL_FRACTION * total_bytes:
                 spare_bytes -= peak_bytes // max(total_bytes // max(*splits[0], 1) - 1, 1)
             due = np.full(len(demand.size), -1, np.int32)
             due[joins.files[joins.wanted]] = joins.earliest(turn)[joins.wanted]

@@ -15,13 +15,13 @@ from carousel.core.plan.layout import Layout
 
 # Of the spare room: the most that an order may leave on disk for later tasks, counting a few tasks
 # besides. It is also about what is owed at any time.
-LEFT_SHARE, FEW_TASKS = 1 / 2, 2
-STRAY_SHARE = 1 / 5  # of a campaign's bytes: with more in minor files, a list may save mounts
+LEFT_FRACTION, FEW_TASKS = 1 / 2, 2
+STRAY_FRACTION = 1 / 5  # of a campaign's bytes: with more in minor files, a list may save mounts
 
 
 def task_lists(joins: Joins, layout: Layout, fallback: Fallback) -> dict[int, Ints]:
     """By campaign. A list has the other listed campaigns' tasks too, where inputs link them."""
-    room_bytes = LEFT_SHARE * fallback.least_spare_bytes
+    room_bytes = LEFT_FRACTION * fallback.least_spare_bytes
     campaigns: list[int] = np.unique(joins.campaign).tolist()
     listed = _leaving_too_much(joins, layout, campaigns, room_bytes)
     for campaign in set(campaigns) - listed:
@@ -71,7 +71,7 @@ def _errands(joins: Joins, layout: Layout, tasks: Flags) -> int:
     edges = tasks[joins.task]
     minor, its = edges & ~layout.leads, np.zeros((2, len(joins.files)), np.bool_)
     its[0, joins.inputs[edges]] = its[1, joins.inputs[minor]] = True
-    if joins.size[its[1]].sum() <= STRAY_SHARE * joins.size[its[0]].sum():
+    if joins.size[its[1]].sum() <= STRAY_FRACTION * joins.size[its[0]].sum():
         return 0
     home = layout.home[joins.task[minor]].astype(np.int64)
     return len(np.unique(home * len(layout.rank) + joins.cartridge[joins.inputs[minor]]))

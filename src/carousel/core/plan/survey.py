@@ -2,13 +2,13 @@
 
 import numpy as np
 
+from carousel.core.plan.allotments import favours
 from carousel.core.plan.demand import Floats
 from carousel.core.plan.progress import Progress
-from carousel.core.plan.shares import favours
 from carousel.protocol.tape import Timing
 from carousel.protocol.travel import travel_s
 
-FAVOUR_SHARE = 1 / 64  # of the drives' time: for all the mounts that favours cost
+FAVOUR_FRACTION = 1 / 64  # of the drives' time: for all the mounts that favours cost
 SAMPLED_FILES = 1_000
 
 
@@ -40,7 +40,7 @@ class Survey:
             dilution.append(float(left[its > 0].sum() / max(its.sum(), 1)))
         self._own_s_per_byte = np.array(s_per_byte, np.float64)
         self.dilution = dilution  # the bytes on its cartridges, for each of its own
-        self.favoured = favours(own_s, mounts_s, all_s, FAVOUR_SHARE * self.longest_s - spent_s)
+        self.favoured = favours(own_s, mounts_s, all_s, FAVOUR_FRACTION * self.longest_s - spent_s)
 
     def drive_s(self, unread_bytes: Floats) -> Floats:
         return unread_bytes * self._own_s_per_byte

@@ -14,8 +14,8 @@ from carousel.core.plan.guard import Guard
 from carousel.core.plan.planner import PLAIN
 from carousel.core.plan.progress import Progress
 from carousel.core.recall import mount_rule
+from carousel.core.recall.bids import Bids
 from carousel.core.recall.budgets import Budgets
-from carousel.core.recall.claims import Claims
 from carousel.core.recall.course import Course
 from carousel.core.recall.media import Media
 from carousel.core.recall.orders import Lack, Orders
@@ -26,7 +26,7 @@ from carousel.core.recall.visits import FEW_READS, Visit, Visits
 from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.tape import Read
 
-PACKING_SHARE = 1 / 16  # of the buffer: if gaps on the nodes could waste more, they are packed
+PACKING_FRACTION = 1 / 16  # of the buffer: if gaps on the nodes could waste more, they are packed
 
 
 class Blockage(NamedTuple):
@@ -58,7 +58,7 @@ class Admission:
         self.lack = Lack.NOTHING  # why a drive is without a visit
         self.over_budget_since: dict[int, float] = {}
         self._routes: dict[int, Route] = {}  # by visit
-        self._tangled: frozenset[int] = frozenset()  # under the last plan: see Gates
+        self._tangled: frozenset[int] = frozenset()  # under the last plan: see Filters
         self._bound = False  # the open visits have their routes from this plan
         self._stuck: dict[int, Visit] = {}  # they have too little on order, and may get no more
         self._seen: object = None  # how things stood when those were last tried
@@ -150,7 +150,7 @@ class Admission:
         self._tangled = self.course.tangled if self.course else self._tangled
         self.progress, self.course, self._bound = progress, None, False
         gap_bytes = progress.plan.starts.gap_bytes if progress.plan.starts else 0
-        self._buffer.pack(gap_bytes > PACKING_SHARE * self._buffer.room_bytes)
+        self._buffer.pack(gap_bytes > PACKING_FRACTION * self._buffer.room_bytes)
 
     def obey(self, guard: Guard | None) -> None:
         self.guard, self.unsure = guard, False
@@ -249,7 +249,7 @@ class Admission:
         if not any(self.holds_up(other, campaign.id) for other in self.budgets.standing):
             return False
         lacking = [f for f in campaign.inputs(task) if progress.has(f) and progress.state_at[f]]
-        return not all(course.gates.open_visit[progress.kind_of(file)] for file in lacking)
+        return not all(course.filters.open_visit[progress.kind_of(file)] for file in lacking)
 
     def _start_due(self, course: Course) -> None:
         if not self.frozen:
@@ -313,7 +313,7 @@ class Admission:
             narrow = bool(before and before.narrow)
             takes = router.takes(campaign, progress.flags([campaign]) if narrow else None)
             takes &= not (before and before.errand)
-            route = router.route(visit.cartridge, campaign, takes, course.gates)
+            route = router.route(visit.cartridge, campaign, takes, course.filters)
             head = self._media.position(visit.last_file) if visit.last_file >= 0 else 0
             route.cursor = int(np.searchsorted(course.plan.demand.position[route.shelf], head))
             route.narrow, visit.more = narrow, True
@@ -340,8 +340,8 @@ class Admission:
             self._routes = {v: route for v, route in self._routes.items() if v in visits.open}
         while self._orders.allowance and self._may_queue(drives):
             if len(visits.feeding) < drives:
-                claims = self._claims(course)
-                self.lack = self._open_visit(course, claims, claims.order)
+                bids = self._claims(course)
+                self.lack = self._open_visit(course, bids, bids.order)
                 if self.lack is not Lack.NOTHING:
                     break
             elif not self._replace_visit(course):
@@ -359,11 +359,11 @@ class Admission:
             visits.timing, waiting, drives
         )
 
-    def _claims(self, course: Course) -> Claims:
+    def _claims(self, course: Course) -> Bids:
         parts = self._buffer, self.outlook, self.budgets
-        return Claims(course, parts, self._inflow(course, self._visits.feeding))
+        return Bids(course, parts, self._inflow(course, self._visits.feeding))
 
-    def _open_visit(self, course: Course, claims: Claims, campaigns: list[int]) -> Lack:
+    def _open_visit(self, course: Course, bids: Bids, campaigns: list[int]) -> Lack:
         """Begin a visit for the first of these campaigns that has use for one."""
         lack, busy, starter = Lack.FILES, self._busy(course), course.starter
         stuck = self._stuck.keys() & self._visits.feeding.keys()
@@ -377,18 +377,18 @@ class Admission:
             room_bytes = room_bytes if account.queue.single else joined_bytes
             # A mount is not worth making for a trickle, unless nothing else is being read.
             fair_bytes = min(self._orders.start_bytes(course, campaign), account.unread)
-            if account.reserve and self.outlook.shares[campaign].express:
+            if account.reserve and self.outlook.allotments[campaign].express:
                 fair_bytes = min(fair_bytes, account.reserve / 2)  # all that it can be sure of
-            wanted = claims.wants_more(campaign)
+            wanted = bids.wants_more(campaign)
             roomy = room_bytes > 0 and (room_bytes >= fair_bytes or not self._visits.feeding)
             roomy &= campaign not in cramped
             if wanted and starter and not account.queue.single:
-                roomy &= self._start_listed(course, claims, campaign, room_bytes)
+                roomy &= self._start_listed(course, bids, campaign, room_bytes)
             if wanted and not roomy:
                 lack = Lack.ROOM
             able += [campaign] * (wanted and roomy)
-            claim = claims.claim(campaign, joined_bytes, fresh=wanted and roomy)
-            for route in course.router.routes(claim, course.gates, busy):
+            bid = bids.bid(campaign, joined_bytes, fresh=wanted and roomy)
+            for route in course.router.routes(bid, course.filters, busy):
                 found = self._begin(course, route)
                 if found is Lack.NOTHING or not self._orders.allowance:
                     return Lack.NOTHING
@@ -404,9 +404,9 @@ class Admission:
         """The file for which there was no room may be another campaign's, and is then left out."""
         router, progress = course.router, course.progress
         for campaign in campaigns if cartridges else ():
-            takes = router.takes(campaign, progress.flags([campaign])) & course.gates.new_visit
+            takes = router.takes(campaign, progress.flags([campaign])) & course.filters.new_visit
             for cartridge in cartridges:
-                route = router.route(cartridge, campaign, takes, course.gates)
+                route = router.route(cartridge, campaign, takes, course.filters)
                 route.narrow = True
                 if route.feeds[progress.column[campaign]] and (
                     self._begin(course, route) is Lack.NOTHING or not self._orders.allowance
@@ -414,20 +414,23 @@ class Admission:
                     return True
         return False
 
-    def _start_listed(self, course: Course, claims: Claims, campaign: int, room: float) -> bool:
+    def _start_listed(self, course: Course, bids: Bids, campaign: int, room: float) -> bool:
         """Say whether there is room for more."""
         starter = course.starter
-        if starter and claims.has_only_minor_files(campaign):
+        if starter and bids.has_only_minor_files(campaign):
             starter.list_the_rest(campaign)
         if not (starter and starter.has_list(campaign)):
             return True
         # What is booked becomes a backlog, unless its slots are known to keep up with the drives.
-        account, appetite = self.budgets.accounts[campaign], self.outlook.shares[campaign].appetite
+        account, appetite = (
+            self.budgets.accounts[campaign],
+            self.outlook.allotments[campaign].appetite,
+        )
         if not self.drives <= appetite < np.inf:
             slots_bytes = max(account.queue.slots * account.queue.task_bytes, account.reserve)
             most_bytes = slots_bytes + account.soft_limit + course.plan.largest_task_bytes
             room = min(room, most_bytes - account.charge)
-        roomy = starter.start_listed(campaign, course.gates, room)
+        roomy = starter.start_listed(campaign, course.filters, room)
         if roomy and starter.has_list(campaign):
             self._seen = None
             self._context.wake(self._context.now)
@@ -444,13 +447,13 @@ class Admission:
         resting = [visits.feeding[number] for number, route in routes.items() if route.resting]
         if not (resting or reshuffle):
             return False
-        claims = self._claims(course)
-        if resting and self._open_visit(course, claims, claims.order) is Lack.NOTHING:
+        bids = self._claims(course)
+        if resting and self._open_visit(course, bids, bids.order) is Lack.NOTHING:
             visits.close(min(resting, key=lambda visit: len(visit.pending)))
             return True
-        for campaign in filter(claims.hungry, claims.order if reshuffle else ()):
-            victim = claims.victim(campaign, routes) if course.room_bytes(campaign) > 0 else None
-            if victim and self._open_visit(course, claims, [campaign]) is Lack.NOTHING:
+        for campaign in filter(bids.hungry, bids.order if reshuffle else ()):
+            victim = bids.victim(campaign, routes) if course.room_bytes(campaign) > 0 else None
+            if victim and self._open_visit(course, bids, [campaign]) is Lack.NOTHING:
                 visits.close(visits.feeding[victim])
                 return True
         self._reshuffle_due = False
@@ -474,11 +477,11 @@ class Admission:
             return Lack.FILES if lack is Lack.NOTHING else lack
         self._routes[visit.id] = route
         self._send(visit, reads, lack)
-        share = self.outlook.shares.get(route.campaign)
+        allotment = self.outlook.allotments.get(route.campaign)
         if (
-            share
-            and share.favoured
-            and not (share.urgent or share.critical)
+            allotment
+            and allotment.favoured
+            and not (allotment.urgent or allotment.critical)
             and (route.narrow or route.errand)
         ):
             self.outlook.count_favour(course.survey)
@@ -506,14 +509,14 @@ class Admission:
         idle = [c for c, a in budgets.accounts.items() if a.queue.single and a.starved and a.unread]
         if not (idle and (budgets.standing or self.blockage())):
             return
-        plain = (plan.kinds.role == PLAIN) & course.gates.new_visit
+        plain = (plan.kinds.role == PLAIN) & course.filters.new_visit
         for campaign in idle:
             takes = plain & plan.kinds.readers[:, progress.column[campaign]]
             if len(self._visits.open) >= self.drives or not progress.unread_by_kind @ takes:
                 continue
             cartridges = np.unique(plan.lot_cartridge[takes[plan.lot_kind] & (progress.unread > 0)])
             for cartridge in cartridges[~self._busy(course)[cartridges]][:MAX_TRIES].tolist():
-                route = course.router.route(cartridge, campaign, takes, course.gates)
+                route = course.router.route(cartridge, campaign, takes, course.filters)
                 route.narrow = True
                 if self._begin(course, route) is Lack.NOTHING or not self._orders.allowance:
                     break

@@ -18,23 +18,23 @@ import numpy as np
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog.campaign import LAST_CLAIMING
+from carousel.core.plan.allotments import FED_FRACTION, backlog_limits
 from carousel.core.plan.demand import Flags, Floats
 from carousel.core.plan.planner import Starts
 from carousel.core.plan.progress import Progress
-from carousel.core.plan.shares import FED_SHARE, backlog_limits
 from carousel.core.recall.outlook import Outlook
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import MAX_READY, WIDE_READERS, TaskQueues
 
-RESERVED_SHARE = 1 / 2  # of the buffer: the most for all reserves, split by the campaigns' sizes
+RESERVED_FRACTION = 1 / 2  # of the buffer: the most for all reserves, split by the campaigns' sizes
 # To earn half of what sick campaigns have left, a campaign must commit this many times what they
 # hold. It starts with a credit, and the sick with a little, so that none ever has the whole buffer.
-CAUTION, CREDIT_SHARE, DOUBT_SHARE = 2, 1 / 4, 1 / 128
-LEAST_WINDOW_SHARE = 1 / 8  # of what they have left: it gets this much if it needs it to stream
+CAUTION, CREDIT_FRACTION, DOUBT_FRACTION = 2, 1 / 4, 1 / 128
+LEAST_WINDOW_FRACTION = 1 / 8  # of what they have left: it gets this much if it needs it to stream
 STREAMING_FILES = 4  # for each drive: on order, being read, waiting and running
-JOINED_SHARE = 1 / 8  # of the buffer: kept besides for inputs that wait for one another
+JOINED_FRACTION = 1 / 8  # of the buffer: kept besides for inputs that wait for one another
 BORROW_FACTOR = 4  # times the common room that is free: what long tasks may hold past a reserve
-SPILL_SHARE = 3 / 4  # of the room that nobody holds or needs: for files shared with the crowded
+SPILL_FRACTION = 3 / 4  # of the room that nobody holds or needs: for files shared with the crowded
 
 
 @dataclass(slots=True)
@@ -190,7 +190,7 @@ class Budgets:
         for account, backlog_bytes in zip(accounts, backlogs, strict=True):
             queue = account.queue
             account.soft_limit, hard_limit = limits[queue.stalled]
-            account.fullness = queue.backlog_bytes / max(FED_SHARE * account.soft_limit, 1)
+            account.fullness = queue.backlog_bytes / max(FED_FRACTION * account.soft_limit, 1)
             # While some tasks are accused, more bad files would take the room of the next scout.
             if backlog_bytes > hard_limit or len(queue.ready) >= MAX_READY or queue.breaker.accused:
                 hard.add(queue.id)
@@ -215,12 +215,12 @@ class Budgets:
             rest_bytes = max(room_bytes - others_bytes, 0)
             # What the sick hold is not part of the rest, even if this campaign claims it too.
             both_bytes = max(account.charge + others_bytes - all_bytes, 0)
-            proof_bytes = _committed_bytes(account.queue) + CREDIT_SHARE * rest_bytes + 1
-            doubt_bytes = CAUTION * (others_bytes + DOUBT_SHARE * room_bytes)
+            proof_bytes = _committed_bytes(account.queue) + CREDIT_FRACTION * rest_bytes + 1
+            doubt_bytes = CAUTION * (others_bytes + DOUBT_FRACTION * room_bytes)
             least_bytes = STREAMING_FILES * self._outlook.drives * account.queue.task_bytes
             account.window = both_bytes + max(
                 rest_bytes * proof_bytes / (proof_bytes + doubt_bytes),
-                min(LEAST_WINDOW_SHARE * rest_bytes, least_bytes),
+                min(LEAST_WINDOW_FRACTION * rest_bytes, least_bytes),
             )
             fits = account.queue.task_bytes <= rest_bytes  # or else a reserve would lie unused
             if fits and not is_sick and account.queue.id in self._outlook.loads:
@@ -233,7 +233,7 @@ class Budgets:
         not need goes to the others.
         """
         room_bytes = self._buffer.room_bytes
-        left_bytes = max(min(RESERVED_SHARE * room_bytes, room_bytes - self.sick_bytes), 0)
+        left_bytes = max(min(RESERVED_FRACTION * room_bytes, room_bytes - self.sick_bytes), 0)
         left_size = sum([account.size for _, account in needs])
         for need_bytes, account in sorted(needs, key=lambda pair: pair[0] / pair[1].size):
             account.reserve = min(need_bytes, left_bytes * account.size / left_size)
@@ -289,7 +289,7 @@ class Budgets:
             load.run_s
             for load, account in timed
             if account.unread > buffer.room_bytes
-            and 2 * outlook.shares[account.queue.id].appetite >= outlook.drives
+            and 2 * outlook.allotments[account.queue.id].appetite >= outlook.drives
         ]
         long_s = 2 * min(brisk_s, default=math.inf)
         loan_bytes = BORROW_FACTOR * max(buffer.free_bytes - self.owed_bytes - self._kept_bytes, 0)
@@ -305,11 +305,13 @@ class Budgets:
     def _need_bytes(self, queue: TaskQueue, rate: float) -> float:
         """What its running tasks hold, by Little's law, and as much again for what is coming."""
         outlook = self._outlook
-        run_s, appetite = outlook.loads[queue.id].run_s, outlook.shares[queue.id].appetite
+        run_s, appetite = outlook.loads[queue.id].run_s, outlook.allotments[queue.id].appetite
         if not run_s:
             return math.inf
         each_bytes = 2 * rate * run_s * queue.times.bulk + STREAMING_FILES * queue.task_bytes
-        each_bytes += (not queue.single) * JOINED_SHARE * self._buffer.room_bytes / outlook.drives
+        each_bytes += (
+            (not queue.single) * JOINED_FRACTION * self._buffer.room_bytes / outlook.drives
+        )
         return min(appetite, outlook.drives) * each_bytes
 
     def _bar(self, progress: Progress, spill: bool) -> frozenset[tuple[int, int]]:
@@ -322,9 +324,9 @@ class Budgets:
         one, other = np.nonzero(shared)
         reserved_bytes = sum([account.reserve for account in self.accounts.values()])
         rest_bytes = self._buffer.room_bytes - self.sick_bytes
-        spare_bytes = spill * max(rest_bytes - reserved_bytes, LEAST_WINDOW_SHARE * rest_bytes)
+        spare_bytes = spill * max(rest_bytes - reserved_bytes, LEAST_WINDOW_FRACTION * rest_bytes)
         order = np.argsort(shared[one, other], kind="stable")
-        beyond = order[np.cumsum(shared[one, other][order]) > SPILL_SHARE * spare_bytes]
+        beyond = order[np.cumsum(shared[one, other][order]) > SPILL_FRACTION * spare_bytes]
         name = progress.campaigns
         return frozenset((name[one[pair]], name[other[pair]]) for pair in beyond)
 

@@ -11,7 +11,7 @@ from carousel.core.plan.guard import Guard
 from carousel.core.plan.planner import MINOR, NEVER, PLAIN
 from carousel.core.plan.progress import Progress
 from carousel.core.recall.budgets import Budgets
-from carousel.core.recall.gates import Gates
+from carousel.core.recall.filters import Filters
 from carousel.core.recall.outlook import Outlook
 from carousel.core.recall.overtaking import Overtaking
 from carousel.core.recall.routes import RIPE_TOLLS, Router
@@ -19,15 +19,15 @@ from carousel.core.recall.starter import Starter
 from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.tape import Timing
 
-CHURN_SHARE = 1 / 32  # of the buffer: the budgets are worked out again after so much movement
-RECOUNT_SHARE = 1 / 4  # and the charges, which are estimated in between, are counted afresh
-WHOLE_SHARE = 0.8  # of the room that is not running or sick: for reading cartridges whole
-STAKE_SHARE = 0.6  # of the same room: past this, stakes are settled before new tasks start
+CHURN_FRACTION = 1 / 32  # of the buffer: the budgets are worked out again after so much movement
+RECOUNT_FRACTION = 1 / 4  # and the charges, which are estimated in between, are counted afresh
+WHOLE_FRACTION = 0.8  # of the room that is not running or sick: for reading cartridges whole
+STAKE_FRACTION = 0.6  # of the same room: past this, stakes are settled before new tasks start
 # When a full buffer keeps drives idle, mounts are free and stakes are dear. If it always does, the
 # limit on stakes falls by this much. If it often does, a debt starts its tasks as a visit would.
-CRAMP_SHARE, OFTEN = 0.7, 1 / 4
-BATCH_SHARE = 1 / 8  # of the buffer: what may be owed meanwhile
-SLACK_SHARE = 0.1  # of the buffer: reading early leaves this much for the sweep itself
+CRAMP_FRACTION, OFTEN = 0.7, 1 / 4
+BATCH_FRACTION = 1 / 8  # of the buffer: what may be owed meanwhile
+SLACK_FRACTION = 0.1  # of the buffer: reading early leaves this much for the sweep itself
 # A file is read early if its bytes times its wait are below a price that falls as the stakes near
 # their limit. A larger factor fills the limit, and leaves no room for the sweep's own stakes.
 EARLY_FACTOR = 4
@@ -60,7 +60,7 @@ class Course:
         self._budgets.recount(progress)
         self._budgets.update(progress, np.zeros(len(progress.campaigns)), self._rate, spill=True)
         self.tangled = tangled & self._budgets.accounts.keys()
-        self.gates = Gates(progress, self._budgets, self.tangled)
+        self.filters = Filters(progress, self._budgets, self.tangled)
         self.links_outdated = False  # a new plan might free tasks that this one's links hold up
         self._unread_at_first = progress.by_campaign(progress.unread_by_kind)
         self.spare_stakes_bytes = math.inf  # below their limit
@@ -103,7 +103,7 @@ class Course:
                 progress.owe(file, int(RIPE_TOLLS * self.survey.toll_bytes) + size)
 
     def review(self, drives: int, *, recount: bool) -> None:
-        """Work out the shares again."""
+        """Work out the allotments again."""
         if recount:
             self._recount()
         elif self._budgets.soft:
@@ -113,17 +113,17 @@ class Course:
     def stale(self) -> bool:
         churn_bytes = self._queues.churn_bytes + self._budgets.churn_bytes(self.progress)
         drained = not self._draining <= self._queues.waiting.keys()
-        return drained or churn_bytes > CHURN_SHARE * self._buffer.room_bytes
+        return drained or churn_bytes > CHURN_FRACTION * self._buffer.room_bytes
 
     def refresh(self, inflow: Floats, *, lacks_room: bool) -> bool:
-        """Work out the budgets again, and say whether the gates or the reserves have changed."""
+        """Work out the budgets again, and say whether the filters or the reserves have changed."""
         progress, budgets, room_bytes = self.progress, self._budgets, self._buffer.room_bytes
-        if abs(progress.booked_bytes - self._counted_bytes) > RECOUNT_SHARE * room_bytes:
+        if abs(progress.booked_bytes - self._counted_bytes) > RECOUNT_FRACTION * room_bytes:
             self._recount()
         self._queues.reset_churn()
         free_bytes, batch_bytes = self._buffer.free_bytes - budgets.owed_bytes, self._batch_bytes
         cramped = lacks_room and self.joined_bytes(free_bytes) < batch_bytes
-        self._outlook.note_cramp(cramped, CHURN_SHARE)
+        self._outlook.note_cramp(cramped, CHURN_FRACTION)
         changed = budgets.update(progress, inflow, self._rate, spill=self.spare_stakes_bytes >= 0)
         self._draining = budgets.soft & self._queues.waiting.keys()
         self._resize()
@@ -137,11 +137,11 @@ class Course:
             tangled |= self.tangled & {other for _, other in budgets.barring}
             changed, self.tangled = changed or tangled != self.tangled, tangled
         if changed:
-            self.gates = Gates(progress, budgets, self.tangled)
-        room_changed = budgets.note_passing(progress, self.gates.open_visit)
+            self.filters = Filters(progress, budgets, self.tangled)
+        room_changed = budgets.note_passing(progress, self.filters.open_visit)
         if starter:
             if changed:
-                starter.gates_changed()
+                starter.filters_changed()
             self._weigh_stakes(starter)
             half_bytes = (self.spare_stakes_bytes - self._stakes_bytes) / 2  # up to half the limit
             self._overtaking.review(starter, room_bytes, half_bytes)
@@ -181,34 +181,34 @@ class Course:
         overtaking = self._overtaking
         if starter and guard and (overtaking.batches or overtaking.kept_bytes):
             headroom_bytes = guard.headroom_bytes(math.inf) - self._owed_bytes()
-            overtaking.start(starter, self.gates, headroom_bytes, self._coming_bytes)
+            overtaking.start(starter, self.filters, headroom_bytes, self._coming_bytes)
         if not (starter and (starter.due or self.spare_stakes_bytes < 0)):
             return
         accounts = self._budgets.accounts.items()
-        able = [c for c, a in accounts if c not in self.gates.closed and not a.queue.single]
+        able = [c for c, a in accounts if c not in self.filters.closed and not a.queue.single]
         room_bytes = max(map(self.room_bytes, able), default=0)
         if self.spare_stakes_bytes < 0:
             batch_bytes = self._batch_bytes
             if starter.relief and not self._budgets.jammed:
                 most_bytes = min(room_bytes, batch_bytes - self._owed_bytes())
-                starter.relieve(self.gates, self.joined_bytes(most_bytes))
+                starter.relieve(self.filters, self.joined_bytes(most_bytes))
                 if starter.relief:
                     return
                 room_bytes = max(map(self.room_bytes, able), default=0)
             if guard and guard.headroom_bytes(batch_bytes) < batch_bytes:
                 turns, granted_bytes = guard.front(self.plan.fallback)
                 granted_bytes -= int(owed_bytes := self._owed_bytes())
-                starter.start_turns(turns, self.gates, min(room_bytes, granted_bytes))
+                starter.start_turns(turns, self.filters, min(room_bytes, granted_bytes))
                 if self._owed_bytes() > owed_bytes or owed_bytes:
                     return
             room_bytes = min(room_bytes, batch_bytes - self._owed_bytes())
-        starter.start_due(self.gates, self.joined_bytes(room_bytes))
+        starter.start_due(self.filters, self.joined_bytes(room_bytes))
 
     def worth_reading_early(self, file: int, size: int, room_bytes: float) -> bool:
         """Whether to read a minor file in passing, which saves the mount that it would cost."""
         turn = self.plan.starts.turn.item(file) if self.plan.starts else NEVER
         optional_bytes = max(2 * self._stakes_bytes - self._least_stakes_bytes, 0)
-        slack_bytes = min(SLACK_SHARE * self._buffer.room_bytes, optional_bytes)
+        slack_bytes = min(SLACK_FRACTION * self._buffer.room_bytes, optional_bytes)
         if turn == NEVER or size > min(room_bytes - slack_bytes, self.spare_stakes_bytes):
             return False
         return size * abs(turn - self.router.turn) <= self._early_price * self.spare_stakes_bytes
@@ -224,22 +224,22 @@ class Course:
         self.outgrown |= self.plan.demand.size.item(file) > allowed_for_bytes
 
     def _stopped_since_the_plan(self, campaign: int) -> bool:
-        """Whether files have been read for its joined tasks, and now the gates let in no more."""
+        """Whether files have been read for its joined tasks, and now the filters let in no more."""
         progress, kinds = self.progress, self.plan.kinds
         queue, column = self._queues.all[campaign], progress.column[campaign]
         if queue.single or queue.runs or queue.ready:
             return False
         unread = progress.unread_by_kind * kinds.readers[:, column]
-        passing = unread @ (self.gates.new_visit & self.router.anything)
+        passing = unread @ (self.filters.new_visit & self.router.anything)
         return not passing and unread.sum() < self._unread_at_first[column] - 1 / 2
 
     @property
     def _batch_bytes(self) -> float:
-        return BATCH_SHARE * self._buffer.room_bytes
+        return BATCH_FRACTION * self._buffer.room_bytes
 
     def _resize(self) -> None:
         room_bytes = self._buffer.room_bytes - self._budgets.tied_bytes
-        self.router.resize(WHOLE_SHARE * room_bytes, self._outlook.drives)
+        self.router.resize(WHOLE_FRACTION * room_bytes, self._outlook.drives)
 
     def _not_struck(self) -> list[int]:
         files = self._buffer.files()
@@ -247,7 +247,7 @@ class Course:
         return list(files[self.progress.state[files] > 0].tolist())
 
     def _owed_bytes(self) -> float:
-        return float(self.progress.owed_by_kind @ self.gates.debt) if self.progress.debts else 0
+        return float(self.progress.owed_by_kind @ self.filters.debt) if self.progress.debts else 0
 
     def _recount(self) -> None:
         self._budgets.recount(self.progress)
@@ -258,10 +258,10 @@ class Course:
         fallback, room_bytes = self.plan.fallback, self._buffer.room_bytes
         spare_bytes = min(fallback.least_spare_bytes, room_bytes) if fallback else room_bytes
         self._least_stakes_bytes = min(fallback.need_bytes, spare_bytes) if fallback else 0
-        self._stakes_bytes = float(starter.stakes_by_kind @ ~self.gates.stalled)
-        share = STAKE_SHARE * (1 - CRAMP_SHARE * self._outlook.cramp)
+        self._stakes_bytes = float(starter.stakes_by_kind @ ~self.filters.stalled)
+        fraction = STAKE_FRACTION * (1 - CRAMP_FRACTION * self._outlook.cramp)
         untied_bytes = max(spare_bytes - self._budgets.tied_bytes, 0)
-        limit_bytes = self._least_stakes_bytes / 2 + share * untied_bytes
+        limit_bytes = self._least_stakes_bytes / 2 + fraction * untied_bytes
         self.spare_stakes_bytes = limit_bytes - self._stakes_bytes
         self._coming_bytes = spare_bytes - self._stakes_bytes - self._budgets.sick_bytes
         seen, batch_bytes = (self.progress.booked_bytes, self._buffer.used_bytes), self._batch_bytes
@@ -274,7 +274,7 @@ class Course:
             if self.guard:
                 coming_bytes = max(coming_bytes, self.guard.headroom_bytes(room_bytes))
             coming_bytes = -math.inf if self._backfired else coming_bytes
-            starter.seek_relief(self.gates, self.survey.toll_bytes, coming_bytes, batch_bytes / 2)
+            starter.seek_relief(self.filters, self.survey.toll_bytes, coming_bytes, batch_bytes / 2)
 
     def _judge_relief(self, starter: Starter) -> None:
         """It counts on parts of files, and only whole ones go. So it can add stakes without end,

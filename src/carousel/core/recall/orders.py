@@ -17,11 +17,11 @@ from carousel.protocol.tape import Read
 
 # Reads on order hold room, so they take only this much of what is free. That is hours of work at
 # a real site, and keeps the drives streaming through any failover.
-AHEAD_SHARE = 1 / 8
-UNMOUNTED_SHARE = 1 / 4  # of that, for a visit that waits for a drive
+AHEAD_FRACTION = 1 / 8
+UNMOUNTED_FRACTION = 1 / 4  # of that, for a visit that waits for a drive
 # A visit keeps a few reads on order in any case, and a new one needs room for a fair start, as
 # long as all drives together take no more than this much of the campaign's window for it.
-START_SHARE = 1 / 4
+START_FRACTION = 1 / 4
 FEW_MOUNTS = 2
 MAX_READS_AHEAD = 10_000  # of one visit: as many as CTA wants for a mount
 MAX_READS_ORDERED = 1_024  # in one step: a burst of orders, and then of arrivals, holds up commits
@@ -49,7 +49,7 @@ class Orders:
         self._drives, self._only, self.allowance = drives, only, MAX_READS_ORDERED
 
     def start_bytes(self, course: Course, campaign: int) -> float:
-        return START_SHARE * course.window_bytes(campaign) / self._drives
+        return START_FRACTION * course.window_bytes(campaign) / self._drives
 
     def _size_order(self, course: Course, visit: Visit, route: Route) -> None:
         self._start_bytes = self.start_bytes(course, route.campaign)
@@ -58,8 +58,8 @@ class Orders:
             few_bytes = max(FEW_MOUNTS * mount_bytes, mount_rule.least_order_bytes(timing))
             self._few_bytes = min(few_bytes, self._start_bytes)
         free_bytes = min(self._buffer.free_bytes, course.window_bytes(route.campaign))
-        ahead_bytes = max(AHEAD_SHARE * free_bytes / self._drives, self._few_bytes)
-        self._ahead_bytes = ahead_bytes * (1 if visit.mounted else UNMOUNTED_SHARE)
+        ahead_bytes = max(AHEAD_FRACTION * free_bytes / self._drives, self._few_bytes)
+        self._ahead_bytes = ahead_bytes * (1 if visit.mounted else UNMOUNTED_FRACTION)
         visit.low_bytes = max(ahead_bytes * 2 / 3, self._few_bytes)
 
     def admit(self, course: Course, visit: Visit, route: Route) -> tuple[list[Read], Lack]:
@@ -72,7 +72,7 @@ class Orders:
         self._size_order(course, visit, route)
         ahead = route.shelf[route.cursor :]
         state, kind = progress.state[ahead], plan.lot_kind[plan.lot[ahead]]
-        takes = route.takes & course.gates.open_visit
+        takes = route.takes & course.filters.open_visit
         hopeful = takes[kind]
         if course.starter:
             hopeful = (takes | ~course.router.anything)[kind] | (state == OWED)
@@ -92,7 +92,7 @@ class Orders:
         return reads, lack
 
     def admit_these(self, course: Course, visit: Visit, files: list[int]) -> list[Read]:
-        """Past all budgets and gates, but not past the guard."""
+        """Past all budgets and filters, but not past the guard."""
         reads, guard = list[Read](), course.guard
         for file in files[: self.allowance]:
             size = self._files.size.item(file)
@@ -107,7 +107,7 @@ class Orders:
     def _waits_for_its_campaign(self, course: Course, route: Route) -> bool:
         """One that is over budget and catching up is worth waiting for, rather than remounting."""
         campaign, plan = route.campaign, course.plan
-        if campaign not in course.gates.closed or self._queues.all[campaign].stalled:
+        if campaign not in course.filters.closed or self._queues.all[campaign].stalled:
             return False
         ahead = route.shelf[route.cursor :]
         unread = ahead[course.progress.state[ahead] == UNREAD]
@@ -123,7 +123,7 @@ class Orders:
         reads: list[Read],
     ) -> tuple[Lack, bool, int]:
         """Also return whether all the places were dealt with, and the last that was taken."""
-        lack, last, progress, gates = Lack.NOTHING, -1, course.progress, course.gates
+        lack, last, progress, filters = Lack.NOTHING, -1, course.progress, course.filters
         if not len(places):
             return lack, True, last
         sizes, state, starter = self._files.size.data, progress.state_at, course.starter
@@ -138,11 +138,11 @@ class Orders:
             file = shelf[place]
             size, kind, owed = sizes[file], kind_at[lot_at[file]], state[file] == OWED
             role = roles[kind]
-            if owed and not gates.debt[kind]:
+            if owed and not filters.debt[kind]:
                 continue
             if not (owed or taken[kind]) and not (
                 role == MINOR
-                and gates.due_task[kind]
+                and filters.due_task[kind]
                 and course.worth_reading_early(file, size, joined_bytes)
             ):
                 continue
@@ -172,7 +172,7 @@ class Orders:
                     course.stake(size)
                 starter.ordered(file, visited=frugal or bool(taken[kind]))
                 if starter.due and joined_bytes > 0:
-                    starter.start_due(gates, joined_bytes - size * (not owed))
+                    starter.start_due(filters, joined_bytes - size * (not owed))
                     joined_bytes *= not starter.due
             room_bytes -= progress.booked_bytes - booked_bytes
             joined_bytes -= progress.booked_bytes - booked_bytes

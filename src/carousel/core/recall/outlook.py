@@ -1,4 +1,4 @@
-"""What the scheduler has seen of each campaign, and the shares that follow from it."""
+"""What the scheduler has seen of each campaign, and the allotments that follow from it."""
 
 import math
 from dataclasses import dataclass
@@ -6,9 +6,9 @@ from dataclasses import dataclass
 from carousel.core.catalog.claims import priority_for_slots
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
+from carousel.core.plan.allotments import Allotment, Load, allotments, slot_weights, step_load
 from carousel.core.plan.progress import Progress
-from carousel.core.plan.shares import Load, Share, shares, slot_weights, step_load
-from carousel.core.plan.survey import FAVOUR_SHARE, Survey
+from carousel.core.plan.survey import FAVOUR_FRACTION, Survey
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.tape import Timing
@@ -32,7 +32,7 @@ class Outlook:
         self._context, self._queues = context, queues
         self._histories: dict[int, _History] = {}
         self.loads: dict[int, Load] = {}  # this and the next are by campaign
-        self.shares: dict[int, Share] = {}
+        self.allotments: dict[int, Allotment] = {}
         self.slow: set[int] = set()
         self.drives = 1
         self.cramp = 0.0  # the part of late times in which a full buffer kept a drive idle
@@ -54,7 +54,7 @@ class Outlook:
         left = progress.unread_by_kind + progress.owed_by_kind
         unread = progress.by_campaign(left)
         self.drives, self.loads, drive_s = drives, {}, survey.drive_s(unread).tolist()
-        able = self._favours_s < FAVOUR_SHARE * self._longest_s
+        able = self._favours_s < FAVOUR_FRACTION * self._longest_s
         for column, unread_bytes in enumerate(unread.tolist()):
             queue = self._queues.live.get(progress.campaigns[column])
             if queue and queue.open_tasks:
@@ -62,8 +62,8 @@ class Outlook:
                 self.loads[queue.id] = self._load(queue, unread_bytes, room_bytes, *tape)
         all_s = survey.all_s(float(left.sum()))
         self.tape_s = all_s / drives
-        found = shares(list(self.loads.values()), drives, all_s)
-        self.shares = dict(zip(self.loads, found, strict=True))
+        found = allotments(list(self.loads.values()), drives, all_s)
+        self.allotments = dict(zip(self.loads, found, strict=True))
         self._share_slots(self._steps())
 
     def rank_steps(self) -> None:
@@ -73,7 +73,7 @@ class Outlook:
 
     def _share_slots(self, steps: dict[int, Load]) -> None:
         loads = {c: load for c, load in self.loads.items() if c in self._queues.live} | steps
-        for campaign, weights in slot_weights(loads, self.shares, self.drives).items():
+        for campaign, weights in slot_weights(loads, self.allotments, self.drives).items():
             self._queues.share_slots(campaign, *weights)
 
     def _steps(self) -> dict[int, Load]:
@@ -118,7 +118,7 @@ class Outlook:
             pools=queue.pools,
             drive_s=drive_s,
             sweep_s=drive_s * dilution,
-            unread_share=min(unread_bytes / left_bytes, 1),
+            unread_fraction=min(unread_bytes / left_bytes, 1),
             slot_s=run_s * queue.open_tasks,
             buffer_s=run_s * queue.times.bulk * left_bytes / max(room_bytes, 1),
             run_s=run_s,

@@ -11,12 +11,12 @@ from dataclasses import dataclass
 
 from carousel.core.plan.progress import Progress
 from carousel.core.recall.budgets import Budgets
-from carousel.core.recall.gates import Gates
+from carousel.core.recall.filters import Filters
 from carousel.core.recall.outlook import Outlook
 from carousel.core.recall.starter import Starter
 
-PATIENCE_SHARE = 1 / 4  # of the buffer: a campaign is kept out once so much is booked without it
-LANE_SHARE = (
+PATIENCE_FRACTION = 1 / 4  # of the buffer: a campaign is kept out once so much is booked without it
+LANE_FRACTION = (
     1 / 4
 )  # of the buffer, split among those that overtake: each may have it or its reserve
 
@@ -37,11 +37,11 @@ class Overtaking:
 
     def review(self, starter: Starter, buffer_bytes: int, stakes_bytes: float) -> None:
         """Find who is kept out. All batches together may leave `stakes_bytes` on disk."""
-        shares, booked_bytes = self._outlook.shares, self._progress.booked_bytes
+        allotments, booked_bytes = self._outlook.allotments, self._progress.booked_bytes
         accounts = self._budgets.accounts.items()
-        joined = {c: a for c, a in accounts if c in shares and a.unread and not a.queue.single}
+        joined = {c: a for c, a in accounts if c in allotments and a.unread and not a.queue.single}
         served = [c for c, a in joined.items() if not (a.starved or a.queue.stalled)]
-        lightest = min([shares[c].drive_weight for c in served], default=math.inf)
+        lightest = min([allotments[c].drive_weight for c in served], default=math.inf)
         loads = self._outlook.loads
         lowest = min([loads[c].priority for c in served], default=math.inf)
         self.batches = {
@@ -51,20 +51,20 @@ class Overtaking:
             campaign: self._since.get(campaign, booked_bytes)
             for campaign, account in joined.items()
             if account.starved and account.reserve
-            if shares[campaign].drive_weight > lightest or loads[campaign].priority > lowest
+            if allotments[campaign].drive_weight > lightest or loads[campaign].priority > lowest
         }
         for campaign, since_bytes in self._since.items():
-            waited = booked_bytes - since_bytes > PATIENCE_SHARE * buffer_bytes
+            waited = booked_bytes - since_bytes > PATIENCE_FRACTION * buffer_bytes
             if waited and campaign not in self.batches:
                 self._since[campaign] = booked_bytes
                 tasks, left_bytes = starter.next_in_turn(campaign)
                 taken_bytes = sum([batch.stakes_bytes for batch in self.batches.values()])
                 if len(tasks) and left_bytes <= max(stakes_bytes - taken_bytes, 0):
                     self.batches[campaign] = Batch(tasks[::-1].tolist(), left_bytes)
-        self._lane_bytes = LANE_SHARE * buffer_bytes / max(len(self.batches), 1)
+        self._lane_bytes = LANE_FRACTION * buffer_bytes / max(len(self.batches), 1)
 
     def start(
-        self, starter: Starter, gates: Gates, headroom_bytes: float, coming_bytes: float
+        self, starter: Starter, filters: Filters, headroom_bytes: float, coming_bytes: float
     ) -> None:
         """The guard is sure to grant `headroom_bytes` now, and about `coming_bytes` once the tasks
         that have started are done. If keeping room has stopped everything, that was wrong.
@@ -81,7 +81,7 @@ class Overtaking:
                     if 2 * cost_bytes <= coming_bytes:
                         self.kept_bytes = max(self.kept_bytes, cost_bytes)
                     break
-                if starter.start_now(batch.tasks.pop(), gates):
+                if starter.start_now(batch.tasks.pop(), filters):
                     headroom_bytes -= cost_bytes
                 else:
                     batch.tasks.clear()  # the rest might leave more than was reckoned

@@ -34,7 +34,7 @@ from carousel.protocol.commands import CampaignSpec
 from carousel.units import size
 
 REOPENED = {Cause.OWNER: "by the owner", Cause.LATER_SWEEP: "a later sweep has begun"}
-RETRY_SHARE = 1 / 50
+RETRY_FRACTION = 1 / 50
 
 
 class Obstacles(NamedTuple):
@@ -292,8 +292,8 @@ class Replanner:
         now, quiet = self._count_obstacles(), self._admission.quiet
         if not (quiet or (self._admission.frozen and not self._admission.exempt)):
             now = now._replace(used_bytes=self._obstacles.used_bytes)
-        share = 1 if quiet else 1 - RETRY_SHARE
-        return any(left < share * was for left, was in zip(now, self._obstacles, strict=True))
+        fraction = 1 if quiet else 1 - RETRY_FRACTION
+        return any(left < fraction * was for left, was in zip(now, self._obstacles, strict=True))
 
     def _indexed(self, readers: Readers) -> None:
         self.busy = False

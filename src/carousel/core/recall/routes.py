@@ -9,7 +9,7 @@ from carousel.core.plan.demand import Flags, Floats, Ints
 from carousel.core.plan.layout import NEAR_RANKS, spread
 from carousel.core.plan.planner import LEAD, MINOR
 from carousel.core.plan.progress import OWED, Progress
-from carousel.core.recall.gates import Gates
+from carousel.core.recall.filters import Filters
 
 RIPE_TOLLS = 64  # a debt that holds up so many mounts' worth of reading is not worth putting off
 LAST_ROUNDS = 3  # the end is near when each drive has so many of the longest visit's worth to read
@@ -32,8 +32,8 @@ class Route:
 
 
 @dataclass(frozen=True, slots=True)
-class Claim:
-    """A campaign's claim to one more drive. Sets of campaigns are flags by column."""
+class Bid:
+    """A campaign's bid for one more drive. Sets of campaigns are flags by column."""
 
     campaign: int
     fresh: bool  # it may begin new work, and not only pay debts
@@ -65,44 +65,44 @@ class Router:
     def resize(self, room_bytes: float, drives: int) -> None:
         self._room_bytes, self._drives = room_bytes, drives
 
-    def routes(self, claim: Claim, gates: Gates, busy: Flags) -> Iterator[Route]:
+    def routes(self, bid: Bid, filters: Filters, busy: Flags) -> Iterator[Route]:
         """The best first. Debts are put off while there is room, since one mount may then pay
         several, or the sweep come by. Those of a tight front cannot be.
         """
         progress, plan = self._progress, self._plan
         if not progress.debts:
-            if claim.fresh:
-                yield from self._fresh(claim, gates, busy, plan.first_lot[:0])
-                yield from self._alone(claim, gates, busy)
+            if bid.fresh:
+                yield from self._fresh(bid, filters, busy, plan.first_lot[:0])
+                yield from self._alone(bid, filters, busy)
             return
         lots = np.flatnonzero(progress.owed > 0)
-        lots = lots[gates.debt[plan.lot_kind[lots]] & ~busy[plan.lot_cartridge[lots]]]
+        lots = lots[filters.debt[plan.lot_kind[lots]] & ~busy[plan.lot_cartridge[lots]]]
         kind, cartridge = plan.lot_kind[lots], plan.lot_cartridge[lots]
         readers, tight = plan.kinds.readers[kind], self._tight(cartridge)
         soon = plan.rank[cartridge] - self.turn < 2 * (self._drives + NEAR_RANKS)
-        leads, followed = plan.kinds.role[kind] == LEAD, readers @ claim.follows
+        leads, followed = plan.kinds.role[kind] == LEAD, readers @ bid.follows
         is_front = np.zeros(self._count, np.bool_)
         is_front[cartridge[followed & leads & (tight | soon)]] = True
         fronts = np.flatnonzero(is_front)
         errands = ~is_front[cartridge] | (tight & ~leads)
-        if claim.pressed:
-            yield from self._debts(claim, lots[errands & (readers @ claim.helps)], is_front)
-        if claim.fresh:
+        if bid.pressed:
+            yield from self._debts(bid, lots[errands & (readers @ bid.helps)], is_front)
+        if bid.fresh:
             ripe_bytes = RIPE_TOLLS * self._toll_bytes
-            yield from self._debts(claim, lots[errands & followed], is_front, ripe_bytes)
-            yield from self._debts(claim, lots[followed & leads & tight], is_front)
-            yield from self._fresh(claim, gates, busy, fronts)
+            yield from self._debts(bid, lots[errands & followed], is_front, ripe_bytes)
+            yield from self._debts(bid, lots[followed & leads & tight], is_front)
+            yield from self._fresh(bid, filters, busy, fronts)
         if len(roomy := fronts[~self._tight(fronts)]):
-            yield self._visit(claim, int(roomy[plan.rank[roomy].argmin()]), gates)
+            yield self._visit(bid, int(roomy[plan.rank[roomy].argmin()]), filters)
         is_front[cartridge[leads & (tight | soon)]] = True
-        yield from self._debts(claim, lots[readers @ claim.kin], is_front)
-        if claim.fresh:
-            yield from self._alone(claim, gates, busy)
+        yield from self._debts(bid, lots[readers @ bid.kin], is_front)
+        if bid.fresh:
+            yield from self._alone(bid, filters, busy)
 
-    def route(self, cartridge: int, campaign: int, takes: Flags, gates: Gates | None) -> Route:
+    def route(self, cartridge: int, campaign: int, takes: Flags, filters: Filters | None) -> Route:
         progress, lots = self._progress, self._progress.lots_on(cartridge)
         kind = self._plan.lot_kind[lots]
-        passing = takes[kind] & (gates.open_visit[kind] if gates else True)
+        passing = takes[kind] & (filters.open_visit[kind] if filters else True)
         volume = progress.owed[lots] + progress.unread[lots] * passing
         feeds = volume @ self._plan.kinds.readers[kind] / max(volume.sum(), 1)
         return Route(cartridge, campaign, takes, feeds, progress.shelf(cartridge), not takes.any())
@@ -116,12 +116,12 @@ class Router:
             wanted = ~kinds.again | (self._oldest <= self._progress.column[campaign])
         return self.anything & wanted
 
-    def _visit(self, claim: Claim, cartridge: int, gates: Gates | None) -> Route:
-        campaign = claim.campaign
-        route = self.route(cartridge, campaign, self.takes(campaign, None), gates)
-        share = route.feeds[self._progress.column[campaign]]
-        if claim.narrow is not None and share < 1 and share * self._drives < claim.enough:
-            route = self.route(cartridge, campaign, self.takes(campaign, claim.narrow), gates)
+    def _visit(self, bid: Bid, cartridge: int, filters: Filters | None) -> Route:
+        campaign = bid.campaign
+        route = self.route(cartridge, campaign, self.takes(campaign, None), filters)
+        fraction = route.feeds[self._progress.column[campaign]]
+        if bid.narrow is not None and fraction < 1 and fraction * self._drives < bid.enough:
+            route = self.route(cartridge, campaign, self.takes(campaign, bid.narrow), filters)
             route.narrow = True
         return route
 
@@ -135,7 +135,7 @@ class Router:
         return self._plan.starts.whole_bytes[cartridges] > self._room_bytes
 
     def _debts(
-        self, claim: Claim, lots: Ints, is_front: Flags, least_bytes: float = 0
+        self, bid: Bid, lots: Ints, is_front: Flags, least_bytes: float = 0
     ) -> Iterator[Route]:
         """First where a second of a drive frees the most, but age counts for more: a task waits
         for its last input, so a small debt that is always passed over holds up all the rest.
@@ -152,23 +152,23 @@ class Router:
         order = np.argsort(-gain, kind="stable")
         for cartridge in cartridges[order[holds_up[order] >= least_bytes][:MAX_TRIES]].tolist():
             if not is_front[cartridge]:
-                yield self.route(cartridge, claim.campaign, self.nothing, None)
+                yield self.route(cartridge, bid.campaign, self.nothing, None)
                 continue
-            route = self._visit(claim, cartridge, None)
+            route = self._visit(bid, cartridge, None)
             if self.is_tight(cartridge):  # it joins the front where that is
                 leads = plan.kinds.role[plan.lot_kind[plan.lot[route.shelf]]] == LEAD
                 route.cursor = int((leads & (progress.state[route.shelf] == OWED)).argmax())
             yield route
 
-    def _fresh(self, claim: Claim, gates: Gates, busy: Flags, fronts: Ints) -> Iterator[Route]:
+    def _fresh(self, bid: Bid, filters: Filters, busy: Flags, fronts: Ints) -> Iterator[Route]:
         """First where older campaigns are served too, so that second reads wait for any campaign
         that may yet come. Then where least must be left out, and then in the order of the sweep.
         New fronts begin far apart, so that one does not soon run into another's tracks.
         """
         progress, plan = self._progress, self._plan
-        lots = progress.lots_of(progress.column[claim.campaign])
+        lots = progress.lots_of(progress.column[bid.campaign])
         lots = lots[(progress.unread[lots] > 0) & ~busy[plan.lot_cartridge[lots]]]
-        lots = lots[(gates.new_visit & self.anything)[plan.lot_kind[lots]]]
+        lots = lots[(filters.new_visit & self.anything)[plan.lot_kind[lots]]]
         oldest = self._oldest[plan.lot_kind[lots]]
         lots = lots[oldest == oldest.min(initial=len(progress.campaigns))]
         cartridges = np.concatenate([fronts, plan.lot_cartridge[lots]])
@@ -177,13 +177,13 @@ class Router:
         tight = self._tight(cartridges)
         score = np.where(tight, self._spread[cartridges], plan.rank[cartridges] / self._count)
         rounds_bytes = float(progress.unread_by_kind.sum()) / (LAST_ROUNDS * self._drives)
-        gated = not gates.new_visit[progress.unread_by_kind > 0].all()
-        if gated or rounds_bytes <= self._longest_bytes:
-            passing = progress.unread * gates.new_visit[plan.lot_kind]
+        filtered = not filters.new_visit[progress.unread_by_kind > 0].all()
+        if filtered or rounds_bytes <= self._longest_bytes:
+            passing = progress.unread * filters.new_visit[plan.lot_kind]
             volume = np.bincount(plan.lot_cartridge, passing, self._count)[cartridges]
             if not len(fronts) and rounds_bytes <= volume.max():
                 score = -volume  # the longest first, so that the drives end together
-            elif claim.narrow is None:
+            elif bid.narrow is None:
                 whole = np.bincount(plan.lot_cartridge, progress.unread, self._count)[cartridges]
                 quarters_left_out = np.ceil(4 - 4 * volume / np.maximum(whole, 1))
                 score[len(fronts) :] += quarters_left_out[len(fronts) :]
@@ -192,22 +192,22 @@ class Router:
                 return
             cartridge = int(cartridges[best])
             score[cartridges == cartridge] = np.inf
-            if not tight[best] and claim.narrow is None:
+            if not tight[best] and bid.narrow is None:
                 self.turn = int(plan.rank[cartridge])
-            yield self._visit(claim, cartridge, gates)
+            yield self._visit(bid, cartridge, filters)
 
-    def _alone(self, claim: Claim, gates: Gates, busy: Flags) -> Iterator[Route]:
+    def _alone(self, bid: Bid, filters: Filters, busy: Flags) -> Iterator[Route]:
         """A file that is minor to one task may be another's only input. A campaign that has
         nothing else left does not wait for others to fetch those.
         """
         progress, plan = self._progress, self._plan
-        column = progress.column[claim.campaign]
+        column = progress.column[bid.campaign]
         takes = plan.kinds.alone[:, column] & ~self.anything
         if not progress.unread_by_kind @ takes:
             return
         lots = progress.lots_of(column)
-        lots = lots[(takes & gates.new_visit)[plan.lot_kind[lots]]]
+        lots = lots[(takes & filters.new_visit)[plan.lot_kind[lots]]]
         volume = np.bincount(plan.lot_cartridge[lots], progress.unread[lots], self._count) * ~busy
         for cartridge in np.argsort(-volume, kind="stable")[:MAX_TRIES].tolist():
             if volume[cartridge]:
-                yield self.route(cartridge, claim.campaign, takes, gates)
+                yield self.route(cartridge, bid.campaign, takes, filters)

@@ -14,8 +14,10 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.backlog import GOLDEN_RATIO
 
 MAX_SCOUTS = 16  # in one bad spell: in a real outage each is a mount that was made in vain
-SPELL_SHARE = 1 / 8  # of the buffer: for all of them, unless the first is larger
-LEFT_SHARE = 1 / 32  # of the buffer: each leaves so much free beside the reserves, and its own size
+SPELL_FRACTION = 1 / 8  # of the buffer: for all of them, unless the first is larger
+LEFT_FRACTION = (
+    1 / 32
+)  # of the buffer: each leaves so much free beside the reserves, and its own size
 CHOICE = 64  # neighbouring tasks, of which the one with least to read is taken
 
 
@@ -48,7 +50,9 @@ class Scouts:
         cost_bytes, room_bytes = _bytes(files, progress), self._buffer.room_bytes
         kept_bytes = sum([max(a.reserve - a.charge, 0) for a in self._budgets.accounts.values()])
         free_bytes = self._buffer.free_bytes - self._budgets.owed_bytes - kept_bytes
-        return files if free_bytes - cost_bytes >= max(cost_bytes, LEFT_SHARE * room_bytes) else []
+        return (
+            files if free_bytes - cost_bytes >= max(cost_bytes, LEFT_FRACTION * room_bytes) else []
+        )
 
     def _choose(
         self, queue: TaskQueue, spell: _Spell, progress: Progress, closed: frozenset[int]
@@ -66,7 +70,10 @@ class Scouts:
             if costs:
                 task, earlier_bytes = min(costs, key=costs.__getitem__), spell.spent_bytes
                 spell.spent_bytes += costs[task]
-                if not earlier_bytes or spell.spent_bytes <= SPELL_SHARE * self._buffer.room_bytes:
+                if (
+                    not earlier_bytes
+                    or spell.spent_bytes <= SPELL_FRACTION * self._buffer.room_bytes
+                ):
                     return task
                 spell.scouts = MAX_SCOUTS
         return None

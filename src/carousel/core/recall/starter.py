@@ -15,7 +15,7 @@ from carousel.core.plan.certificate import overlap
 from carousel.core.plan.demand import Flags, Floats, Ints, spans
 from carousel.core.plan.planner import Starts
 from carousel.core.plan.progress import DONE, UNREAD, Progress
-from carousel.core.recall.gates import Gates
+from carousel.core.recall.filters import Filters
 from carousel.core.recall.relief import rank_relief
 from carousel.core.tasks.queues import TaskQueues
 
@@ -38,7 +38,7 @@ class Starter:
         self._stride = starts.stride.data
         self._leads, self._size = starts.leads.data, progress.plan.demand.size.data
         self._started: Flags = ~starts.able
-        self._shut: Flags = np.zeros(len(starts.able), np.bool_)  # by these gates, at its turn
+        self._shut: Flags = np.zeros(len(starts.able), np.bool_)  # by these filters, at its turn
         self._started_at = self._started.data
         # By the guard's turn. When room is short, one front then gets it all and sweeps up the
         # others' stakes, where taking them as they come would widen every front at once.
@@ -69,18 +69,18 @@ class Starter:
             if file in self._stakes:
                 self._staked[self._stakes.pop(file)] -= self._size[file]
 
-    def gates_changed(self) -> None:
+    def filters_changed(self) -> None:
         for task in self._barred:
             self._make_due(task)
         self._next |= self._passed
         self._shut = np.zeros(len(self._shut), np.bool_)
         self._barred, self.barred_bytes, self._passed = [], {}, {}
 
-    def start_due(self, gates: Gates, room_bytes: float) -> float:
+    def start_due(self, filters: Filters, room_bytes: float) -> float:
         """Return the room that is left."""
         while self.due:
             task = self.due[0][1]
-            cost_bytes = self._start(task, gates, gates.due_task, room_bytes)
+            cost_bytes = self._start(task, filters, filters.due_task, room_bytes)
             if cost_bytes == NO_ROOM:
                 break
             heapq.heappop(self.due)
@@ -90,13 +90,13 @@ class Starter:
                 room_bytes -= cost_bytes
         return room_bytes
 
-    def start_turns(self, turns: Ints, gates: Gates, room_bytes: float) -> None:
+    def start_turns(self, turns: Ints, filters: Filters, room_bytes: float) -> None:
         """Start the tasks that have these turns in the guard's order."""
         if self._by_turn is None:
             self._by_turn = np.argsort(self._turns)
         tasks = self._by_turn[turns]
         for task in tasks[~(self._started[tasks] | self._shut[tasks])].tolist():
-            cost_bytes = self._start(task, gates, gates.due_task, room_bytes)
+            cost_bytes = self._start(task, filters, filters.due_task, room_bytes)
             if cost_bytes == NO_ROOM:
                 return
             self._shut[task] = cost_bytes == BARRED
@@ -123,18 +123,18 @@ class Starter:
         files = self._inputs[self._offsets[task] : self._offsets[task + 1]]
         return sum([self._size[f] for f in files if self._progress.state_at[f] == UNREAD])
 
-    def start_now(self, task: int, gates: Gates) -> bool:
-        """For a task that has the room. Say whether the gates let it."""
-        return self._start(task, gates, gates.open_visit, np.inf) != BARRED
+    def start_now(self, task: int, filters: Filters) -> bool:
+        """For a task that has the room. Say whether the filters let it."""
+        return self._start(task, filters, filters.open_visit, np.inf) != BARRED
 
     def has_list(self, campaign: int) -> bool:
         return campaign in self._lists and self._next[campaign] < len(self._lists[campaign])
 
-    def start_listed(self, campaign: int, gates: Gates, room_bytes: float) -> bool:
+    def start_listed(self, campaign: int, filters: Filters, room_bytes: float) -> bool:
         """Say whether there is room for more."""
         first = self._next[campaign]
         for task in self._lists[campaign][first : first + MAX_AT_ONCE].tolist():
-            cost_bytes = self._start(task, gates, gates.open_visit, room_bytes)
+            cost_bytes = self._start(task, filters, filters.open_visit, room_bytes)
             if cost_bytes == NO_ROOM:
                 return False
             if cost_bytes == BARRED:
@@ -145,13 +145,13 @@ class Starter:
         return True
 
     def seek_relief(
-        self, gates: Gates, toll_bytes: float, room_bytes: float, batch_bytes: float
+        self, filters: Filters, toll_bytes: float, room_bytes: float, batch_bytes: float
     ) -> None:
         """List the tasks that would free stakes, and for which there will be room. If there are
         none, and none is due, make a batch of the next best due.
         """
         tasks, self.relief = self._with_stakes(), []
-        tasks = tasks[~np.isin(self._starts.campaign[tasks], list(gates.closed))]
+        tasks = tasks[~np.isin(self._starts.campaign[tasks], list(filters.closed))]
         if not len(tasks):
             return
         readers = np.asarray(self._readers)
@@ -164,9 +164,9 @@ class Starter:
                 self._awaited[task] = 0
                 self._make_due(task)
 
-    def relieve(self, gates: Gates, room_bytes: float) -> None:
+    def relieve(self, filters: Filters, room_bytes: float) -> None:
         while self.relief:
-            cost_bytes = self._start(self.relief[-1], gates, gates.due_task, room_bytes)
+            cost_bytes = self._start(self.relief[-1], filters, filters.due_task, room_bytes)
             if cost_bytes == NO_ROOM:
                 return
             self.relief.pop()
@@ -190,7 +190,7 @@ class Starter:
     def _make_due(self, task: int) -> None:
         heapq.heappush(self.due, (self._turns.item(task), task))
 
-    def _start(self, task: int, gates: Gates, passes: Flags, room_bytes: float) -> int:
+    def _start(self, task: int, filters: Filters, passes: Flags, room_bytes: float) -> int:
         """Return the bytes booked, or why not."""
         if self._started_at[task]:
             return 0
@@ -203,7 +203,7 @@ class Starter:
         unread = [file for file, _ in lacking if state[file] == UNREAD]
         cost_bytes = sum([size[file] for file in unread])
         if unread:
-            if queue.id in gates.closed or not all(passes[progress.kind_of(f)] for f in unread):
+            if queue.id in filters.closed or not all(passes[progress.kind_of(f)] for f in unread):
                 return BARRED
             if cost_bytes > room_bytes:
                 return NO_ROOM

@@ -14,7 +14,7 @@ from carousel.core.context import Context
 from carousel.core.interface import Commit, Peer
 from carousel.core.steps.cascade import source_of
 from carousel.core.steps.reader import Reader
-from carousel.core.steps.turnover import NODES_SHARE, Turnover
+from carousel.core.steps.turnover import NODES_FRACTION, Turnover
 from carousel.core.steps.undelivered import Undelivered
 from carousel.core.tasks.attempts import Run
 from carousel.core.tasks.queues import TaskQueues
@@ -151,7 +151,10 @@ class Production:
         families = [[member.id for member in turnover.root.family] for turnover in paced]
         excused = [c.id for t in paced if t.excuse_due for c in t.root.family]
         excused, undelivered = excused + self._undelivered.excused, list(self._undelivered.paced)
-        share, floor = NODES_SHARE / max(len(paced), 1), self._context.catalog.site.restored_floor
+        share, floor = (
+            NODES_FRACTION / max(len(paced), 1),
+            self._context.catalog.site.restored_floor,
+        )
         order = PaceOutputs(families, share, excused, undelivered, floor)
         told = families, undelivered
         for peer in self._context.node_at:

@@ -28,8 +28,8 @@ from carousel.core.tasks.queues import TaskQueues
 
 COPIES = 2
 # Of the room that others leave. As much again is for the step's outputs, and nodes are full at 90%.
-WAITING_SHARE = 0.4
-NODES_SHARE = 0.45  # the same, as each storage node enforces it
+WAITING_FRACTION = 0.4
+NODES_FRACTION = 0.45  # the same, as each storage node enforces it
 # Little is known of the outputs' sizes at first, so few tasks start, and each commit allows more.
 FIRST_TASKS, TASKS_PER_COMMIT = 4, 16
 SCAN_KEYS = 1 << 17
@@ -327,7 +327,7 @@ class Turnover:
         capacity = capacity_bytes(nodes)
         waiting_bytes = waiting * mean_bytes
         others = max(sum([node.output_bytes for node in nodes]) / COPIES - waiting_bytes, 0)
-        room = WAITING_SHARE * (capacity - others) / sharers - waiting_bytes
+        room = WAITING_FRACTION * (capacity - others) / sharers - waiting_bytes
         each_bytes = max(self._largest_bytes or 2 * mean_bytes, mean_bytes, 1)
         most = min(int(room / each_bytes), FIRST_TASKS + TASKS_PER_COMMIT * made)
         return max(most, 0 if waiting else 1)

@@ -19,7 +19,9 @@ from carousel.protocol.worker import Input, Resources, WorkerHello
 
 SLOTS_PER_WAITING = 8  # a worker may hold one waiting attempt for so many slots, and at least one
 DEADLINE_MARGIN = 1.5  # times a task's likely run time: a pilot with less time left does not get it
-FRESH_SHARE = 0.9  # unless the pilot has this much of its life ahead, and so no like one has more
+FRESH_FRACTION = (
+    0.9  # unless the pilot has this much of its life ahead, and so no like one has more
+)
 MAX_GROWTHS = 20
 PATIENCE = 4  # times as long as the slowest that is known, for a task or for a mount and a read
 NOT_STARTED = -math.inf
@@ -302,7 +304,7 @@ class Worker:
 
     def lasts(self, seconds: float, now: float) -> bool:
         """Whether it should be given a task that takes so long, or somewhat longer."""
-        fresh_s = FRESH_SHARE * (self.deadline - self.joined_at)
+        fresh_s = FRESH_FRACTION * (self.deadline - self.joined_at)
         return self.deadline - now >= max(seconds, min(DEADLINE_MARGIN * seconds, fresh_s))
 
     def fitting(self, needs: Resources) -> int:

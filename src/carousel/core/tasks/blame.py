@@ -15,7 +15,7 @@ from carousel.backoff import Backoff
 from carousel.core.catalog import records as r
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
-from carousel.core.tasks.attempts import FRESH_SHARE, NOT_STARTED, Host, Run, TaskQueue
+from carousel.core.tasks.attempts import FRESH_FRACTION, NOT_STARTED, Host, Run, TaskQueue
 from carousel.core.tasks.breaker import Strike
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.retries import Retries
@@ -34,7 +34,7 @@ MAX_PROBE_RUNS = 4
 MAX_BAR_RUNS = 64
 # Or, for probes, to this share of the time that the campaign has been failing. Probes then thin
 # out for ever, and a cure goes unnoticed for little of the time that was lost anyway.
-PROBE_AGE_SHARE = 1 / 64
+PROBE_AGE_FRACTION = 1 / 64
 PATIENCE_RUNS = 4  # how long a host may take to show that it works
 OUTLASTED = "outlasted its worker"  # the cause that `carousel failures` shows
 
@@ -95,7 +95,7 @@ class Blame:
                 most_s = max(
                     MAX_PROBE_RUNS * self._run_s(queue),
                     self._context.durations.probe_pause_s,
-                    PROBE_AGE_SHARE * (now - breaker.tripped_at),
+                    PROBE_AGE_FRACTION * (now - breaker.tripped_at),
                 )
                 breaker.pause_s = Backoff(0, most_s).following(breaker.pause_s)
         for campaign in list(self.doubts):
@@ -203,7 +203,7 @@ class Blame:
             self.workforce.run_again(run)  # most tasks would have been cut short too
             return
         outlasted = self.retries.after_outlasting(run, seconds)
-        whole_life = seconds >= FRESH_SHARE * (worker.deadline - worker.joined_at)
+        whole_life = seconds >= FRESH_FRACTION * (worker.deadline - worker.joined_at)
         if whole_life or outlasted >= SUSPECT_OUTLASTED:
             names = (queue.id, run.task, run.attempt, ended.revision)
             self._failures.append(r.Failure(*names, seconds, worker.host.name, OUTLASTED, ""))

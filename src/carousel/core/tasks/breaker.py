@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 # Of the attempts handed out since the streak began. Failures are often quick, so a streak alone
 # proves nothing while most of those attempts are still running.
-FAILED_SHARE = 2 / 3
+FAILED_FRACTION = 2 / 3
 MAX_STREAK = 100_000
 
 
@@ -46,7 +46,9 @@ class Breaker:
     def convicts(self, assigned: int, tasks: int, hosts: int) -> bool:
         """Whether nearly all of late has failed, for so many tasks and on so many hosts."""
         streak = self.streak
-        if len(streak) < max(tasks, FAILED_SHARE * (assigned - streak[0].serial) if streak else 1):
+        if len(streak) < max(
+            tasks, FAILED_FRACTION * (assigned - streak[0].serial) if streak else 1
+        ):
             return False
         streak = [strike for strike in streak if strike.attempt > self.won]
         firsts = sum(strike.first for strike in streak)

@@ -23,8 +23,8 @@ OUTPUT_COPIES = 2
 PREFETCH_BACKLOG = 1 / 8
 MAX_ASSIGNED_PER_STEP = 2_000
 MAX_RUNS_EXAMINED = 4_096  # the oldest, in one look for stragglers
-DUPLICATE_SHARE = 1 / 50  # of a campaign's running tasks may have a second attempt
-TAIL_DUPLICATE_SHARE = 1 / 4  # or so many, when nothing else is left to start
+DUPLICATE_FRACTION = 1 / 50  # of a campaign's running tasks may have a second attempt
+TAIL_DUPLICATE_FRACTION = 1 / 4  # or so many, when nothing else is left to start
 TAIL_DUPLICATES = 16  # and then at least so many
 
 
@@ -139,9 +139,9 @@ class Dispatcher:
             if run.in_slot and run.started != NOT_STARTED and len(queue.runs[run.task]) == 1
             if now - run.started > OVERDUE_FACTOR * queue.least_s.get(run.task, 0)
         ]
-        most = math.ceil(DUPLICATE_SHARE * len(queue.runs))
+        most = math.ceil(DUPLICATE_FRACTION * len(queue.runs))
         if queue.open_tasks <= len(queue.runs):
-            most = max(int(TAIL_DUPLICATE_SHARE * len(queue.runs)), TAIL_DUPLICATES)
+            most = max(int(TAIL_DUPLICATE_FRACTION * len(queue.runs)), TAIL_DUPLICATES)
         twins = sum(len(queue.runs[t]) > 1 or queue.place_at[t] for t in queue.overdue)
         room = max(most - twins, 0)
         if len(overdue) > room:

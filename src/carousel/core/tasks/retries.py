@@ -14,7 +14,7 @@ from carousel.units import count, duration
 # From the start of a failed attempt to that of the next, the first pause is at least this
 # share of the typical run time. So three retries span half a minute, or
 # about a run time.
-FIRST_PAUSE_RUN_SHARE = 1 / 21
+FIRST_PAUSE_RUN_FRACTION = 1 / 21
 PAUSE_FACTOR = 4
 MAX_PAUSE_FACTOR = 64  # times the first
 FREE_SETBACKS = 2  # a restarting node or worker causes so many; the pauses grow only after them
@@ -96,7 +96,7 @@ class Retries:
     def _pause_s(self, queue: TaskQueue, earlier: int) -> float:
         first_s = max(
             self._context.durations.first_retry_s,
-            FIRST_PAUSE_RUN_SHARE * (queue.times.typical_s or 0),
+            FIRST_PAUSE_RUN_FRACTION * (queue.times.typical_s or 0),
         )
         return Backoff(first_s, MAX_PAUSE_FACTOR * first_s, PAUSE_FACTOR).after(earlier)
 

@@ -13,7 +13,7 @@ REFIT_AFTER = SAMPLES  # new samples, once there are enough
 OVERDUE_DEVIATIONS = 3
 OVERDUE_FACTOR = 2
 LEAST_OVERDUE_FACTOR = 1.5  # times the typical task, however small its own input
-EBB_SHARE = 0.8
+EBB_FRACTION = 0.8
 EBB_RUNS = 16  # after so many run times, fewer running tasks are the new normal
 DEVIATION_PER_MAD = 1.4826
 
@@ -56,7 +56,7 @@ class RunTimes:
         """
         since, before = self._tide
         recent = now - since < EBB_RUNS * (self.typical_s or 0)
-        self._ebbing = running < EBB_SHARE * before and recent
+        self._ebbing = running < EBB_FRACTION * before and recent
         if not self._ebbing and (running >= before or not recent):
             self._tide = (now, running)
 

@@ -14,7 +14,7 @@ from carousel.core.tasks.workforce import Workforce
 from carousel.locality import prefetch
 from carousel.protocol.worker import Assign
 
-QUIET_SHARE = 1 / 4  # of the patience: a worker that has said nothing for so long is polled
+QUIET_FRACTION = 1 / 4  # of the patience: a worker that has said nothing for so long is polled
 # In one round. More would stall the leader just when many workers are trying to reach it.
 MAX_DUPLICATES = 10_000
 
@@ -26,7 +26,7 @@ def review(context: Context, queues: TaskQueues, workforce: Workforce, patience_
         presence = worker.presence
         if worker.polled_at > worker.heard_at:
             context.presences.set_silent(presence, now - worker.polled_at > patience_s, now)
-        elif worker.load and now - worker.heard_at > QUIET_SHARE * patience_s:
+        elif worker.load and now - worker.heard_at > QUIET_FRACTION * patience_s:
             worker.polled_at = now
             if presence.peer is not None:
                 context.send_eager(presence.peer, Assign([]))

@@ -1,4 +1,4 @@
-"""Which other campaigns are in a campaign's way: at the gates, on the drives, and in its pools."""
+"""Which other campaigns are in a campaign's way: in the filters, on the drives and in its pools."""
 
 import numpy as np
 
@@ -6,12 +6,12 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.views.observed import Observed
 
 MAX_RIVALS = 3  # that are named, those with the most first
-LEAST_RIVAL_SHARE = 1 / 10  # of the drives' reading: a campaign with less is not in the way
-FULL_SHARE = 0.85  # of a pool's slots: it is rarely quite full, since files come in bursts
+LEAST_RIVAL_FRACTION = 1 / 10  # of the drives' reading: a campaign with less is not in the way
+FULL_FRACTION = 0.85  # of a pool's slots: it is rarely quite full, since files come in bursts
 
 
-def keepers(of: Observed, queue: TaskQueue) -> set[int]:
-    """The campaigns for whose sake the gates leave some of its files on tape. They may share none
+def blockers(of: Observed, queue: TaskQueue) -> set[int]:
+    """The campaigns for whose sake the filters leave some of its files on tape. They may share none
     with it, and only hold up another campaign that reads those files too.
     """
     course = of.admission.course
@@ -19,7 +19,7 @@ def keepers(of: Observed, queue: TaskQueue) -> set[int]:
         return set()
     progress = course.progress
     left = progress.unread_by_kind + progress.owed_by_kind > 0
-    found = course.gates.keepers(left & course.plan.kinds.readers[:, progress.column[queue.id]])
+    found = course.filters.blockers(left & course.plan.kinds.readers[:, progress.column[queue.id]])
     return {progress.campaigns[column] for column in found.nonzero()[0]}
 
 
@@ -38,7 +38,7 @@ def on_the_drives(of: Observed, queue: TaskQueue) -> tuple[float, list[TaskQueue
     own = feeds[:, [column]]
     parts = np.clip(feeds * apart, feeds - own, 1 - own).mean(axis=0)
     most = np.argsort(-parts, kind="stable")[:MAX_RIVALS]
-    rivals = [progress.campaigns[other] for other in most if parts[other] >= LEAST_RIVAL_SHARE]
+    rivals = [progress.campaigns[other] for other in most if parts[other] >= LEAST_RIVAL_FRACTION]
     return float(own.mean()), [of.queues.all[campaign] for campaign in rivals]
 
 
@@ -52,12 +52,12 @@ def short_of_slots(of: Observed, queue: TaskQueue) -> bool:
     """A campaign that has first call on the drives is fed just what its slots can take. So it may
     have no backlog, though more slots are all that it lacks.
     """
-    budgets, share = of.admission.budgets, of.admission.outlook.shares.get(queue.id)
+    budgets, allotment = of.admission.budgets, of.admission.outlook.allotments.get(queue.id)
     if queue.id in of.queues.waiting and (
         queue.id in budgets.soft or queue.ready_tasks() > len(queue.runs)
     ):
         return True
-    if not (share and share.express and share.appetite < of.drives and queue.runs):
+    if not (allotment and allotment.express and allotment.appetite < of.drives and queue.runs):
         return False
-    rivals = in_its_pools(of, queue) if queue.id in of.queues.waiting or share.critical else []
-    return sum([len(other.runs) for other in (queue, *rivals)]) >= FULL_SHARE * queue.slots
+    rivals = in_its_pools(of, queue) if queue.id in of.queues.waiting or allotment.critical else []
+    return sum([len(other.runs) for other in (queue, *rivals)]) >= FULL_FRACTION * queue.slots

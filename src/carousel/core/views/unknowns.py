@@ -9,8 +9,12 @@ from carousel.core.views.stalls import committed
 from carousel.core.views.why import tape_obstacle
 from carousel.units import duration
 
-RIVAL_SHARE = 1 / 10  # of a campaign's open tasks: a rival with fewer is taken to cost it nothing
-STUCK_SHARE = 1 / 2  # of the buffer: so much cannot be left on disk for a campaign that has stopped
+RIVAL_FRACTION = (
+    1 / 10
+)  # of a campaign's open tasks: a rival with fewer is taken to cost it nothing
+STUCK_FRACTION = (
+    1 / 2
+)  # of the buffer: so much cannot be left on disk for a campaign that has stopped
 
 
 def why_unknown(context: Context, of: Observed, forecaster: Forecaster, queue: TaskQueue) -> str:
@@ -48,12 +52,12 @@ def _others(of: Observed, forecaster: Forecaster, queue: TaskQueue) -> str:
         if other is queue or not other.open_tasks:
             continue
         if not other.stalled:
-            large = other.open_tasks > RIVAL_SHARE * queue.open_tasks
+            large = other.open_tasks > RIVAL_FRACTION * queue.open_tasks
             waits = forecaster.limit(queue.id) == "slots" and other.pools & queue.pools
             if large and waits and other.mean_run_s() is None and not other.runs:
                 return f"it shares its slots with {name}, whose run time is not known yet"
         elif {queue.id, other.id} <= columns.keys() and not other.campaign.spec.may_step_aside:
             shared_bytes = shared[columns[queue.id], columns[other.id]]
-            if shared_bytes > STUCK_SHARE * of.buffer.room_bytes:
+            if shared_bytes > STUCK_FRACTION * of.buffer.room_bytes:
                 return f"it shares files with {name}, which cannot run"
     return ""

@@ -22,7 +22,7 @@ from carousel.units import count, duration, size
 
 MAX_BLOCKERS = 20
 LASTING_RUNS = 4
-HELD_UP_SHARE = 1 / 2
+HELD_UP_FRACTION = 1 / 2
 
 
 def why(context: Context, of: Observed, queue: TaskQueue) -> Why:
@@ -284,7 +284,7 @@ def _by_others(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     admission = of.admission
     if admission.lack is Lack.NOTHING:
         return None
-    indirect = set() if queue.runs else rivals.keepers(of, queue)
+    indirect = set() if queue.runs else rivals.blockers(of, queue)
     blockers = [
         of.queues.all[other]
         for other, since in sorted(admission.over_budget_since.items())
@@ -378,7 +378,7 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
         commands = room.ways_past_limit(context) + room.ways_to_absent_room(context)
         return Why(limit="buffer", message=message, blockers=names, commands=commands)
     message, names = _whose_drives(of, queue)
-    if (share := of.figures.drives_at_work()) < HELD_UP_SHARE:
+    if (share := of.figures.drives_at_work()) < HELD_UP_FRACTION:
         message += (
             f", but reads and mounts lately took only {share:.0%} of their time: the rest went on "
             "seeks, or on waiting for the storage nodes or the leader"

@@ -44,11 +44,11 @@ MAX_TRIES = 4  # stage calls for one read, and downloads of one staged file
 MAX_UNLISTED_POLLS = 10  # a site may take a moment to list a new request; then it has lost it
 MAX_SHUNNED_POLLS = 10  # it has also lost one whose polls it fails, while it answers others
 FULL_POLL_EVERY = 10  # the polls between stop at the oldest request that is still unfinished
-TOP_UP_SHARE = 0.25  # a short request waits until it would add this much to the site's queue
+TOP_UP_FRACTION = 0.25  # a short request waits until it would add this much to the site's queue
 INHERIT_S = 10.0  # from the first leader, until holds from before a restart are given up
 GRACE_POLLS = 2  # after a failure, in which another file may show that the site works
 RETEST_POLLS = 60  # between two tests of a failing site, while refused downloads wait for it
-OVERDUE_SHARE = 1 / 2  # of `staged_bytes`: overdue requests past this are cancelled
+OVERDUE_FRACTION = 1 / 2  # of `staged_bytes`: overdue requests past this are cancelled
 _UNTESTED = (
     ". No other file has been found that is only on tape, so an outage cannot be told from bad "
     "files. If these are bad, abandon their tasks"
@@ -252,7 +252,7 @@ class Gateway:
     def _set_aside(self, visit: Visit) -> None:
         """The requests keep their place in the site's queue, as far as there is room for them."""
         self._turns.overdue_in_a_row += 1
-        room_bytes = OVERDUE_SHARE * self._config.staged_bytes
+        room_bytes = OVERDUE_FRACTION * self._config.staged_bytes
         room_bytes -= sum(other.requested_bytes for other in self._overdue)
         for hold, job in visit.requested.items():
             log.warning("the site is overdue with %s, in request %s", hold.path, hold.request)
@@ -297,7 +297,7 @@ class Gateway:
             if job.path in batch or job.path in self._inherited:
                 break
             batch[job.path], size_bytes = job, size_bytes + job.read.size
-        enough = min(most_files, TOP_UP_SHARE * len(visit.requested))
+        enough = min(most_files, TOP_UP_FRACTION * len(visit.requested))
         completes = 0 < least_bytes <= size_bytes or (
             visit.last and len(batch) == len(visit.waiting)
         )

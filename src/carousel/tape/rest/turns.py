@@ -21,9 +21,9 @@ from carousel.tape.rest.holds import Hold
 
 log = logging.getLogger(__name__)
 
-EARLY_SHARE = 0.9  # of the estimated time to a file, after which polling for it starts
+EARLY_FRACTION = 0.9  # of the estimated time to a file, after which polling for it starts
 QUEUED_POLLS = 4  # between two polls for a visit that waits its turn at the site
-STREAMING_SHARE = 1 / 2  # of `staged_bytes`, while we queue ahead: for the visits being served
+STREAMING_FRACTION = 1 / 2  # of `staged_bytes`, while we queue ahead: for the visits being served
 # These count from twice what a mount and the next file should take.
 PROMPT_POLLS = 3  # after which the site is keeping a visit waiting
 PATIENCE_POLLS = 10  # after which a visit is overdue
@@ -141,7 +141,7 @@ class Turns:
         share_bytes, least_bytes = self._staged_bytes / max(len(seated), 1), 1.0
         most_bytes: float = free_bytes
         if self._ahead:
-            share_bytes *= STREAMING_SHARE
+            share_bytes *= STREAMING_FRACTION
         if self._ahead and not self._is_streaming(visit):
             hungry = [other for other in seated if other.waiting and self._is_streaming(other)]
             most_bytes -= sum(max(share_bytes - other.requested_bytes, 0) for other in hungry)
@@ -153,7 +153,7 @@ class Turns:
         expected_s = next(iter(visit.requested)).size / self._timing.drive_bytes_per_s
         if not visit.files:
             expected_s += self._timing.mount_s
-        early_s = visit.progress_s + EARLY_SHARE * expected_s - self._poll_s
+        early_s = visit.progress_s + EARLY_FRACTION * expected_s - self._poll_s
         polls = QUEUED_POLLS if self._ahead and not self._is_streaming(visit) else 1
         return max(early_s, visit.polled_s + polls * self._poll_s)
 

@@ -7,7 +7,7 @@ const TIMEOUT_MS = 10000;
 const SLOW_MS = 1500;
 const TOKEN_KEY = "carousel-token";
 // The history is asked for again once it is stale by this share of its span: a few pixels.
-const HISTORY_STALE_SHARE = 0.005;
+const HISTORY_STALE_FRACTION = 0.005;
 
 const view = {
   status: null,
@@ -70,7 +70,7 @@ async function fetchFromAny(token) {
 function historyIsStale({ status, history }) {
   if (history.length < 2) return true;
   const last = history.at(-1).at;
-  return status.at - last > HISTORY_STALE_SHARE * (last - history[0].at);
+  return status.at - last > HISTORY_STALE_FRACTION * (last - history[0].at);
 }
 
 function draw() {

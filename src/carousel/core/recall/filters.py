@@ -11,7 +11,7 @@ from carousel.core.plan.progress import Progress
 from carousel.core.recall.budgets import Budgets
 
 
-class Gates:
+class Filters:
     """Each is by kind. `tangled` campaigns have left too much on disk for tasks that cannot start,
     and may now read nothing that any chain of shared inputs links to what is in their way.
     """
@@ -42,12 +42,12 @@ class Gates:
         self.stalled: Flags = kinds.readers @ progress.flags(budgets.stalled)
         self.closed = budgets.hard  # campaigns that may start no task
 
-    def keepers(self, kinds: Flags) -> Flags:
+    def blockers(self, kinds: Flags) -> Flags:
         """By column, the campaigns for whose sake new visits leave out any of these kinds."""
         table, shut = self._kinds, kinds & ~self.new_visit
         wanting = table.readers[shut] & self._wanting
         barred = table.partners[shut] & (wanting @ self._barring.T)
         barred |= table.linked[shut] & ((wanting & self._chained) @ self._barring.T)
         barred |= table.readers[shut] & ~wanting.any(axis=1, keepdims=True)
-        keepers: Flags = barred.any(axis=0) & self._soft
-        return keepers
+        blockers: Flags = barred.any(axis=0) & self._soft
+        return blockers

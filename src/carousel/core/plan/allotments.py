@@ -17,7 +17,7 @@ PRIORITY_FACTOR = 16.0
 MAX_RANK = 64  # steps of priority that are told apart, so that weights stay finite
 # A campaign is critical once its slots need this much of the time that the drives do. It is less
 # than all of it, since run times are only estimates.
-CRITICAL_SHARE = 2 / 3
+CRITICAL_FRACTION = 2 / 3
 CRITICAL_SIZE = 1 / 32  # of all the work: a critical campaign weighs as much as one this short
 # A pool sets the pace once it needs this many times what the drives do, counting a last task that
 # takes so many times the mean.
@@ -30,12 +30,12 @@ DEADLINE_MARGIN = 2  # a campaign goes first while its deadline is within so man
 # mount of those cartridges. The shorter it is, the more it gains. So its share of the work, times
 # the share of the drives' time that those mounts take, may be this much.
 FAVOUR_PRICE = 3e-4
-BACKLOG_SHARE = 1 / 2  # of the room that running tasks leave: the pool for all backlogs
+BACKLOG_FRACTION = 1 / 2  # of the room that running tasks leave: the pool for all backlogs
 # Times what is left of the pool. Past the first, no new visit reads for the campaign. Visits that
 # are under way go on until the second, so that a busy campaign does not cost mounts.
 SOFT_FACTOR, HARD_FACTOR = 1 / 2, 2
-FLOOR_SHARE = 1 / 8  # of the rest of the room: running campaigns split it when the pool is spent
-FED_SHARE = 1 / 4  # of the soft limit: such a backlog keeps a campaign's slots busy
+FLOOR_FRACTION = 1 / 8  # of the rest of the room: running campaigns split it when the pool is spent
+FED_FRACTION = 1 / 4  # of the soft limit: such a backlog keeps a campaign's slots busy
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,7 +46,7 @@ class Load:
     pools: frozenset[str]
     drive_s: float  # of one drive, for its unread files and their mounts
     sweep_s: float  # the same, with all else that its visits read
-    unread_share: float  # of the bytes that its unfinished tasks read
+    unread_fraction: float  # of the bytes that its unfinished tasks read
     slot_s: float  # of one slot; 0 while no run time is known
     buffer_s: float  # the least that it takes if its running tasks have the whole buffer
     run_s: float  # of one task
@@ -64,7 +64,7 @@ def step_load(
 
 
 @dataclass(frozen=True, slots=True)
-class Share:
+class Allotment:
     drive_weight: float
     slot_worth: float  # its weight for slots, beside others of its rank
     appetite: float  # the drives that its slots can keep up with
@@ -109,7 +109,7 @@ class _Crowd:
     least_appetite: float
 
 
-def shares(loads: Sequence[Load], drives: int, drive_s: float) -> list[Share]:
+def allotments(loads: Sequence[Load], drives: int, drive_s: float) -> list[Allotment]:
     """`drive_s` is what one drive would need for all of them together."""
     levels, due = sorted({load.priority for load in loads}), _due(loads, drives)
     appetites, least_s = [_appetite(load) for load in loads], max(1e-6 * drive_s, 1e-9)
@@ -122,7 +122,7 @@ def shares(loads: Sequence[Load], drives: int, drive_s: float) -> list[Share]:
         crowd = crowds[load.pools]
         pool_s = crowd.slot_s / max(load.usual_slots, 1)
         needs_s = max(pool_s, load.buffer_s) + load.run_s
-        critical = appetite < drives and needs_s > CRITICAL_SHARE * drive_s / drives
+        critical = appetite < drives and needs_s > CRITICAL_FRACTION * drive_s / drives
         rank = levels.index(load.priority)
         size_s = load.drive_s if rank or load.favoured else load.sweep_s
         if critical:
@@ -131,12 +131,12 @@ def shares(loads: Sequence[Load], drives: int, drive_s: float) -> list[Share]:
             rank, size_s = len(levels) + len(due) - due.index(number), 0
         worth = _slot_worth(load, crowd, drives, drive_s / drives) if load.slot_s else 1
         weights = _weight(rank) / max(size_s, least_s) ** 2, min(max(worth, 1), PRIORITY_FACTOR)
-        found.append(Share(*weights, appetite, rank > 0, critical, load.favoured))
+        found.append(Allotment(*weights, appetite, rank > 0, critical, load.favoured))
     return found
 
 
 def slot_weights(
-    loads: Mapping[int, Load], shares: Mapping[int, Share], drives: int
+    loads: Mapping[int, Load], allotments: Mapping[int, Allotment], drives: int
 ) -> dict[int, tuple[float, float]]:
     """Each campaign's weight for slots, and the part of it that comes from its priority or its
     deadline. Steps are ranked too, though they have no share of the drives.
@@ -147,48 +147,56 @@ def slot_weights(
         weight = _weight(levels.index(load.priority))
         if number in due:
             weight = _weight(len(levels) - 1) * _haste(load)
-        worth = shares[campaign].slot_worth if campaign in shares else 1
+        worth = allotments[campaign].slot_worth if campaign in allotments else 1
         found[campaign] = weight * worth, weight
     return found
 
 
-def is_hungry(share: Share, supply: Supply) -> bool:
+def is_hungry(allotment: Allotment, supply: Supply) -> bool:
     """With no backlog it wants twice its appetite, so that its slots fill; with enough, nothing."""
-    if supply.crowded or supply.fullness >= 1 or (supply.riders_fed and not share.express):
+    if supply.crowded or supply.fullness >= 1 or (supply.riders_fed and not allotment.express):
         return False
-    return supply.inflow < 2 * share.appetite * (1 - supply.fullness)
+    return supply.inflow < 2 * allotment.appetite * (1 - supply.fullness)
 
 
-def precedence(load: Load, share: Share, supply: Supply) -> tuple[int, float]:
+def precedence(load: Load, allotment: Allotment, supply: Supply) -> tuple[int, float]:
     """The next drive is offered in this order: to the hungry by weight, and then to the others.
     Of those, the longest comes first, since its cartridges are shared least and load slots least.
     Before any comes one whose run time is unknown, since it may prove to be critical.
     """
     if supply.empty and load.slots and not load.run_s:
         return 0, 0
-    if is_hungry(share, supply):
-        return 0, share.served(supply.inflow + 1)
+    if is_hungry(allotment, supply):
+        return 0, allotment.served(supply.inflow + 1)
     if supply.crowded or not load.slots:
         return 3 + (not load.slots), 0
-    return (1, share.served(supply.inflow + 1)) if share.express else (2, -load.drive_s)
+    return (1, allotment.served(supply.inflow + 1)) if allotment.express else (2, -load.drive_s)
 
 
-def goes_narrow(share: Share, supply: Supply) -> bool:
+def goes_narrow(allotment: Allotment, supply: Supply) -> bool:
     """Whether its next visit may leave out other campaigns' files. When the readers that its own
     files bring along have enough, those other files are what keeps the drives busy.
     """
-    return is_hungry(share, supply) and share.express and (share.favoured or not supply.riders_fed)
+    return (
+        is_hungry(allotment, supply)
+        and allotment.express
+        and (allotment.favoured or not supply.riders_fed)
+    )
 
 
-def wants_more(share: Share, supply: Supply) -> bool:
+def wants_more(allotment: Allotment, supply: Supply) -> bool:
     """A backlog is no use beyond what a drive or two can bring, and costs mounts."""
-    most = max(2 * share.appetite, 1)
+    most = max(2 * allotment.appetite, 1)
     return not supply.crowded and (not supply.fullness or supply.inflow < most)
 
 
-def is_pressing(share: Share, supply: Supply) -> bool:
+def is_pressing(allotment: Allotment, supply: Supply) -> bool:
     """Whether its slots run dry, so that it may take a drive from one that is well served."""
-    return goes_narrow(share, supply) and 2 * supply.fullness < 1 and supply.inflow < share.appetite
+    return (
+        goes_narrow(allotment, supply)
+        and 2 * supply.fullness < 1
+        and supply.inflow < allotment.appetite
+    )
 
 
 def favours(
@@ -211,8 +219,8 @@ def backlog_limits(
     """A campaign's soft and hard limits. `backlog_bytes` is that of all campaigns, of which so
     many are `running`, and `room_bytes` is what their running tasks leave.
     """
-    left_bytes = BACKLOG_SHARE * room_bytes - backlog_bytes
-    floor_bytes = FLOOR_SHARE * max(room_bytes - backlog_bytes, 0) / max(running, 1)
+    left_bytes = BACKLOG_FRACTION * room_bytes - backlog_bytes
+    floor_bytes = FLOOR_FRACTION * max(room_bytes - backlog_bytes, 0) / max(running, 1)
     least_bytes = -1 if stalled else floor_bytes
     return max(SOFT_FACTOR * left_bytes, least_bytes), max(
         HARD_FACTOR * left_bytes, 2 * least_bytes
@@ -230,7 +238,7 @@ def _crowd(pools: frozenset[str], by_pools: dict[frozenset[str], list[Load]]) ->
         slot_s=sum([load.slot_s for load in inside]),
         most_slot_s=max([load.slot_s for load in inside], default=0),
         least_run_s=min([load.run_s for load in inside], default=1),
-        most_run_s=max([load.run_s for load in inside if load.unread_share], default=0),
+        most_run_s=max([load.run_s for load in inside if load.unread_fraction], default=0),
         least_appetite=min(filter(None, map(_appetite, rivals)), default=math.inf),
     )
 
@@ -261,7 +269,7 @@ def _alone_s(load: Load) -> float:
 def _appetite(load: Load) -> float:
     if not load.slots:
         return 0
-    alone_s = _alone_s(load) * load.unread_share
+    alone_s = _alone_s(load) * load.unread_fraction
     return load.drive_s / alone_s if alone_s > 0 else math.inf
 
 
