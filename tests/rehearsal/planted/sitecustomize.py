@@ -34,7 +34,7 @@ def no_fencing():
 
     async def store_link(self, entry, frame, head):
         with contextlib.suppress(Unavailable):
-            await self.store.advance(self._claim, self.head, head, frame, entry.blobs, 10)
+            await self.store.advance(self._tenure, self.head, head, frame, entry.blobs, 10)
 
     async def slow_beat(self, *arguments):
         revision = await beat(self, *arguments)
