@@ -16,7 +16,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.core.outputs import deletion
 from carousel.protocol.commands import CampaignSpec, DeleteOutputs, Redo
-from tests.core.harness import Harness
+from tests.support.core import Harness
 
 
 @contextmanager

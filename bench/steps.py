@@ -25,7 +25,7 @@ from carousel.core.tasks.queues import TaskQueues
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol.commands import CampaignSpec, Reading, Redo
 from carousel.protocol.worker import OutputFile, Receipt, Result
-from tests.core.harness import Obliging
+from tests.support.core import Obliging
 
 FILES = [OutputFile("events.root", 1, bytes(32))]
 COMMITS_PER_STEP_INPUTS = 2_500

@@ -46,4 +46,4 @@ Its successor would refuse the result and collect the output, and would later re
 which point the same attempt was valid again. So a floor is raised when claims are *taken up* as well.
 The same reasoning gave each revision of a command a floor: otherwise an attempt of a revision 2 that
 never became durable could be recorded under a different, later revision 2. Both were found by
-reasoning about the early sends, not by a failing run. tests/core/test_commits.py holds the second.
+reasoning about the early sends, not by a failing run. tests/core/tasks/test_commits.py holds the second.

@@ -58,7 +58,7 @@ With a pause there it failed in the same way. It now waits until the process has
 With a pause of 1 s it failed every time. It and its neighbour now wait for that note first, and it passes with the pause. Their assertions are as they were.
 
 `test_an_output_with_one_copy_says_when_it_has_room_for_the_second` failed one run in eight: the upload that was to break off once broke off at both nodes. The second now goes through.
-Two tests in `tests/cli/test_notices.py` gave their campaigns one name, and so failed whenever they shared a cluster.
+Two tests in `tests/cli/test_notify.py` gave their campaigns one name, and so failed whenever they shared a cluster.
 
 In `tests/worker/test_pipelines.py`, scripts slept for 0.3 or 1 s so that their job with `&` would end first. A job that outlives its script is judged otherwise, so with processes paused at random three sound scripts failed,
 and with the sleeps taken out ten did, and one that is expected to fail passed. They now wait until the shell has reaped the job, and passed 776 runs with pauses. Their assertions are as they were.

@@ -621,4 +621,4 @@ campaign's first commit was seen late. A third cause could be reproduced: with a
 its 41 files. The harness now waits for the states that it needs: a staged file before it saves the disk, and a deleted one before it rolls back. A file may also return once
 all campaigns that read it have finished. Two new cases of the test failed before that.
 
-The four newest tests in `tests/scheduler/test_shares.py` all fail on the code before `6ab74a3`, each on its own assertion.
+The four newest tests in `tests/core/plan/test_allotments.py` all fail on the code before `6ab74a3`, each on its own assertion.

@@ -31,7 +31,7 @@ both call. Slots are a weighted fair division at each of at most 300 steps, and 
 prototype had 28 of 31 long campaigns within 10%.
 
 The choice of cartridge, the cutting short of visits and the gates are imitated, not shared: the real ones work
-file by file. If those rules change, `tests/scheduler/test_forecast.py` and the bench are what will notice.
+file by file. If those rules change, `tests/core/forecast/test_forecaster.py` and the bench are what will notice.
 
 ## What each change gained
 
@@ -81,5 +81,5 @@ a tail of one slow task, wait for a drive that the model had given them, or have
 fill the buffer. On a live cluster with four campaigns, one of them a step, forecasts after the last arrival were
 within 2 s of ends at 24 to 62 s.
 
-In miniature (`tests/sim/test_plan.py`), `plan` is 11% early for `urgent` and 13% for `scattered`; both have a bound
+In miniature (`tests/cli/test_plan.py`), `plan` is 11% early for `urgent` and 13% for `scattered`; both have a bound
 of 15%.

@@ -38,7 +38,7 @@ Reading the parser again then found two misreads that the rewriting had missed. 
 quotes became part of the cartridge's name. A header with both `name` and `path` took `path`, though
 that could be a folder; it is now refused.
 
-17,500 randomly damaged files (`CAROUSEL_DAMAGE_ROUNDS=2500 pytest tests/inputs/test_damage.py`) gave
+17,500 randomly damaged files (`CAROUSEL_DAMAGE_ROUNDS=2500 pytest tests/inputs/test_tables_damaged.py`) gave
 no crash, and one refusal that did not name its file: a Rucio listing with only separators in it.
 
 Still undetectable: a size rounded to a plain integer, a last line cut inside its last number, and a

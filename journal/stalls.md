@@ -19,7 +19,7 @@ stays as a check from outside.
 
 **Judge by evidence, and let `why` supply only the words.** Chosen. A campaign advances if it has just
 committed, has an attempt that is not overdue, or waits at something that itself moves. Anything else is
-a stall. `tests/scheduler/test_stalls.py` switches admission off altogether, and drops all tape orders,
+a stall. `tests/core/views/test_stalls.py` switches admission off altogether, and drops all tape orders,
 which `why` knew nothing of: both raise the alarm. The same file checks the other side: three campaigns
 that queue, with tasks of 1 to 2,000 s on 1 or 12 slots, never raise one.
 

@@ -6,7 +6,7 @@ from collections import defaultdict
 from graphlib import TopologicalSorter
 from pathlib import Path
 
-from tests.test_style import ROOT, SOURCE, imported, modules, source_of
+from tests.support.source_tree import ROOT, SOURCE, imported, modules, source_of
 
 CORE = SOURCE / "carousel" / "core"
 # Each imports only from those before it. docs/architecture.md lists them in this order.

@@ -3,29 +3,16 @@
 import asyncio
 from dataclasses import replace
 
-import pytest
-
 from carousel.coordinator import checkpoints
 from carousel.core.catalog import records as r
 from carousel.errors import TooLarge
 from carousel.protocol import commands as c
-from tests.cli.test_step_books import writing
-from tests.cli.test_steps import RUNS, parent, start
-from tests.coordinator.test_callers import campaign
-from tests.coordinator.test_calls import small
-from tests.scheduler.productions import Works
-from tests.scheduler.rig import FILE_BYTES, Site, each, tidy
+from tests.support.expected_failures import known, need
+from tests.support.live_steps import RUNS, parent, start, writing
+from tests.support.productions import Works
+from tests.support.requests import campaign, small
+from tests.support.scheduler import FILE_BYTES, Site, each, tidy
 from tests.tape.test_site_trouble import downloads, scene
-
-
-def known(reason: str):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-def need(condition) -> None:
-    """A scene that cannot be set up fails the test for real."""
-    if not condition:
-        pytest.fail("the scene is not as planned")
 
 
 @known("an absent node's old share counts against a cap that has been lowered")

@@ -1,15 +1,11 @@
 """Limits that keep the code readable, and the core pure."""
 
 import ast
-import os
-from pathlib import Path
 
-ROOT = Path(__file__).parent.parent
-SOURCE = ROOT / "src"
+from tests.support.source_tree import ROOT, SOURCE, imported, modules, source_of
+
 MAX_FUNCTION_LINES = 70
 MAX_MODULE_LINES = 800
-# Unchanged copies of the benchmark's generator and judge.
-COPIES = {ROOT / "bench" / "referee.py", ROOT / "bench" / "workloads.py"}
 IMPURE = {
     "aiohttp", "asyncio", "concurrent", "fcntl", "http", "io", "multiprocessing", "os", "pathlib",
     "secrets", "selectors", "shutil", "signal", "socket", "ssl", "subprocess", "tempfile",
@@ -21,26 +17,6 @@ LAYERS = [
     "locality", "protocol", "core", "inputs", "config", "net", "web", "consensus", "coordinator",
     "storage", "tape", "worker", "client", "site", "sim", "rehearsal", "demo", "cli", "__main__",
 ]  # fmt: skip
-
-
-def modules(*folders: str) -> dict[Path, ast.Module]:
-    paths = [path for folder in folders for path in (ROOT / folder).rglob("*.py")]
-    return {path: ast.parse(path.read_text()) for path in paths if path not in COPIES}
-
-
-def imported(tree: ast.Module) -> set[str]:
-    names = set()
-    for node in ast.walk(tree):
-        if isinstance(node, ast.Import):
-            names.update(alias.name for alias in node.names)
-        elif isinstance(node, ast.ImportFrom):
-            names.update([node.module, *(f"{node.module}.{alias.name}" for alias in node.names)])
-    return names
-
-
-def source_of(name: str) -> Path | None:
-    base = SOURCE / name.replace(".", os.sep)
-    return next((p for p in (base.with_suffix(".py"), base / "__init__.py") if p.exists()), None)
 
 
 def test_no_module_or_function_is_too_long():

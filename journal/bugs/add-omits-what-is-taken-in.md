@@ -8,6 +8,6 @@ it took them in, and the call had no news to give. Nothing was lost.
 **Fix.** The routine look skips its turn while a call holds the inventory's lock, since that call looks next. A round that began before the
 call, and is slow over one of several open campaigns, can still get to a later one first.
 
-**Test.** `tests/coordinator/test_growth_news.py` fails without the fix. It tests the skipping alone.
+**Test.** `tests/coordinator/test_growth.py` fails without the fix. It tests the skipping alone.
 
 **Cost.** A campaign that has rested, or was refused for room, looks again only once no change of the inventory is under way.

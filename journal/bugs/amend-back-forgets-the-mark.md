@@ -8,4 +8,4 @@ A model tester suspected it from the code, and a test on real processes confirme
 
 **Cost.** Whoever removes the folder and then amends back to it has to make and mark it, as the alarms say.
 
-**Test.** `test_a_folder_that_a_campaign_comes_back_to_must_be_the_same`, in `tests/storage/test_destination_folders.py`, fails without the fix.
+**Test.** `test_a_folder_that_a_campaign_comes_back_to_must_be_the_same`, in `tests/storage/export/test_folder.py`, fails without the fix.

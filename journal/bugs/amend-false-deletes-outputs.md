@@ -9,7 +9,7 @@ The parser drops `--`, so the verb could not tell.
 **Fix.** `cli/dashes.py` counts the words after a literal `--`, and refuses a command that has more. `amend`,
 `redo` and `notify add`, which had the same mistake, use it. `amend` now prints the new command.
 
-**Test.** `tests/cli/test_stray_words.py`, `test_a_stray_word_is_refused_and_changes_nothing`. It fails on
+**Test.** `tests/cli/test_dashes.py`, `test_a_stray_word_is_refused_and_changes_nothing`. It fails on
 e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

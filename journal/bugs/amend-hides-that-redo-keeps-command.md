@@ -6,7 +6,7 @@
 
 **Fix.** It is added whenever a command or a priority is given.
 
-**Test.** `tests/cli/test_stray_words.py`, `test_an_amendment_tells_its_command_and_that_redos_keep_theirs`.
+**Test.** `tests/cli/test_dashes.py`, `test_an_amendment_tells_its_command_and_that_redos_keep_theirs`.
 It fails on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

@@ -9,7 +9,7 @@ drained host and a tripped breaker.
 **Fix.** At each hello, all of the worker's attempts that have not started are taken back. A new leader cannot tell
 which were missed, and new settings have no floor to go by.
 
-**Test.** `tests/scheduler/test_claims_and_cap.py`,
+**Test.** `tests/core/buffer/test_copies_cap.py`,
 `test_attempts_that_wait_on_a_worker_between_two_links_are_taken_back`. It fails without the fix. The tester's script
 now holds, with its trigger and without.
 

@@ -8,7 +8,7 @@ destination, with no word.
 **Fix.** Settings and destinations follow the chain of parents (`Campaign.with_its_redos`). An amendment of
 the root still reaches all.
 
-**Test.** `tests/cli/test_trials_and_redos.py`,
+**Test.** `tests/core/campaigns/test_reach.py`,
 `test_an_amendment_of_a_redo_holds_for_its_own_redos_and_no_other`. It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.

@@ -7,7 +7,7 @@
 
 **Fix.** The same.
 
-**Test.** `tests/cli/test_stray_words.py`, `test_a_stray_word_is_refused_and_changes_nothing`. It fails on
+**Test.** `tests/cli/test_dashes.py`, `test_a_stray_word_is_refused_and_changes_nothing`. It fails on
 e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

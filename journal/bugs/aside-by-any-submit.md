@@ -10,7 +10,7 @@ phase.
 `proposals.in_the_way` tries the proof without the stalled campaigns that may stand aside, and then puts back each
 that can stay. Nobody stands aside if that would not help, or if it is enough for healthy campaigns' files to leave.
 
-**Test.** `tests/scheduler/test_claims_and_cap.py`, `test_only_the_campaign_whose_room_is_lacking_stands_aside`. It
+**Test.** `tests/core/buffer/test_copies_cap.py`, `test_only_the_campaign_whose_room_is_lacking_stands_aside`. It
 fails without the fix. The tester's script now holds, with its trigger and without.
 
 **Cost.** One more trial plan for each such campaign, while some campaign is left out.

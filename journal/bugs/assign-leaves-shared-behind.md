@@ -9,8 +9,8 @@ could not steer it.
 supplier is ignored. `assign` of a supplier to anyone else is refused. As a sibling, `cancel` of a step now
 cancels its unfinished supplier.
 
-**Test.** `tests/cli/test_suppliers.py`, `test_a_supplier_belongs_to_whoever_owns_its_step`.
-`tests/cli/test_suppliers.py`, `test_a_supplier_is_cancelled_with_its_step`. It fails on e457525.
+**Test.** `tests/core/steps/test_shared_files.py`, `test_a_supplier_belongs_to_whoever_owns_its_step`.
+`tests/core/steps/test_shared_files.py`, `test_a_supplier_is_cancelled_with_its_step`. It fails on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.
 

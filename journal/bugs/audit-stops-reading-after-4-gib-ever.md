@@ -6,7 +6,7 @@
 
 **Fix.** It is compared with what each node holds now, and the note names the nodes that were not read.
 
-**Test.** In `tests/storage/test_audit.py`, `outputs_that_are_gone_do_not_count_towards_the_limit_for_reading`. The tester's
+**Test.** In `tests/coordinator/test_audit.py`, `outputs_that_are_gone_do_not_count_towards_the_limit_for_reading`. The tester's
 script now holds, with its trigger and without.
 
 **Cost.** The limit is now for each node, so a large cluster's audit may read more, on all nodes at once.

@@ -8,4 +8,4 @@ Found by a model, on the first run of `az://` against anything.
 
 **Fix.** The look has a thread of its own.
 
-**Test.** `tests/storage/test_late_writes.py`, with a stand-in. Small and large files, a repeat, a spoilt copy and a replacement were also run against Azurite.
+**Test.** `tests/storage/export/test_export_late_writes.py`, with a stand-in. Small and large files, a repeat, a spoilt copy and a replacement were also run against Azurite.

@@ -11,7 +11,7 @@ anyway, goes on to the next coordinator.
 
 **What was tried.** Checking each just before it is sent would still be silent for as long as the largest takes.
 
-**Tests.** `tests/coordinator/test_answers.py` and `test_rot.py`.
+**Tests.** `tests/coordinator/test_inquiries_large.py` and `test_rot.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

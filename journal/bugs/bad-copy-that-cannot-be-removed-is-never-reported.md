@@ -10,8 +10,8 @@ ever. `audit` made only a note of a node that did not answer.
 on one file, but for a shortage of descriptors or memory, is a finding about that output alone, in a check, the scrub and a
 collection alike. A node that is up and could not be audited is a problem, and gets more time the more it has to read.
 
-**Test.** In `tests/storage/test_bad_copies.py`, `a_file_that_can_be_neither_read_nor_removed_is_replaced`; in
-`tests/storage/test_audit.py`, `a_node_that_is_up_and_does_not_answer_is_a_problem`. The tester's script now holds, with its
+**Test.** In `tests/core/outputs/test_doubts.py`, `a_file_that_can_be_neither_read_nor_removed_is_replaced`; in
+`tests/coordinator/test_audit.py`, `a_node_that_is_up_and_does_not_answer_is_a_problem`. The tester's script now holds, with its
 trigger and without.
 
 **Cost.** Nothing that we know of.

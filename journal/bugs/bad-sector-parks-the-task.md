@@ -9,7 +9,7 @@ pause longer, and nothing ended that pause early.
 **Fix.** A pause after a failed fetch ends when a copy of one of the task's inputs is staged, or is back with its node.
 The pauses of a failing command are left as they are, or its retries would be used up sooner.
 
-**Tests.** `tests/scheduler/test_replaced_inputs.py`, for an input with one reader and with many. Both fail without the
+**Tests.** `tests/core/tasks/test_retries_of_fetches.py`, for an input with one reader and with many. Both fail without the
 fix.
 
 **Rerun.** The tester's script holds: the campaign ends in 53 s, and in 8 s without the trigger.

@@ -8,7 +8,7 @@ An attempt that it refused meanwhile counts as waiting for room until it ends. I
 
 **Fix.** The lack of room has to last 5 s. Once one has, the area is taken to be too small, and later groups close at once.
 
-**Test.** `tests/scheduler/test_brief_lack_of_room.py`, which failed without the fix.
+**Test.** `tests/core/outputs/test_room_lag.py`, which failed without the fix.
 
 **Rerun.** The control then held in four runs of four, and the script in two of two.
 

@@ -9,7 +9,7 @@ was down lent them its part.
 **Fix.** `Buffer.reserve` and `free_bytes` check the total too, with the copies of nodes that are down and not yet
 written off.
 
-**Test.** `tests/scheduler/test_claims_and_cap.py`,
+**Test.** `tests/core/buffer/test_copies_cap.py`,
 `test_a_limit_is_not_passed_while_a_node_holds_more_than_its_part`. It fails without the fix. The tester's script now
 holds, with its trigger and without.
 

@@ -7,7 +7,7 @@
 **Fix.** It also [counts the outputs](amend-intermediate-deletes-past-outputs.md) whose last claim ends, and
 says how many go for good.
 
-**Test.** In `tests/scheduler/test_intermediates.py`, `giving_up_a_step_counts_the_outputs_that_only_it_kept`. The
+**Test.** In `tests/core/steps/test_removals.py`, `giving_up_a_step_counts_the_outputs_that_only_it_kept`. The
 tester's script holds, with its trigger and without.
 
 **Cost.** A pass over the parent's tasks for each such command.

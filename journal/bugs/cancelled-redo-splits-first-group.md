@@ -6,7 +6,7 @@
 
 **Fix.** The last group of such a dataset waits too, by the same rule. The step is `held`, and `why` names the redo that takes those tasks up.
 
-**Test.** `tests/scheduler/test_first_groups.py`, `a_group_waits_for_what_a_cancelled_redo_has_left`. It fails without the fix.
+**Test.** `tests/core/steps/test_former_first_groups.py`, `a_group_waits_for_what_a_cancelled_redo_has_left`. It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.
 

@@ -8,7 +8,7 @@ half clashed with it. It came with the dissolving of tasks.
 **Fix.** Only an input that was abandoned dissolves a task. Otherwise the task is held as unreadable until its
 inputs come, as in e457525.
 
-**Test.** `tests/scheduler/test_groups_kept.py`, `test_what_a_cancelled_redo_has_left_is_waited_for`. It fails
+**Test.** `tests/core/steps/test_former.py`, `test_what_a_cancelled_redo_has_left_is_waited_for`. It fails
 without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.

@@ -6,7 +6,7 @@
 
 **Fix.** It is spared for each template on its own.
 
-**Test.** `tests/cli/test_redo_leftovers.py`, `an_old_path_loses_a_file_that_the_redo_makes_alike_at_a_new_one`. It fails without the fix.
+**Test.** `tests/cli/test_steering_redo_leftovers.py`, `an_old_path_loses_a_file_that_the_redo_makes_alike_at_a_new_one`. It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.
 

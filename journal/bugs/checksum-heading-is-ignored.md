@@ -7,4 +7,4 @@ A model tester saw it with the reader alone. Recalls were then checked by size o
 **Cost.** A column `cksum` of another kind, with no column for its type, is now refused or fails its recalls, as one called `checksum` always has.
 That made sound files unreadable, so [such a column must now say its kind](cksum-column-taken-for-adler.md).
 
-**Test.** The last two in `tests/inputs/test_places_and_sums.py`.
+**Test.** The last two in `tests/inputs/test_inventory_repacks.py`.

@@ -6,7 +6,7 @@ A model tester found it on real processes, before any release had it. The column
 
 **Fix.** Such a column is read only if its cells or `checksum_type` say Adler-32. Otherwise the table is refused, with the advice to rename the column or delete it.
 
-**Test.** `tests/inputs/test_places_and_sums.py`, `test_a_checksum_of_no_stated_kind_is_neither_guessed_at_nor_dropped`, which failed before. The script can no longer set its scene up: `inventory add` refuses in the client, before anything is sent. Its control holds.
+**Test.** `tests/inputs/test_inventory_repacks.py`, `test_a_checksum_of_no_stated_kind_is_neither_guessed_at_nor_dropped`, which failed before. The script can no longer set its scene up: `inventory add` refuses in the client, before anything is sent. Its control holds.
 
 **Cost.** A site whose `cksum` is an Adler-32 must rename the column.
 

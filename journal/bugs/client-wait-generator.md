@@ -6,6 +6,6 @@ A model tester found it on real processes. `client.wait(c.name for c in ...)` ga
 
 **Fix.** They are copied to a list. `retire_files`, the only other call that takes several names, did that already.
 
-**Test.** `tests/coordinator/test_python_client.py`, `test_names_from_a_generator_are_waited_for`, fails without it. The script holds, with its trigger and without.
+**Test.** `tests/client/test_blocking.py`, `test_names_from_a_generator_are_waited_for`, fails without it. The script holds, with its trigger and without.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Fix.** It is grown where it is read.
 
-**Test.** In `tests/scheduler/test_step_backlogs.py`, `an_open_parent_may_be_closed_while_its_step_is_far_behind`.
+**Test.** In `tests/core/steps/test_feeder.py`, `an_open_parent_may_be_closed_while_its_step_is_far_behind`.
 The tester's script holds, with its trigger and without.
 
 **Cost.** None.

@@ -10,4 +10,4 @@ A model tester suspected it from the code. It showed on real processes that had 
 
 **Cost.** At a folder that is closed as a whole, each try makes up to 200 calls that fail, and not four.
 
-**Tests.** `test_a_closed_subfolder_holds_up_no_other_output_of_the_order` in `tests/storage/test_doubtful_answers.py`, and `tests/trials/test_closed_paths.py`. Each fails without its change.
+**Tests.** `test_a_closed_subfolder_holds_up_no_other_output_of_the_order` in `tests/storage/export/test_bucket_doubts.py`, and `tests/trials/test_closed_paths.py`. Each fails without its change.

@@ -8,7 +8,7 @@ assumed to have two good copies, and the later write-off changed nothing that wo
 
 **Fix.** A receipt from a node that has been absent for the grace is stale, and the worker stores again elsewhere.
 
-**Test.** In `tests/storage/test_repair_orders.py`, `a_receipt_from_a_node_that_is_given_up_is_stale`. The tester's script then
+**Test.** In `tests/core/outputs/test_repair.py`, `a_receipt_from_a_node_that_is_given_up_is_stale`. The tester's script then
 held, with its trigger and without.
 
 **Cost.** Nothing that we know of.

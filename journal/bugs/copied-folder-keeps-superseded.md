@@ -10,7 +10,7 @@
 
 **What was weighed, and not built.** The nodes could compare inodes, but two mounts of one share can differ in those, and a wrong guess removes the only copy of an output. Refusing the output would hold a redo beside a true link for good.
 
-**Tests.** In `tests/storage/test_destination_folders.py`, that of the alarm fails without it, and that of the removal is expected to fail.
+**Tests.** In `tests/storage/export/test_folder.py`, that of the alarm fails without it, and that of the removal is expected to fail.
 
 [The folders' names](redo-removes-file-behind-a-link.md) do not settle it either. After `mv two one`, the other campaign's only files are in the redo's folder, and the catalog has just what it has after `cp -a one two`:
 one mark, and two names. So nothing that the leader knows can allow the removal.

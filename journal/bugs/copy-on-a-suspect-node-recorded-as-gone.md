@@ -6,6 +6,6 @@ A seeded trial found it, in 1 of 200 seeds with nodes that stop a second after t
 
 **Fix.** A new leader takes no list until each node that it could not ask is back or written off.
 
-**Test.** `tests/scheduler/test_last_copies.py`, `test_no_copy_is_recorded_as_gone_while_a_node_that_may_have_got_it_is_away`. It fails without the fix. The seed passes.
+**Test.** `tests/core/buffer/test_copies_last.py`, `test_no_copy_is_recorded_as_gone_while_a_node_that_may_have_got_it_is_away`. It fails without the fix. The seed passes.
 
 **Cost.** The list can be up to `storage_grace_s` later.

@@ -9,4 +9,4 @@ Comparing the estimates alone was rejected: one corrected size shifts every late
 
 **Cost.** 8 or 16 bytes a file in stored tables. An entry from an earlier release has no order, so `correct` takes any other estimate for a new place, which errs towards redoing. Adding the old listing once more records the orders, and counts as moves.
 
-**Test.** `tests/inputs/test_places_and_sums.py`. The scripts hold, with their triggers and without.
+**Test.** `tests/inputs/test_inventory_repacks.py`. The scripts hold, with their triggers and without.

@@ -8,4 +8,4 @@ A model tester found it on real processes: the command's repeat exited 0, and 99
 The suggested fix, a fresh later sweep, would have made the tasks wait for every other campaign's sweep.
 **Cost.** A new leader makes one pass over the inputs of each campaign with deferred tasks, if the inventory was ever corrected.
 
-**Test.** `tests/scheduler/test_later_corrections.py`, `test_the_next_leader_lets_in_the_tasks_that_a_correction_deferred`. The script holds, with its trigger and without.
+**Test.** `tests/core/campaigns/test_corrections_of_staged_files.py`, `test_the_next_leader_lets_in_the_tasks_that_a_correction_deferred`. The script holds, with its trigger and without.

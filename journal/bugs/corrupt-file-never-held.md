@@ -9,6 +9,6 @@
 
 **Fix.** A copy that came wrong is judged whether or not its read is taken back. And the leader remembers a file that it has given up while a read is on order: it holds the tasks if that copy is lost too, and forgets the matter if it is staged.
 
-**Tests.** `tests/tape/test_wrong_bytes.py` and `tests/scheduler/test_late_verdicts.py`. The tape tests' stand-in for the leader takes nothing back by itself, which is why none showed this.
+**Tests.** `tests/tape/test_wrong_bytes.py` and `tests/core/recall/test_media.py`. The tape tests' stand-in for the leader takes nothing back by itself, which is why none showed this.
 
 **Cost.** A bad file is staged more than three times, since it is ordered again while verdicts are on their way: six times in the tester's script.

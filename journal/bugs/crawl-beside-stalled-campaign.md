@@ -19,7 +19,7 @@ campaigns whose every remaining file waited for the stalled one. The newcomers h
 
 *Fix.* Others may use such a campaign's reserve until it can read again. It still counts when windows are set, and when it is judged whether the stalled campaign's files all fit. Otherwise the stalled one would have got the room.
 
-**Tests.** The last two in `tests/scheduler/test_bystanders.py`. Each failed without its fix.
+**Tests.** The last two in `tests/core/recall/test_filters.py`. Each failed without its fix.
 
 **Reruns.** The whole of `stalls` on seed 2704, with the first fix alone, broke `delays_only_the_linked` once, in those 27 s, and kept every other check. With both, on a quieter machine, the newcomers of its first two scenes took about 13 s and 20 s, and never stood still. That run was stopped there, unjudged, and `pause` was not run again.
 In virtual time the newcomers of one seed took 120 s before and 8 s after, and those of another 32 s and 7 s.
@@ -37,6 +37,6 @@ In virtual time, with drives that do not linger, the two newcomers took:
 | likewise, with orders three times as large | 122 |
 
 The step from 50 to 95 follows from the cap, since nothing is evicted. The rest is the price of not handing a newcomer all that is left before it has shown that it can finish a task; with long tasks it is a factor of 2.3.
-It was left. `test_a_newcomer_beside_a_stalled_campaign_is_as_fast_as_in_the_room_that_is_left`, in `tests/scheduler/test_open_bugs.py`, is expected to fail.
+It was left. `test_a_newcomer_beside_a_stalled_campaign_is_as_fast_as_in_the_room_that_is_left`, in `tests/core/test_scheduler_known_issues.py`, is expected to fail.
 
 Even those 50 s keep only 3.9 slots busy, where the check asks for 4. So `pause` can break `delays_only_the_linked` with no stall to blame. The check was not changed.

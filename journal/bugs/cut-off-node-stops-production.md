@@ -6,7 +6,7 @@
 
 **Fix.** A node is waited for only during its grace, as for repairs.
 
-**Test.** `tests/scheduler/test_first_groups.py`, `a_node_that_is_cut_off_from_its_callers_is_waited_for_only_during_its_grace`. It fails without the fix.
+**Test.** `tests/core/steps/test_former_first_groups.py`, `a_node_that_is_cut_off_from_its_callers_is_waited_for_only_during_its_grace`. It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.
 

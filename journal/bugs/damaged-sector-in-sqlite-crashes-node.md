@@ -9,7 +9,7 @@
 [one failed read of the database](passing-read-error-sets-all-outputs-aside.md). A pending file that cannot be settled no
 longer ends a start either.
 
-**Test.** In `tests/storage/test_bad_copies.py`, `a_zeroed_sector_on_each_holder_loses_no_output_that_one_can_read`. The tester's
+**Test.** In `tests/core/outputs/test_doubts.py`, `a_zeroed_sector_on_each_holder_loses_no_output_that_one_can_read`. The tester's
 script now holds, with its trigger and without.
 
 **Cost.** Nothing that we know of.

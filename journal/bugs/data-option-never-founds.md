@@ -9,7 +9,7 @@ Found by a model tester.
 **Fix.** `coordinator --data` moves it. A disk that is mounted over it hides it from any program, so the manual and the
 message now say to move it first.
 
-**Tests.** `tests/site/test_operators_files.py`.
+**Tests.** `tests/site/test_local.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

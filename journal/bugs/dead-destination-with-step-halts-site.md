@@ -9,7 +9,7 @@ an output once it has been read.
 **Fix.** Both limits apply. The alarm for a campaign that is held back so also advised more workers, and now names the
 destination.
 
-**Test.** In `tests/scheduler/test_output_room.py`, `a_campaign_whose_destination_takes_nothing_keeps_to_its_part_of_the_area`.
+**Test.** In `tests/core/outputs/test_room.py`, `a_campaign_whose_destination_takes_nothing_keeps_to_its_part_of_the_area`.
 The tester's script now holds, with its trigger and without.
 
 **Cost.** Nothing that we know of.

@@ -7,7 +7,7 @@ that another node may be taken down.
 
 **Fix.** Every node that does not answer is doubted. A doubt gives nothing up. The nodes still show as `up` for that time.
 
-**Test.** In `tests/storage/test_repair_orders.py`, `outputs_count_as_degraded_when_most_nodes_fall_silent`. The tester's script
+**Test.** In `tests/core/outputs/test_repair.py`, `outputs_count_as_degraded_when_most_nodes_fall_silent`. The tester's script
 now holds, with its trigger and without.
 
 **Cost.** Nothing that we know of.

@@ -7,7 +7,7 @@
 **Fix.** `account._delivered` counts only outputs that stand, and leaves out those of a withdrawn revision. The stored count is
 as it was: routes use it to tell whether a folder has been delivered to.
 
-**Test.** `tests/cli/test_redo_review.py`, `test_superseded_outputs_do_not_count_as_delivered`. It fails without the fix.
+**Test.** `tests/cli/test_steering_redo_review.py`, `test_superseded_outputs_do_not_count_as_delivered`. It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.
 

@@ -9,8 +9,8 @@
 standing output shares is spared. It is sent once the output has been [replaced](redo-overwrites-last-sound-copy.md)
 and its heirs, if any, are delivered. Until it is answered the step is `delivering`. What is due follows from the catalog, so any leader goes on.
 
-**Tests.** `tests/cli/test_step_books.py`, `a_superseded_file_with_no_successor_leaves_the_destination`, which fails
-without the fix, and `tests/cli/test_removal_orders.py`, on real processes with an outage and a restart.
+**Tests.** `tests/cli/test_campaigns_step_books.py`, `a_superseded_file_with_no_successor_leaves_the_destination`, which fails
+without the fix, and `tests/core/outputs/test_parcels.py`, on real processes with an outage and a restart.
 
 **Cost.** One field in a message. Such a step ends about a second later.
 

@@ -8,7 +8,7 @@ copy it has.
 
 **Fix.** For each staying node, the outputs that it shares with the draining ones must also fit on the rest.
 
-**Test.** In `tests/scheduler/test_output_room.py`, `a_drain_is_refused_if_its_outputs_would_fill_the_other_nodes`. The tester's
+**Test.** In `tests/core/outputs/test_room.py`, `a_drain_is_refused_if_its_outputs_would_fill_the_other_nodes`. The tester's
 script now holds, with its trigger and without.
 
 **Cost.** A look through all tasks, unless the drain plainly fits.

@@ -8,7 +8,7 @@ accepted though the others were full, which [stops all dispatch](drain-fills-the
 **Fix.** An unheard node that stays counts as having no room. If the outputs do not fit without it, the refusal names it. For an unheard
 node that leaves, the catalog's estimate is used.
 
-**Test.** In `tests/scheduler/test_output_room.py`, `a_drain_is_checked_for_room_though_a_new_leader_has_not_heard_a_node`.
+**Test.** In `tests/core/outputs/test_room.py`, `a_drain_is_checked_for_room_though_a_new_leader_has_not_heard_a_node`.
 
 **Cost.** A drain that needs an unheard node's room must be given again once that node is heard.
 

@@ -9,7 +9,7 @@ stored, so the leader counted them and collected the old ones.
 **Fix.** No good copy of a kept output is collected any more ([a drain removes nothing](r01-drain-removes-last-copy.md)). For
 the same gap with a copy that goes bad, a node leaves such copies out of its answer at the moment that it sends it.
 
-**Test.** In `tests/storage/test_repair_orders.py`, `a_target_that_is_drained_and_undrained_in_mid_order_keeps_its_copies` and
+**Test.** In `tests/core/outputs/test_repair.py`, `a_target_that_is_drained_and_undrained_in_mid_order_keeps_its_copies` and
 `a_copy_that_goes_bad_before_its_order_ends_is_not_called_stored`. The tester's script now holds, with its trigger and without.
 
 **Cost.** Nothing that we know of.

@@ -7,4 +7,4 @@ again for an hour, the node stays `draining`, and no alarm names it. Nothing is 
 
 **Tried.** Nothing. It needs a new kind of alarm, and a rule for when moves have failed for long enough.
 
-**Test.** In `tests/scheduler/test_moves.py`, `an_alarm_names_a_draining_node_whose_shared_input_no_other_can_fsync` is expected to fail.
+**Test.** In `tests/core/buffer/test_moves.py`, `an_alarm_names_a_draining_node_whose_shared_input_no_other_can_fsync` is expected to fail.

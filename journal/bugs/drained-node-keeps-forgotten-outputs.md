@@ -8,7 +8,7 @@ backup turned up. 10 of its 60 outputs were lost.
 **Fix.** A node stays `draining` until a listing shows no forgotten output, or the operator gives them up with `node tidy`. The alarm
 `outputs_forgotten` names both ways. They are not moved, since the catalog has nowhere to record their holders.
 
-**Test.** `tests/storage/test_restored_drain.py`, which failed without the fix.
+**Test.** `tests/core/outputs/test_reconcile_drains.py`, which failed without the fix.
 
 **Rerun.** The script can no longer set its scene up, since the node never says `drained`. Its control holds.
 

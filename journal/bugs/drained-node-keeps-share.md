@@ -6,6 +6,6 @@ A model tester found it on real processes. A script stopped the node as soon as 
 
 **Fix.** It also waits for the share. The manual's recipe for retiring a node now ends with `node destroyed`, without which its alarm stays.
 
-**Test.** `tests/cli/test_machines.py`, `test_a_node_is_drained_only_once_it_has_given_back_its_share`, fails without it. The script holds, with its trigger and without.
+**Test.** `tests/cli/test_nodes.py`, `test_a_node_is_drained_only_once_it_has_given_back_its_share`, fails without it. The script holds, with its trigger and without.
 
 **Cost.** A drain ends up to 6 s later.

@@ -8,7 +8,7 @@ asked, so they were always left.
 
 **Fix.** The directory says which nodes drain, and they are not counted.
 
-**Test.** In `tests/storage/test_no_room.py`, `an_output_that_only_draining_nodes_could_take_fails`. The tester's script now
+**Test.** In `tests/storage/test_space.py`, `an_output_that_only_draining_nodes_could_take_fails`. The tester's script now
 holds, with its trigger and without.
 
 **Cost.** Nothing that we know of.

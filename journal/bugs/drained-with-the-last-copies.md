@@ -7,7 +7,7 @@ A node with nothing else was `drained` at once, which is the operator's sign tha
 
 **Fix.** No drain ends while an output has a holder that has not been checked since the restore, and is not written off. Nor does one while some output has no good copy and the node's spares are still being looked through.
 
-**Test.** `tests/storage/test_restored_drain.py`, which failed without the fix. Its first version had its drain refused, for lack of other nodes, and now asserts that the node is draining.
+**Test.** `tests/core/outputs/test_reconcile_drains.py`, which failed without the fix. Its first version had its drain refused, for lack of other nodes, and now asserts that the node is draining.
 
 **Rerun.** On real processes, with eight nodes and two of the backup's holders drained and stopped, a node with only spares showed `drained`. Now it stays `draining` until they are written off, and then ends with nothing lost or degraded.
 With the holders up it is `drained` at once.

@@ -8,7 +8,7 @@ not.
 **Fix.** `amend` refuses `--drop` and `--intermediate` for a supplier. Delivery never drops a supplier's
 outputs, which covers settings that are stored.
 
-**Test.** `tests/cli/test_suppliers.py`, `test_a_supplier_only_copies`. It fails on e457525.
+**Test.** `tests/core/steps/test_shared_files.py`, `test_a_supplier_only_copies`. It fails on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.
 

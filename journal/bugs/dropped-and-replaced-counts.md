@@ -17,7 +17,7 @@ Trying this showed [another bug](new-leader-never-seeks.md).
 - Some redo has been given since, but not every forgotten one. Nothing tells the two apart. To look then as well would call each file lost that its owner has moved on, for an owner who did just as the manual says.
 - The destination has been removed, or has had another place or path. Nothing says where each output went.
 
-**Tests.** In `tests/coordinator/test_forgotten_redos.py`. `of_the_dropped_outputs_just_those_that_a_forgotten_redo_replaced_are_lost` runs a real cluster, and `wait` exits with 0 there without the fix.
+**Tests.** In `tests/coordinator/test_superseding_restored.py`. `of_the_dropped_outputs_just_those_that_a_forgotten_redo_replaced_are_lost` runs a real cluster, and `wait` exits with 0 there without the fix.
 `nor_do_those_count_as_delivered` is expected to fail. The tester's script holds, with its trigger and without.
 
 **Cost.** Such a `resume` reads back all dropped outputs, even for a redo of one task. Until they are found, they count as lost, with the alarm. Files that a consumer has moved on stay lost until they are put back and the campaign is given `retry`.

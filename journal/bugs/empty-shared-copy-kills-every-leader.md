@@ -6,8 +6,8 @@
 
 **Fix.** The same.
 
-**Test.** `tests/cli/test_suppliers.py`, `test_a_copy_that_leaves_no_file_holds_the_step_until_it_is_redone`.
-`tests/cli/test_suppliers.py`, `test_a_supplier_only_copies`. It fails on e457525.
+**Test.** `tests/core/steps/test_shared_files.py`, `test_a_copy_that_leaves_no_file_holds_the_step_until_it_is_redone`.
+`tests/core/steps/test_shared_files.py`, `test_a_supplier_only_copies`. It fails on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.
 

@@ -6,7 +6,7 @@
 
 **Fix.** With no bytes, the share is 1.
 
-**Test.** `tests/scheduler/test_stored_redos.py`, `test_status_answers_while_tasks_share_one_empty_file`. It
+**Test.** `tests/core/campaigns/test_redo_stored.py`, `test_status_answers_while_tasks_share_one_empty_file`. It
 fails on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

@@ -11,8 +11,8 @@ as a missing copy: the step is `held`, and `why` names the redo. So a catalog th
 and can be mended. `amend` and `redo` refuse another command for a supplier, and its redo always runs the
 standard one.
 
-**Test.** `tests/cli/test_suppliers.py`, `test_a_copy_that_leaves_no_file_holds_the_step_until_it_is_redone`.
-`tests/cli/test_suppliers.py`, `test_a_supplier_only_copies`. It fails on e457525.
+**Test.** `tests/core/steps/test_shared_files.py`, `test_a_copy_that_leaves_no_file_holds_the_step_until_it_is_redone`.
+`tests/core/steps/test_shared_files.py`, `test_a_supplier_only_copies`. It fails on e457525.
 
 **Rerun.** The script holds, and so does its control; the amendment is now refused. A cluster that e457525 had
 left in this state was also started with the new program: the step was held, and ended after the redo that

@@ -14,10 +14,10 @@ A model tester found it on real processes, in three forms. All follow from [the 
 And a move went to the emptiest node every time, so one that passed its probes and failed every such fsync kept the drain waiting. It now goes to the one that has failed least (`test_a_move_passes_over_a_node_that_can_fsync_no_copy`).
 
 **The fix made two bugs.** At first the node removed the copy itself. A second model tester made its folder read-only: the copy was no longer served, the leader never heard of an unlink, and every reader failed beside a good spare.
-It also lost the spare's disk during a slow fsync, and the node removed the last copy. Only the leader may judge a delete, as everywhere else. `tests/scheduler/test_moves.py` has both cases.
+It also lost the spare's disk during a slow fsync, and the node removed the last copy. Only the leader may judge a delete, as everywhere else. `tests/core/buffer/test_moves.py` has both cases.
 The first cure gave the copy up as a read that had not ended, which a node keeps if it is whole. Its tests passed, and only the rerun of the first script showed that the copy stayed.
 A third model tester then failed the folder's fsync. Copies were neither confirmed nor refused, and the leader asks only once, so the drain waited. They are now refused too (`test_a_copy_whose_folder_cannot_be_fsynced_is_refused_too`).
 
-**Tests.** In `tests/storage/test_hand_over.py`, the tests of a failed fsync and of a restart. `tests/scheduler/test_moves.py` has the pace. Each failed without its fix. The three scripts hold, and so do their controls.
+**Tests.** In `tests/storage/test_buffer_moves.py`, the tests of a failed fsync and of a restart. `tests/core/buffer/test_moves.py` has the pace. Each failed without its fix. The three scripts hold, and so do their controls.
 
 **Cost.** A restart reads small copies from the disk, as after a reboot. If the spare is lost just as the other copy is removed, the file is recalled.

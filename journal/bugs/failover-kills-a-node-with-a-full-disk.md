@@ -9,7 +9,7 @@ did a tape service's.
 **Fix.** The epoch is written in place. If even that fails, the node follows the leader all the same, and tries again each second.
 For a start on a full disk, where SQLite needs a few blocks, the node gives up its [ballast](full-disk-cannot-be-emptied.md).
 
-**Test.** In `tests/storage/test_no_room.py`, `a_node_that_cannot_make_a_file_follows_a_new_leader`. The tester's script now
+**Test.** In `tests/storage/test_space.py`, `a_node_that_cannot_make_a_file_follows_a_new_leader`. The tester's script now
 holds, with its trigger and without.
 
 **Cost.** A node that restarts before its disk has taken the write has forgotten that epoch, like one with a new disk.

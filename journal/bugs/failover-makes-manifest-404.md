@@ -8,7 +8,7 @@ Found by a model tester.
 
 **Fix.** Only what was uploaded is removed.
 
-**Tests.** `tests/coordinator/test_answers.py`.
+**Tests.** `tests/coordinator/test_inquiries_large.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

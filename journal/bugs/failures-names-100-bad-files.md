@@ -6,6 +6,6 @@ Left by an earlier fix, and shown by a model in a test.
 
 **Fix.** A campaign keeps 10,000. Past that the earliest hundred are counted together, so that the search for them is not made for each record.
 
-**Test.** `tests/coordinator/test_sizes.py`.
+**Test.** `tests/coordinator/test_checkpoints.py`.
 
 **Cost.** Some megabytes in each checkpoint, for a campaign with that many. A bound stays, since these facts are written whole. The manifest lists every held task.

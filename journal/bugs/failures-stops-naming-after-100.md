@@ -8,7 +8,7 @@
 **Fix.** The one that failed longest ago gives way. A host's count comes from the ledger, so its rate is right
 if it comes back.
 
-**Test.** `tests/scheduler/test_stored_redos.py`,
+**Test.** `tests/core/campaigns/test_redo_stored.py`,
 `test_the_latest_failures_are_named_however_many_came_before`. It fails on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

@@ -7,7 +7,7 @@ A model tester found it on real processes. With one clock 30 minutes ahead, the 
 **Fix.** Decisions from before the term are ignored. The later sweep, which compared such times too, goes by the
 campaigns' ids.
 
-**Test.** `tests/scheduler/test_hangs.py`, `test_a_clock_that_was_ahead_does_not_hide_a_stall_from_the_next_leader`.
+**Test.** `tests/core/test_scheduler_isolation.py`, `test_a_clock_that_was_ahead_does_not_hide_a_stall_from_the_next_leader`.
 It fails without the fix. The tester's script now holds, with its trigger and without.
 
 **Cost.** None.

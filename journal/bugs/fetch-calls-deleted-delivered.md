@@ -8,6 +8,6 @@ Found by a model tester, in plain use. 0.2.0 has it too.
 
 **Fix.** It goes by the manifest's `delivered`. The others are counted as `deleted`, and are said to be. Neither kind stops `--fetch --delete`, as before.
 
-**Tests.** `test_a_deleted_output_is_called_delivered_only_if_it_was`, in `tests/cli/test_fetching.py`, failed without the fix. The one after it guards `--fetch --delete`. The script and its control hold.
+**Tests.** `test_a_deleted_output_is_called_delivered_only_if_it_was`, in `tests/client/test_fetching.py`, failed without the fix. The one after it guards `--fetch --delete`. The script and its control hold.
 
 **Cost.** A program that took `Fetched.dropped` for all that had left the nodes has to add `deleted`.

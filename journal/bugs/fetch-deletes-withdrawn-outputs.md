@@ -8,6 +8,6 @@ A model tester suspected it from the code, and a test with a real coordinator co
 
 **Fix.** It also looks if any output is withdrawn, or stems from one that is.
 
-**Test.** `test_no_output_of_a_withdrawn_revision_is_listed_as_committed`, in `tests/coordinator/test_withdrawn_outputs.py`, got an assertion that failed without the fix.
+**Test.** `test_no_output_of_a_withdrawn_revision_is_listed_as_committed`, in `tests/coordinator/test_superseding.py`, got an assertion that failed without the fix.
 
 **Cost.** None, unless a redo is half done: then a pass over the campaign for each part of the delete.

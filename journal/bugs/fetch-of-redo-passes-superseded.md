@@ -6,7 +6,7 @@
 
 **Fix.** It asks for those of the whole family.
 
-**Test.** `tests/cli/test_redo_leftovers.py`, `a_fetch_by_a_redos_name_finds_the_files_that_it_superseded`. It fails without the fix.
+**Test.** `tests/cli/test_steering_redo_leftovers.py`, `a_fetch_by_a_redos_name_finds_the_files_that_it_superseded`. It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.
 

@@ -8,7 +8,7 @@ and was forgotten by then.
 **Fix.** A task is given up as soon as a final failure is charged. One that is left with no doubt and is not given up
 runs again.
 
-**Test.** `tests/scheduler/test_hangs.py`, `test_a_final_exit_code_holds_a_task_whose_duplicate_has_failed_otherwise`.
+**Test.** `tests/core/test_scheduler_isolation.py`, `test_a_final_exit_code_holds_a_task_whose_duplicate_has_failed_otherwise`.
 It fails without the fix. The tester's script now holds, with its trigger and without.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Fix.** The figure is "unknown" in both cases.
 
-**Test.** In `tests/web/test_figures_shown.py`,
+**Test.** In `tests/web/test_page_figures.py`,
 `a_late_campaign_does_not_date_the_end_of_one_that_has_no_forecast`. The tester left steps, and no script.
 
 **Cost.** None.

@@ -8,8 +8,8 @@ minutes before its last delivery.
 **Fix.** While a delivery alarm stands there is no forecast, and `why` gives that trouble in place of an ordinary
 limit. The last delivery is the finish.
 
-**Test.** In `tests/cli/test_step_books.py`, `a_campaign_whose_destination_fails_has_no_forecast_and_points_to_it`.
-In `tests/scheduler/test_endings.py`, `a_campaign_finishes_with_its_last_delivery`. The tester left steps, and no
+**Test.** In `tests/cli/test_campaigns_step_books.py`, `a_campaign_whose_destination_fails_has_no_forecast_and_points_to_it`.
+In `tests/core/views/test_figures_endings.py`, `a_campaign_finishes_with_its_last_delivery`. The tester left steps, and no
 script.
 
 **Cost.** Its steps have no forecast meanwhile either.

@@ -8,7 +8,7 @@ took the real step's outputs with them.
 **Fix.** A sample that has ended runs nothing again, like a cancelled step. Its outputs are superseded with
 their inputs, and never keep a redo from going ahead.
 
-**Test.** `tests/cli/test_trials_and_redos.py`, `test_a_finished_trial_of_a_step_does_not_widen_a_redo`. It
+**Test.** `tests/core/campaigns/test_reach.py`, `test_a_finished_trial_of_a_step_does_not_widen_a_redo`. It
 fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.

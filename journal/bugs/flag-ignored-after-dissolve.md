@@ -7,7 +7,7 @@
 
 **Fix.** It is decided for each earlier task, so files that were kept on purpose stay.
 
-**Test.** `tests/cli/test_replacing_in_steps.py`,
+**Test.** `tests/core/outputs/test_replacing_in_steps.py`,
 `test_it_takes_the_files_that_it_supersedes_and_not_those_kept_before`. It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.

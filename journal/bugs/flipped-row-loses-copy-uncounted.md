@@ -7,7 +7,7 @@
 **Fix.** The check goes by the whole key. A listing that had losers collected is followed by a check, for a bit that flips while
 the node runs. A repair that meets the same bytes under a wrong key mends the row, or a cluster of two nodes could never heal.
 
-**Test.** In `tests/storage/test_bad_copies.py`, `a_row_whose_key_is_damaged_is_not_counted`. The tester's script now holds, with
+**Test.** In `tests/core/outputs/test_doubts.py`, `a_row_whose_key_is_damaged_is_not_counted`. The tester's script now holds, with
 its trigger and without.
 
 **Cost.** A check's messages are larger, and a listing that finds losers costs twice as much.

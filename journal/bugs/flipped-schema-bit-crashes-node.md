@@ -10,7 +10,7 @@ the `DatabaseError` that every caller takes for a sign of damage.
 **A sibling.** The tester saw that a flip in byte 18 of the header makes SQLite take the file for a later format, and only refuse writes. That
 error also comes from a read-only disk, which is no damage, so the node reads the byte itself before it opens the database.
 
-**Test.** `tests/storage/test_flipped_bits.py`. Both cases failed without the fix.
+**Test.** `tests/storage/test_output_index.py`. Both cases failed without the fix.
 
 **Rerun.** The script holds, with its trigger and without.
 

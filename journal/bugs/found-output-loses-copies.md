@@ -9,6 +9,6 @@ The destination showed these outputs, so they were dropped, with or without `dro
 
 **Fix.** The campaign's facts have a bit for each task. All eight bits of the column of flags are taken.
 
-**Tests.** In `tests/coordinator/test_forgotten_redos.py`: `only_an_output_that_had_been_dropped_is_dropped_for_being_found`, and `a_second_restore_leaves_the_drops_that_the_first_took_back_marked`.
+**Tests.** In `tests/coordinator/test_superseding_restored.py`: `only_an_output_that_had_been_dropped_is_dropped_for_being_found`, and `a_second_restore_leaves_the_drops_that_the_first_took_back_marked`.
 
 **Cost.** One bit a task in each checkpoint, for a campaign that has had such a `resume`.

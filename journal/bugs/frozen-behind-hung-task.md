@@ -8,7 +8,7 @@ A model tester found it on real processes. An unrelated campaign of 20 kB read n
 no proof counts their files. The drain is over once nothing else moves, and a campaign with no result for four times
 its longest run does not count as moving.
 
-**Test.** `tests/scheduler/test_hangs.py`, `test_a_queued_campaign_that_waits_for_a_hung_task_stops_no_other`. It
+**Test.** `tests/core/test_scheduler_isolation.py`, `test_a_queued_campaign_that_waits_for_a_hung_task_stops_no_other`. It
 fails without the fix. The tester's script now holds, with its trigger and without.
 
 **Cost.** A stopped campaign's open visits end, and are mounted again. The other campaigns still wait out a task that

@@ -8,7 +8,7 @@ visits would have stopped at the same file, too.
 
 **Fix.** If no visit can begin, each campaign that has room tries those cartridges with only its own files.
 
-**Test.** `tests/scheduler/test_hangs.py`,
+**Test.** `tests/core/test_scheduler_isolation.py`,
 `test_a_campaign_with_no_room_for_its_next_file_does_not_block_the_cartridge`. It fails without the fix. The tester's
 script now holds, with its trigger and without.
 

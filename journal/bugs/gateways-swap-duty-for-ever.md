@@ -8,6 +8,6 @@ A model tester found it on real processes. Each gateway's disk was frozen for 3 
 
 **Not taken.** A least time on duty alone would keep one whose disk then hangs for good. Passing over a standby with strikes would too. Counting only unbroken faults of 11 s would still swap for ever with stalls of 15 s.
 
-**Test.** `tests/scheduler/test_standby.py`: stalls of 3 and 15 s changed the duty 194 and 40 times in 600 s without the fix. Another test has a service fail for good after many changes. The script holds, and so does its control.
+**Test.** `tests/core/peers/test_tape_services.py`: stalls of 3 and 15 s changed the duty 194 and 40 times in 600 s without the fix. Another test has a service fail for good after many changes. The script holds, and so does its control.
 
 **Open.** That has a cost, which breaks a promise: from the fifth relief in quick succession, a service that hangs is waited for longer than 11 s. A test of that is expected to fail. A new leader starts the count again.

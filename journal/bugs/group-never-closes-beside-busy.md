@@ -10,4 +10,4 @@ A model tester found it on real processes. An intermediate parent's outputs grew
 
 **Cost.** Up to 5 s before a step gets such a slot.
 
-**Test.** `tests/scheduler/test_giving_way.py`: the tests of a group and of priority fail without the fix. The tester's script holds with its defaults, with one slot and equal priorities (in 50 s, where 0.2.0 takes 48), and in its control.
+**Test.** `tests/core/tasks/test_giving_way.py`: the tests of a group and of priority fail without the fix. The tester's script holds with its defaults, with one slot and equal priorities (in 50 s, where 0.2.0 takes 48), and in its control.

@@ -6,6 +6,6 @@
 
 **Fix.** The shorter masks are joined into the longest.
 
-**Test.** `tests/scheduler/test_stored_redos.py`, `test_a_campaign_may_grow_while_a_redo_selects_from_it`, which failed without the fix.
+**Test.** `tests/core/campaigns/test_redo_stored.py`, `test_a_campaign_may_grow_while_a_redo_selects_from_it`, which failed without the fix.
 
 **Cost.** None.

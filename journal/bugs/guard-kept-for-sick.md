@@ -12,7 +12,7 @@ proven from what is on disk, the tasks are recorded in `OrdersProven`, before an
 tries the orders both with and without them last, so it finds the proof whatever has become of them since. `retry` and
 `resume` need no new one.
 
-**Test.** `tests/scheduler/test_blocked_orders.py`,
+**Test.** `tests/core/plan/test_blocked.py`,
 `test_a_sick_campaign_that_is_first_in_the_fixed_order_stops_no_other`. It fails without the fix. The tester's script
 now holds, with its trigger and without.
 

@@ -7,6 +7,6 @@ Found by a model tester.
 **Fix.** A follower passes on HEAD too. Each connection is of our own subclass of the library's, which words those refusals as any
 other bad input.
 
-**Tests.** `tests/coordinator/test_plain_http.py`.
+**Tests.** `tests/coordinator/test_api.py`.
 
 **Cost.** The subclass leans on a method of aiohttp that is public but not documented. Its version is pinned.

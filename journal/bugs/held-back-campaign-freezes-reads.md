@@ -8,7 +8,7 @@ in [the stop behind a hung task](frozen-behind-hung-task.md). Rounds stopped whe
 
 **Fix.** They go on until every campaign with tasks to run is stalled or found hung.
 
-**Test.** `tests/scheduler/test_hangs.py`, `test_a_drain_does_not_wait_for_ever_for_a_campaign_that_may_start_no_task`.
+**Test.** `tests/core/test_scheduler_isolation.py`, `test_a_drain_does_not_wait_for_ever_for_a_campaign_that_may_start_no_task`.
 It fails without the fix. The tester's script now holds, with its trigger and without.
 
 **Cost.** The others still wait for four of that campaign's run times, and at least 15 s. The tester also saw its stall

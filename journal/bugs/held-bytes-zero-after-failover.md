@@ -6,7 +6,7 @@
 
 **Fix.** `TaskQueues` also weighs them when it scans a campaign, and when one of their inputs arrives or returns.
 
-**Test.** `tests/scheduler/test_faults.py`, `test_a_new_leader_knows_what_held_tasks_keep_though_nothing_runs`. It fails without the fix.
+**Test.** `tests/core/test_scheduler_faults.py`, `test_a_new_leader_knows_what_held_tasks_keep_though_nothing_runs`. It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.
 

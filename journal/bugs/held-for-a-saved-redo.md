@@ -8,7 +8,7 @@ Found by a model tester, on real processes.
 
 **Fix.** The date now comes with the campaign's count of superseded outputs and withdrawn revisions, which never falls. A backup that has the same count is not held.
 
-**Tests.** In `tests/coordinator/test_forgotten_redos.py`: `a_checkpoint_from_before_the_upgrade_holds_none_for_redos_that_the_backup_has`, and `a_withdrawal_counts_as_a_redo_before_any_output_is_superseded`.
+**Tests.** In `tests/coordinator/test_superseding_restored.py`: `a_checkpoint_from_before_the_upgrade_holds_none_for_redos_that_the_backup_has`, and `a_withdrawal_counts_as_a_redo_before_any_output_is_superseded`.
 
 **Cost.** A few bytes for each such campaign, in a leader's first entry and in the head. `restore` does not read the catalog, so it can still announce holds when `status` then shows none.
 If 0.2.0 restored an earlier backup in between, another redo of as many outputs passes for the saved one. If over 64 campaigns were redone before that checkpoint, all are still held.

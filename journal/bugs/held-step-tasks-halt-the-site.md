@@ -6,7 +6,7 @@
 
 **Fix.** Only unclaimed ones are, so the parent stops at its share.
 
-**Test.** In `tests/scheduler/test_step_backlogs.py`, `the_outputs_that_held_tasks_claim_pace_their_maker`. The
+**Test.** In `tests/core/steps/test_feeder.py`, `the_outputs_that_held_tasks_claim_pace_their_maker`. The
 tester's script holds, with its trigger and without.
 
 **Cost.** The parent waits until the held tasks are retried or given up.

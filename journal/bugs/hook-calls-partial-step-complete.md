@@ -6,7 +6,7 @@
 
 **Fix.** They use the rule of `wait`, which is in [one place](wait-cancelled-undelivered.md).
 
-**Test.** In `tests/scheduler/test_endings.py`,
+**Test.** In `tests/core/views/test_figures_endings.py`,
 `a_step_that_lacks_an_input_is_incomplete_whatever_its_parent_owes`. The tester's script holds, with its trigger
 and without.
 

@@ -6,7 +6,7 @@
 
 **Fix.** An open one has not.
 
-**Test.** In `tests/scheduler/test_endings.py`, `a_new_hook_hears_of_the_end_of_a_campaign_that_was_idle`. The
+**Test.** In `tests/core/views/test_figures_endings.py`, `a_new_hook_hears_of_the_end_of_a_campaign_that_was_idle`. The
 tester's script holds, with its trigger and without.
 
 **Cost.** None.

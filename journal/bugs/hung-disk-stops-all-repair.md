@@ -9,7 +9,7 @@ any more, to any node.
 MB. Nothing waits for a lapsed order. Its answer still counts, or a slow order that always lapsed would never end. A silent node
 is not chosen as a source, and a drain waits for a staying holder that is away but connected, as the manual says.
 
-**Test.** In `tests/storage/test_repair_orders.py`, `an_order_that_is_never_answered_stops_no_repair`. The tester's script now
+**Test.** In `tests/core/outputs/test_repair.py`, `an_order_that_is_never_answered_stops_no_repair`. The tester's script now
 holds, with its trigger and without.
 
 **Cost.** An output may be copied twice, which leaves a spare.

@@ -7,7 +7,7 @@
 **Fix.** The declaration says that it is a sample. The leader cancels one whose tasks all fail, or that has
 only held tasks left (`coordinator/samples.py`).
 
-**Test.** `tests/cli/test_trials_and_redos.py`, `test_a_failed_trial_is_cancelled_though_nobody_waits_for_it`.
+**Test.** `tests/core/campaigns/test_reach.py`, `test_a_failed_trial_is_cancelled_though_nobody_waits_for_it`.
 It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.

@@ -6,7 +6,7 @@
 
 **Fix.** It is refused, and the message names `outputs --remainder`.
 
-**Test.** In `tests/cli/test_step_books.py`,
+**Test.** In `tests/cli/test_campaigns_step_books.py`,
 `the_files_of_dissolved_tasks_leave_the_destination_as_the_new_ones_arrive`. The tester's script holds, with its
 trigger and without.
 

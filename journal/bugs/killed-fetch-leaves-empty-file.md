@@ -8,6 +8,6 @@ Found by a model tester, on real processes.
 
 **What was weighed.** A repeat that overwrites any empty file would also overwrite a user's, or another task's sound and empty output.
 
-**Test.** `tests/cli/test_killed_fetch.py`, which fails without the fix. The tester's script holds, with its trigger and without.
+**Test.** `tests/client/test_fetching_killed.py`, which fails without the fix. The tester's script holds, with its trigger and without.
 
 **Cost.** A disk with no hard links still takes the two steps, so KILL can leave an empty file there. KILL leaves hidden drafts on any disk.

@@ -9,7 +9,7 @@ A million would take hours.
 rows between stores. A deep check first waits for any earlier order about the same outputs, and jumps the queue to do so, so it
 never vouches for a doomed copy.
 
-**Test.** In `tests/storage/test_repair_orders.py`, `outputs_are_stored_while_an_unlink_hangs`. The tester's script now holds,
+**Test.** In `tests/core/outputs/test_repair.py`, `outputs_are_stored_while_an_unlink_hangs`. The tester's script now holds,
 with its trigger and without.
 
 **Cost.** One fsync for each folder that a batch touches, on that thread. After a crash a row may be left without its file, until

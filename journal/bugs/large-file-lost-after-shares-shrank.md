@@ -16,7 +16,7 @@ staged copy was lost after the shares had shrunk.
 the plan had yet to read (`Course.outgrown`). That plan counts it, so it asks only once, and the usual choice of a split gives
 one node enough. Where no split can, as under `carousel limit`, `why` now says that the buffer is too small, and names the cure.
 
-**Tests.** In `tests/scheduler/test_room.py`: `test_a_read_that_a_new_node_leaves_too_large_for_any_share_gets_another_split`,
+**Tests.** In `tests/core/plan/test_splits.py`: `test_a_read_that_a_new_node_leaves_too_large_for_any_share_gets_another_split`,
 `test_a_lost_copy_that_no_share_would_hold_any_longer_gets_another_split` and
 `test_a_lost_copy_that_the_limit_keeps_from_coming_back_is_not_called_staged`. Their cases with one input a task fail without
 the fix. Those with several passed before. The seed is in `tests/trials/test_trials.py`. The real cluster now finishes.

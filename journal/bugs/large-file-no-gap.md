@@ -8,7 +8,7 @@ cartridge waited too.
 **Fix.** When nothing moves and a file has found room in total but on no node, the next plan takes a split that has a
 gap for it, if there is one. The split moves back once the file is ordered.
 
-**Test.** `tests/scheduler/test_blocked_orders.py`,
+**Test.** `tests/core/plan/test_blocked.py`,
 `test_the_free_room_moves_to_one_node_for_a_file_that_finds_no_gap`. It fails without the fix. The tester's script now
 holds, with its trigger and without.
 

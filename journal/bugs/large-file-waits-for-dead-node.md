@@ -9,7 +9,7 @@ a campaign on files of 70% of the cap committed nothing.
 **Fix.** All nodes but one have at most what the inventory's largest file leaves of the cap: here 30% each, and 40% for
 the third. They keep more than half their even share, so an unclaimed file still cannot put the whole cap on one node.
 
-**Test.** `tests/scheduler/test_hangs.py`, `test_a_file_of_most_of_the_cap_can_be_staged_after_the_loss_of_a_lesser_node`.
+**Test.** `tests/core/test_scheduler_isolation.py`, `test_a_file_of_most_of_the_cap_can_be_staged_after_the_loss_of_a_lesser_node`.
 It fails without the fix. The tester's script now holds, with its trigger and without, and so does the earlier one.
 
 **Cost.** A somewhat uneven split while the inventory has such a file. If the one node is lost, that file waits for its

@@ -8,7 +8,7 @@ needed.
 
 **Fix.** A commit ends a task's rest, and the view writes nothing.
 
-**Test.** `tests/scheduler/test_long_steps.py`,
+**Test.** `tests/core/test_engine_long_steps.py`,
 `test_a_task_that_commits_while_it_waits_for_a_lasting_worker_waits_no_more`. It fails without the fix. The tester's
 script now holds, with its trigger and without.
 

@@ -21,7 +21,7 @@ anything since its last call.
 **Why the rest cannot be fixed.** A request that a proxy sends late on a new connection is, byte for byte and in its
 timing, what a caller sends who wants to pause again. To refuse one is to refuse the other. Only the header tells them apart.
 
-**Tests.** `tests/coordinator/test_plain_http.py`. The proxy's case is expected to fail.
+**Tests.** `tests/coordinator/test_api.py`. The proxy's case is expected to fail.
 
 **Cost.** A handshake for each plain request of an operator or an owner. On a busy cluster, a plain change that takes over a second to
 send has to be repeated, or to carry the header.

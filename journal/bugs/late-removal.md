@@ -31,7 +31,7 @@ The tester also showed that a later write leaves the expired lease of a node tha
 
 **Not covered.** A file that another program writes to the path, since that knows of no lease. And two stalls at one path: the late end of a lease can take away the next one. Each has a test that is expected to fail.
 
-**Tests.** `tests/storage/test_late_removals.py`, on real MinIO and rclone: twelve cases fail without the fixes, and those with a SAS token and with a path that needs percent-encoding are expected to fail. The tester's script now holds, with its trigger and without.
+**Tests.** `tests/storage/export/test_leases.py`, on real MinIO and rclone: twelve cases fail without the fixes, and those with a SAS token and with a path that needs percent-encoding are expected to fail. The tester's script now holds, with its trigger and without.
 Two tests that were expected to fail are replaced by those: one changed the mock's object behind the nodes' backs, and the other made the late request only after the later delivery, with an order that never lapsed.
 
 `a_removal_and_its_lease_last_by_the_stores_clock` sets a node's clock ten minutes wrong. It fails without the allowance for that, in the signature or in the lease.

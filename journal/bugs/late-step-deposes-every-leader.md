@@ -9,9 +9,9 @@ one turn, and lost the lead before they were durable.
 former, the feeder and delivery go on with those. The outputs of a single task are remembered whatever their size,
 or it could never start.
 
-**Test.** In `tests/scheduler/test_step_backlogs.py`,
+**Test.** In `tests/core/steps/test_feeder.py`,
 `a_backlog_of_outputs_with_many_files_is_taken_a_batch_of_files_at_a_time`,
-`a_task_runs_though_its_outputs_have_more_files_than_are_remembered`. In `tests/coordinator/test_lost_and_many.py`,
+`a_task_runs_though_its_outputs_have_more_files_than_are_remembered`. In `tests/coordinator/test_ledger.py`,
 `the_ledger_answers_only_until_it_has_enough_files`. The tester's script holds, with its trigger and without.
 
 **Cost.** Each look reads the ledger twice, and large outputs take more looks. Delivery still keeps the files of up

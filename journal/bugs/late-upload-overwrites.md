@@ -21,7 +21,7 @@ On rclone that held for small files too.
 **Not shown.** Neither Google nor Azure can be run here. On Azurite, a large file that overtakes does fail the late upload. A small one does not, since that
 emulator keeps the blocks, against the specification. There the fix rests on the specification and our stand-in.
 
-**Tests.** `tests/storage/test_late_writes.py`, and `test_a_late_upload_to_google_does_not_land_on_another_file`. Each fails without its fix.
+**Tests.** `tests/storage/export/test_export_late_writes.py`, and `test_a_late_upload_to_google_does_not_land_on_another_file`. Each fails without its fix.
 
 **Cost.** One connection for each file to Google or Azure, in place of twelve and two, and a broken write to Google starts again. On a store with no conditions, four
 requests for a small file, and a redo needs the right to list uploads. [Two cases stay open](late-removal.md).

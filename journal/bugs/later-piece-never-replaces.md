@@ -6,7 +6,7 @@
 
 **Fix.** That parcel also goes once the heirs that are not delivered have been refused, and are on the nodes. They are then tried again, and hold nothing meanwhile.
 
-**Test.** `tests/cli/test_removal_orders.py`, `it_frees_the_path_of_a_later_piece`. It fails without the fix.
+**Test.** `tests/core/outputs/test_parcels.py`, `it_frees_the_path_of_a_later_piece`. It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.
 

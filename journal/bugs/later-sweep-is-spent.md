@@ -7,7 +7,7 @@ again.
 
 **Fix.** A task's first deferral clears it.
 
-**Test.** `tests/scheduler/test_hangs.py`, `test_a_task_that_is_deferred_after_a_later_sweep_gets_one_too`. It fails
+**Test.** `tests/core/test_scheduler_isolation.py`, `test_a_task_that_is_deferred_after_a_later_sweep_gets_one_too`. It fails
 without the fix. The tester's script now holds, with its trigger and without.
 
 **Cost.** The campaign's other deferred tasks ride along in that sweep.

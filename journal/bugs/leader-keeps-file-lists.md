@@ -9,6 +9,6 @@ emptied. A node with an outage holds 100,000 files and one output at most.
 
 **On the way.** The first try left the outage out, and the test's destination never answers, so nothing changed.
 
-**Test.** `tests/coordinator/test_sizes.py`, which was expected to fail until then.
+**Test.** `tests/coordinator/test_checkpoints.py`, which was expected to fail until then.
 
 **Cost.** A look in the ledger for outputs that used to be in hand.

@@ -6,6 +6,6 @@
 
 **Fix.** They offer it only if the limit is below the cap.
 
-**Test.** `test_a_limit_above_a_lowered_cap_is_no_cure` in `tests/scheduler/test_room.py` failed before the fix. So did a script on real processes, which now holds, with its trigger and without.
+**Test.** `test_a_limit_above_a_lowered_cap_is_no_cure` in `tests/core/plan/test_splits.py` failed before the fix. So did a script on real processes, which now holds, with its trigger and without.
 
 **Cost.** None.

@@ -7,7 +7,7 @@
 **Fix.** A campaign that fits no split of the cap, which is judged with no limit, is not given it. One that only the limit keeps
 out still is.
 
-**Test.** In `tests/scheduler/test_room.py`, `a_limit_is_not_blamed_for_a_task_that_the_whole_cap_could_not_hold`.
+**Test.** In `tests/core/plan/test_splits.py`, `a_limit_is_not_blamed_for_a_task_that_the_whole_cap_could_not_hold`.
 
 **Cost.** Where a drain and a limit are both in the way, the lift is named only once the drain is undone.
 

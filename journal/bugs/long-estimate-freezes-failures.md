@@ -4,5 +4,5 @@ A model tester found it on real processes. It was neither held nor run, and `wai
 
 **Cause.** As in [the stopped rounds](long-estimate-stops-rounds.md), which has the fix.
 
-**Test.** `tests/scheduler/test_hangs.py`, `test_a_task_out_of_retries_is_held_at_once_whatever_the_estimates`. It
+**Test.** `tests/core/test_scheduler_isolation.py`, `test_a_task_out_of_retries_is_held_at_once_whatever_the_estimates`. It
 fails without the fix. The tester's script now holds, with its trigger and without.

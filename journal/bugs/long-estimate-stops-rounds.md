@@ -10,7 +10,7 @@ forward.
 time, and a first result counts before any fit. A probe that is due, or failures with nothing left to learn from,
 bring it to within 5 s of the last round.
 
-**Test.** `tests/scheduler/test_hangs.py`, `test_a_long_estimate_does_not_put_off_the_probes_of_another_campaign`. It
+**Test.** `tests/core/test_scheduler_isolation.py`, `test_a_long_estimate_does_not_put_off_the_probes_of_another_campaign`. It
 fails without the fix. The tester's script now holds, with its trigger and without.
 
 **Cost.** A pass over the running campaigns in each step.

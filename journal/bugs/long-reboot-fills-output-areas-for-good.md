@@ -13,7 +13,7 @@ or if a repair may be about to count the copy that would go.
 **What was considered.** Removing just the spares empties the node that has room, and leaves the full ones full. Relieving one
 full node for a whole batch leaves the second one full, so the choice is made for each output.
 
-**Test.** `tests/storage/test_spares.py`, which failed without the fix. It also spoils each of the copies that would stay, and takes a
+**Test.** `tests/core/outputs/test_spares.py`, which failed without the fix. It also spoils each of the copies that would stay, and takes a
 node away during the reading.
 
 **Rerun.** The script holds, with its trigger and without. The areas end at 62% each.

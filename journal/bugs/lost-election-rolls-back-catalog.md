@@ -25,7 +25,7 @@ case and looks just like a bid that won. Lifting the chosen head to the greatest
 could make a refused entry tie with a real one.
 
 **Tests.** `tests/consensus/test_refused.py`, on real etcd and on the earlier release's frames, and
-`tests/coordinator/test_first_entry.py`. `test_stored.py` asserted that a log which is longer by any amount loses to a
+`tests/coordinator/test_leader_first_entry.py`. `test_stored.py` asserted that a log which is longer by any amount loses to a
 later epoch. No generation can hold that; it now asserts it of the one refused entry, and of a later generation.
 
 **Rerun.** The tester's script holds, with its trigger and without. The same scene was also played on e457525, stopped

@@ -7,7 +7,7 @@ held more than its own.
 
 **Fix.** A node is told at most the cap less what the others may be holding. So the nodes themselves still enforce it.
 
-**Test.** `tests/scheduler/test_claims_and_cap.py`,
+**Test.** `tests/core/buffer/test_copies_cap.py`,
 `test_a_cap_that_is_lowered_is_not_passed_while_a_node_holds_more_than_its_share`. It fails without the fix. The
 tester's script now holds, with its trigger and without.
 

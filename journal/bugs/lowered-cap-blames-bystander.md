@@ -10,7 +10,7 @@ with several inputs a task, whatever they held.
 **Fix.** Both use one list: the campaigns that do not fit by themselves, then those with several inputs a task that have the most
 staged. The others among them are the `blockers`.
 
-**Test.** In `tests/scheduler/test_room.py`, `after_the_cap_is_lowered_the_advice_is_to_suspend_the_campaign_that_holds_it`. The
+**Test.** In `tests/core/plan/test_splits.py`, `after_the_cap_is_lowered_the_advice_is_to_suspend_the_campaign_that_holds_it`. The
 tester's script now holds, with its trigger and without.
 
 **Cost.** None known. `blocked` stays false, since the same words are used while a node is briefly away.

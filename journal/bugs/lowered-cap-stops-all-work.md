@@ -13,5 +13,5 @@ what it holds, though that passes the cap. If the tasks have a proof under it, i
 plans again at once, until there is no such proof or another split will do. With plans that take no time, virtual time stood still.
 Passing `tightest` through `_possible` should mend it. That alters the planner's choices, and was not tried.
 
-**Test.** In `tests/scheduler/test_room.py`, `work_goes_on_under_a_cap_that_is_below_what_half_read_tasks_hold` and
+**Test.** In `tests/core/plan/test_splits.py`, `work_goes_on_under_a_cap_that_is_below_what_half_read_tasks_hold` and
 `the_leader_chooses_no_split_that_passes_a_lowered_cap` are expected to fail.

@@ -10,7 +10,7 @@ made a pass over the inventory for every earlier one, and each deferral one more
 for at most 100 reasons, and further files share the last. Only cartridges with news are checked, eight a step. A
 small withdrawal of claims makes no pass over the inventory.
 
-**Test.** `tests/scheduler/test_long_steps.py`,
+**Test.** `tests/core/test_engine_long_steps.py`,
 `test_many_missing_files_are_held_with_few_records_and_no_pass_over_the_held`. It fails without the fix. The tester's
 script now holds, with its trigger and without.
 

@@ -10,6 +10,6 @@ A model tester found it on real processes, in [the move of hot files](r25-hot-fi
 
 **Cost.** Two messages, and a round trip and an fsync before a spare's room comes back. After a failed fsync both copies stayed until the file's last reader had committed, which was [a bug](failed-fsync-of-staged-copy.md).
 
-**Test.** `tests/scheduler/test_moves.py`, the two tests of a spare, fail without the fix. `tests/storage/test_hand_over.py` cuts the power after the node's answer. The script holds for a move and for `--spare`, and in its control.
+**Test.** `tests/core/buffer/test_moves.py`, the two tests of a spare, fail without the fix. `tests/storage/test_buffer_moves.py` cuts the power after the node's answer. The script holds for a move and for `--spare`, and in its control.
 
 **Trials.** With this fix and those for [giving way](small-campaign-waits-behind-dead-destination.md), 120 fresh seeds of each of the three kinds, from 77200000, passed. On the way, 150 ordinary and 150 changing ones were run from 77190000, and ordinary seed 77190058 broke "untrue account", as it does without these fixes. A redo by revision is refused there because another has just taken its tasks, so the revision stays withdrawn. The status counts its outputs as superseded, and the checker counts them as committed.

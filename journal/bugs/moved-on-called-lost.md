@@ -9,4 +9,4 @@
 **What was weighed, and not built.** The head could say whether the redo replaced files. But a later amendment can make it do so, as can the setting of any step, and each would have to be told too. To miss one would count removed files as delivered, which is worse.
 Nothing is removed meanwhile. The owner can give the redo again before `resume`, or [put the files back](put-back-stays-lost.md).
 
-**Test.** `tests/coordinator/test_forgotten_redos.py`, `a_file_that_was_moved_on_is_not_lost_for_a_redo_that_replaced_nothing`, expected to fail.
+**Test.** `tests/coordinator/test_superseding_restored.py`, `a_file_that_was_moved_on_is_not_lost_for_a_redo_that_replaced_nothing`, expected to fail.

@@ -14,4 +14,4 @@ So `Files` now has two floors, one for copies and one for contents. Restarting t
 
 **Left.** After `add`, nothing checks what was made earlier, since no sum of an input is recorded.
 
-**Test.** `tests/scheduler/test_later_corrections.py` and `tests/inputs/test_places_and_sums.py`. The scripts hold, with their triggers and without.
+**Test.** `tests/core/campaigns/test_corrections_of_staged_files.py` and `tests/inputs/test_inventory_repacks.py`. The scripts hold, with their triggers and without.

@@ -6,6 +6,6 @@
 
 **Fix.** The command queues again, with their ids, the waiting notices that pass the new filter, and its answer counts the others. What the hook knew of campaigns' ends is carried over. The records mean what they did, so an old log reads as before.
 
-**Test.** The two tests with `filter` in their names in `tests/core/test_notices.py` failed before the fix. The script holds, with its trigger and without.
+**Test.** The two tests with `filter` in their names in `tests/core/people/test_notices.py` failed before the fix. The script holds, with its trigger and without.
 
 **Cost.** The notices are written to the log a second time. As before, such a hook hears again of the alarms that stand, like a new one.

@@ -8,6 +8,6 @@ Found by a model, on real processes, while it tried [another fix](dropped-and-re
 
 **Fix.** Once the count is done, any new loss has the routes sweep again.
 
-**Test.** `tests/coordinator/test_forgotten_redos.py`, `a_new_leader_looks_for_them_though_every_node_joins_before_it_has_counted_its_losses`. On real processes, 20 restarts in a row then ended well.
+**Test.** `tests/coordinator/test_superseding_restored.py`, `a_new_leader_looks_for_them_though_every_node_joins_before_it_has_counted_its_losses`. On real processes, 20 restarts in a row then ended well.
 
 **Cost.** One more sweep of each campaign that owes outputs, whenever outputs are lost.

@@ -8,7 +8,7 @@ read by a step, and never reached any destination.
 **Fix.** The outputs that are owed at that moment get a flag, and are removed only after some destination has them,
 or by `outputs --delete`.
 
-**Test.** In `tests/scheduler/test_intermediates.py`, `what_was_owed_to_a_destination_stays_when_that_is_removed`.
+**Test.** In `tests/core/steps/test_removals.py`, `what_was_owed_to_a_destination_stays_when_that_is_removed`.
 The tester's script holds, with its trigger and without.
 
 **Cost.** A flag in the catalog. The command no longer frees their room.

@@ -7,7 +7,7 @@
 **Fix.** For a redo of 0.1.0, a task is taken up if the output that it superseded was made by that revision. The attempt's
 number tells (`revisions.superseded_of`).
 
-**Test.** `tests/scheduler/test_stored_redos.py`, `test_a_cancelled_redo_that_names_no_revision_is_taken_up_by_that_of_the_old_outputs`. It fails without the fix.
+**Test.** `tests/core/campaigns/test_redo_stored.py`, `test_a_cancelled_redo_that_names_no_revision_is_taken_up_by_that_of_the_old_outputs`. It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.
 

@@ -8,7 +8,7 @@ did not read that file had not returned in 45 s.
 **Fix.** No barrier waits for an unlink that has failed. The copy is never served again, keeps its room, and is tried again with
 growing pauses. A broken copy that cannot be unlinked at the start counts against the share, and no longer ends the node.
 
-**Test.** In `tests/storage/test_deletes.py`, `a_release_is_not_acknowledged_while_its_file_stays` and
+**Test.** In `tests/storage/test_buffer_deletes.py`, `a_release_is_not_acknowledged_while_its_file_stays` and
 `a_broken_copy_that_cannot_be_unlinked_does_not_stop_the_start`. The tester's script now holds, with its trigger and without, and
 so it does when the new campaign reads that very file, with or without the failover.
 

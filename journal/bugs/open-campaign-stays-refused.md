@@ -8,7 +8,7 @@ numbers.
 **Fix.** It is reviewed again when the limit or a node changes, and in `close`. As a sibling, a `close` that
 is refused no longer takes some files in first.
 
-**Test.** `tests/cli/test_redo_review.py`, `test_an_open_campaign_takes_refused_files_in_once_they_fit`. It
+**Test.** `tests/cli/test_steering_redo_review.py`, `test_an_open_campaign_takes_refused_files_in_once_they_fit`. It
 fails on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

@@ -9,7 +9,7 @@ outputs were deleted before her own step came.
 Their reading makes no output go, and the answer names them. The check at submission also looks at `drop` in the
 redos.
 
-**Test.** In `tests/scheduler/test_intermediates.py`, `another_owners_step_makes_no_output_go`. The tester's script
+**Test.** In `tests/core/steps/test_removals.py`, `another_owners_step_makes_no_output_go`. The tester's script
 holds, with its trigger and without.
 
 **Cost.** A stored field. Such a step keeps its claims, so while it is paused it still paces the campaign.

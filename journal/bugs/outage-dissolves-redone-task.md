@@ -7,7 +7,7 @@ It came with the dissolving of tasks.
 
 **Fix.** No task is dissolved for room while a node is away, or fewer than two take outputs.
 
-**Test.** `tests/scheduler/test_groups_kept.py`, `test_an_outage_is_no_lack_of_room`. It fails without the
+**Test.** `tests/core/steps/test_former.py`, `test_an_outage_is_no_lack_of_room`. It fails without the
 fix.
 
 **Rerun.** The script holds, with its trigger and in its control.

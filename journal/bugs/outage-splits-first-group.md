@@ -8,7 +8,7 @@ was held. e457525 has it too.
 
 **Fix.** No group is closed for room while a node is away, or fewer than two take outputs.
 
-**Test.** `tests/scheduler/test_gathering_in_outage.py`. Without the fix it gets tasks of 2 and 10 files, not
+**Test.** `tests/core/steps/test_former_outages.py`. Without the fix it gets tasks of 2 and 10 files, not
 one of 12.
 
 **Rerun.** The script holds, with its trigger and in its control.

@@ -8,7 +8,7 @@ word.
 **Fix.** It goes through the family, as the manifest does. With no name, a redo's outputs are listed once,
 under its root.
 
-**Test.** `tests/cli/test_redo_review.py`, `test_outdated_outputs_are_found_in_redos_and_through_steps`. It
+**Test.** `tests/cli/test_steering_redo_review.py`, `test_outdated_outputs_are_found_in_redos_and_through_steps`. It
 fails on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

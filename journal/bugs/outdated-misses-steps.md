@@ -9,8 +9,8 @@ and `wait` exited 0.
 counts as missing, so the step is held until its supplier is redone. `outdated` follows a step's shared files,
 and its parents' outputs down the chain.
 
-**Test.** `tests/cli/test_suppliers.py`, `test_no_task_goes_on_with_the_old_content_of_a_shared_file`.
-`tests/cli/test_redo_review.py`, `test_outdated_outputs_are_found_in_redos_and_through_steps`. It fails on
+**Test.** `tests/core/steps/test_shared_files.py`, `test_no_task_goes_on_with_the_old_content_of_a_shared_file`.
+`tests/cli/test_steering_redo_review.py`, `test_outdated_outputs_are_found_in_redos_and_through_steps`. It fails on
 e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

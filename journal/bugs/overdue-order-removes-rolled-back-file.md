@@ -11,6 +11,6 @@ The first node gets on, takes that file for the superseded one, and removes or r
 
 **What was weighed.** A time limit on the node would need no message, but an output of very many files might then never get as far as its removals.
 
-**Tests.** `test_an_overdue_order_is_stopped_once_a_redo_overtakes_it` in `tests/scheduler/test_late_answers.py`, and `test_an_order_that_the_leader_has_stopped_removes_nothing` in `tests/storage/test_late_removals.py`. Both fail without the fix.
+**Tests.** `test_an_overdue_order_is_stopped_once_a_redo_overtakes_it` in `tests/core/outputs/test_delivery_late_answers.py`, and `test_an_order_that_the_leader_has_stopped_removes_nothing` in `tests/storage/export/test_leases.py`. Both fail without the fix.
 
 **Cost.** One new message. The order's other outputs were on offer to their other holders already.

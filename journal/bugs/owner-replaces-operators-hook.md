@@ -8,7 +8,7 @@ too.
 **Fix.** `HookSet` records whether an operator or an owner made the hook. An owner may not touch an operator's, nor any
 command.
 
-**Test.** `tests/cli/test_secrets.py`, `test_an_owner_leaves_an_operators_hook_alone`. It fails on e457525. The tester's
+**Test.** `tests/cli/test_people_secrets.py`, `test_an_owner_leaves_an_operators_hook_alone`. It fails on e457525. The tester's
 script now holds, with its trigger and without.
 
 **Cost.** A stored field. The maker of a webhook from an earlier release is unknown, so the campaign's owner may still

@@ -6,7 +6,7 @@ A model tester found it on real processes. Whoever got the link could delete out
 
 **Fix.** With a named token the address holds none, and the page asks for it.
 
-**Test.** `tests/cli/test_secrets.py`, `test_the_pages_link_holds_no_named_token`. It fails on e457525. The tester's
+**Test.** `tests/cli/test_people_secrets.py`, `test_the_pages_link_holds_no_named_token`. It fails on e457525. The tester's
 script now holds, with its trigger and without.
 
 **Cost.** Such a person pastes their token into the page.

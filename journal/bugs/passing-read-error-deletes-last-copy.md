@@ -12,7 +12,7 @@ keeps it. It reads its bad copies again, after 1 s and then up to every 30 s. On
 collected once two other copies are known and the node has no order to copy whose answer could bring it back. So a last, rotten
 copy also stays for a person to rescue. A repair may replace a bad copy in place, and takes over its room.
 
-**Test.** In `tests/storage/test_bad_copies.py`, `a_read_error_that_passes_loses_no_copy` and
+**Test.** In `tests/core/outputs/test_doubts.py`, `a_read_error_that_passes_loses_no_copy` and
 `a_bad_copy_goes_once_two_others_are_known_and_the_last_one_never`. The tester's script now holds, with its trigger and without.
 
 **Cost.** A bad copy keeps its room until its output is repaired, and a node keeps the key of each in memory. An output whose last copy
@@ -27,4 +27,4 @@ We also first meant never to remove a bad copy. But the rows of files that had v
 **The same mistake in the buffer.** Staged copies were removed at the first read error too, which cost a recall. In a run of ours, 6 s of
 EIO removed 6 of 6 claimed copies. A node now answers that it cannot read the copy just now, and gives it up only if it still cannot after
 30 s. The same run then kept all 6, and with errors for 60 s they were recalled and the campaign ended. Tasks on a file with a bad sector
-wait 30 s longer. `tests/storage/test_unreadable_inputs.py` shows it.
+wait 30 s longer. `tests/storage/test_readers.py` shows it.

@@ -14,7 +14,7 @@ Even that verdict now loses only what cannot be read. The folder is set aside, a
 with its file. A damaged page is stepped over by doubling the distance and then bisecting back, since attempt numbers have wide
 gaps. Whatever interrupts that, the next start goes on. A folder that an earlier release set aside is salvaged too.
 
-**Test.** In `tests/storage/test_bad_copies.py`, `a_database_that_fails_to_be_read_for_a_while_is_kept` and
+**Test.** In `tests/core/outputs/test_doubts.py`, `a_database_that_fails_to_be_read_for_a_while_is_kept` and
 `a_zeroed_sector_on_each_holder_loses_no_output_that_one_can_read`. The tester's script now holds, with its trigger and without.
 
 **Cost.** The node, with its buffer, is away while its database is checked. The salvage asks for one row at a time, and small

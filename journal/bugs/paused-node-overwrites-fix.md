@@ -7,4 +7,4 @@ the window, so the store decides.
 
 I left the removal of a superseded file as a check and then a delete, thinking that only a paused node could fall between them. [That was wrong](sibling-removes-the-new-file.md).
 
-**Test.** `tests/storage/test_export_races.py`, `test_a_late_upload_does_not_land_on_the_output_that_supersedes_it`, which fails on e457525. The tester's script now holds, with its trigger and without.
+**Test.** `tests/storage/export/test_export_races.py`, `test_a_late_upload_does_not_land_on_the_output_that_supersedes_it`, which fails on e457525. The tester's script now holds, with its trigger and without.

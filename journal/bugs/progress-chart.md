@@ -6,7 +6,7 @@
 
 **Fix.** They count valid outputs, and a root's include those of its redos.
 
-**Test.** In `tests/scheduler/test_endings.py`, `the_charts_count_what_the_status_does`. The tester left steps, and
+**Test.** In `tests/core/views/test_figures_endings.py`, `the_charts_count_what_the_status_does`. The tester left steps, and
 no script.
 
 **Cost.** None.

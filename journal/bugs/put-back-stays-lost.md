@@ -8,6 +8,6 @@ Found by a model tester, on real processes.
 
 **Fix.** `retry` does, and says how many will be looked for.
 
-**Test.** `tests/coordinator/test_forgotten_redos.py`, `retry_finds_a_file_that_has_been_put_back`, on a real cluster.
+**Test.** `tests/coordinator/test_superseding_restored.py`, `retry_finds_a_file_that_has_been_put_back`, on a real cluster.
 
 **Cost.** Each `retry` of a whole campaign has the destination asked once more for its lost outputs.

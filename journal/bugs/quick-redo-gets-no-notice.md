@@ -6,7 +6,7 @@
 
 **Fix.** The catalog takes a campaign off each hook's list of ends as it applies the record that reopens it.
 
-**Test.** In `tests/scheduler/test_endings.py`, `each_redo_is_news_though_nobody_saw_it_run`. The tester's script
+**Test.** In `tests/core/views/test_figures_endings.py`, `each_redo_is_news_though_nobody_saw_it_run`. The tester's script
 holds, with its trigger and without.
 
 **Cost.** Two redos within one second still give one notice, after the second. Replaying an earlier release's log

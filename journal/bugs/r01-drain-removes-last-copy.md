@@ -8,7 +8,7 @@ and the other copy rotted. Without the drain the output survived the same faults
 **Fix.** A drain removes nothing. The old copies stay as spares, like those of a node that returns from a write-off, and are used
 if the holders fail. The code that held a draining node's listing back is gone with it.
 
-**Test.** In `tests/storage/test_repair_orders.py`, `a_drained_node_s_copy_saves_an_output_whose_holders_then_fail`. Four tests
+**Test.** In `tests/core/outputs/test_repair.py`, `a_drained_node_s_copy_saves_an_output_whose_holders_then_fail`. Four tests
 that waited for the node's disk to empty now wait until no output counts on it. The tester's script now holds, with its trigger
 and without.
 

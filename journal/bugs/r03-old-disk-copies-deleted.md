@@ -6,6 +6,6 @@
 
 **Tried.** More was deleted than had to be. The leader now keeps those that are due first in the fixed order, as many as that order can be proven with (`guard.surplus`, a bisection beside the loop). The script loses 4 of 8. One more would fit on a single node: the proof allows for gaps on three.
 
-**Test.** `tests/scheduler/test_last_copies.py`, `test_of_the_copies_that_an_old_disk_brings_back_only_those_in_the_way_go`, fails without that. A test in `test_gridlock.py` expected the first task's own file to be read again, and now expects it not to be. The script in `tests/open_bugs` shows the rest.
+**Test.** `tests/core/buffer/test_copies_last.py`, `test_of_the_copies_that_an_old_disk_brings_back_only_those_in_the_way_go`, fails without that. A test in `test_gridlock.py` expected the first task's own file to be read again, and now expects it not to be. The script in `tests/open_bugs` shows the rest.
 
 **Cost.** A few more proofs, only when no order fits.

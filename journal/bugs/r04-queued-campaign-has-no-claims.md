@@ -14,4 +14,4 @@ A model tester found it on real processes. One campaign read the rows of a squar
 
 So no fix keeps the cap, keeps the files and lets either campaign end. `submit` says that the campaign is queued, with no claims.
 
-**Test.** `tests/scheduler/test_open_bugs.py`, `test_the_staged_inputs_of_a_queued_campaign_stay`, is expected to fail.
+**Test.** `tests/core/test_scheduler_known_issues.py`, `test_the_staged_inputs_of_a_queued_campaign_stay`, is expected to fail.

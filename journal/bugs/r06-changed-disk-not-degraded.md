@@ -9,7 +9,7 @@ stopping another node left outputs unreadable.
 misses one. So a loss of many files is found within seconds at any size, and a single one within a pass. Each second the node also
 checks that its database is still the file that it opened, and starts anew if not, which covers an emptied or swapped disk.
 
-**Test.** In `tests/storage/test_bad_copies.py`, `files_that_vanish_under_a_running_node_are_missed_within_seconds` and
+**Test.** In `tests/core/outputs/test_doubts.py`, `files_that_vanish_under_a_running_node_are_missed_within_seconds` and
 `a_disk_that_is_emptied_under_a_running_node_is_filled_again`. The tester's script now holds, with its trigger and without.
 
 **Cost.** Up to 5% of the disk's time.

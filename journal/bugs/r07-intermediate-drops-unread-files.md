@@ -10,7 +10,7 @@ It stays if one, other than a kept log, matched none of those steps. Such output
 campaign's pace, and `why` names a file and the cure. `discard_unread = true`, or `amend --discard-unread`, lets
 them go.
 
-**Test.** In `tests/scheduler/test_intermediates.py`, `an_output_stays_while_it_has_a_file_that_no_step_has_read`,
+**Test.** In `tests/core/steps/test_removals.py`, `an_output_stays_while_it_has_a_file_that_no_step_has_read`,
 `such_outputs_stop_their_own_campaign_and_it_says_why`. In `tests/trials/test_production.py`,
 `no_output_goes_with_a_file_that_was_not_read`. The tester's script holds, with its trigger and without.
 

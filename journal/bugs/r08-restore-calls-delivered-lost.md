@@ -7,4 +7,4 @@ Until then the campaign is `delivering`, so `wait` does not answer early. Asking
 
 **Cost.** Those outputs are read once at the destination, and the ones that are missing once more by each leader. The alarm can stand for the seconds that this takes.
 
-**Test.** `tests/storage/test_owed_outputs.py`, `test_after_a_restore_only_what_the_destination_lacks_too_is_lost`, which fails on e457525. The tester's script now holds, with its trigger and without.
+**Test.** `tests/core/outputs/test_delivery_of_owed_outputs.py`, `test_after_a_restore_only_what_the_destination_lacks_too_is_lost`, which fails on e457525. The tester's script now holds, with its trigger and without.

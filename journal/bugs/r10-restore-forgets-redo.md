@@ -21,7 +21,7 @@ A restore carries those lines on, so a second restore, of the same backup or of 
 
 **What nothing can know.** A redo of which no witness and no disk has heard: if all are gone or down, and `restore` then says "at least". [Redos under 0.2.0](restore-misses-old-redo.md) and [outputs that were delivered and dropped](dropped-and-replaced-counts.md) have entries of their own.
 
-**Tests.** `tests/coordinator/test_forgotten_redos.py`. Without the fix, its real cluster calls the campaign complete, with all delivered.
+**Tests.** `tests/coordinator/test_superseding_restored.py`. Without the fix, its real cluster calls the campaign complete, with all delivered.
 
 **Rerun.** The tester's script passes as soon as `restore` names the redo, so it was run without that excuse. It shows the bug before the fix, and holds after it, as does its control.
 

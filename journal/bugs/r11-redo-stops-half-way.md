@@ -9,9 +9,9 @@ campaign was `done`. It had been a known issue.
 campaign is not `done`, and the books, the manifest and `--fetch` count that revision's outputs, and all that
 steps have made from them, as superseded.
 
-**Test.** `tests/coordinator/test_second_steps.py`,
+**Test.** `tests/coordinator/test_changes.py`,
 `test_the_next_leader_finishes_a_redo_that_has_withdrawn_its_revision`. It fails on e457525.
-`tests/coordinator/test_withdrawn_outputs.py` has the books, and fails without that part.
+`tests/coordinator/test_superseding.py` has the books, and fails without that part.
 
 **Rerun.** The script holds, with its trigger and in its control.
 

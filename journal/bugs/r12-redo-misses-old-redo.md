@@ -8,7 +8,7 @@ altogether.
 
 **Fix.** `core/campaigns/revisions.py` matches its revision by the command's words.
 
-**Test.** `tests/scheduler/test_stored_redos.py`,
+**Test.** `tests/core/campaigns/test_redo_stored.py`,
 `test_a_revision_is_also_redone_in_redos_that_count_their_own`. It fails on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

@@ -4,4 +4,4 @@ It was in the project's own records, and a model tester showed it on real proces
 
 **Cause.** A thousand cells of each column travelled in the upload's metadata. **Fix.** Every distinct text travels, as a column of the upload, and the leader looks all up. **Cost.** A table with a different note in each row is that much larger to upload.
 
-**Test.** `tests/inputs/test_silent_losses.py`, `test_one_input_among_thousands_of_notes_is_found`, which fails on e457525. The tester's script now holds, with its trigger and without.
+**Test.** `tests/inputs/test_tables.py`, `test_one_input_among_thousands_of_notes_is_found`, which fails on e457525. The tester's script now holds, with its trigger and without.

@@ -5,4 +5,4 @@ It was in the project's own records, and a model tester showed it on real proces
 **Cause.** A last line needs no end. **Fix.** One without an end is refused if its last cell also *looks* cut: a size or place with fewer digits than another row's, or the beginning of another row's dataset or cartridge.
 Refusing every such file would have broken each that is written with `"\n".join`. **Left.** A cut at a line's end cannot be seen in any text format. **Cost.** Some whole files need a line end added, as the message says.
 
-**Test.** `tests/inputs/test_silent_losses.py`, `test_a_last_line_that_looks_cut_is_refused_until_it_is_ended`, which fails on e457525. The tester's script now holds, with its trigger and without.
+**Test.** `tests/inputs/test_tables.py`, `test_a_last_line_that_looks_cut_is_refused_until_it_is_ended`, which fails on e457525. The tester's script now holds, with its trigger and without.

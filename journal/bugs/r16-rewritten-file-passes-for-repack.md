@@ -10,7 +10,7 @@ What could tell is the file itself: keep the Adler-32 of its first recall, and c
 - Marking each move that no checksum proves, for a later `correct` to heed, mends "`correct` then changes nothing". But a `correct` with the whole listing, or with an edited export, would then outdate the outputs of every file that was ever repacked.
 - Heeding the mark only if `correct` would otherwise change nothing makes a repeat of a correction unsafe.
 
-`inventory retire` and `inventory add` do mark such a file, and the manual now says so. `test_a_file_that_passed_for_a_repack_can_still_be_corrected` in `tests/inputs/test_places_and_sums.py` is expected to fail.
+`inventory retire` and `inventory add` do mark such a file, and the manual now says so. `test_a_file_that_passed_for_a_repack_can_still_be_corrected` in `tests/inputs/test_inventory_repacks.py` is expected to fail.
 
 **Third look: `add` cannot tell.** Take two sites. One repacks a file, and the other writes it anew at the same size. Neither has checksums. They give the same listings and the same answers to every call but a read of the
 file, and its old bytes are on no tape any more. The manual promises the first that the move is accepted, keeps its claims and outdates nothing. So no rule can do otherwise at the second. Reading every moved file again would tell, if

@@ -12,4 +12,4 @@
 None is false about the moment of asking. The benchmark judges the *next day*, in which other visits begin and the limit moves. Raising the share at which a pool counts as full would cure two of the first row, but that share was lowered to cure
 misses, which are worse. The sound cure is to play the forecast once for each remedy, which costs a forecast for each pool and rival, and is [itself often wrong](r18-forecasts-are-early.md) on the same sites. It was not built.
 
-`tests/sim/test_remedies.py` is expected to fail.
+`tests/core/views/test_why.py` is expected to fail.

@@ -13,4 +13,4 @@ Only a default could change: `pause` could claim just what is staged, or `may_st
 - *Stream the file to the worker, past the buffer.* That only renames the copy. It would be outside the cap, and each retry would need a mount.
 - *Read on until the buffer is full.* That gains at most one buffer, once, and takes the room of campaigns that share nothing.
 
-Tasks that share no input with the stalled campaign do go on: `tests/scheduler/test_admission.py`, `a_stalled_campaign_delays_only_the_tasks_that_share_its_files`.
+Tasks that share no input with the stalled campaign do go on: `tests/core/recall/test_admission.py`, `a_stalled_campaign_delays_only_the_tasks_that_share_its_files`.

@@ -9,7 +9,7 @@ working destination, had no commit after 60 s.
 (`core/outputs/room.py`). Several such campaigns each take half of what is left. Lost outputs are not counted, or they would hold
 their campaign for good. `why` says so.
 
-**Test.** In `tests/scheduler/test_output_room.py`, `a_campaign_whose_destination_takes_nothing_keeps_to_its_part_of_the_area`.
+**Test.** In `tests/core/outputs/test_room.py`, `a_campaign_whose_destination_takes_nothing_keeps_to_its_part_of_the_area`.
 The tester's script now holds, with its trigger and without.
 
 **Cost.** A campaign runs about half as far ahead of its destination as before.

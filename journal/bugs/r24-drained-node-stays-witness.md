@@ -12,7 +12,7 @@ faults than the other storage nodes.
 **What was tried.** Changing the witnesses through the log would need a joint phase in the gate's rules, and was not
 tried.
 
-**Tests.** `tests/site/test_operators_files.py`.
+**Tests.** `tests/site/test_local.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without. The script of [an undone
 drain](drain-undo-counts-a-removed-copy.md) waits for one of two witnesses to be `drained` beside three other nodes,

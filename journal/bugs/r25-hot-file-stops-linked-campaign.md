@@ -6,8 +6,8 @@
 
 **Fix.** When a node says that it stops, or is drained, the leader has other nodes fetch its hot files from it, the 64 hottest at a time (`core/buffer/moves.py`). The node serves on for a second, and transfers that have begun by then get its 25 s. The new copy counts only once it is whole, and the old one is then a spare. A new leader needs no record of a move: it finds one copy or two.
 
-**Test.** `tests/scheduler/test_moves.py` and `tests/storage/test_hand_over.py`. The tester's script holds, with its trigger and without.
+**Test.** `tests/core/buffer/test_moves.py` and `tests/storage/test_buffer_moves.py`. The tester's script holds, with its trigger and without.
 
 **What failed.** The new message was put in a module of its own, which a real node imported after it had built its decoder. Every test in one process passed, and on real processes each node that got the order left the leader. `net/wire.py` now imports that module.
 
-**Cost.** A node with staged files takes a second longer to stop. The `node` token may now read staged files. A file that finds no room on the others, or takes over 25 s to copy, is waited for as before: an expected failure in `tests/scheduler/test_open_bugs.py` shows the first, and one in `tests/scheduler/test_moves.py` the second.
+**Cost.** A node with staged files takes a second longer to stop. The `node` token may now read staged files. A file that finds no room on the others, or takes over 25 s to copy, is waited for as before: an expected failure in `tests/core/test_scheduler_known_issues.py` shows the first, and one in `tests/core/buffer/test_moves.py` the second.

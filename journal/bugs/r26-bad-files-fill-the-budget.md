@@ -13,4 +13,4 @@ Deferring the tasks that fail as probes was rejected: in a real outage it would 
 
 **Cost.** A bad release makes up to 16 mounts for one file each, under each leader, and holds those files. An outage that lifts for just one scout, and returns, uses the retries of the tasks that had failed. A campaign whose scouts all fail, or have no room, is probed as before: that is how a bad release looks.
 
-**Test.** `tests/scheduler/test_scouts.py`, of which six cases were seen to fail without the fix. The tester's script holds, with its trigger and without.
+**Test.** `tests/core/recall/test_scouts.py`, of which six cases were seen to fail without the fix. The tester's script holds, with its trigger and without.

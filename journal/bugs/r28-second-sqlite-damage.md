@@ -8,7 +8,7 @@ start.
 **Fix.** The folders are numbered: `outputs.damaged`, `outputs.damaged.2` and so on. See [one failed read of the
 database](passing-read-error-sets-all-outputs-aside.md) for what is saved from them.
 
-**Test.** In `tests/storage/test_bad_copies.py`, `a_database_that_is_damaged_twice_is_set_aside_twice`. It replaces a test of the
+**Test.** In `tests/core/outputs/test_doubts.py`, `a_database_that_is_damaged_twice_is_set_aside_twice`. It replaces a test of the
 refusal. The tester's script now holds, with its trigger and without.
 
 **Cost.** Nothing removes these folders, so they take disk until an operator does.

@@ -8,7 +8,7 @@ A model tester found it on real processes. It was a known issue. 600 kB were wri
 resolves links for each path, so a parent folder with a template, or a link, is no way in. The delivery fails with an
 alarm that says why, and the outputs stay.
 
-**Test.** `tests/cli/test_secrets.py`, `test_no_output_is_delivered_into_the_clusters_own_folders`. It fails on e457525.
+**Test.** `tests/cli/test_people_secrets.py`, `test_no_output_is_delivered_into_the_clusters_own_folders`. It fails on e457525.
 The tester's script now holds, with its trigger and without.
 
 **Cost.** A few more system calls for each delivered file. A destination inside a node's data folder must be moved.

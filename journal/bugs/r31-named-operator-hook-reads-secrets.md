@@ -6,7 +6,7 @@ A model tester found it on real processes. It was a known issue. The hook went o
 
 **Fix.** Only the cluster's own operator token may add one.
 
-**Test.** `tests/cli/test_secrets.py`, `test_only_the_clusters_own_token_adds_a_command_hook`. It fails on e457525. The
+**Test.** `tests/cli/test_people_secrets.py`, `test_only_the_clusters_own_token_adds_a_command_hook`. It fails on e457525. The
 tester's script now holds, with its trigger and without.
 
 **Cost.** Named operators lose a right that the manual gave them. Command hooks from an earlier release go on, so look

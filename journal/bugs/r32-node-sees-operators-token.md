@@ -7,7 +7,7 @@ A model tester found it on real processes. It was a known issue.
 **Fix.** It shows a stand-in: a hash of the token's digest (`security.fetch_token`). Storage nodes have the digests
 already, so nothing stored changes. Coordinators do not accept it, and a named token's is revoked with it.
 
-**Test.** `tests/cli/test_secrets.py`, `test_a_storage_node_is_shown_no_token_that_steers`. It fails on e457525. The
+**Test.** `tests/cli/test_people_secrets.py`, `test_a_storage_node_is_shown_no_token_that_steers`. It fails on e457525. The
 tester's script now holds, with its trigger and without.
 
 **Cost.** Whoever has a token's digest can now read outputs. The machines that hold digests could already, with the

@@ -8,6 +8,6 @@
 
 When slots do wait, the leader must choose between two promises: that only tasks with an input on that node wait, and that a short fault costs no read. It keeps the first. Keeping both needs a record of every placement, which [would tax every read](../presence.md).
 
-**Test.** Three tests of a new leader's patience in `tests/scheduler/test_last_copies.py`. In `tests/scheduler/test_open_bugs.py`, `test_a_new_leader_that_has_idle_slots_has_as_much_patience_with_a_node_as_the_last` is expected to fail. So is `a_new_leader_orders_reads_while_it_waits_for_a_node_that_holds_nothing`, which shows the other side: the first read comes after 11 s, and at once if only the node or only the leader is lost.
+**Test.** Three tests of a new leader's patience in `tests/core/buffer/test_copies_last.py`. In `tests/core/test_scheduler_known_issues.py`, `test_a_new_leader_that_has_idle_slots_has_as_much_patience_with_a_node_as_the_last` is expected to fail. So is `a_new_leader_orders_reads_while_it_waits_for_a_node_that_holds_nothing`, which shows the other side: the first read comes after 11 s, and at once if only the node or only the leader is lost.
 
 **Cost.** After the loss of a machine with both, drives that mount in under 11 s can idle for up to that long. Since the leader first waits for its workers, slots can too, for up to 3 s in place of 1.5.

@@ -18,4 +18,4 @@ A model tester then lost the node while the campaign had no destination. Campaig
 **What remains.** The draft stays if the destination is changed first, if the output is lost or superseded without `replace_superseded`, or if the other holder had delivered it before the draft began.
 The catalog would have to keep each order until it is answered, and nodes be sent to folders that no campaign uses. Removing drafts by listing the folder was rejected: a name does not say whether another cluster is writing it.
 
-**Tests.** `tests/storage/test_lost_drafts.py`. The first two failed without their fixes, and the last is expected to fail. They replace an expected failure at one node, whose order did not name the lost one.
+**Tests.** `tests/storage/export/test_drafts.py`. The first two failed without their fixes, and the last is expected to fail. They replace an expected failure at one node, whose order did not name the lost one.

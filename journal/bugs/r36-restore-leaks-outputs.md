@@ -9,7 +9,7 @@ again, it stopped for want of room, although its owner deleted all that the cata
 their commits. It asks first, with their number. `audit` names it, and so does `why` when outputs lack room. It covers that
 restore alone.
 
-**Test.** In `tests/storage/test_no_room.py`, `outputs_that_a_restore_has_forgotten_go_only_when_the_operator_says_so`. The
+**Test.** In `tests/storage/test_space.py`, `outputs_that_a_restore_has_forgotten_go_only_when_the_operator_says_so`. The
 tester's script now holds, with its trigger and without.
 
 **Cost.** One new command and record.

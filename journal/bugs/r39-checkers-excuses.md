@@ -12,7 +12,7 @@ One had hidden a bug: [notices that repeat after a restore](restored-notices-unm
 | early delete | any copy on a written-off node | **Removed.** A write-off now covers only deletes that were ordered before it, of copies that the leader does not count on |
 | early delete | a delete that the log has written off | Promised, in those words |
 | early delete | a partial copy, a destroyed node, a corrected file's old content | Promised |
-| early delete | a spare, judged as its delete is sent | Promised. The loss of the other copy during the unlink has its own test, in `scheduler/test_last_copies.py` |
+| early delete | a spare, judged as its delete is sent | Promised. The loss of the other copy during the unlink has its own test, in `core/buffer/test_copies_last.py` |
 | early delete | a returned copy of a file that is read with others | Promised only if it leaves no way to finish, so the excuse is wider. It is a known issue, and `test_last_copies.py` pins which copies go |
 | early delete | queued or unanswered campaigns, and tasks whose `retry` is unanswered | Promised: claims begin with the answer, or the start. The queue is a known issue |
 | winner collected | an output that had ever lost a copy might go down to one | **Removed.** The core collects no winner's spare |
@@ -48,16 +48,16 @@ One had hidden a bug: [notices that repeat after a restore](restored-notices-unm
 | `readable`, `complete` | two nodes down; 503 and 404 | Promised. Stale answers are judged by `never_backwards` |
 | `spares_retries`, `delays_only_the_linked`, `streams` | a run with no end; a slowdown to an eighth; 75% | Blind |
 | `in_time` | resting drives; commits timed by the leader; either copy on a struck node; cancelled runs; slow faults with no alarm | Kept, and not run again: its times mean nothing on an overloaded machine |
-| `delivers` | drafts after a lost disk; a look that spans a redo; unfinished uploads | Blind. `storage/test_s3_servers.py` looks for uploads |
+| `delivers` | drafts after a lost disk; a look that spans a redo; unfinished uploads | Blind. `storage/export/test_s3.py` looks for uploads |
 | all | nothing to judge counts as kept; 20 ms between samples; what is "not checked here" | Blind. The suite's doctored records need something of each kind |
 
 ## Other tests
 
 | test | excuse | verdict |
 |---|---|---|
-| `rehearsal/test_rehearse.py` | any task might commit "without its input on disk" | **Narrowed.** The referee judges again with each returned copy's second stay added, and must find none |
+| `rehearsal/test_run.py` | any task might commit "without its input on disk" | **Narrowed.** The referee judges again with each returned copy's second stay added, and must find none |
 | `.ci/run` | tests skipped in silence without their tools | **Removed** under `CI`: a missing tool or C module fails the run. `make test` names every skip. Those for the kernel or processor remain |
-| `sim/test_plan.py`, `scheduler/test_shares.py` | eased bounds | Both are back at their first values |
+| `cli/test_plan.py`, `core/plan/test_allotments.py` | eased bounds | Both are back at their first values |
 | a few small rewrites of tests | exact forecasts to 1%, one read's time for all, `reads_once=False` with a standby | Not examined |
 
 ## The runs

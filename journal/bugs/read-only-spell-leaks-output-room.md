@@ -8,7 +8,7 @@ a repair.
 
 **Fix.** The reservation is given back first, and an error from removing a draft is passed over, in `files.replacing` too.
 
-**Test.** In `tests/storage/test_no_room.py`, `an_output_that_a_read_only_disk_refuses_keeps_no_room`. The tester's script now
+**Test.** In `tests/storage/test_space.py`, `an_output_that_a_read_only_disk_refuses_keeps_no_room`. The tester's script now
 holds, with its trigger and without.
 
 **Cost.** Nothing that we know of.

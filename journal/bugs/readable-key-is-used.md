@@ -6,7 +6,7 @@ A model tester found it on real processes. `renew` exited with 0, and `bundle` c
 
 **Fix.** Both do, before they write anything.
 
-**Test.** `tests/cli/test_secrets.py`, `test_a_key_or_token_that_others_can_read_is_not_used`. It fails on e457525. The
+**Test.** `tests/cli/test_people_secrets.py`, `test_a_key_or_token_that_others_can_read_is_not_used`. It fails on e457525. The
 tester's script now holds, with its trigger and without.
 
 **Cost.** None.

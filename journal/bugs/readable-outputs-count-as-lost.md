@@ -9,7 +9,7 @@ skips outputs with no such source.
 **Fix.** A given-up node that is connected has a worth of its own. Its copies count as none of the two, but an output that has one
 is degraded and is copied from it. The alarm names nodes by their worth.
 
-**Test.** In `tests/storage/test_repair_orders.py`, `outputs_on_two_nodes_that_are_given_up_and_readable_are_copied_off`. The
+**Test.** In `tests/core/outputs/test_repair.py`, `outputs_on_two_nodes_that_are_given_up_and_readable_are_copied_off`. The
 tester's script now holds, with its trigger and without.
 
 **Cost.** Nothing that we know of.

@@ -8,7 +8,7 @@ empty output areas full, and no task started again.
 **Fix.** In `storage/space.py`, staged files count as free for that mark, down to 64 MiB. And a node refuses a copy that would
 leave under 128 MiB, or under a tenth of the room if the output area may need that, so outputs still have somewhere to go.
 
-**Test.** In `tests/storage/test_no_room.py`, `staged_files_leave_room_on_the_disk_and_never_stop_dispatch`. The tester's script
+**Test.** In `tests/storage/test_space.py`, `staged_files_leave_room_on_the_disk_and_never_stop_dispatch`. The tester's script
 now holds, with its trigger and without.
 
 **Cost.** A refused file is read from tape again. The leader still plans with the whole share, so a campaign that needs more of it

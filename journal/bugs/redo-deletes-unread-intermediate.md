@@ -9,7 +9,7 @@ task a file.
 **Fix.** Such a task is [dissolved](redo-more-files-never-read.md). The output is then passed over and stays,
 as in a first run, and the manifest names only what was read.
 
-**Test.** In `tests/scheduler/test_remade_outputs.py`, `an_output_that_now_has_no_file_for_the_step_stays`. The
+**Test.** In `tests/core/steps/test_cascade.py`, `an_output_that_now_has_no_file_for_the_step_stays`. The
 tester's script holds, with its trigger and without.
 
 **Cost.** The task gets a new name.

@@ -8,7 +8,7 @@ deleted, and nothing could run them.
 **Fix.** The review refuses it, upwards as well as sideways. See
 [bug-redo-supersedes-what-cannot-be-remade.md](redo-supersedes-what-cannot-be-remade.md).
 
-**Test.** `tests/cli/test_redo_review.py`, `test_the_sound_outputs_of_a_cancelled_step_are_not_superseded`. It
+**Test.** `tests/cli/test_steering_redo_review.py`, `test_the_sound_outputs_of_a_cancelled_step_are_not_superseded`. It
 fails on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

@@ -8,7 +8,7 @@ same followed when the owner gave up a task of a redo.
 
 **Fix.** Both are now [dissolved](redo-more-files-never-read.md), and what stands forms new tasks.
 
-**Test.** In `tests/scheduler/test_remade_outputs.py`, `fewer_files_get_through_the_whole_chain`,
+**Test.** In `tests/core/steps/test_cascade.py`, `fewer_files_get_through_the_whole_chain`,
 `a_step_ends_without_what_a_redo_gave_up_and_takes_it_in_after_a_retry`. The tester's script holds, with its
 trigger and without.
 

@@ -7,4 +7,4 @@ A model tester found it on real processes. With no `{file}` in the path, a redo'
 **Siblings.** Old files at other paths went before the new ones were there; they now go last, unless a new file needs their name for a folder or the other way round. That case had left an empty folder in the way for
 good. It cost nothing.
 
-**Test.** `tests/storage/test_export_races.py`, `test_two_files_of_one_output_may_not_have_one_path`, which fails on e457525. The tester's script now holds, with its trigger and without.
+**Test.** `tests/storage/export/test_export_races.py`, `test_two_files_of_one_output_may_not_have_one_path`, which fails on e457525. The tester's script now holds, with its trigger and without.

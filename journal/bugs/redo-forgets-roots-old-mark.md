@@ -10,7 +10,7 @@ Found by a model tester, on real processes. 0.2.0 has it too.
 
 **Fix.** A route asks the whole family for what it remembers of the place. A place is remembered even with no mark, whenever the facts that showed its use are reset.
 
-**Tests.** `test_a_redo_knows_the_mark_of_a_folder_that_its_root_has_left` in `tests/storage/test_destination_folders.py`, and for the sibling `test_a_place_with_no_mark_is_never_new_again_once_outputs_went_there` in `tests/trials/test_deliveries.py`.
+**Tests.** `test_a_redo_knows_the_mark_of_a_folder_that_its_root_has_left` in `tests/storage/export/test_folder.py`, and for the sibling `test_a_place_with_no_mark_is_never_new_again_once_outputs_went_there` in `tests/trials/test_deliveries.py`.
 Each failed without the fix. The script and its control hold. The sibling was not run on real processes.
 
 **Cost.** Whoever removes such a folder, and then sends any of the family back to it, has to make and mark it, as the alarms say. An unrelated campaign still makes its folder at its first delivery.

@@ -8,7 +8,7 @@ step had all its inputs.
 **Fix.** A claimed output is never unwanted. When the redo can start nothing for want of room, the tasks that have
 some of their inputs are [dissolved](redo-more-files-never-read.md), and those inputs form tasks as they are.
 
-**Test.** In `tests/scheduler/test_step_backlogs.py`, `a_redo_in_another_order_does_not_fill_the_output_area`. The
+**Test.** In `tests/core/steps/test_feeder.py`, `a_redo_in_another_order_does_not_fill_the_output_area`. The
 tester's script holds, with its trigger and without.
 
 **Cost.** Those tasks get new names, and may be smaller than was asked for.

@@ -14,8 +14,8 @@ makes tasks of them as in a first run. A task that reads a dissolved or abandone
 `replace_superseded`, a new task removes the files of the dissolved tasks that read the same output, or its
 forerunner (`coordinator/steps.py`, `forerunners`), once [nothing is lost with them](redo-overwrites-last-sound-copy.md).
 
-**Test.** In `tests/scheduler/test_remade_outputs.py`, `further_files_get_tasks_of_their_own`,
-`a_later_redo_reaches_the_tasks_that_were_formed_anew`. In `tests/cli/test_step_books.py`,
+**Test.** In `tests/core/steps/test_cascade.py`, `further_files_get_tasks_of_their_own`,
+`a_later_redo_reaches_the_tasks_that_were_formed_anew`. In `tests/cli/test_campaigns_step_books.py`,
 `the_files_of_dissolved_tasks_leave_the_destination_as_the_new_ones_arrive`. The tester's script holds, with its
 trigger and without.
 

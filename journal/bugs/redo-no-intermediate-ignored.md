@@ -7,7 +7,7 @@
 **Fix.** An output is intermediate only if both its own campaign and the root say so. `--intermediate` for a redo
 whose root is not is refused.
 
-**Test.** In `tests/scheduler/test_intermediates.py`, `a_redo_that_is_told_to_keep_its_outputs_keeps_them`,
+**Test.** In `tests/core/steps/test_removals.py`, `a_redo_that_is_told_to_keep_its_outputs_keeps_them`,
 `a_redo_cannot_be_intermediate_unless_its_root_is`. The tester's script holds, with its trigger and without.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Fix.** The review refuses it.
 
-**Test.** `tests/cli/test_redo_review.py`, `test_the_sound_outputs_of_a_cancelled_step_are_not_superseded`. It
+**Test.** `tests/cli/test_steering_redo_review.py`, `test_the_sound_outputs_of_a_cancelled_step_are_not_superseded`. It
 fails on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

@@ -12,7 +12,7 @@ cancelled step before it, a later `amend --replace-superseded`, and an heir that
 step counts only if the old output was *condemned*: of the revision that the redo named, or made from an output that it
 named. A flag stores that, in the bit that only linked campaigns had used.
 
-**Tests.** `tests/cli/test_replacing_in_steps.py`: `a_part_replaces_a_whole_only_once_the_rest_has_come`,
+**Tests.** `tests/core/outputs/test_replacing_in_steps.py`: `a_part_replaces_a_whole_only_once_the_rest_has_come`,
 `a_later_amend_does_not_let_a_part_replace_a_whole`, and the four that say what `stays`. They fail without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.

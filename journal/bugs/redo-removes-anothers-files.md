@@ -8,7 +8,7 @@ spoke only of her own.
 **Fix.** It holds only for campaigns with the same owner as the named one, and the dry run names each
 destination that it changes.
 
-**Test.** `tests/cli/test_redo_review.py`, `test_replace_superseded_holds_only_for_the_owners_own_steps`. It
+**Test.** `tests/cli/test_steering_redo_review.py`, `test_replace_superseded_holds_only_for_the_owners_own_steps`. It
 fails on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

@@ -18,8 +18,8 @@ device or share. The catalog keeps these names, and the search for sharers and t
 - One share that is mounted under two names, such as a host's name and its address, is tied only by its mark, so only at one depth and with no turns. `a_redo_looks_for_shared_files_behind_another_mount` shows that on the leader, and is expected to fail.
   A campaign that has delivered only under 0.2.0 has no names, which has no test of its own.
 
-**Tests.** In `tests/storage/test_destination_folders.py`, both nested cases of `so_it_does_if_one_of_them_names_the_folder_by_a_link` fail without the second fix, on real processes, and that of a link within the folder is expected to fail.
-`tests/scheduler/test_folder_names.py` has the newcomer, and fails without it too. Mounts are tested only on a made-up table of mounts.
+**Tests.** In `tests/storage/export/test_folder.py`, both nested cases of `so_it_does_if_one_of_them_names_the_folder_by_a_link` fail without the second fix, on real processes, and that of a link within the folder is expected to fail.
+`tests/core/outputs/test_replacing_folders.py` has the newcomer, and fails without it too. Mounts are tested only on a made-up table of mounts.
 
 **Guessed wrongly.** The first test named the link by a plain path, and passed without the fix.
 

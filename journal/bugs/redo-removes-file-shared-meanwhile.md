@@ -9,4 +9,4 @@ the lookup. Those that waited go first afterwards. A finer design, which held ba
 
 **Cost.** Where paths may be shared, a replacing redo delivers in batches, and campaigns that deliver among its files wait for each batch ([but not for an outage](one-bad-file-stops-redo-and-neighbour.md)). `why` names it.
 
-**Test.** `tests/storage/test_destination_folders.py`, `test_no_output_is_delivered_by_a_file_that_is_being_removed`, which fails on e457525. The tester's script now holds, with its trigger and without.
+**Test.** `tests/storage/export/test_folder.py`, `test_no_output_is_delivered_by_a_file_that_is_being_removed`, which fails on e457525. The tester's script now holds, with its trigger and without.

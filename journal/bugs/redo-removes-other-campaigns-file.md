@@ -14,4 +14,4 @@ millions of outputs one checksum. So paths are joined in columns, compared with 
 
 **Cost.** A scan of the sharers' part of the ledger for each batch of such a redo.
 
-**Test.** `tests/storage/test_destination_folders.py`, `test_a_redo_spares_a_file_that_another_campaign_has_too`, which fails on e457525. The tester's script now holds, with its trigger and without.
+**Test.** `tests/storage/export/test_folder.py`, `test_a_redo_spares_a_file_that_another_campaign_has_too`, which fails on e457525. The tester's script now holds, with its trigger and without.

@@ -10,7 +10,7 @@ outputs cannot be made again, and which are known to be bad: those of the named 
 from a bad one. If any other is still on the nodes, the redo is refused, with its name and the cause. The rest
 are counted in the answer.
 
-**Test.** `tests/cli/test_redo_review.py`,
+**Test.** `tests/cli/test_steering_redo_review.py`,
 `test_the_last_trace_of_a_retired_file_is_given_up_only_if_it_is_bad`. It fails on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

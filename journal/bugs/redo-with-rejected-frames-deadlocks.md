@@ -7,7 +7,7 @@ room, which stopped the parent.
 
 **Fix.** It counts as soon as the step has passed it over. The leader knows that already, and each new one finds it again.
 
-**Test.** `tests/cli/test_removal_orders.py`, `bad_files_go_while_the_parent_still_has_a_task_to_run`. It fails without the fix.
+**Test.** `tests/core/outputs/test_parcels.py`, `bad_files_go_while_the_parent_still_has_a_task_to_run`. It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.
 

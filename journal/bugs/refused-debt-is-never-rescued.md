@@ -8,7 +8,7 @@ a lack of room starts the rescue of the guard's first task.
 
 **Fix.** The lack of room is kept.
 
-**Test.** `tests/scheduler/test_sick_sites.py`,
+**Test.** `tests/core/recall/test_budgets.py`,
 `test_a_campaign_over_its_window_whose_debt_the_guard_refuses_is_rescued`. It fails without the fix.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ cause. No write follows the look for a removal, nor the look for a lost output.
 **Fix.** A GET decides whether a file is absent, since its answer has a code. `AccessDenied` means absent only in a bucket that gave that answer for the node's own
 test object, just after its removal. Elsewhere it holds that one output back, and any other error is an outage.
 
-**Test.** `tests/storage/test_refused_keys.py`, which fails without the fix. The tester's script holds, with its trigger and without.
+**Test.** `tests/storage/export/test_s3_refusals.py`, which fails without the fix. The tester's script holds, with its trigger and without.
 
 **Cost.** One more GET for each old file that is already gone. Without the right to list, a policy that denies reading for a moment still looks like an absent file: the answers are the same.

@@ -8,4 +8,4 @@ A model tester found it on real processes with MinIO. It came with the fix for [
 
 **Fix.** No object can have such a name, so the look finds none. That holds for keys of over 1,024 bytes too. It costs nothing.
 
-**Test.** `test_an_old_name_that_no_object_can_have_holds_up_no_redo`, in `tests/storage/test_doubtful_answers.py`, fails without the fix. The script and its control hold.
+**Test.** `test_an_old_name_that_no_object_can_have_holds_up_no_redo`, in `tests/storage/export/test_bucket_doubts.py`, fails without the fix. The script and its control hold.

@@ -10,7 +10,7 @@ grow, or the buffer shrink, before the withdrawal: a refusal after that exits 1,
 the leader tries again each minute. As siblings, a redo that takes several turns can no longer be refused
 between them, and a refused one no longer keeps intermediates for two minutes.
 
-**Test.** `tests/cli/test_redo_review.py`, `test_a_redo_that_does_not_fit_withdraws_nothing`. It fails on
+**Test.** `tests/cli/test_steering_redo_review.py`, `test_a_redo_that_does_not_fit_withdraws_nothing`. It fails on
 e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

@@ -6,7 +6,7 @@
 
 **Fix.** The same.
 
-**Test.** `tests/cli/test_redo_review.py`, `test_a_redo_that_does_not_fit_withdraws_nothing`. It fails on
+**Test.** `tests/cli/test_steering_redo_review.py`, `test_a_redo_that_does_not_fit_withdraws_nothing`. It fails on
 e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

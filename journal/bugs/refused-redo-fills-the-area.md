@@ -6,7 +6,7 @@
 
 **Fix.** They count against a second bound: nine tenths of the room that others leave, which is short of the mark at which nodes are full.
 
-**Test.** `tests/cli/test_redo_leftovers.py`, `a_redo_whose_outputs_are_all_refused_leaves_room_for_others`. It fails without the fix.
+**Test.** `tests/cli/test_steering_redo_leftovers.py`, `a_redo_whose_outputs_are_all_refused_leaves_room_for_others`. It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The same.
 
-**Test.** `tests/cli/test_suppliers.py`, `test_a_step_whose_shared_file_is_refused_leaves_no_trace`. It fails
+**Test.** `tests/core/steps/test_shared_files.py`, `test_a_step_whose_shared_file_is_refused_leaves_no_trace`. It fails
 on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

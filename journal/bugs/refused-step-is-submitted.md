@@ -9,7 +9,7 @@ parent's outputs, and could never run.
 in one batch. A stored step that lacks its supplier gets it when its file is submitted again, and no other
 campaign can take that name.
 
-**Test.** `tests/cli/test_suppliers.py`, `test_a_step_whose_shared_file_is_refused_leaves_no_trace`. It fails
+**Test.** `tests/core/steps/test_shared_files.py`, `test_a_step_whose_shared_file_is_refused_leaves_no_trace`. It fails
 on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

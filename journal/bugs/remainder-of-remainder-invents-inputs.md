@@ -13,7 +13,7 @@ were told by their ids in the inventory.
 **Fix.** In a task with an unknown row, the same rule is applied to the names, with a URL standing for its path. A fixed file
 gets no companions. This also ends false reports of unknown inputs, such as the header of a flat.
 
-**Test.** `tests/inputs/test_remainders.py`, which fails without the fix. The tester's script holds with its trigger, with
+**Test.** `tests/inputs/test_resolve_remainders.py`, which fails without the fix. The tester's script holds with its trigger, with
 `--refused` and with `--control`.
 
 **What failed.** The first try moved a listed fixed file to the end of every skipped task, which an existing test forbids. It

@@ -10,7 +10,7 @@ so both counted as the task's own, and both got shared inputs.
 
 **Fix.** Among such rows, one that an earlier own row gives is a shared input, as the manual says.
 
-**Test.** `tests/inputs/test_remainders.py`, which fails without the fix. The tester's script holds, with its trigger and without.
+**Test.** `tests/inputs/test_resolve_remainders.py`, which fails without the fix. The tester's script holds, with its trigger and without.
 Of 3,000 random tasks, 261 had a remainder with other inputs or another order before, and none has now.
 
 **Cost.** Two more passes over a table that has such rows.

@@ -8,6 +8,6 @@ Found by a model tester, on real processes with MinIO. It came with [signed remo
 
 **Fix.** The store notes the region of its last successful call, and signs for that, and for the host that other calls use. The test object has made such a call before any removal.
 
-**Tests.** In `tests/storage/test_late_removals.py`, `signed_for_the_buckets_region` on MinIO and `goes_to_the_buckets_regional_host` on made-up answers fail without it. AWS itself was not run. The tester's script holds.
+**Tests.** In `tests/storage/export/test_leases.py`, `signed_for_the_buckets_region` on MinIO and `goes_to_the_buckets_regional_host` on made-up answers fail without it. AWS itself was not run. The tester's script holds.
 
 **Cost.** It leans on two keys of botocore's request context. The version is pinned, and the tests would show a change.

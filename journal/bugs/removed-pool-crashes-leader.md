@@ -8,7 +8,7 @@ worker, the leader ended with `KeyError: 'old'`.
 **Fix.** It skips those that the site does not have. A campaign with none left stalls with "there is no worker in"
 them.
 
-**Test.** `tests/scheduler/test_long_steps.py`, `test_a_campaign_may_name_a_pool_that_the_site_no_longer_has`. It
+**Test.** `tests/core/test_engine_long_steps.py`, `test_a_campaign_may_name_a_pool_that_the_site_no_longer_has`. It
 fails without the fix. The tester's script now holds, with its trigger and without.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ reached the node.
 **Fix.** A node's certificate is replaced only if `init`'s authority is trusted and has issued it. Otherwise only etcd's
 is, and the command says so; `node add` too.
 
-**Tests.** `tests/site/test_operators_files.py`.
+**Tests.** `tests/site/test_local.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

@@ -8,7 +8,7 @@
 reaches no output that has been dropped: another tester followed the advice under `drop`, to no effect.
 For a redo that an earlier release stored, the destination tells: the flag is refused if that does not replace.
 
-**Test.** `tests/cli/test_redo_review.py`, `test_a_repeat_is_refused_if_it_differs_in_replace_superseded`, which does not cover stored redos. It fails without the fix.
+**Test.** `tests/cli/test_steering_redo_review.py`, `test_a_repeat_is_refused_if_it_differs_in_replace_superseded`, which does not cover stored redos. It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.
 

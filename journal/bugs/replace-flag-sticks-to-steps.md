@@ -8,7 +8,7 @@ only copy.
 **Fix.** The outputs that the redo supersedes get the flag `REPLACEABLE`, and a delivery replaces only those.
 The dry run names every step whose files will be replaced, by the flag or by its own setting.
 
-**Test.** `tests/cli/test_trials_and_redos.py`,
+**Test.** `tests/core/campaigns/test_reach.py`,
 `test_replace_superseded_holds_only_for_the_steps_outputs_of_that_redo`. It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.

@@ -4,4 +4,4 @@ A model tester found it on real processes. With `path = "{task}/{file}"` and a s
 
 **Cause.** Sharers were compared by name and checksum. **Fix.** By whole path: see [the other campaign's file](redo-removes-other-campaigns-file.md). One family with one such template needs no search at all now.
 
-**Test.** `tests/storage/test_destination_folders.py`, `test_a_redo_replaces_a_file_that_other_tasks_have_at_other_paths`, which fails on e457525. The tester's script now holds, with its trigger and without.
+**Test.** `tests/storage/export/test_folder.py`, `test_a_redo_replaces_a_file_that_other_tasks_have_at_other_paths`, which fails on e457525. The tester's script now holds, with its trigger and without.

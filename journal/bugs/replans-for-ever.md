@@ -6,7 +6,7 @@ A model tester found it on real processes. At rest it used a whole core, and app
 
 **Fix.** It is not offered.
 
-**Test.** `tests/scheduler/test_hangs.py`,
+**Test.** `tests/core/test_scheduler_isolation.py`,
 `test_the_leader_rests_when_the_one_node_that_a_campaign_fits_is_written_off`. It fails without the fix. The tester's
 script now holds, with its trigger and without.
 

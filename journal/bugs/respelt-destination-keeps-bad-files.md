@@ -4,4 +4,4 @@ A model tester found it on real processes. `file:///out` was amended to `/out` w
 
 **Cause.** URLs were compared as text. **Fix.** They are compared in one normal form (`protocol/location.py`). The core may not import `urllib`, so that has two lines of its own for escapes. It cost nothing.
 
-**Test.** `tests/storage/test_destination_folders.py`, `test_another_spelling_of_a_destination_is_the_same_place`, which fails on e457525. The tester's script now holds, with its trigger and without.
+**Test.** `tests/storage/export/test_folder.py`, `test_another_spelling_of_a_destination_is_the_same_place`, which fails on e457525. The tester's script now holds, with its trigger and without.

@@ -14,7 +14,7 @@ edition that is told count. One node's word counts for nothing, and the accounts
 
 **Considered.** Each node could remember all the shares. That wastes less room, but needs the editions too, and a list that grows with the nodes.
 
-**Tests.** In `tests/scheduler/test_restored_sharing.py`, three failed without the fix, and the one after them is expected to fail. At first the main one passed without it: the backup must also have the absent node as drained, or nobody wants its room.
+**Tests.** In `tests/core/recall/test_sharing_restored.py`, three failed without the fix, and the one after them is expected to fail. At first the main one passed without it: the backup must also have the absent node as drained, or nobody wants its room.
 
 **Rerun.** The disks held 29 kB at most, and 38 in the control. The script of [the first such bug](restore-exceeds-the-cap.md) holds too.
 

@@ -20,7 +20,7 @@ at a failover. That is the usual case with `backup --from-disk` of the last disk
 
 A second read costs at most one buffer of tape, and a wrong input is a wrong answer.
 
-**Test.** `tests/scheduler/test_restored_sharing.py`, `test_claimed_files_outlast_a_restore`. Its first case failed without the fix, and
+**Test.** `tests/core/recall/test_sharing_restored.py`, `test_claimed_files_outlast_a_restore`. Its first case failed without the fix, and
 the second is expected to fail. `tests/consensus/test_recovery.py` checks the entry.
 
 **Rerun.** The script, whose backup lacks nothing, holds with its trigger and without.

@@ -9,7 +9,7 @@ The disks then held 48 kB under a cap of 40.
 names it in its hello. After a restore that replaces the backup's figure, and no share grows until every node has told
 its own or is declared destroyed. The last shares add up to the cap too, so the others go on at once.
 
-**Test.** `tests/scheduler/test_restored_shares.py`, which fails without the fix, and
+**Test.** `tests/core/peers/test_shares_restored.py`, which fails without the fix, and
 `tests/storage/test_last_share.py`. The tester's script now holds, with its trigger and without.
 
 **Cost.** A stored flag, a field of the hello, and an fsync when a share changes. A node with no such file, as on a

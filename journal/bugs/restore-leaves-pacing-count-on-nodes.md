@@ -9,7 +9,7 @@ Found by a model tester, on real processes: 43 tasks of 1 to 4 files in place of
 **What was considered.** Having the first leader after a restore excuse every campaign misses a node that is away then, and
 a campaign that is submitted later.
 
-**Test.** `tests/storage/test_restored_pacing.py`, which failed without the fix.
+**Test.** `tests/core/steps/test_turnover_restored.py`, which failed without the fix.
 
 **Rerun.** The script holds, with its trigger and without.
 

@@ -6,7 +6,7 @@ A model tester found it on real processes. The backup was from before the first 
 
 **Fix.** A restored catalog always sends its list.
 
-**Test.** `tests/core/test_restored_readers.py`. It fails on e457525. The tester's script now holds, with its trigger
+**Test.** `tests/core/people/test_tokens.py`. It fails on e457525. The tester's script now holds, with its trigger
 and without.
 
 **Cost.** None.

@@ -19,7 +19,7 @@ catalog is the only list of nodes, and the special cases for `cluster.toml` in t
 add up to less than the cap, or where one has a new disk. The names do not fit the one sector that a full disk lets a node rewrite, so they
 have a file of their own.
 
-**Test.** `tests/scheduler/test_restored_sharing.py`, which failed without the fix, and `tests/storage/test_last_share.py`.
+**Test.** `tests/core/recall/test_sharing_restored.py`, which failed without the fix, and `tests/storage/test_last_share.py`.
 
 **Rerun.** The script holds, with its trigger and without. So do those of the earlier rounds.
 

@@ -12,7 +12,7 @@ back with a new disk.
 **What failed.** With only that change, `carousel node destroyed` did nothing for such a node, since the catalog had it as
 destroyed already, and its room was kept for good. It is now recorded again while the share is unknown.
 
-**Test.** `tests/scheduler/test_restored_guesses.py`, which failed without the fix.
+**Test.** `tests/core/peers/test_shares_in_backups.py`, which failed without the fix.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

@@ -12,7 +12,7 @@ and the head takes in those that it has not told of. They get the origin 0, as t
 **Open** for a restore before any leader of this release has begun. The marks then say nothing, and the disks may be gone, or trimmed. To hold every campaign whenever an old backup is restored was rejected.
 A restore under 0.2.0 between the backup and the redo can hide it too, since that numbered entries anew and left no origin.
 
-**Tests.** In `tests/coordinator/test_forgotten_redos.py`: `so_it_does_if_the_redo_was_given_before_the_upgrade`, and `so_it_does_if_no_leader_has_begun_since_the_upgrade` and `so_it_does_if_the_old_release_had_restored_a_backup`, which are expected to fail.
+**Tests.** In `tests/coordinator/test_superseding_restored.py`: `so_it_does_if_the_redo_was_given_before_the_upgrade`, and `so_it_does_if_no_leader_has_begun_since_the_upgrade` and `so_it_does_if_the_old_release_had_restored_a_backup`, which are expected to fail.
 The tester's script holds on e457525's data, with one coordinator and with three, and so does its control.
 
 **Cost.** It had campaigns [held for redos that the backup has](held-for-a-saved-redo.md). `restore` cannot name such redos. A leader's first entry has some 10 bytes for each redone campaign.

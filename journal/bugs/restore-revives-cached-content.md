@@ -9,7 +9,7 @@ and name again, with the edition 0 of a file that it had never corrected.
 **Fix.** The edition that workers are told is at least the restore's floor, so nothing cached before
 a restore is a hit after it.
 
-**Test.** `tests/coordinator/test_editions.py`. It failed before the fix.
+**Test.** `tests/coordinator/test_leader_editions.py`. It failed before the fix.
 
 **Rerun.** The script holds, and so does its control.
 

@@ -9,7 +9,7 @@ made the cap, so the absent node's quarter was lent.
 
 **Fix.** Such a node vouches only for the bytes that it holds.
 
-**Test.** `tests/scheduler/test_restored_guesses.py`, which failed without the fix.
+**Test.** `tests/core/peers/test_shares_in_backups.py`, which failed without the fix.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

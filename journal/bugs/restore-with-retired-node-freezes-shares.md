@@ -13,7 +13,7 @@ of `cluster.toml` has told, a record ends the matter.
 
 **What was tried.** Taking the backup's word that a node is drained would miss a drain that was undone since.
 
-**Tests.** `tests/scheduler/test_restored_shares.py`.
+**Tests.** `tests/core/peers/test_shares_restored.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

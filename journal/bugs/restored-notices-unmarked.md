@@ -7,4 +7,4 @@ in the first run of the lab's part `backup`: the end of one campaign was told tw
 
 **Fix.** Each waiting notice whose id is from before the latest restore is marked. It costs nothing, but that one which never went out is marked too.
 
-**Test.** `tests/cli/test_restored_notices.py`, on real processes, fails at the second notice without the fix. Its first form queued three test notices and waited in vain: a hook holds only one of those.
+**Test.** `tests/cli/test_recovery_notices.py`, on real processes, fails at the second notice without the fix. Its first form queued three test notices and waited in vain: a hook holds only one of those.

@@ -6,7 +6,7 @@
 
 **Fix.** A full window queues its own tasks again after anything that may have taken them out.
 
-**Test.** In `tests/scheduler/test_step_backlogs.py`, `a_step_with_a_full_window_goes_on_after_a_suspension`. The
+**Test.** In `tests/core/steps/test_feeder.py`, `a_step_with_a_full_window_goes_on_after_a_suspension`. The
 tester's script holds, with its trigger and without.
 
 **Cost.** None.

@@ -7,7 +7,7 @@ while the parent was unfinished.
 
 **Fix.** It wakes the step. Besides, a step is never shown as done before its parent's outputs are final.
 
-**Test.** In `tests/scheduler/test_endings.py`, `a_step_goes_on_as_soon_as_a_task_before_it_is_no_longer_given_up`.
+**Test.** In `tests/core/views/test_figures_endings.py`, `a_step_goes_on_as_soon_as_a_task_before_it_is_no_longer_given_up`.
 The tester's script holds, with its trigger and without.
 
 **Cost.** None.

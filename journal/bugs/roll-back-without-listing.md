@@ -13,7 +13,7 @@ Found by a model tester, on real processes with MinIO and a key that had just th
 **Open** at a store that honours conditions and answers a listing of uploads with 501. None is known.
 `a_roll_back_that_counts_as_delivered_outlasts_a_late_replacement` makes that answer up, on MinIO, and is expected to fail there.
 
-**Test.** `test_only_a_roll_back_waits_for_the_right_to_list_uploads` in `tests/storage/test_late_removals.py` fails without it. The tester's script waits for the roll-back to end, which it now does only in the control, with the right.
+**Test.** `test_only_a_roll_back_waits_for_the_right_to_list_uploads` in `tests/storage/export/test_leases.py` fails without it. The tester's script waits for the roll-back to end, which it now does only in the control, with the right.
 With that wait cut short, it showed the alarm, and the output still in the buffer.
 
 **Cost.** A roll-back on S3 needs `ListBucketMultipartUploads`, which is an upgrade step.

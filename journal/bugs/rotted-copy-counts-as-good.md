@@ -12,4 +12,4 @@ pass, since the test writes to the file, and would find no real rot. So it was n
 
 What can be done is: the scrub bounds the time, and each delivery, fetch and repair checks the bytes that it uses.
 
-**Test.** `tests/storage/test_bad_copies.py`, expected to fail.
+**Test.** `tests/core/outputs/test_doubts.py`, expected to fail.

@@ -9,7 +9,7 @@ missed the one bulk file that is sent as it is.
 
 **Fix.** It is checked first. Every other caller of `path` was read again, and goes through a checked reader.
 
-**Tests.** `tests/coordinator/test_rot.py`.
+**Tests.** `tests/coordinator/test_tables_rot.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

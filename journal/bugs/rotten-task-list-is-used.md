@@ -16,7 +16,7 @@ that copies do not go bad one after another unseen.
 missed real rot. Time is trusted only for a ledger of over 64 MiB, and for a minute, during which it is in the kernel's
 cache.
 
-**Tests.** `tests/coordinator/test_rot.py`.
+**Tests.** `tests/coordinator/test_tables_rot.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

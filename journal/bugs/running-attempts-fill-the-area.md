@@ -10,4 +10,4 @@ It was the part of [an earlier bug](r22-dead-destination-halts-all.md) that its 
 
 **Cost.** A field in a message to the nodes. Attempts that give way are run twice, also for a destination that is merely very slow.
 
-**Test.** `tests/cli/test_dead_destination.py`, on real processes, fails without the fix. It replaces an expected failure in virtual time, where nodes do not count bytes. `tests/scheduler/test_output_room.py` checks what the nodes are told, also by a new leader.
+**Test.** `tests/cli/test_settings_dead_destination.py`, on real processes, fails without the fix. It replaces an expected failure in virtual time, where nodes do not count bytes. `tests/core/outputs/test_room.py` checks what the nodes are told, also by a new leader.

@@ -4,4 +4,4 @@ A model tester found it on real processes. Of two listings joined with `cat`, th
 
 **Cause.** Only the required columns were compared. **Fix.** If those match and any other does not, the table is refused. It cost nothing.
 
-**Test.** `tests/inputs/test_silent_losses.py`, `test_a_second_header_with_other_columns_is_refused`, which fails on e457525. The tester's script now holds, with its trigger and without.
+**Test.** `tests/inputs/test_tables.py`, `test_a_second_header_with_other_columns_is_refused`, which fails on e457525. The tester's script now holds, with its trigger and without.

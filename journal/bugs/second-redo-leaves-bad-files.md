@@ -7,7 +7,7 @@ had been superseded meanwhile and was never delivered.
 
 **Fix.** The lookup finds earlier outputs only for those that stand.
 
-**Test.** `tests/coordinator/test_overtaken_lookups.py`. It fails without the fix.
+**Test.** `tests/coordinator/test_lookups.py`. It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.
 

@@ -9,7 +9,7 @@ it. Had only the checksum changed, it would have served those bytes as the old f
 
 **Fix.** Tape orders and assignments wait until a correction is durable, as they do for new files (`core/outbox.py`).
 
-**Test.** `tests/scheduler/test_claims_and_cap.py`, `test_no_read_rests_on_a_correction_that_is_not_durable`. It fails
+**Test.** `tests/core/buffer/test_copies_cap.py`, `test_no_read_rests_on_a_correction_that_is_not_durable`. It fails
 without the fix.
 
 **Cost.** One append's delay after a correction.

@@ -7,7 +7,7 @@
 **Fix.** It takes the file named `copy`, at its own offset. See
 [bug-empty-supplier-kills-every-leader.md](empty-supplier-kills-every-leader.md).
 
-**Test.** `tests/cli/test_suppliers.py`, `test_a_kept_log_is_not_taken_for_the_shared_file`. It fails on
+**Test.** `tests/core/steps/test_shared_files.py`, `test_a_kept_log_is_not_taken_for_the_shared_file`. It fails on
 e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

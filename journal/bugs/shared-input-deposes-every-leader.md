@@ -11,7 +11,7 @@ leaders piled up.
 wide file's readers are a view of the index, never a copy, and a task's first and last input rule out most before the
 rest are gathered. All terms share two job threads.
 
-**Test.** `tests/scheduler/test_long_steps.py`, `test_the_readers_of_shared_inputs_are_not_all_gone_through_at_once`.
+**Test.** `tests/core/test_engine_long_steps.py`, `test_the_readers_of_shared_inputs_are_not_all_gone_through_at_once`.
 It fails without the fix. The tester's script now holds, with its trigger and without.
 
 **Cost.** A task whose own file came before the shared one is found some steps later. A new leader's plan may wait for

@@ -7,7 +7,7 @@
 **Fix.** The walk starts at the supplier's step. It is made again under the lock of redos, and `outputs
 --delete` now takes that lock, so inputs cannot go between the check and the redo.
 
-**Test.** `tests/cli/test_suppliers.py`, `test_a_suppliers_redo_makes_nothing_of_another_owner_again`. It
+**Test.** `tests/core/steps/test_shared_files.py`, `test_a_suppliers_redo_makes_nothing_of_another_owner_again`. It
 fails on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

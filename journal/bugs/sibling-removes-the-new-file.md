@@ -10,4 +10,4 @@ file to one output of a batch: to those that write to its path, or else to the f
 
 **Cost.** Three more system calls for each removal. A crash between the rename and the unlink leaves a `.carousel-*.aside` file.
 
-**Test.** `tests/storage/test_export_races.py`: the two `test_a_late_removal_spares_*`, which failed before, and `test_an_old_file_of_several_heirs_is_left_to_the_one_that_writes_to_its_path`. The tester's script now holds, with its trigger and without.
+**Test.** `tests/storage/export/test_export_races.py`: the two `test_a_late_removal_spares_*`, which failed before, and `test_an_old_file_of_several_heirs_is_left_to_the_one_that_writes_to_its_path`. The tester's script now holds, with its trigger and without.

@@ -1,6 +1,6 @@
 # Sick campaigns that held half of a small buffer stopped a healthy one that shared nothing with them
 
-**Open.** It is fixed but for tasks that have no room beside what the sick hold. A model found it with the random sites of `tests/scheduler/test_sick_sites.py`: on 13 of seeds 0 to 699 the healthy campaign never ended.
+**Open.** It is fixed but for tasks that have no room beside what the sick hold. A model found it with the random sites of `tests/core/recall/test_budgets.py`: on 13 of seeds 0 to 699 the healthy campaign never ended.
 
 **Causes, and fixes.** Sorting those by who held what, and since when, gave three that could be mended. A fourth came from a test of the first fix.
 
@@ -21,4 +21,4 @@ Seven of the 700 still stop (181, 188, 204, 425, 536, 677 and 690), all of which
 
 With these fixes, [the scouts](r26-bad-files-fill-the-budget.md) and [the nodes' limit on undelivered outputs](running-attempts-fill-the-area.md), `bench/schedule.py` met 12 of 12 targets and `--hard` 10 of 10, on seed 1. `helix` took 67.3 days, as before. None of 500 fresh trials failed (seeds from 910,000). Those runs came before [the change to waiting attempts](task-with-needs-starves.md). CPU time was not compared, since the machine was loaded.
 
-**Test.** In `tests/scheduler/test_sick_sites.py`, `a_healthy_campaign_finishes_though_sick_ones_hold_half_the_buffer` and `the_room_for_a_task_that_cannot_run_is_not_kept_from_others`. Five seeds of the first, and two cases of the second, fail without the fixes. `a_newcomer_runs_whose_task_is_larger_than_the_room_that_the_sick_have_left` is expected to fail.
+**Test.** In `tests/core/recall/test_budgets.py`, `a_healthy_campaign_finishes_though_sick_ones_hold_half_the_buffer` and `the_room_for_a_task_that_cannot_run_is_not_kept_from_others`. Five seeds of the first, and two cases of the second, fail without the fixes. `a_newcomer_runs_whose_task_is_larger_than_the_room_that_the_sick_have_left` is expected to fail.

@@ -8,6 +8,6 @@ Found by a model tester, on real processes. It came with [signed removals](late-
 
 **Fix.** The query is cut from every such error, where it is first caught. So it reaches no alarm, log or webhook. Azure's signed removal never quoted its error.
 
-**Test.** `test_an_error_does_not_quote_a_signed_url` in `tests/storage/test_late_removals.py` fails without it. The tester's script holds.
+**Test.** `test_an_error_does_not_quote_a_signed_url` in `tests/storage/export/test_leases.py` fails without it. The tester's script holds.
 
 **Cost.** An error no longer shows an upload's id either.

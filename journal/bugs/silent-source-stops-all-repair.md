@@ -8,7 +8,7 @@ answer.
 **Fix.** The order [lapses](hung-disk-stops-all-repair.md). The target also gives up the rest of an order once a copy has
 taken 3 s to fail, which frees its four turns for other orders.
 
-**Test.** In `tests/storage/test_repair_orders.py`, `a_source_that_stalls_ends_the_order` and
+**Test.** In `tests/core/outputs/test_repair.py`, `a_source_that_stalls_ends_the_order` and
 `an_order_that_is_never_answered_stops_no_repair`. The tester's script now holds, with its trigger and without.
 
 **Cost.** Nothing that we know of.

@@ -6,7 +6,7 @@ Left by earlier fixes, and looked at again by a model.
 
 **55,000 bulk files.** The refusal names the limit and the way on, and running campaigns go on. But redos and corrections were never refused, so some
 1,700 more could pass the 60,000 that a checkpoint can name, and then the log was never trimmed again. They are now refused from 59,000
-(`tests/coordinator/test_sizes.py`). The limit itself stays, for [the earlier reason](many-campaigns-crash-every-checkpoint.md).
+(`tests/coordinator/test_checkpoints.py`). The limit itself stays, for [the earlier reason](many-campaigns-crash-every-checkpoint.md).
 
 **3 million staged files on one node.** Its hello passes a frame's 64 MiB. To send it in parts would be easy, and was not done: in the scheduler's test
 rig, on a busy machine, a new leader took 14 s over a node with one million copies. Three million would hold each leader in turn for many leases, which is worse
@@ -15,4 +15,4 @@ than one node that is refused. The leader would have to take a listing in steps,
 **Huge repeated cells.** Cells were measured only in uploads small enough for a thread. A larger one went to a child unmeasured, so a few kilobytes could
 unpack to 100 GB there. A repeated cell is in its row group's dictionary, which the group's first row brings, so those are now measured: 0.1 s for 10
 million names. Delta-encoded text has no dictionary, and a row group of over 100 MB is not opened in the leader. There the child still dies first, and
-alone. Our own clients write no delta encoding (`tests/coordinator/test_sizes.py`, expected to fail).
+alone. Our own clients write no delta encoding (`tests/coordinator/test_checkpoints.py`, expected to fail).

@@ -14,7 +14,7 @@ A node that is noticed within 4 s, as a paused or hung one is, no longer adds to
 - One lost race would be in time. But one stall of 0.75 s on a sound disk would then take a node out of use.
 - Writing off the deletes of a node that is up, after 4 s, closes its connection. A node that is merely [behind with its removals](../barriers.md) would then list all its copies anew at each `submit`.
 
-**Tests.** In `tests/core/test_roster.py`, `test_the_time_that_a_node_took_to_be_noticed_counts_towards_the_wait` failed without the fix. The next one is expected to fail, and so is one in `tests/storage/test_lookout.py`.
+**Tests.** In `tests/core/peers/test_roster.py`, `test_the_time_that_a_node_took_to_be_noticed_counts_towards_the_wait` failed without the fix. The next one is expected to fail, and so is one in `tests/storage/test_lookout.py`.
 The fix was not timed on real processes.
 
 **Cost.** A node that has owed an answer for 4 s has its deletes written off as soon as it is suspect, even briefly. Only files that it had been told to delete can be read again for that.

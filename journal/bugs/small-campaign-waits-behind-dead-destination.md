@@ -12,4 +12,4 @@ A model tester found it on real processes, in [an earlier fix](running-attempts-
 
 **Cost.** The work is done again, with no retry used. A campaign that is not held back still gets its share of the slots, so it repeats tasks while others want slots and its outputs do not fit. Keeping it to one attempt was considered and dropped: one oversized output could then stop its sound tasks.
 
-**Test.** `tests/scheduler/test_giving_way.py`; seven of its cases fail without the fix. The script holds in both scenes, and in its control.
+**Test.** `tests/core/tasks/test_giving_way.py`; seven of its cases fail without the fix. The script holds in both scenes, and in its control.

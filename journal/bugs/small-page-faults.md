@@ -10,7 +10,7 @@ included redos; the notice claimed what it could not know; a header has a limit.
 **Fix.** Commands come from the alarm's own list, commits are green past the palette, the cell wraps, neither count
 includes redos, the notice is reworded, and such a token is refused.
 
-**Test.** In `tests/web/test_figures_shown.py`, `a_backtick_in_a_name_is_shown_and_makes_no_command`. The four
+**Test.** In `tests/web/test_page_figures.py`, `a_backtick_in_a_name_is_shown_and_makes_no_command`. The four
 tests after it cover the others, but for the wording. The tester left steps, and no script.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by a model tester, on real processes. [The search for dropped outputs](dro
 
 **Fix.** It leaves out [those whose drop was taken back](found-output-loses-copies.md), unless a spare copy has been found. So finding one at the destination no longer lowers the count.
 
-**Test.** `tests/coordinator/test_forgotten_redos.py`, `outputs_that_are_only_looked_for_take_no_room_from_their_campaign`.
+**Test.** `tests/coordinator/test_superseding_restored.py`, `outputs_that_are_only_looked_for_take_no_room_from_their_campaign`.
 
 **Cost.** Such a campaign's outputs take longer to count, and are counted anew when one of those moves.

@@ -19,8 +19,8 @@ The same tester had `wait` exit with 0: a written-off holder came back empty dur
 nothing counted as lost. So a campaign with degraded outputs is `seeking` too. Another tester hit the same 20 ms with no search
 under way, as was possible before any of this. So a node that joins while outputs are stranded begins the search anew.
 
-**Tests.** `test_no_loss_is_final_until_the_nodes_have_been_searched` and its neighbour in `tests/storage/test_keeper.py`, and
-`tests/coordinator/test_sought_outputs.py`. In the tester's script `wait` now says `complete`.
+**Tests.** `test_no_loss_is_final_until_the_nodes_have_been_searched` and its neighbour in `tests/core/outputs/test_keeper.py`, and
+`tests/core/outputs/test_spares_and_endings.py`. In the tester's script `wait` now says `complete`.
 
 **Cost.** After a true loss, `wait` ends one listing of the nodes later.
 

@@ -12,6 +12,6 @@ None lost anything but time: an attempt that gives way uses no retry.
 
 **Not done.** An output that is stored again after a stale verdict still does not take the word back. It holds no slot by then.
 
-**Tests.** `keeps_its_trial` in `tests/scheduler/test_giving_way.py`, `around_a_change_of_link` in `tests/worker/test_node.py`, and `with_one_copy` in `tests/storage/test_no_room.py`. Each failed without its fix.
+**Tests.** `keeps_its_trial` in `tests/core/tasks/test_giving_way.py`, `around_a_change_of_link` in `tests/worker/test_node.py`, and `with_one_copy` in `tests/storage/test_space.py`. Each failed without its fix.
 
 **Cost.** One more round trip for a large output's second copy, after a first try has failed.

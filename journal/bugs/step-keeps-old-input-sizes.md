@@ -7,4 +7,4 @@ all 12 bytes, and its status said 6. The outputs are right.
 
 **Tried.** Nothing. It needs sizes by row, in that record and in checkpoints.
 
-**Test.** In `tests/scheduler/test_remade_outputs.py`, `a_step_counts_the_sizes_of_the_inputs_that_were_made_again` is expected to fail.
+**Test.** In `tests/core/steps/test_cascade.py`, `a_step_counts_the_sizes_of_the_inputs_that_were_made_again` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Fix.** They do, and a step gathers anew the outputs that wait in groups.
 
-**Test.** In `tests/scheduler/test_step_backlogs.py`, `tasks_go_by_the_datasets_that_files_have_been_given_since`.
+**Test.** In `tests/core/steps/test_feeder.py`, `tasks_go_by_the_datasets_that_files_have_been_given_since`.
 The tester's script holds, with its trigger and without.
 
 **Cost.** Each move compares its files' datasets, and a change copies part of the column, on the leader's loop.

@@ -9,6 +9,6 @@ The node then saw no `{task}` there, and took every path of a step for one that 
 
 **Fix.** Only the templates of superseded outputs get the name. That also mends [the order of removals](step-old-files-go-first.md), and spares a step's files their reservations.
 
-**Test.** `test_a_step_delivers_to_a_store_that_ignores_conditions`, in `tests/storage/test_destination_folders.py`, failed without the fix. The script and its control hold.
+**Test.** `test_a_step_delivers_to_a_store_that_ignores_conditions`, in `tests/storage/export/test_folder.py`, failed without the fix. The script and its control hold.
 
 **Cost.** None known.

@@ -6,7 +6,7 @@
 
 **Fix.** The same.
 
-**Test.** In `tests/scheduler/test_step_backlogs.py`,
+**Test.** In `tests/core/steps/test_feeder.py`,
 `a_step_with_a_full_window_goes_on_after_its_inputs_were_out_of_reach`. The tester's script holds, with its trigger
 and without.
 

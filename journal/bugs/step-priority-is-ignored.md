@@ -16,7 +16,7 @@ The reason was wrong. A rival that lacks room for outputs takes no slots, so the
 
 **Not done.** Putting steps into the drives' ranks too would have been shorter. But a campaign that outranks only a step would then count as urgent, and get visits of its own.
 
-**Test.** `tests/scheduler/test_step_ranks.py`. Its cases failed without the fixes, but for those that show what stays the same.
+**Test.** `tests/core/plan/test_allotments_of_steps.py`. Its cases failed without the fixes, but for those that show what stays the same.
 Its first version had one worker, whose eight tasks ended at one instant, and equals split the slots 7 to 1: slots that fall free together go to one campaign.
 
 **Rerun.** The scripts hold, with their triggers and without.

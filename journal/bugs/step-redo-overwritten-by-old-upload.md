@@ -19,4 +19,4 @@ guess would stop all their deliveries. I first meant to probe each store with a 
 
 **Cost.** One more HEAD for each large file, and two for each file that is there already.
 
-**Test.** `tests/storage/test_export_races.py`, `test_a_late_upload_does_not_land_on_the_output_that_supersedes_it`, which fails on e457525. The tester's script now holds, with its trigger and without.
+**Test.** `tests/storage/export/test_export_races.py`, `test_a_late_upload_does_not_land_on_the_output_that_supersedes_it`, which fails on e457525. The tester's script now holds, with its trigger and without.

@@ -7,7 +7,7 @@
 **Fix.** For a step only `{attempt}` counts, in the dry run and in the alarm's cure. No cure names the present path. A parent's
 dry run now also says what becomes of the delivered files of its owner's steps.
 
-**Test.** `tests/cli/test_redo_review.py`, `test_a_steps_old_files_are_said_to_be_in_the_way_and_the_cure_cures`. It fails without the fix.
+**Test.** `tests/cli/test_steering_redo_review.py`, `test_a_steps_old_files_are_said_to_be_in_the_way_and_the_cure_cures`. It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.
 

@@ -7,7 +7,7 @@
 **Fix.** An output that is merely made again gets the newer of the root's command and its maker's. If the
 selected outputs need two, the redo is refused. The dry run prints the command.
 
-**Test.** `tests/cli/test_redo_review.py`,
+**Test.** `tests/cli/test_steering_redo_review.py`,
 `test_an_input_is_not_made_again_by_the_command_that_a_fix_replaced`. It fails on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

@@ -6,7 +6,7 @@
 
 **Fix.** A lost output of that step has not got through it.
 
-**Test.** In `tests/coordinator/test_lost_and_many.py`, `a_steps_remainder_has_what_its_lost_output_stems_from`.
+**Test.** In `tests/coordinator/test_ledger.py`, `a_steps_remainder_has_what_its_lost_output_stems_from`.
 The tester's script holds, with its trigger and without.
 
 **Cost.** None.

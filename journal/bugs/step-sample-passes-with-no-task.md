@@ -7,7 +7,7 @@ stayed alive.
 
 **Fix.** A trial passes only with at least one task, and one that has not ended is cancelled.
 
-**Test.** `tests/cli/test_trials_and_redos.py`, `test_a_trial_that_had_no_task_to_run_has_not_passed`. It
+**Test.** `tests/core/campaigns/test_reach.py`, `test_a_trial_that_had_no_task_to_run_has_not_passed`. It
 fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.

@@ -6,7 +6,7 @@
 
 **Fix.** It does so only once its former and feeder have caught up, which includes the indexing of datasets.
 
-**Test.** In `tests/scheduler/test_endings.py`,
+**Test.** In `tests/core/views/test_figures_endings.py`,
 `a_step_is_not_held_for_its_parent_while_it_looks_up_what_it_can_run`. The tester's script holds, with its trigger
 and without.
 

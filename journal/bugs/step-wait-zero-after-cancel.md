@@ -6,7 +6,7 @@
 
 **Fix.** A cancelled step before it makes `inputs_missing` at least 1, and `why` names it.
 
-**Test.** In `tests/scheduler/test_endings.py`, `a_step_after_one_that_was_cancelled_is_incomplete`. The tester's
+**Test.** In `tests/core/views/test_figures_endings.py`, `a_step_after_one_that_was_cancelled_is_incomplete`. The tester's
 script holds, with its trigger and without.
 
 **Cost.** The figure is a lower bound there.

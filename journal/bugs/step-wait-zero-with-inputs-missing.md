@@ -6,7 +6,7 @@
 
 **Fix.** They are counted once the catalog says that the parent will make no more.
 
-**Test.** In `tests/scheduler/test_endings.py`,
+**Test.** In `tests/core/views/test_figures_endings.py`,
 `a_step_that_lacks_an_input_is_incomplete_whatever_its_parent_owes`. The tester's script holds, with its trigger
 and without.
 

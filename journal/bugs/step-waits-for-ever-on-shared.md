@@ -10,7 +10,7 @@
 A redo that reaches the step now first copies again what is gone, in a linked campaign of the supplier. A redo of a copy
 that is only gone supersedes nothing of the step, since the new one has the same bytes.
 
-**Tests.** `tests/cli/test_suppliers.py`, `a_redo_copies_deleted_shared_files_again_and_runs_only_its_own_tasks` and
+**Tests.** `tests/core/steps/test_shared_files.py`, `a_redo_copies_deleted_shared_files_again_and_runs_only_its_own_tasks` and
 `making_a_deleted_copy_again_supersedes_nothing_of_its_step`. They fail without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.

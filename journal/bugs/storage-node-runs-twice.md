@@ -13,7 +13,7 @@ and `node_runs_twice` names both addresses. A restart is never delayed.
 
 **Not done.** Refusing any newcomer while the link is alive is simpler. But an empty twin that got in first after a failover would then keep the real node out for good.
 
-**Test.** Two in `tests/core/test_roster.py`, which failed without the fix.
+**Test.** Two in `tests/core/peers/test_roster.py`, which failed without the fix.
 
 **Rerun.** The same scene peaked at 600 kB, with no degraded output at any look, and the alarm stood until the twin was stopped.
 
@@ -21,5 +21,5 @@ and `node_runs_twice` names both addresses. A restart is never delayed.
 It redials and logs some 20 times a second.
 
 A model tester measured two more costs. If the older falls silent, the newer is refused until the link's lease ends: commits resumed after 18 s, not 3. Letting it in at the first silence would give an empty twin the name at each short pause.
-Letting it in once the older is down would gain 4 s at most, and give away the share of a node that may only be paused. Neither was built, and the last test in `tests/core/test_roster.py` is expected to fail.
+Letting it in once the older is down would gain 4 s at most, and give away the share of a node that may only be paused. Neither was built, and the last test in `tests/core/peers/test_roster.py` is expected to fail.
 And a twin that was left running [became the older](twin-keeps-restarted-node-out.md) at the real node's next restart. Honest restarts took as long as before.

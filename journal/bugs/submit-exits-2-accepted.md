@@ -8,7 +8,7 @@ inputs.
 **Fix.** A list that cannot be had or written is reported in the answer, and the exit status says whether the
 campaign was accepted. Submitting again writes the list.
 
-**Test.** `tests/coordinator/test_second_steps.py`,
+**Test.** `tests/coordinator/test_changes.py`,
 `test_an_accepted_campaign_is_no_error_for_want_of_its_unknown_list`. It fails on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

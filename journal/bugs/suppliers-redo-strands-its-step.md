@@ -6,7 +6,7 @@
 
 **Fix.** It also reviews that later redo, unless the step's outputs are bad: the shared file was corrected or retired, or a revision is named.
 
-**Test.** `tests/cli/test_redo_leftovers.py`, `a_suppliers_redo_is_refused_if_its_steps_inputs_could_not_be_made_again`. It fails without the fix.
+**Test.** `tests/cli/test_steering_redo_leftovers.py`, `a_suppliers_redo_is_refused_if_its_steps_inputs_could_not_be_made_again`. It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control. The refusal names the other step's output and the retired file.
 

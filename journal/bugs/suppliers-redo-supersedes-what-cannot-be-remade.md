@@ -9,7 +9,7 @@ took every redone copy for a bad one.
 **Fix.** The review looks at the step's gone inputs itself, and a copy is bad only if its file was corrected
 or retired.
 
-**Test.** `tests/cli/test_redo_review.py`,
+**Test.** `tests/cli/test_steering_redo_review.py`,
 `test_copying_a_shared_file_again_does_not_cost_the_last_trace_of_a_retired_file`. It fails without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.

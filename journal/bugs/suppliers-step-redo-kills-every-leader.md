@@ -8,8 +8,8 @@ redo's keys were out of range.
 
 **Fix.** The same.
 
-**Test.** `tests/cli/test_suppliers.py`, `test_no_step_reads_a_supplier`.
-`tests/scheduler/test_stored_redos.py`,
+**Test.** `tests/core/steps/test_shared_files.py`, `test_no_step_reads_a_supplier`.
+`tests/core/campaigns/test_redo_stored.py`,
 `test_a_step_on_a_supplier_has_its_inputs_made_again_by_that_supplier`. It fails on e457525.
 
 **Rerun.** The script holds, with its trigger and in its control.

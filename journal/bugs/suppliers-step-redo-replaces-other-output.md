@@ -9,8 +9,8 @@ step, and the campaign whose tape files a step stems from, which must not.
 **Fix.** `head_of` has the second meaning, for the linked campaign, the search for missing inputs and the
 manifest. A supplier is refused as a new step's parent; stored steps of that kind now work.
 
-**Test.** `tests/cli/test_suppliers.py`, `test_no_step_reads_a_supplier`.
-`tests/scheduler/test_stored_redos.py`,
+**Test.** `tests/core/steps/test_shared_files.py`, `test_no_step_reads_a_supplier`.
+`tests/core/campaigns/test_redo_stored.py`,
 `test_a_step_on_a_supplier_has_its_inputs_made_again_by_that_supplier`. It fails on e457525.
 
 **Rerun.** The script holds, as the step is now refused; the test covers a stored one. The control holds.

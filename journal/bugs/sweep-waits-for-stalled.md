@@ -7,7 +7,7 @@ another never ran.
 
 **Fix.** It waits only for those with files left on cartridges that may be mounted, and whose tasks do not hang.
 
-**Test.** `tests/scheduler/test_hangs.py`, `test_a_later_sweep_does_not_wait_for_a_campaign_that_can_read_nothing`. It
+**Test.** `tests/core/test_scheduler_isolation.py`, `test_a_later_sweep_does_not_wait_for_a_campaign_that_can_read_nothing`. It
 fails without the fix. The tester's script now holds, with its trigger and without.
 
 **Cost.** It begins when the others' last files are ordered, and no longer when their last tasks end.

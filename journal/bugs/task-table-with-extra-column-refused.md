@@ -6,7 +6,7 @@ A model tester found it on real processes, before any release had it. `submit` e
 
 **Fix.** The texts of all further columns travel in two columns of lists, texts and headings (`inputs/other_cells.py`), so a table may have any number. The leader allows those two, and weighs each text in them as a row.
 
-**Test.** `tests/coordinator/test_further_columns.py` submits columns of each kind to a leader, and failed before. The script holds, with its trigger and without. So do those of the two earlier fixes, and the refusal now names the column and the file.
+**Test.** `tests/coordinator/test_tables_columns.py` submits columns of each kind to a leader, and failed before. The script holds, with its trigger and without. So do those of the two earlier fixes, and the refusal now names the column and the file.
 
 **Cost.** A heading travels with each text, which Parquet stores once.
 

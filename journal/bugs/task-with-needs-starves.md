@@ -6,6 +6,6 @@ A model tester found it on real processes. On three workers of one slot, none of
 
 **Fix.** A pool gives no waiting attempt to a campaign that is less urgent than one with needs, or with a probe due, which has a task ready and suits one of its busy workers.
 
-**Test.** `tests/scheduler/test_waiting_attempts.py`. All three cases fail without the fix. The tester's script holds, with its trigger and without.
+**Test.** `tests/core/tasks/test_dispatch_ahead.py`. All three cases fail without the fix. The tester's script holds, with its trigger and without.
 
 **Cost.** Meanwhile the lesser campaign's slots stand idle for a round trip between tasks, in the whole pool, even if only one worker suits the other. Attempts that are already waiting still run first.

@@ -6,7 +6,7 @@ A model tester found it on real processes. The buffer was empty, and `why` named
 
 **Fix.** It needs only the proof for the tasks with several inputs.
 
-**Test.** `tests/scheduler/test_hangs.py`, `test_a_file_that_is_too_large_keeps_no_other_campaign_out`. It fails
+**Test.** `tests/core/test_scheduler_isolation.py`, `test_a_file_that_is_too_large_keeps_no_other_campaign_out`. It fails
 without the fix. The tester's script now holds, with its trigger and without.
 
 **Cost.** None. If the oversized file belongs to a running task with several inputs, newcomers still wait, beside the

@@ -8,7 +8,7 @@ campaign counted as `held`.
 **Fix.** A route notes that old files have gone, which a refused delivery may also bring about. Once its campaign has
 ended and nothing else is in hand, it tries the refused outputs again, and only after that do they hold the campaign.
 
-**Test.** `tests/cli/test_replacing_in_steps.py`, `a_redo_is_not_held_while_two_of_its_tasks_trade_their_names`. It fails
+**Test.** `tests/core/outputs/test_replacing_in_steps.py`, `a_redo_is_not_held_while_two_of_its_tasks_trade_their_names`. It fails
 without the fix.
 
 **Rerun.** The script holds, with its trigger and in its control.

@@ -8,4 +8,4 @@ A model tester found it on real processes. Its script was lost with a machine, s
 
 **Cost.** An attempt is run again for the probe's slot.
 
-**Test.** `tests/scheduler/test_giving_way.py`, `test_they_give_way_to_a_probe`, fails without the fix. The script holds whether or not the other campaign is held back, and in its control.
+**Test.** `tests/core/tasks/test_giving_way.py`, `test_they_give_way_to_a_probe`, fails without the fix. The script holds whether or not the other campaign is held back, and in its control.

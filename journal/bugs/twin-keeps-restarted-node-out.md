@@ -7,7 +7,7 @@
 **Fix.** The verdict stands if the new incarnation has the address of the one that won, and the twin was refused within `storage_grace_s`. Without that limit, a machine
 that had been given up in a move would take the name back whenever it was switched on.
 
-**Test.** `tests/core/test_roster.py`, `test_a_refused_twin_does_not_keep_a_node_out_that_restarts`, which failed without the fix.
+**Test.** `tests/core/peers/test_roster.py`, `test_a_refused_twin_does_not_keep_a_node_out_that_restarts`, which failed without the fix.
 
 **Rerun.** The real node has the name after its restart, and the twin is refused. The control holds.
 

@@ -7,4 +7,4 @@ A hard link, as suggested, would fail on exFAT and many shares, where a fetch wo
 
 **Cost.** Three more system calls a file, and its path in memory. A kill between the create and the rename leaves an empty file, which the next fetch names.
 
-**Test.** `tests/cli/test_fetching.py`, `test_a_file_that_appears_during_the_download_is_kept`, which fails on e457525. The tester's script now holds, with its trigger and without.
+**Test.** `tests/client/test_fetching.py`, `test_a_file_that_appears_during_the_download_is_kept`, which fails on e457525. The tester's script now holds, with its trigger and without.

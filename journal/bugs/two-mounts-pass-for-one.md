@@ -8,7 +8,7 @@ Found by a model tester, on real processes with two mounts of `tmpfs`. It came w
 
 **Fix.** A source with no `/` or `:`, or `/dev/fuse`, gets the device's number added. So a bind mount is still known.
 
-**Test.** `test_two_file_systems_of_one_kind_share_no_name` in `tests/storage/test_destination_folders.py` fails without it. The tester's script holds.
+**Test.** `test_two_file_systems_of_one_kind_share_no_name` in `tests/storage/export/test_folder.py` fails without it. The tester's script holds.
 
 **Cost.** Two separate mounts of one such share are tied only by a folder's mark, as a share under two names is.
 

@@ -9,7 +9,7 @@
 **Not done.** The tester's guess was that such a campaign should evict nobody. But its output may have been one odd, large one, and it would then wait for as long as the other's destination is dead.
 Comparing the outputs' sizes has the same flaw.
 
-**Test.** The last two in `tests/scheduler/test_giving_way.py`. Both failed without the fix.
+**Test.** The last two in `tests/core/tasks/test_giving_way.py`. Both failed without the fix.
 
 **Rerun.** The script holds, with its trigger and without. It watches for 70 s, and so does not see the one rerun every five minutes that remains.
 

@@ -8,7 +8,7 @@ stood still beside two healthy nodes.
 **Fix.** The ideal split is the even one. The uneven one is among those that a plan may choose, so it is in force only
 while some campaign needs it.
 
-**Test.** `tests/scheduler/test_hangs.py`, `test_a_large_file_moves_the_cap_to_one_node_only_while_it_is_wanted`. It
+**Test.** `tests/core/test_scheduler_isolation.py`, `test_a_large_file_moves_the_cap_to_one_node_only_while_it_is_wanted`. It
 fails without the fix. A test in `test_room.py` expected the split to move for a file that nobody read, and now
 submits a campaign for it. The tester's script now holds, with its trigger and without.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Such a file is `given_up`, and so uncovered.
 
-**Test.** In `tests/coordinator/test_lost_and_many.py`, `a_file_whose_output_is_lost_is_not_covered`. The tester's
+**Test.** In `tests/coordinator/test_ledger.py`, `a_file_whose_output_is_lost_is_not_covered`. The tester's
 script holds, with its trigger and without.
 
 **Cost.** None.

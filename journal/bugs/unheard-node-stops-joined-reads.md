@@ -16,14 +16,14 @@ It does not even know which of the fixed orders is the one that fits.
 
 The code is `core/plan/unheard.py`. Shares do not move, so the cap is not touched.
 
-**Tests.** `tests/scheduler/test_unheard.py`. All failed without the fix, two without the record in the log, and one without the limit on what is read.
+**Tests.** `tests/core/plan/test_unheard.py`. All failed without the fix, two without the record in the log, and one without the limit on what is read.
 On 170 random small sites, with further failovers and pauses, a fixed order fitted once the node was back, and all campaigns ended. The new path ran on four fifths of them.
 
 **Cost.** One more plan and one record for each batch, while such a node is unheard. No benchmark has that.
 
 **What still waits.** A chain of tasks, linked by shared inputs, whose files do not all fit at once; one hot file makes a whole campaign such a chain. Its proof would have to hold for every fixed order, from every
 point at which it might stop. So do all tasks, if others were put first earlier and do not fit in this way, or if the node still holds a share that it should give up.
-`test_a_new_leader_reads_for_a_long_chain_that_fits_without_a_node_that_it_has_not_heard`, in `tests/scheduler/test_open_bugs.py`, is expected to fail.
+`test_a_new_leader_reads_for_a_long_chain_that_fits_without_a_node_that_it_has_not_heard`, in `tests/core/test_scheduler_known_issues.py`, is expected to fail.
 
 **The fix made a bug.** A model tester paused the small campaign first, on real processes. The new leader read ten files for it, and the wide one then never fitted, with every node back. Tasks were chosen by size alone.
-Chains with a task that cannot run are now left out, and the plan is made again when their campaign can. The last two tests in `tests/scheduler/test_unheard.py` show both; the first failed without it. A pause *after* those reads still holds their room, as it does for any first task.
+Chains with a task that cannot run are now left out, and the plan is made again when their campaign can. The last two tests in `tests/core/plan/test_unheard.py` show both; the first failed without it. A pause *after* those reads still holds their room, as it does for any first task.

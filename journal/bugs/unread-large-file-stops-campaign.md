@@ -12,7 +12,7 @@ A model tester found it while attacking the fixes. With a cap of 90 kB and one s
 - A campaign with nothing running could use its own reserve or the common room, but not both for one file. So 25 kB found no room in 39 beside another campaign's long task.
 - `why` and the alarm `campaign_stalled` say how much of the cap is out of use, whose it is, and the two commands that free it. That covers the part that nobody remembers after a `restore`.
 
-**Test.** `tests/scheduler/test_lost_room.py`. The tester's script holds, with its trigger and without, and so do the five earlier ones on large files and on a lowered cap.
+**Test.** `tests/core/peers/test_shares_of_lost_nodes.py`. The tester's script holds, with its trigger and without, and so do the five earlier ones on large files and on a lowered cap.
 
 **What failed.**
 

@@ -9,7 +9,7 @@ intermediate, it was deleted at once.
 **Fix.** `outputs --fetch DIR --unreplaced` copies the last superseded output of each task that has no valid one, and the
 books mention it. A step's superseded intermediate stays until it has been replaced, unless the redo condemned it.
 
-**Tests.** `tests/cli/test_unreplaced.py`, on real processes. They fail without the fix.
+**Tests.** `tests/cli/test_steering_redo_unreplaced.py`, on real processes. They fail without the fix.
 
 **Cost.** One option. Such intermediates take room during a redo, and count there among the other outputs.
 

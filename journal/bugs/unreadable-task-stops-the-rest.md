@@ -5,6 +5,6 @@ order.
 
 **Cause.** As in [the room kept for a sick campaign](guard-kept-for-sick.md), which has the fix.
 
-**Test.** `tests/scheduler/test_blocked_orders.py`,
+**Test.** `tests/core/plan/test_blocked.py`,
 `test_a_held_task_that_is_first_in_the_fixed_order_stops_no_other`. It fails without the fix. The tester's script now
 holds, with its trigger and without.

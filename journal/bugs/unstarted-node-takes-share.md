@@ -7,7 +7,7 @@ for lack of room, and `status` never named the node.
 
 **Fix.** Once there is a campaign, it is split among those that have joined.
 
-**Test.** `tests/scheduler/test_hangs.py`, `test_a_node_that_has_never_started_takes_no_share_from_running_campaigns`.
+**Test.** `tests/core/test_scheduler_isolation.py`, `test_a_node_that_has_never_started_takes_no_share_from_running_campaigns`.
 It fails without the fix. The tester's script can no longer submit its campaign, since a shell pipeline with no
 `pipefail` is now refused. A copy that differs only in that holds, with its trigger and without.
 

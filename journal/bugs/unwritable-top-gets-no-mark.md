@@ -6,4 +6,4 @@ A model tester suspected it from the code. It showed on real processes that had 
 
 **Cost.** For such a folder, another that is not empty can pass for it.
 
-**Test.** `test_a_folder_that_takes_no_mark_is_used_unless_it_is_bare`, in `tests/storage/test_doubtful_answers.py`, fails without the fix. The scene on real processes holds.
+**Test.** `test_a_folder_that_takes_no_mark_is_used_unless_it_is_bare`, in `tests/storage/export/test_bucket_doubts.py`, fails without the fix. The scene on real processes holds.

@@ -8,7 +8,7 @@ Found by a model tester.
 
 **Fix.** If the cluster has a leader they run on. Either way `up` says what it did.
 
-**Tests.** `tests/site/test_operators_files.py`.
+**Tests.** `tests/site/test_local.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

@@ -9,7 +9,7 @@ that release neither saved nor recorded.
 
 **Fix.** The entry says whether the backup's shares stand. One without the field is replayed as its writer meant it.
 
-**Test.** `tests/scheduler/test_restored_sharing.py`, which failed without the fix.
+**Test.** `tests/core/recall/test_sharing_restored.py`, which failed without the fix.
 
 **Rerun.** The script holds, with its trigger and without.
 

@@ -8,6 +8,6 @@ A model tester found it on real processes. Under 0.2.0 an owner's step read the 
 
 **Not done.** `assign` could revise the list. But it would then delete outputs, and it has no dry run that shows that.
 
-**Tests.** The last two in `tests/scheduler/test_intermediates.py` fail without it. The script holds, with its trigger and without.
+**Tests.** The last two in `tests/core/steps/test_removals.py` fail without it. The script holds, with its trigger and without.
 
 **Cost.** A field in a record. An amendment of 0.2.0 still lets another owner's step free outputs, as it did.

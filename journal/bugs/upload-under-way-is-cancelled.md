@@ -6,7 +6,7 @@
 
 **Fix.** It also says when two nodes hold room for the output.
 
-**Test.** `test_an_attempt_that_has_found_room_keeps_its_slot_while_it_uploads`, and `test_an_output_that_has_waited_for_room_says_when_it_has_some` in `tests/storage/test_no_room.py`. Both failed without the fix.
+**Test.** `test_an_attempt_that_has_found_room_keeps_its_slot_while_it_uploads`, and `test_an_output_that_has_waited_for_room_says_when_it_has_some` in `tests/storage/test_space.py`. Both failed without the fix.
 
 **Rerun.** The script holds, with its trigger and without.
 

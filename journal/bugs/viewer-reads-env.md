@@ -8,6 +8,6 @@ Found by a model that read the code.
 
 **Fix.** The values are `(hidden)`, except from operators and the campaign's owner. Neither the command line nor the page reads them.
 
-**Test.** `tests/coordinator/test_plain_http.py`, with each kind of token.
+**Test.** `tests/coordinator/test_api.py`, with each kind of token.
 
 **Cost.** A program that read `env` with a viewer's token needs another. A command that prints its environment still puts it in its log.

@@ -10,7 +10,7 @@ rule of their own for what has ended, and for what is complete.
 `pending` set, to `delivering` or `held`, and has not ended; nor has its root. A revision that is withdrawn and not
 yet redone keeps its campaign and that one's steps open from the first moment.
 
-**Test.** In `tests/scheduler/test_endings.py`, `a_cancelled_campaign_has_not_ended_while_it_owes_outputs`,
+**Test.** In `tests/core/views/test_figures_endings.py`, `a_cancelled_campaign_has_not_ended_while_it_owes_outputs`,
 `nor_has_the_root_of_a_cancelled_redo_that_does`, `nothing_is_complete_between_the_two_steps_of_a_redo`. The
 tester's script holds, with its trigger and without.
 

@@ -7,7 +7,7 @@
 
 **Fix.** The end is decided in [one place](wait-cancelled-undelivered.md), after delivery.
 
-**Test.** In `tests/scheduler/test_endings.py`, `a_cancelled_campaign_has_not_ended_while_it_owes_outputs`. The
+**Test.** In `tests/core/views/test_figures_endings.py`, `a_cancelled_campaign_has_not_ended_while_it_owes_outputs`. The
 tester's script holds, with its trigger and without.
 
 **Cost.** None.

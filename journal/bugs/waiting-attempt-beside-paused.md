@@ -6,7 +6,7 @@ A model tester found it on real processes. Another worker was idle, and the atte
 
 **Fix.** Only tasks that an idle worker could start count.
 
-**Test.** `tests/scheduler/test_hangs.py`,
+**Test.** `tests/core/test_scheduler_isolation.py`,
 `test_a_waiting_attempt_moves_to_an_idle_worker_though_another_campaign_is_paused`. It fails without the fix. The
 tester's script now holds, with its trigger and without.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The same.
 
-**Test.** In `tests/scheduler/test_endings.py`, `tasks_that_were_never_let_in_are_in_the_books`. The tester's
+**Test.** In `tests/core/views/test_figures_endings.py`, `tasks_that_were_never_let_in_are_in_the_books`. The tester's
 script holds, with its trigger and without.
 
 **Cost.** None.

@@ -7,8 +7,8 @@
 **Fix.** All three read that list. The tasks are `open`, or `cancelled` after a cancel, and are in a step's
 remainder too.
 
-**Test.** In `tests/scheduler/test_endings.py`, `tasks_that_were_never_let_in_are_in_the_books`. In
-`tests/cli/test_step_books.py`, `tasks_that_wait_to_be_let_in_are_in_the_manifest_and_the_remainder`. The tester's
+**Test.** In `tests/core/views/test_figures_endings.py`, `tasks_that_were_never_let_in_are_in_the_books`. In
+`tests/cli/test_campaigns_step_books.py`, `tasks_that_wait_to_be_let_in_are_in_the_manifest_and_the_remainder`. The tester's
 script holds, with its trigger and without.
 
 **Cost.** None.

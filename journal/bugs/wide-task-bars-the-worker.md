@@ -8,7 +8,7 @@ nothing.
 **Fix.** It is still kept, and meanwhile takes tasks that should end before there is room. A running attempt is
 expected to take the typical time, or as long again as it has overrun that.
 
-**Test.** `tests/scheduler/test_hangs.py`, `test_a_worker_that_is_kept_for_a_wide_task_runs_those_that_end_in_time`.
+**Test.** `tests/core/test_scheduler_isolation.py`, `test_a_worker_that_is_kept_for_a_wide_task_runs_those_that_end_in_time`.
 It fails without the fix. The test after it checks that the wide task is not starved. The tester's script now holds,
 with its trigger and without.
 

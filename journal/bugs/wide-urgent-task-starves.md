@@ -14,7 +14,7 @@ opens one. So the last gap closes by 2 L, and the worker is free by 3 L.
 **Rejected, by reasoning.** If such attempts never opened a gap, one that hung would bar the worker again. A threshold
 taken from the latest run times would forget a rare long task, and starve the wide one as before.
 
-**Tests.** `tests/scheduler/test_kept_workers.py`. Both cases of the tail of long tasks fail without the fix. The other
+**Tests.** `tests/core/tasks/test_dispatch_kept_workers.py`. Both cases of the tail of long tasks fail without the fix. The other
 test checks that a task that hangs in a gap does not leave the worker idle.
 
 **Rerun.** The tester's script holds: the wide task is done in 15 s, and in 2 s without the trigger. The scripts for the

@@ -15,5 +15,5 @@ sums them when it finds the redo unfinished, and records the sum.
 **The checker.** The seed first failed on the count of tasks, where the product was right and [the checker was not](../replaced-tests.md#after-the-lab-and-fresh-seeds). The mended checker then took any withdrawn output
 that was never redone for a refused redo's. It now wants to have seen the refusal.
 
-**Tests.** The seed is in `tests/trials/test_trials.py`. Its outputs are all of one size, so `tests/coordinator/test_withdrawn_outputs.py` has two sizes, on a real coordinator, and steps. All three fail without the fix.
+**Tests.** The seed is in `tests/trials/test_trials.py`. Its outputs are all of one size, so `tests/coordinator/test_superseding.py` has two sizes, on a real coordinator, and steps. All three fail without the fix.
 It was not run on separate processes, where the refusal takes a race.

@@ -9,7 +9,7 @@ that is cut off never gets one.
 **Fix.** A delivery asks what a delete asks, before each piece and before a file is put in place: whether the kernel still has the
 connection open, and whether the node hears its leader steadily.
 
-**Test.** In `tests/storage/test_lapsed_orders.py`, `a_node_that_wakes_to_a_closed_connection_delivers_nothing`. The tester's
+**Test.** In `tests/storage/test_node_lapsed_orders.py`, `a_node_that_wakes_to_a_closed_connection_delivers_nothing`. The tester's
 script now holds, in both its forms (of five runs of the second, one did not set its scene up) and without its trigger.
 
 **Cost.** Deliveries pause while the leader is silent.

@@ -23,10 +23,10 @@ new route. A dissolved task has no successor, so its last output is put among th
 
 - if the request outlives the node's wait for it, or the node ends before it has told a leader. Nobody then sees the write land. Stores refuse a signed request after some 15 minutes, so a second removal that much later
   would do, after every order whose end is unknown. A new leader knows of no such orders, so it would have to repeat all recent removals. That was not built.
-- if the campaign has another URL by then. The leader has no route to the old place, and the manual says that nothing is removed there. Nothing was built. Its test in `tests/scheduler/test_late_answers.py` is expected to fail.
+- if the campaign has another URL by then. The leader has no route to the old place, and the manual says that nothing is removed there. Nothing was built. Its test in `tests/core/outputs/test_delivery_late_answers.py` is expected to fail.
 
 **Cost.** One listing for each removed file that is large, or at a store that ignores conditions. One new message, and a look for the old files after each late order.
 
-**Tests.** In `tests/storage/test_doubtful_answers.py`, the three on a lapsed order, on uploads and on drafts fail without the first fix, and the tester's script held on both stores after it, as did its control.
-`tests/storage/test_revived_files.py` pauses a node of a real cluster while a mock store holds its request, and fails without the second. `tests/scheduler/test_late_answers.py` has the leader's side.
+**Tests.** In `tests/storage/export/test_bucket_doubts.py`, the three on a lapsed order, on uploads and on drafts fail without the first fix, and the tester's script held on both stores after it, as did its control.
+`tests/storage/export/test_export_revived_files.py` pauses a node of a real cluster while a mock store holds its request, and fails without the second. `tests/core/outputs/test_delivery_late_answers.py` has the leader's side.
 `test_a_write_that_is_already_on_its_way_brings_no_removed_file_back`, whose writer tells nobody, is expected to fail.

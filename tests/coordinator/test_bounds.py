@@ -23,9 +23,8 @@ from carousel.inputs import companions, inventory, selection
 from carousel.net import security
 from carousel.protocol import commands as c
 from carousel.protocol.forecast import Forecast
-from tests.coordinator.test_callers import campaign
-from tests.coordinator.test_calls import PAUSE, prepare, small
-from tests.coordinator.test_leading import playing
+from tests.support.leaders import playing
+from tests.support.requests import PAUSE, campaign, prepare, repeated, small
 
 STEP = c.CampaignSpec(name="step", command=["true"], outputs_of=c.Reading(campaign="reco"))
 
@@ -107,12 +106,6 @@ def test_a_stored_step_with_thousands_of_patterns_is_quick_and_right():
     draw = random.Random(1)
     for name in ["whole", *("".join(draw.choices("abxyqz[]", k=3)) for _ in range(2_000))]:
         assert wants(name) == any(fnmatch.fnmatchcase(name, pattern) for pattern in odd)
-
-
-def repeated(name: str, rows: int) -> bytes:
-    table = pa.table({"name": pa.DictionaryArray.from_arrays([0] * rows, [name])})
-    pq.write_table(table, data := io.BytesIO(), compression="zstd", store_schema=False)
-    return data.getvalue()
 
 
 def test_an_upload_is_weighed_before_it_is_unpacked(tmp_path):

@@ -16,21 +16,15 @@ from carousel.coordinator import (
     superseding,
 )
 from carousel.coordinator.context import LeaderContext
-from carousel.inputs import inventory, selection
-from carousel.protocol.commands import CampaignSpec
+from carousel.inputs import inventory
 from carousel.protocol.forecast import Forecast
-from tests.coordinator.test_leading import FILES, playing
+from tests.support.leaders import FILES, playing
+from tests.support.requests import campaign
 from tests.support.sites import running, until
 
 
 def endless(*_):
     time.sleep(600)
-
-
-def campaign(folder, name, count=5):
-    pl.read_csv(folder / "tasks.csv").head(count).write_csv(folder / f"{name}.csv")
-    spec = CampaignSpec(name=name, command=["true"])
-    return spec, selection.from_task_table(folder / f"{name}.csv")
 
 
 def bulk_processes():

@@ -1,7 +1,6 @@
 """Copies of a call that arrive late or twice, and rights and facts that change on its way."""
 
 import asyncio
-from contextlib import asynccontextmanager
 
 import aiohttp
 import msgspec
@@ -19,40 +18,9 @@ from carousel.errors import Conflict, Unavailable
 from carousel.net import security
 from carousel.protocol import commands as c
 from carousel.protocol.people import CALL_HEADER
-from tests.coordinator.test_callers import campaign
-from tests.coordinator.test_leading import playing
+from tests.support.leaders import playing
+from tests.support.requests import PAUSE, RESUME, campaign, head, post, prepare, small
 from tests.support.sites import until
-
-PAUSE = c.ChangeCampaign(campaign="reco", verb="pause")
-RESUME = c.ChangeCampaign(campaign="reco", verb="resume")
-
-
-@asynccontextmanager
-async def small(folder):
-    """`done` has five outputs, and no later task ever ends, such as those of `reco`."""
-    async with playing(folder) as (rig, client), rig.coordinator():
-        await prepare(rig, client)
-        yield rig, client
-
-
-async def prepare(rig, client: AsyncClient) -> None:
-    submit, client.submit = client.submit, lambda _: asyncio.sleep(0)
-    await rig.submit(client)
-    client.submit = submit
-    await client.submit(campaign(rig.folder, "done"))
-    await client.wait(["done"])
-    rig.team.task_s = 10_000
-    await client.submit(campaign(rig.folder, "reco"))
-
-
-async def post(rig, data: bytes, headers: dict[str, str]) -> int:
-    token = {"Authorization": f"Bearer {security.token(rig.site, 'operator')}"}
-    url = f"{rig.site.url(rig.site.coordinator('c1'))}/v1/commands"
-    async with (
-        aiohttp.ClientSession() as session,
-        session.post(url, data=data, headers=token | headers) as reply,
-    ):
-        return reply.status
 
 
 def lose_next(monkeypatch, client: AsyncClient, meanwhile=None) -> list[tuple[bytes, dict]]:
@@ -129,11 +97,6 @@ async def test_another_change_under_a_used_id_is_a_decision_of_its_own(tmp_path,
         redo = msgspec.json.encode(c.Redo(campaign="done", name="again", tasks=["0"]))
         assert await post(rig, redo, {CALL_HEADER: f"{call}.3"}) == 200
         assert len(await client.decisions()) == before + 1
-
-
-def head(token: str, body: bytes) -> bytes:
-    lines = ["POST /v1/commands HTTP/1.1", "Host: x", f"Authorization: Bearer {token}"]
-    return "\r\n".join([*lines, f"Content-Length: {len(body)}", "", ""]).encode()
 
 
 async def test_a_plain_call_that_was_given_up_on_its_way_is_dropped(tmp_path):

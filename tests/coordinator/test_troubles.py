@@ -21,9 +21,8 @@ from carousel.errors import CarouselError
 from carousel.inputs import selection
 from carousel.protocol import commands as c
 from carousel.protocol.forecast import Forecast
-from tests.coordinator.test_callers import campaign
-from tests.coordinator.test_calls import PAUSE, prepare, small
-from tests.coordinator.test_leading import playing
+from tests.support.leaders import playing
+from tests.support.requests import PAUSE, campaign, prepare, small
 from tests.support.sites import PATIENCE_S, until
 
 pytestmark = pytest.mark.unforeseen

@@ -2,22 +2,10 @@
 
 from carousel.core.catalog import records as r
 from carousel.core.interface import Ready
-from carousel.core.outbox import Outbox
 from carousel.protocol.storage import Delete
+from tests.support.watched import outbox
 
 PAUSED, SETTLED = r.Paused(0, 0, True), r.Settled(0, 0)
-
-
-def outbox():
-    out = []
-    box = Outbox(
-        store=lambda records: None,
-        send=lambda sends: out.extend(message for _, message in sends),
-        answer=lambda request, answer: out.append(answer),
-        drop=out.append,
-        run=out.append,
-    )
-    return box, out
 
 
 def test_a_send_waits_for_every_earlier_record_and_for_no_later_one():

@@ -7,7 +7,7 @@ import pytest
 from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
-from tests.core.harness import Harness, inventory, task_table
+from tests.support.core import Harness, inventory, task_table
 
 NOTES = {
     "copies on hand": struct.pack("<3q", 2**41, 7, 2**40),

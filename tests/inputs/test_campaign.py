@@ -2,7 +2,6 @@ import datetime as dt
 import io
 
 import polars as pl
-import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from hypothesis import given, settings
@@ -10,21 +9,10 @@ from hypothesis import strategies as st
 
 from carousel.coordinator import tables
 from carousel.errors import BadInput, VersionMismatch
-from carousel.inputs import campaign, inventory, lookup, selection
+from carousel.inputs import campaign, lookup, selection
 from carousel.inputs.resolve import describe_unknown, resolve, resolve_parts
 from carousel.inputs.sample import sample
-
-TOP = 'name = "reco"\ncommand = ["gzip"]\n'
-ALL = '[inputs]\nfiles = ["*"]\n'
-
-
-def archive(files):
-    """From (file, cartridge, size, dataset, adler32)."""
-    names = ("file", "cartridge", "size", "dataset", "adler32")
-    rest = {"position": 0, "second_position": -1}
-    rows = [dict(zip(names, file, strict=True)) | rest for file in files]
-    return pa.Table.from_pylist(rows, inventory.SCHEMA)
-
+from tests.support.campaign_files import ALL, TOP, archive
 
 ARCHIVE = archive(
     [

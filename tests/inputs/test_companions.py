@@ -12,7 +12,7 @@ from carousel.core.catalog.records import Patterns
 from carousel.errors import BadInput
 from carousel.inputs import campaign
 from carousel.inputs.resolve import describe_unknown, further, resolve
-from tests.inputs.test_campaign import TOP, archive
+from tests.support.campaign_files import TOP, archive
 
 NAMES = [
     *("/n1/a.fits", "/n1/a.hdr", "/n1/b.fits", "/n1/b.hdr", "/n1/calib.fits"),

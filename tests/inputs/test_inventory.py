@@ -1,5 +1,4 @@
 import gzip
-import json
 
 import polars as pl
 import pyarrow as pa
@@ -8,13 +7,7 @@ import pytest
 
 from carousel.errors import BadInput, Conflict
 from carousel.inputs import inventory
-
-HEAD = "file,cartridge,position,size,dataset,adler32\n"
-CLEAN = HEAD + "/raw/a,T1,0,4000000000,run1,0a1b2c3d\n/raw/é b,007,10,5,run2,\n"
-EXPECTED = [
-    ("/raw/a", "T1", 0, 4_000_000_000, "run1", 0x0A1B2C3D, None, -1),
-    ("/raw/é b", "007", 10, 5, "run2", -1, None, -1),
-]
+from tests.support.listings import CLEAN, EXPECTED, HEAD, listing, rows
 
 
 @pytest.fixture
@@ -25,10 +18,6 @@ def read(tmp_path):
         return inventory.read(path, **options)
 
     return read
-
-
-def rows(table, *columns):
-    return pl.DataFrame(table).select(columns or pl.all()).rows()
 
 
 SAVED = {
@@ -144,19 +133,6 @@ def test_second_copies_come_from_rows_or_from_columns(read):
         ("b", "T1", 10, 5, "", -1, None, -1),
     ]
     assert by_columns.equals(by_rows)
-
-
-def listing(*copies):
-    return json.dumps(
-        [
-            {
-                "af": {"size": "100", "checksum": [{"type": "ADLER32", "value": "12345678"}]},
-                "df": {"diskId": str(disk_id), "diskInstance": "eos"},
-                "tf": {"vid": vid, "copyNb": copy, "fSeq": seq},
-            }
-            for disk_id, vid, copy, seq in copies
-        ]
-    )
 
 
 @pytest.fixture

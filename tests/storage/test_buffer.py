@@ -31,13 +31,10 @@ from carousel.storage import buffer, node, pipe, server, wire
 from carousel.storage.client import SourceBroke
 from carousel.storage.wire import SMALL_BYTES
 from carousel.streams import CHUNK_BYTES
-from tests.storage.rig import flip, input_of, read_of, rig_of
 from tests.support.sites import make_site, until
+from tests.support.sizes import LARGE, SMALL, both_sizes
 from tests.support.sources import source
-
-SMALL = random.Random(1).randbytes(1_000)
-LARGE = random.Random(2).randbytes(2 * CHUNK_BYTES + 17)
-both_sizes = pytest.mark.parametrize("data", [SMALL, LARGE], ids=["small", "large"])
+from tests.support.storage import flip, input_of, read_of, rig_of
 
 
 @pytest.fixture

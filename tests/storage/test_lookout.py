@@ -9,7 +9,7 @@ from carousel.protocol.storage import Address, Complaints, Directory
 from carousel.storage import lookout as module
 from carousel.storage.lookout import Lookout
 from carousel.storage.race import LEAST_PATIENCE_S
-from tests.test_remainders import known, need
+from tests.support.expected_failures import known, need
 
 NAMES = ["s1", "s2", "s3", "s4", "s5"]
 

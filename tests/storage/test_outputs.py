@@ -18,13 +18,10 @@ from carousel.protocol.worker import Input, OutputPart
 from carousel.storage import channel, outputs, pipe, scrub
 from carousel.storage.output_index import ROW_BYTES, Layout, OutputIndex
 from carousel.storage.wire import SMALL_BYTES
-from carousel.streams import CHUNK_BYTES
-from tests.storage.rig import rig_of, spoil_output
+from tests.support.output_bytes import KEY, LARGE, SMALL
 from tests.support.sites import make_site, paused_node, running, until
+from tests.support.storage import rig_of, spoil_output
 
-SMALL = random.Random(1).randbytes(1_000)
-LARGE = random.Random(2).randbytes(CHUNK_BYTES + 17)
-KEY = OutputKey(0, 5, 7)
 both_sizes = pytest.mark.parametrize("data", [SMALL, LARGE], ids=["small", "large"])
 
 

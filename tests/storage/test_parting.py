@@ -4,11 +4,11 @@ import pytest
 
 from carousel.core.interface import Ready
 from carousel.protocol import storage as m
-from tests.core.test_outbox import outbox
-from tests.storage.rig import input_of, read_of, rig_of
-from tests.storage.test_buffer import both_sizes
-from tests.storage.test_keeper import cluster
 from tests.support.sites import make_site, until
+from tests.support.sizes import both_sizes
+from tests.support.storage import input_of, read_of, rig_of
+from tests.support.stored_outputs import cluster
+from tests.support.watched import outbox
 
 __all__ = ["cluster"]
 

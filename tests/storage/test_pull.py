@@ -13,10 +13,10 @@ from carousel.net.ports import free_port
 from carousel.storage import pull, wire
 from carousel.storage.client import Source, SourceBroke
 from carousel.tape import server as tape_server
-from tests.storage.rig import input_of, read_of, rig_of
 from tests.support import doors
 from tests.support.sites import make_site, until
 from tests.support.sources import source
+from tests.support.storage import input_of, read_of, rig_of
 
 DATA = random.Random(5).randbytes(300_000)
 

@@ -13,8 +13,8 @@ from carousel.protocol import storage as m
 from carousel.storage import meter, race, server, wire
 from carousel.storage.pipe import Pipe
 from carousel.storage.race import Races
-from tests.storage.rig import rig_of
 from tests.support.sites import make_site, until
+from tests.support.storage import rig_of
 
 LAN, FAST_ETHERNET, TRICKLE = 1e9, 12e6, 250e3  # bytes a second
 

@@ -2,7 +2,7 @@ import socket
 
 from carousel.net import security
 from carousel.storage import wire
-from tests.storage.rig import rig_of
+from tests.support.storage import rig_of
 
 
 async def test_a_caller_that_gives_up_during_the_handshake_leaves_no_traceback(site, caplog):

@@ -7,9 +7,9 @@ from aiohttp import web
 
 from carousel.tape import conditions
 from carousel.tape.rest import server
+from tests.support.expected_failures import known, need
 from tests.support.sites import until
 from tests.tape.test_gateway import SMALL, connected, inject, recorded
-from tests.test_remainders import known, need
 
 
 def answer_releases(monkeypatch, body: str) -> list[str]:

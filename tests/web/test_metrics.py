@@ -12,7 +12,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import CoordinatorStatus
 from carousel.web import metrics
-from tests.web import views
+from tests.support import views
 
 RULES = Path(__file__).parents[2] / "deploy/alerts/carousel.rules.yml"
 STEP_S, STEPS = 240, 300  # 20 hours, with the fault from hour 10 and a new leader at hour 19.8

@@ -1,0 +1,124 @@
+"""What a command writes replaces no file of the user, and what it calls verified is on the disk."""
+
+import os
+import time
+from pathlib import Path
+
+import pytest
+
+from carousel import streams
+from carousel.cli import views
+from carousel.errors import Unavailable
+from carousel.storage.client import StorageClient
+from tests.support import live_fetches
+from tests.support.live_destinations import FILES, RAW, tree
+
+carousel, made = live_fetches.carousel, live_fetches.made
+
+
+def test_a_file_that_appears_during_the_download_is_kept(carousel, made, tmp_path, monkeypatch):
+    def publish_second(splitter):
+        if splitter._files[0][0] == theirs:
+            theirs.write_text("theirs")
+        publish(splitter)
+
+    theirs, publish = tmp_path / "0/out", streams.Splitter.publish
+    monkeypatch.setattr(streams.Splitter, "publish", publish_second)
+    fetched = carousel.client.fetch(made, tmp_path)
+    assert (fetched.failed, fetched.files) == (1, FILES - 1)
+    assert tree(tmp_path / "0") == {"out": "theirs"}
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+def test_two_paths_that_are_one_file_are_not_both_verified(carousel, made, tmp_path, overwrite):
+    (tmp_path / "0").mkdir()
+    (tmp_path / "1").symlink_to("0")
+    fetched = carousel.client.fetch(made, tmp_path, overwrite=overwrite)
+    assert (fetched.failed, fetched.files) == (1, FILES - 1)
+
+
+def test_a_file_that_is_there_already_is_read_from_the_disk(carousel, made, tmp_path, monkeypatch):
+    """Here the cache has the right bytes until it is dropped, as after a write that failed."""
+
+    def drop(descriptor, *_):
+        if Path(f"/proc/self/fd/{descriptor}").resolve() == spoilt:
+            spoilt.write_bytes(bytes(2))
+
+    spoilt = tmp_path / "0/out"
+    assert not carousel.client.fetch(made, tmp_path).failed
+    monkeypatch.setattr(os, "posix_fadvise", drop)
+    assert carousel.client.fetch(made, tmp_path).failed == 1
+
+
+def test_a_redos_fetch_keeps_a_file_that_a_later_redo_made_again(carousel, tmp_path):
+    command = ["sh", "-c", 'cd "$CAROUSEL_OUTPUT"; echo same > data; echo $CAROUSEL_ATTEMPT > log']
+    carousel("submit", carousel.campaign("twice", command, RAW), "--wait")
+    for name in ("fix1", "fix2"):
+        carousel("redo", "twice", "--name", name, "--task", 0, "--yes")
+        carousel("wait", "twice")
+    carousel.client.fetch("twice", tmp_path)
+    before = tree(tmp_path)
+    assert not carousel.client.fetch("fix1", tmp_path, overwrite=True).removed
+    assert tree(tmp_path) == before
+
+
+@pytest.mark.parametrize("delivered", [False, True])
+def test_a_deleted_output_is_called_delivered_only_if_it_was(carousel, tmp_path, delivered):
+    name, command = f"deleted{delivered:d}", ["sh", "-c", 'echo 1 > "$0/out"', "{output}"]
+    keys = {"destination": {"url": str(tmp_path / "out")}} if delivered else {}
+    carousel("submit", carousel.campaign(name, command, RAW, **keys), "--wait")
+    carousel("outputs", name, "--delete", "--yes")
+    fetched = carousel.client.fetch(name, tmp_path / "got")
+    assert (fetched.failed, fetched.dropped) == (FILES, FILES * delivered)
+    said = views.fetched(fetched, tmp_path / "got")
+    assert (f"{FILES} delivered" in said, f"{FILES} deleted" in said) == (delivered, not delivered)
+
+
+def test_outputs_deleted_before_do_not_stop_a_fetch_from_deleting_others(carousel, tmp_path):
+    command = ["sh", "-c", 'echo 1 > "$0/out"', "{output}"]
+    carousel("submit", carousel.campaign("again", command, RAW), "--wait")
+    carousel("outputs", "again", "--delete", "--yes")
+    carousel("redo", "again", "--name", "again-fix", "--task", 0, "--yes")
+    carousel("wait", "again")
+    carousel("outputs", "again", "--fetch", tmp_path, "--delete", "--yes", status=1)
+    assert tree(tmp_path) == {"0/out": "1\n"}
+    assert set(carousel.client.manifest("again")["output"].to_pylist()) == {"deleted"}
+
+
+async def test_a_node_that_has_not_answered_is_asked_last(site, monkeypatch):
+    asked, lag_s, monotonic = [], [0], time.monotonic
+    monkeypatch.setattr(time, "monotonic", lambda: monotonic() + lag_s[0])
+
+    async def read(node: str) -> None:
+        asked.append(node)
+        if node == "s1":
+            lag_s[0] += 30
+            raise Unavailable("no answer")
+
+    client = StorageClient(site, "operator")
+    for _ in range(3):
+        await client._from_any(["s1", "s2"], read)
+    await client.close()
+    assert asked == ["s1", "s2", "s2", "s2"]
+
+
+def test_the_unknown_names_replace_neither_the_list_nor_a_pipe(carousel):
+    listed, pipe = carousel.folder / "late.unknown.txt", carousel.folder / "pipe"
+    listed.write_text(names := "/raw/f000.dat\n/raw/absent\n")
+    file = carousel.campaign("late", ["true"], {"list": listed.name})
+    assert "listed in late.unknown.2.txt" in carousel("submit", file, status=2)
+    assert listed.read_text() == names
+    os.mkfifo(pipe)
+    with open(
+        pipe, "rb", opener=lambda path, flags: os.open(path, flags | os.O_NONBLOCK)
+    ) as reader:
+        carousel("submit", file, "--unknown-to", pipe, status=2)
+        assert reader.read() == b"/raw/absent\n" and pipe.is_fifo()
+
+
+def test_a_file_where_another_needs_a_folder_is_refused_before_writing(carousel):
+    (carousel.folder / "t.csv").write_text("task,file\nrun,/raw/f000.dat\nrun/a/b,/raw/f001.dat\n")
+    command = ["cat", "{input}", ">", "out"]
+    carousel("submit", carousel.campaign("nested", command, {"tasks": "t.csv"}), "--wait")
+    said = carousel("outputs", "nested", "--fetch", "nested", "--path", "{task}", status=2)
+    assert "run and run/a/b would both be" in said and not (carousel.folder / "nested").exists()

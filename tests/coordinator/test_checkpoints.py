@@ -1,0 +1,83 @@
+"""What a long life, or one odd upload, does to a leader."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from carousel.coordinator import checkpoints, tables
+from carousel.core.catalog import records as r
+from carousel.core.catalog import state
+from carousel.core.outputs import route
+from carousel.errors import BadInput, TooLarge
+from carousel.protocol import commands as c
+from tests.support.productions import Works
+from tests.support.requests import PAUSE, repeated, small
+from tests.support.scheduler import Site, each, tidy
+
+
+async def test_redos_stop_short_of_what_a_checkpoint_can_name(tmp_path, monkeypatch):
+    async with small(tmp_path) as (_, client):
+        monkeypatch.setattr(checkpoints, "MAX_BULK_FILES", 5)
+        await client.command(first := c.Redo(campaign="done", name="fix", tasks=["0"]))
+        monkeypatch.setattr(checkpoints, "REPAIR_BULK_FILES", 0, raising=False)
+        with pytest.raises(TooLarge, match="limit of 5 bulk files"):
+            await client.command(c.Redo(campaign="done", name="again", tasks=["1"]))
+        await client.command(first)
+        assert (await client.campaign("done")).redone == 1
+        assert (await client.command(PAUSE)).changed
+
+
+def test_a_huge_repeated_cell_is_refused_however_many_rows_it_has(tmp_path):
+    (path := tmp_path / "upload").write_bytes(repeated("x" * 100_000, 1_000_000))
+    with pytest.raises(BadInput, match="longer than 4,096 bytes"):
+        tables.upload_weight(path, 1_000)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/sizes-that-remain.md"
+)
+def test_a_huge_cell_is_refused_in_any_encoding(tmp_path):
+    table, encoding = pa.table({"name": ["x" * 100_000] * 100}), {"name": "DELTA_BYTE_ARRAY"}
+    pq.write_table(table, tmp_path / "upload", use_dictionary=False, column_encoding=encoding)
+    with pytest.raises(BadInput):
+        tables.upload_weight(tmp_path / "upload", 1_000)
+
+
+def named(count: int) -> dict:
+    site = Site(tidy(count))
+    site.command(c.Limit(drives=0))
+    site.submit("reco", each(range(count)))
+    for task in range(count):
+        reason = f"/raw/{task:03} is missing"
+        site.engine.context.set_tasks(0, np.array([task]), r.TaskState.UNREADABLE, reason)
+    return site.catalog.campaigns[0].facts.failure_groups["input"]
+
+
+def test_every_bad_file_of_a_campaign_is_named():
+    assert named(150).keys() == {f"/raw/{file:03} is missing" for file in range(150)}
+
+
+def test_past_their_limit_the_earliest_bad_files_are_counted_together(monkeypatch):
+    monkeypatch.setattr(state, "MAX_BAD_INPUTS", 300, raising=False)
+    groups = named(500)
+    assert sum(group.count for group in groups.values()) == 500
+    assert 297 < len(groups) <= 301 and "/raw/499 is missing" in groups
+
+
+def test_a_slow_destination_keeps_a_bounded_number_of_files_in_memory(monkeypatch):
+    monkeypatch.setattr(route, "LOOKUP_FILES", 100)
+    held, committed = [], route.Route.committed
+
+    def weighed(self, result):
+        committed(self, result)
+        queues = [sender.queue.values() for sender in self._senders.values()]
+        held.append(sum({one.task: len(one.files) for queue in queues for one in queue}.values()))
+
+    monkeypatch.setattr(route.Route, "committed", weighed)
+    site = Works(200)
+    site.makes["split"] = lambda _: [f"ccd{n}" for n in range(50)]
+    site.head("split", destination=c.Destination(url="/slow"))
+    site.wait(5_000)
+    assert len(held) == 200
+    assert max(held) <= 10 * route.LOOKUP_FILES

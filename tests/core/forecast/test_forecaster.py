@@ -1,0 +1,155 @@
+"""The finish times in `status` and `plan`, against what then happens."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.forecast import lengths, proposal
+from carousel.protocol.commands import CampaignSpec, HoldCartridge
+from tests.support.scheduler import Site, each, task_table, tidy
+
+
+def errors(site, every_s):
+    """Of each campaign's forecasts from 5% on, as shares of its duration."""
+    told = {campaign.name: [] for campaign in site.catalog.campaigns}
+    while any(campaign.unfinished for campaign in site.catalog.campaigns):
+        site.wait(every_s)
+        for row in site.status().campaigns:
+            if 0.05 * row.tasks <= row.committed < row.tasks:
+                told[row.name].append(row.forecast_at)
+    began = {row.name: row.submitted_at for row in site.status().campaigns}
+    return {
+        name: (np.array(times) - site.ends[name]) / (site.ends[name] - began[name])
+        for name, times in told.items()
+    }
+
+
+def spread(mean_s, count, seed):
+    return mean_s * np.random.default_rng(seed).lognormal(0, 0.2, count)
+
+
+@pytest.mark.parametrize("seconds", [10, 300], ids=["drives", "slots"])
+@pytest.mark.parametrize("priority", [0, 1])
+def test_competing_campaigns_are_forecast_within_a_tenth_and_steadily(seconds, priority):
+    site = Site(tidy(2_400), shares=(60, 60, 60), drives=3)
+    for name, files, rank in (("big", range(1_600), 0), ("small", range(1_600, 2_400), priority)):
+        times = spread(seconds, len(files), rank)
+        site.submit(name, each(files), seconds=times, priority=rank, estimate_s=seconds)
+    for found in errors(site, max(300, 5 * seconds)).values():
+        assert len(found) > 5 and np.abs(found).max() < 0.1 and np.abs(np.diff(found)).max() < 0.06
+
+
+def test_more_equal_campaigns_than_slots_all_advance_and_end_as_forecast():
+    site = Site(tidy(20), pools={"grid": (1, 2)})
+    for n in range(10):
+        site.submit(f"c{n}", each(range(20)), seconds=100, estimate_s=100)
+    site.wait(3_000)
+    rows = site.status().campaigns
+    assert min(row.committed for row in rows) >= 4
+    site.finish()
+    assert [row.forecast_at for row in rows] == pytest.approx(
+        [site.ends[row.name] for row in rows], rel=0.1
+    )
+
+
+def test_plan_foresees_an_urgent_request_as_status_then_does():
+    site = Site(tidy(2_000), shares=(60, 60, 60), drives=3)
+    site.submit("pass", each(range(2_000)), estimate_s=20)
+    site.wait(1_000)
+    tasks, scheduler = each(range(1_000, 2_000, 4)), site.engine.scheduler
+    picture = proposal.of_cluster(
+        site.engine.context, scheduler, scheduler.figures.forecaster.measures
+    )
+    spec = CampaignSpec(name="now", command=["true"], priority=1, estimate_s=20)
+    planned = proposal.forecast(picture, spec, TaskBatch(task_table(tasks)))
+    before, (neighbour,) = site.status("pass").forecast_at, planned.neighbours
+    assert neighbour.finish_s == pytest.approx(before - site.now, rel=0.02)
+    site.submit("now", tasks, priority=1, estimate_s=20)
+    assert site.status("now").forecast_at - planned.at == pytest.approx(planned.finish_s, rel=0.05)
+    site.finish()
+    assert planned.finish_s == pytest.approx(site.ends["now"] - planned.at, rel=0.1)
+
+
+def test_a_request_whose_file_lies_at_the_end_of_a_mounted_cartridge_waits_for_it():
+    site = Site(tidy(2_400, 400), shares=(60, 60, 60), drives=3)
+    site.submit("pass", each(range(2_400)), estimate_s=20)
+    site.wait(300)
+    mounted = {file // 400 for file in site.reads}
+    idle = next(cartridge for cartridge in range(6) if cartridge not in mounted)
+    files = [*range(400 * idle, 400 * idle + 40), 400 * min(mounted) + 300]
+    began_s = site.now
+    site.submit("now", each(files), priority=1, estimate_s=20)
+    site.until(lambda: site.catalog.campaign("now").unfinished < 38)
+    forecast_at = site.status("now").forecast_at
+    site.finish("now")
+    assert forecast_at - began_s == pytest.approx(site.ends["now"] - began_s, rel=0.05)
+
+
+def test_long_tasks_that_fill_the_buffer_leave_the_larger_campaign_its_reserve():
+    site = Site(tidy(4_000), shares=(40, 40, 40), drives=3, pools={"grid": (20, 10)})
+    site.submit("pass", each(range(3_200)), seconds=spread(100, 3_200, 1), estimate_s=100)
+    times = spread(1_000, 800, 2)
+    site.submit("long", each(range(3_200, 4_000)), seconds=times, priority=1, estimate_s=1_000)
+    assert np.abs(errors(site, 1_000)["long"]).max() < 0.1
+
+
+def test_a_rival_with_no_run_time_does_not_matter_where_slots_abound():
+    site = Site(tidy(1_200), shares=(60, 60, 60), pools={"grid": (20, 10)})
+    site.submit("known", each(range(600)))
+    site.wait(500)
+    site.submit("unknown", each(range(600, 1_200)), seconds=5_000, priority=-1)
+    site.wait(100)
+    assert site.status("known").forecast_at and site.status("unknown").no_forecast
+
+
+def test_failures_and_the_longest_run_so_far_shape_the_end_of_the_last_tasks():
+    def end_s(**known):
+        model, tasks = lengths.Lengths(100, 0, 0.6, **known), np.ones(100)
+        nothing = lengths.Starts(tasks[:0], tasks[:0])
+        return lengths.last_end_s(model, [lengths.Tasks(tasks, 0 * tasks)], tasks, nothing)
+
+    draws = 100 * np.random.default_rng(1).lognormal(-0.18, 0.6, (2_000, 100))
+    assert end_s() == pytest.approx(np.median(draws.max(axis=1)), rel=0.03)
+    assert end_s(longest_s=200) == pytest.approx(200, rel=0.1)
+    assert end_s(failing=0.1, longest_s=200) > 300
+
+
+def test_why_names_the_campaign_that_has_the_drives():
+    site = Site(tidy(2_000))
+    site.submit("pass", each(range(1_000)))
+    site.submit("now", each(range(1_000, 2_000)), priority=1)
+    site.wait(1_000)
+    why = site.status("pass").why
+    assert (why.limit, why.blockers) == ("drives", ["now"]) and "0% of the reading" in why.message
+
+
+def test_a_library_that_is_slower_than_its_timing_says_is_allowed_for():
+    site = Site(tidy(2_000))
+    visits = site.engine.scheduler.visits
+    rate = 2 * visits.timing.drive_bytes_per_s
+    visits.timing = replace(visits.timing, drive_bytes_per_s=rate)
+    site.submit("all", each(range(2_000)))
+    assert np.abs(errors(site, 1_000)["all"]).max() < 0.1
+
+
+def test_what_waits_for_a_person_has_no_forecast_though_it_still_advances():
+    site = Site(tidy(800))
+    site.submit("reco", each(range(800)))
+    site.submit("twin", each(range(400, 800)), estimate_s=20)
+    site.wait(200)
+    site.tell("twin", "pause")
+    assert "shares files with twin" in site.status("reco").no_forecast
+    site.tell("twin", "resume")
+    site.command(HoldCartridge(cartridge="T39"))
+    assert "T39" in site.status("reco").no_forecast and site.status("reco").forecast_at is None
+
+
+def test_the_first_tasks_to_end_are_not_taken_for_typical():
+    draw = np.random.default_rng(1)
+    size, seconds = np.ones(200), 100 * draw.lognormal(-0.125, 0.5, 200)
+    now = np.quantile(seconds, 0.15)
+    over = seconds <= now
+    running = size[~over], np.full(np.count_nonzero(~over), now)
+    model = lengths.fit((size[over], seconds[over]), running, 1, seconds[over].mean())
+    assert seconds[over].mean() < 50 and model.scale == pytest.approx(100, rel=0.25)

@@ -1,0 +1,17 @@
+"""What `why` names is held against what helps, in forks of a simulation."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+BENCH = Path(__file__).parents[3] / "bench/why.py"
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/r19-why-misses.md")
+def test_why_names_each_remedy_that_helps_much_and_no_useless_one(tmp_path):
+    command = [sys.executable, BENCH, "--sites", "4104", "4105", "--work", tmp_path]
+    said = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+    assert said.endswith(" 0 miss, and 0 are idle\n")

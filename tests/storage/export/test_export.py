@@ -1,0 +1,218 @@
+"""A storage node's half of delivery, and the paths that it writes."""
+
+import asyncio
+import threading
+from pathlib import Path
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from carousel.errors import BadInput
+from carousel.protocol import destination
+from carousel.protocol import storage as m
+from carousel.protocol.commands import Destination
+from carousel.storage.export.bucket import _same
+from carousel.storage.export.drafts import Drafts
+from carousel.storage.export.folder import MARKS, Folder
+from carousel.storage.export.place import Draft
+from tests.support import exports
+from tests.support.exports import LARGE, SMALL, deliver, parcel, tree, version
+from tests.support.sites import until
+from tests.support.storage import spoil_output
+
+bucket, rig = exports.bucket, exports.rig
+
+
+ONE = {"a/x y#1%41é.dat": SMALL, "a/empty": b""}
+TWO = {"b/head": SMALL, "b/deep/body": LARGE}
+
+
+async def test_a_folder_gets_each_file_and_a_repeat_changes_nothing(rig, tmp_path):
+    parcels = [await parcel(rig, 1, ONE), await parcel(rig, 2, TWO), await parcel(rig, 3, {})]
+    for _ in range(2):
+        assert sorted((await deliver(rig, tmp_path / "out", *parcels)).delivered) == [1, 2, 3]
+        assert tree(tmp_path / "out") == ONE | TWO
+
+
+async def test_a_bucket_gets_each_file_once_it_is_up(rig, bucket):
+    parcels = [await parcel(rig, 1, ONE), await parcel(rig, 2, TWO)]
+    answer = await deliver(rig, "s3://results/run", *parcels)
+    assert answer.outage and not (answer.delivered or answer.absent or answer.refused)
+    async with bucket.up():
+        for _ in range(2):
+            answer = await deliver(rig, "s3://results/run", *parcels)
+            assert sorted(answer.delivered) == [1, 2], answer
+    assert bucket.objects == {f"run/{path}": data for path, data in (ONE | TWO).items()}
+
+
+async def test_googles_store_gets_each_file_and_keeps_no_broken_upload(rig, bucket, monkeypatch):
+    for name, value in bucket.google_environment().items():
+        monkeypatch.setenv(name, value)
+    good, bad = await parcel(rig, 1, ONE | TWO), await parcel(rig, 2, {"bad": LARGE})
+    spoil_output(rig.site, "s1", 2)
+    async with bucket.up():
+        answer = await deliver(rig, "gs://results", good)
+        assert answer.delivered == [1], answer
+        assert (await deliver(rig, "gs://results", bad)).absent == [2]
+        await until(lambda: bucket.objects == ONE | TWO)  # once its reservation has gone
+    assert not bucket.uploads
+
+
+@pytest.mark.parametrize("rival", [SMALL, LARGE[1:]], ids=["small", "large"])
+async def test_of_two_uploads_to_one_name_only_one_is_delivered(rig, bucket, rival):
+    first, second = await parcel(rig, 1, {"x": LARGE}), await parcel(rig, 2, {"x": rival})
+    bucket.slow_upload.clear()
+    async with bucket.up():
+        slow = asyncio.create_task(deliver(rig, "s3://results", first))
+        await until(lambda: bucket.uploads)
+        answer = await deliver(rig, "s3://results", second)
+        bucket.slow_upload.set()
+        assert ((await slow).delivered, answer.delivered) == ([1], [])
+    assert [r.attempt for r in answer.refused] == [2]
+    assert bucket.objects.keys() == {"x"} and bucket.objects["x"] == LARGE
+
+
+async def test_a_refused_output_takes_no_file_from_one_that_was_delivered(
+    rig, tmp_path, monkeypatch
+):
+    root, add, overtaken = tmp_path / "out", Folder.add, threading.Event()
+
+    def slow_add(self, write, replace):
+        if write.size == 1:
+            overtaken.wait()
+        return add(self, write, replace)
+
+    monkeypatch.setattr(Folder, "add", slow_add)
+    one, two = ({"common": SMALL, "result": result} for result in (b"1", b"22"))
+    slow = asyncio.create_task(deliver(rig, root, await parcel(rig, 1, one)))
+    try:
+        await until((root / "common").exists)
+        assert (await deliver(rig, root, await parcel(rig, 2, two))).delivered == [2]
+    finally:
+        overtaken.set()
+    refused = (await slow).refused
+    assert tree(root) == two
+    assert refused == [m.Refusal(1, "result is there already, with other content")]
+
+
+async def test_a_bucket_needs_no_right_to_list(rig, bucket):
+    bucket.lists = False
+    async with bucket.up():
+        answer = await deliver(rig, "s3://results", await parcel(rig, 1, TWO))
+    assert answer.delivered == [1] and bucket.objects == TWO
+
+
+@pytest.mark.parametrize(
+    ("method", "cause"),
+    [("PUT", "403 AccessDenied to PutObject"), ("DELETE", "to DeleteObject"), ("GET", "read back")],
+)
+async def test_a_missing_right_is_named_before_any_output_is_sent(rig, bucket, method, cause):
+    bucket.forbidden = {method}
+    async with bucket.up():
+        answer = await deliver(rig, "s3://results", await parcel(rig, 1, ONE))
+    assert cause in answer.outage and not bucket.objects.keys() & ONE.keys()
+
+
+@pytest.mark.parametrize("kind", ["folder", "bucket"])
+async def test_only_files_that_still_are_the_superseded_ones_are_replaced(
+    rig, bucket, tmp_path, kind
+):
+    url = "s3://results" if kind == "bucket" else tmp_path / "out"
+    bad = {"same": SMALL, "fixed": LARGE[1:], "gone": b"1", "edited": b"2"}
+    good = {"same": SMALL, "fixed": LARGE, "new": b"3"}
+    fix = await parcel(rig, 2, good)
+    fix.superseded = [version(1, bad)]
+
+    def held() -> dict[str, bytes]:
+        return bucket.objects if kind == "bucket" else tree(url)
+
+    async with bucket.up():
+        await deliver(rig, url, await parcel(rig, 1, bad | {"edited": b"mine"}))
+        (refusal,) = (await deliver(rig, url, fix)).refused
+        assert refusal.superseded and held() == bad | {"edited": b"mine"}
+        for _ in range(2):
+            answer = await rig.ask(
+                lambda token: m.DeliverOutputs(token, str(url), [fix], False, True)
+            )
+            assert answer.delivered == [2] and held() == good | {"edited": b"mine"}
+
+
+async def test_a_draft_goes_whichever_node_left_it(rig, tmp_path):
+    root = tmp_path / "out"
+    root.mkdir()
+    for name in (".carousel-1-s2.part", ".carousel-7-s1.part"):
+        (root / name).write_bytes(b"half")
+    await rig.stop("s1")
+    Drafts(rig.site.data("s1") / "deliveries").note(str(root), Draft("never again", 7, "s1"))
+    await rig.start("s1")
+    await deliver(rig, root, await parcel(rig, 1, {"x": SMALL}))
+    await until(lambda: sorted(path.name for path in root.iterdir()) == [MARKS, "x"])
+
+
+async def test_what_does_not_read_back_is_not_delivered(rig, bucket):
+    bucket.garbles = True
+    async with bucket.up():
+        answer = await deliver(rig, "s3://results", await parcel(rig, 1, ONE))
+    assert "read back" in answer.outage and not answer.delivered
+    assert not bucket.objects.keys() & ONE.keys()
+
+
+@pytest.mark.parametrize("path", ["theirs", "theirs/below", "folder", "x" * 300])
+async def test_nothing_at_the_destination_is_overwritten(rig, tmp_path, path):
+    root = tmp_path / "out"
+    (root / "folder").mkdir(parents=True)
+    (root / "theirs").write_bytes(b"precious")
+    clashing = await parcel(rig, 1, {"first": SMALL, path: SMALL})
+    answer = await deliver(rig, root, clashing, await parcel(rig, 2, {"fine": SMALL}))
+    assert answer.delivered == [2] and [r.attempt for r in answer.refused] == [1]
+    assert tree(root) == {"theirs": b"precious", "first": SMALL, "fine": SMALL}
+
+
+async def test_a_folder_that_has_gone_is_an_outage_and_is_not_made_again(rig, tmp_path):
+    answer = await deliver(rig, tmp_path / "mount/out", await parcel(rig, 1, ONE), first=False)
+    assert answer.outage and not answer.delivered and not (tmp_path / "mount").exists()
+
+
+@given(st.lists(st.binary(min_size=1, max_size=3)), st.lists(st.binary(min_size=1, max_size=3)))
+def test_streams_are_compared_however_they_are_cut(ours, theirs):
+    whole = b"".join(ours)
+    for other in (theirs, [whole], [whole[:1], whole[1:]], [whole[:-1]], [whole, b"x"]):
+        assert _same(iter(ours), iter(other)) == (whole == b"".join(other))
+
+
+async def test_a_corrupt_output_never_reaches_the_destination(rig, tmp_path):
+    bad = await parcel(rig, 1, TWO)
+    spoil_output(rig.site, "s1", 1)
+    assert (await deliver(rig, tmp_path / "out", bad)).absent == [1]
+    assert tree(tmp_path / "out") == {}
+
+
+@given(st.text(st.sampled_from("./\\{}a\0\n%")), st.text(min_size=1))
+def test_no_name_leads_out_of_the_destination(task, file):
+    path = destination.render("{campaign}/{task}/{file}", campaign="c", task=task, file=file)
+    destination.check_path(path)
+    assert path.split("/")[0] == "c" and ".." not in Path(path).parts
+
+
+def test_a_name_is_not_a_template():
+    assert destination.render("{task}/{file}", task="/raw/{file}", file="..") == "raw/{file}/%2E%2E"
+
+
+@pytest.mark.parametrize(
+    ("url", "path", "cause"),
+    [
+        ("results", "{task}", "absolute"),
+        ("ftp://host/x", "{task}", "s3://"),
+        ("http://host:9000/results", "{task}", "AWS_ENDPOINT_URL"),
+        ("s3://key:hush@bucket", "{task}", "secret"),
+        ("/out", "{tsak}", "tsak"),
+        ("/out", "{campaign}", "share one"),
+        ("/out", "../{task}", "relative"),
+        ("/out", "/{task}", "relative"),
+    ],
+)
+def test_a_bad_destination_is_refused_with_its_cause(url, path, cause):
+    with pytest.raises(BadInput, match=cause) as refusal:
+        destination.check(Destination(url=url, path=path))
+    assert "hush" not in str(refusal.value)

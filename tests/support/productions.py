@@ -1,0 +1,150 @@
+"""The small site, with a ledger, so that it can run steps and redos."""
+
+from collections import Counter
+
+import numpy as np
+import pyarrow as pa
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog import snapshot
+from carousel.core.catalog.account import fold
+from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.interface import Commit
+from carousel.protocol import commands as c
+from carousel.protocol.worker import OutputFile
+from carousel.sim.scenario import Work
+from carousel.sim.workers import Script
+from tests.support.scheduler import Site, each, task_table, tidy
+
+MAX_ROWS = 3_000  # of a step
+
+
+class Works(Site):
+    """`makes[name](task)` names the files of an attempt's output, each of one byte."""
+
+    def __init__(self, files=6, table=None, **site):
+        self.makes, self.ledger, self.looked_up, self.batches = {}, {}, [], []
+        self._runs, self._paths, self._blobs = {}, {}, {}
+        table = tidy(files) if table is None else table
+        super().__init__(table, **site)
+        self._blobs["inventory"] = table
+        self._outbox._store, self._outbox._look_up = self._store, self._look_up
+
+    def started(self, run):
+        super().started(run)
+        self._runs[run.attempt.attempt] = run
+        self._paths[run.attempt.attempt] = [one.path for one in run.attempt.inputs]
+
+    def _store(self, records):
+        self.batches.append(records)
+        for record in records:
+            for result in record.results if isinstance(record, r.Committed) else ():
+                self.ledger[result.campaign, result.task] = result
+
+    def _look_up(self, lookup):
+        commits, files = [], 0
+        for result in (self.ledger[lookup.campaign, task] for task in lookup.tasks.tolist()):
+            if files < (getattr(lookup, "most_files", None) or np.inf):
+                commits.append(
+                    Commit(result.campaign, result.task, result.attempt, 1, result.files)
+                )
+                files += len(result.files)
+        self.looked_up.append(files)
+        self._jobs.append((self.now, lookup, commits))
+
+    def _shape(self, name):
+        def files(attempt):
+            run = self._runs[attempt].attempt
+            member = self.catalog.campaigns[run.campaign]
+            key = int(member.root.versions.keys(member, np.array([run.task]))[0])
+            names = self.makes.get(member.root.name, lambda _: ["out"])(key)
+            return [OutputFile(name, 1, bytes(32)) for name in names]
+
+        self.nodes.farm.scripts[name].files = files
+
+    def _script(self, name, count, seconds, fails=None):
+        failing = np.array([(fails or {}).get(task, 0) for task in range(count)], int)
+        names = pa.table({"task": list(map(str, range(count)))})
+        work, farm = (
+            Work(names, np.full(count, seconds, float), failing, np.ones(count)),
+            self.nodes.farm,
+        )
+        farm.scripts[name] = Script(len(farm.scripts), name, work, farm.events)
+        self._shape(name)
+
+    def head(self, name, tasks=None, **spec):
+        tasks = each(range(len(self.catalog.files))) if tasks is None else tasks
+        request, self._blobs[name] = self.offer(name, tasks, **spec), task_table(tasks)
+        self._shape(name)
+        return self._answer(request)
+
+    def step(self, name, of, reading=None, seconds=5, fails=None, **spec):
+        self._script(name, MAX_ROWS, seconds, fails)
+        reading = c.Reading(campaign=of, **(reading or {}))
+        spec = c.CampaignSpec(name=name, command=["stand-in"], outputs_of=reading, **spec)
+        self._blobs[name] = task_table([])
+        return self._answer(self._ask(self.engine.submit, spec, name, TaskBatch(task_table([]))))
+
+    def redo(self, name, keys, called="fix", seconds=20, fails=None):
+        engine, root = self.engine, self.catalog.campaign(name)
+        redo = c.Redo(campaign=name, name=called, tasks=list(map(str, keys)))
+        own = {m.id: root.versions.keys(m, np.arange(m.tasks.count)) for m in root.family}
+        named = {number: np.flatnonzero(np.isin(its, keys)) for number, its in own.items()}
+        if root.step:
+            named = {root.id: root.step.row.values[keys]}
+        self._answer(self._ask(engine.withdraw, redo))
+        parts = engine.redos.select(redo, named)
+        if not (listed := [part for part in parts if not part.in_place]):
+            return self._answer(self._ask(engine.redo_in_place, redo, parts))
+        origins = np.concatenate([part.keys for part in listed])
+        source = self._blobs[self.catalog.campaigns[listed[0].campaign].root.name]
+        table = self._blobs[called] = source.take(origins).append_column("origin", [origins])
+        self._script(called, len(origins), seconds, fails)
+        return self._answer(self._ask(engine.redo, redo, parts, called, TaskBatch(table)))
+
+    def amend(self, name, dry_run=False, **settings):
+        change = c.SettingsChange(**settings)
+        return self.command(c.Amend(campaign=name, settings=change, dry_run=dry_run))
+
+    def status(self, name=None):
+        status = super().status()
+        for row in status.campaigns:
+            self.engine.outputs.deliveries.describe(row)
+        fold(self.catalog, status)
+        return next(row for row in status.campaigns if row.name == name) if name else status
+
+    def settle(self):
+        """Run until all has ended, and whatever is to be removed has been."""
+        self.until(lambda: all(campaign.ended for campaign in self.catalog.campaigns), 20_000)
+        self.wait(200)
+
+    def restart(self):
+        """A new leader, from a checkpoint."""
+        facts, pages = snapshot.take(self.catalog, whole=True)
+
+        def load(blob):
+            return (FileBatch if "size" in self._blobs[blob].schema.names else TaskBatch)(
+                self._blobs[blob]
+            )
+
+        self.catalog = snapshot.restore(facts, pages.items(), load)
+        self.fail_over()
+
+    def given(self, name):
+        """For each valid output of a step, the files that its attempt was given."""
+        step = self.catalog.campaign(name)
+        return [self._paths[n] for n in step.attempt[step.state == TaskState.COMMITTED].tolist()]
+
+    def read_by(self, name):
+        return Counter(path for paths in self.given(name) for path in paths)
+
+    def kept(self, name):
+        """The keys of its valid outputs that are on the storage nodes."""
+        root = self.catalog.campaign(name)
+        there = {
+            m: (m.state == TaskState.COMMITTED) & (m.flags & TaskFlag.DROPPED == 0)
+            for m in root.family
+        }
+        keys = [root.versions.keys(m, np.flatnonzero(its)) for m, its in there.items()]
+        return sorted(np.concatenate(keys).tolist())
