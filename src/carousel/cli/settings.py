@@ -30,6 +30,7 @@ MemoryGrowth = Annotated[float | None, _option("For a task that ran out of memor
 TimeGrowth = Annotated[float | None, _option("For a task that ran out of time.", "FACTOR")]
 KeepLogs = Annotated[bool | None, _option("Of tasks that succeed, in their outputs.")]
 TraceProcesses = Annotated[bool | None, _option("Turn it off for tracers and setuid programs.")]
+MayFail = Annotated[Text, _option("Harmless ends of stages and jobs; or `none`.", "NAME:N,NAME:N")]
 Intermediate = Annotated[bool | None, _option("Remove outputs once their steps have read them.")]
 DiscardUnread = Annotated[bool | None, _option("Even those with files that no step reads.")]
 
@@ -38,7 +39,7 @@ def change(
     amounts: tuple[Text, Text, Text],
     variables: tuple[list[str] | None, list[str] | None],
     pools: Text,
-    codes: tuple[Text, Text],
+    codes: tuple[Text, Text, Text],
     **others: object,
 ) -> SettingsChange | None:
     """None if no such option was given."""
@@ -51,6 +52,7 @@ def change(
         "pools": _words(pools, "all"),
         "final_exit_codes": _words(codes[0], "none"),
         "temporary_exit_codes": _words(codes[1], "none"),
+        "may_fail": _words(codes[2], "none"),
     }
     try:
         wanted = msgspec.convert(given, SettingsChange, strict=False)

@@ -32,6 +32,9 @@ ReasonOption = Annotated[str, typer.Option(help="Shown in `status`.")]
 Argv = Annotated[
     list[str] | None, typer.Argument(metavar="-- COMMAND...", help="The new command's words.")
 ]
+ScriptOption = Annotated[
+    str | None, typer.Option(metavar="LINES", help="Or the new lines of Bash, as in `script`.")
+]
 
 CAMPAIGN_VERBS: dict[Literal["pause", "resume", "suspend", "cancel"], str] = {
     "pause": "Start no more of a campaign's tasks. It keeps its claims, and its staged files.",
@@ -112,6 +115,7 @@ def close(
 def amend(
     campaign: CampaignArgument,
     command: Argv = None,
+    script: ScriptOption = None,
     priority: Annotated[
         int | None, typer.Option(min=-1_000, max=1_000, help="Higher goes first.")
     ] = None,
@@ -138,6 +142,7 @@ def amend(
     retries: settings.Retries = None,
     final_exit_codes: settings.FinalCodes = None,
     temporary_exit_codes: settings.TemporaryCodes = None,
+    may_fail: settings.MayFail = None,
     memory_growth: settings.MemoryGrowth = None,
     time_growth: settings.TimeGrowth = None,
     intermediate: settings.Intermediate = None,
@@ -162,14 +167,14 @@ def amend(
     )
     running = settings.change(
         (time_limit, memory, scratch), (env, unset_env), pools,
-        (final_exit_codes, temporary_exit_codes), cores=cores, retries=retries,
+        (final_exit_codes, temporary_exit_codes, may_fail), cores=cores, retries=retries,
         intermediate=intermediate, memory_growth=memory_growth, time_growth=time_growth,
         keep_logs=keep_logs, trace_processes=trace_processes, discard_unread=discard_unread,
     )  # fmt: skip
     change = commands.Amend(
         campaign=campaign,
         priority=priority,
-        command=_checked(command),
+        command=_checked(command, script),
         destination=None if delivery == commands.DestinationChange() else delivery,
         settings=running,
         dry_run=dry_run,
@@ -185,9 +190,13 @@ def _destination_url(text: str | None) -> str | None:
     return text if text is None or "://" in text else str(Path(text).expanduser().resolve())
 
 
-def _checked(command: list[str] | None) -> list[str] | None:
-    from carousel.protocol import template
+def _checked(command: list[str] | None, script: str | None) -> list[str] | None:
+    from carousel.protocol import shell, template
 
+    if script is not None:
+        if command:
+            raise BadInput("give either --script or a command after --")
+        command = [shell.SCRIPT, script]
     if command:
         template.check(command, [])
     return command or None
@@ -197,6 +206,7 @@ def redo(
     campaign: CampaignArgument,
     name: Annotated[str, typer.Option(help="A name for the linked campaign.")],
     command: Argv = None,
+    script: ScriptOption = None,
     revision: Annotated[
         int | None, typer.Option(min=1, help="The outputs that this revision made.")
     ] = None,
@@ -226,7 +236,7 @@ def redo(
         revision=revision,
         tasks=names,
         missing_inputs=missing_inputs,
-        command=_checked(command),
+        command=_checked(command, script),
         replace_superseded=replace_superseded,
         dry_run=dry_run,
     )

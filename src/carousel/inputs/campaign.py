@@ -18,7 +18,7 @@ from carousel.inputs import companions, listings, selection, values
 from carousel.inputs.document import Document, Keys
 from carousel.inputs.selection import BytesPerTask, FilesPerTask, Rules
 from carousel.inputs.source import Source, shown
-from carousel.protocol import destination, shell, template
+from carousel.protocol import destination, excuses, shell, template
 from carousel.protocol.commands import (
     MAX_INPUTS_PER_TASK,
     CampaignSpec,
@@ -38,7 +38,7 @@ _WITH_UNITS: dict[str, tuple[str, Callable[[str], float]]] = {
     "scratch": ("scratch_bytes", units.parse_size),
 }
 _SPEC_KEYS = [key for key in CampaignSpec.__struct_fields__ if key != "outputs_of"]
-_TOP_KEYS = (*_SPEC_KEYS, *_WITH_UNITS, "inputs")
+_TOP_KEYS = (*_SPEC_KEYS, *_WITH_UNITS, "script", "inputs")
 _FILE_READERS = {
     "list": listings.read_plain,
     "rucio": listings.read_rucio,
@@ -131,8 +131,14 @@ def _read_spec(document: Document) -> CampaignSpec:
         table["deadline"] = _parsed(document, ("deadline",), table["deadline"], _deadline)
     if isinstance(table.get("command"), str):
         cause = 'the command runs without a shell, so write it as a list: ["program", "argument"]'
-        raise document.error(("command",), cause)
+        raise document.error(("command",), f"{cause}, or call it `script` to run it with Bash")
     _read_words(document, table)
+    if "script" in table:
+        if "command" in table:
+            raise document.error(("script",), "give `script` or `command`, not both")
+        if not isinstance(table["script"], str):
+            raise document.error(("script",), "write `script` as one text, between two '''")
+        table["command"] = [shell.SCRIPT, table.pop("script")]
     name = table.get("name", "x")
     try:
         msgspec.convert({"name": name, "command": ["x"]}, CampaignSpec)
@@ -168,7 +174,7 @@ def _read_words(document: Document, table: dict[str, Any]) -> None:
     for key in ("final_exit_codes", "temporary_exit_codes"):
         if type(table.get(key)) is int:
             table[key] = [table[key]]
-    for key in ("pools", "required_outputs"):
+    for key in ("pools", "may_fail", "required_outputs"):
         if isinstance(table.get(key), str):
             table[key] = [table[key]]
     if isinstance(table.get("command"), list):
@@ -201,7 +207,12 @@ def _deadline(text: str) -> float:
 
 
 def _check_payload(document: Document, spec: CampaignSpec) -> None:
-    for key, required in (("command", []), ("required_outputs", spec.required_outputs)):
+    runs = "script" if "script" in document.data else "command"
+    try:
+        excuses.parse(spec.may_fail)
+    except BadInput as error:
+        raise document.error(("may_fail",), str(error)) from error
+    for key, required in ((runs, []), ("required_outputs", spec.required_outputs)):
         try:
             template.check(spec.command, required)
         except BadInput as error:

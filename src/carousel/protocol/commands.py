@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Meta
 
 MAX_INPUTS_PER_TASK = 1_000
+MAY_FAIL = ("grep:1", "diff:1", "cmp:1")  # their status 1 is an answer
 MAX_OPEN_CAMPAIGNS = 100
 
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
@@ -15,6 +16,7 @@ Priority = Annotated[int, Meta(ge=-1_000, le=1_000)]
 Retries = Annotated[int, Meta(ge=0, le=100)]
 ExitCodes = list[Annotated[int, Meta(ge=1, le=255)]]
 Growth = Annotated[float, Meta(ge=1, le=100)]
+Excuses = Annotated[list[str], Meta(max_length=100)]  # each as `excuses.parse` reads it
 Argv = Annotated[list[str], Meta(min_length=1, max_length=1_000)]
 
 
@@ -70,6 +72,7 @@ class CampaignSpec(Strict, frozen=True, kw_only=True):
     allow_empty_output: bool = False
     keep_logs: bool = False  # of tasks that succeed, each as a file of its output
     trace_processes: bool = True  # off for a command that is a tracer itself
+    may_fail: Excuses = msgspec.field(default_factory=lambda: list(MAY_FAIL))
     pools: list[str] = []  # none: every pool
     priority: Priority = 0
     retries: Retries = 3
@@ -108,6 +111,7 @@ class SettingsChange(Strict, frozen=True, kw_only=True):
     discard_unread: bool | None = None
     keep_logs: bool | None = None
     trace_processes: bool | None = None
+    may_fail: Excuses | None = None
     final_exit_codes: ExitCodes | None = None
     temporary_exit_codes: ExitCodes | None = None
     memory_growth: Growth | None = None

@@ -1,4 +1,4 @@
-"""Words that only a shell would understand. No shell reads a campaign, so they are refused."""
+"""How a `script` is run, and the words of a `command` that only a shell would understand."""
 
 import re
 from collections.abc import Sequence
@@ -6,6 +6,8 @@ from pathlib import PurePosixPath
 
 from carousel.errors import BadInput
 
+# `script = LINES` is stored as the command [SCRIPT, LINES], so it is amended and redone as any is.
+SCRIPT = "{script}"
 SHELLS = ("sh", "bash", "dash", "ksh", "zsh", "csh", "tcsh")
 
 # These may also be a separator, as in `cut -d "|" -f 1`, so they count only before a program.
@@ -21,6 +23,15 @@ _VARIABLE = re.compile(
     rf"|{_IN_PATH}(?:\$(?:[A-Z_][A-Z\d_]++(?![a-z])|\{{[A-Z_]\w*\}}){_IN_PATH})++"
 )
 _HOME = re.compile(r"~/\S*")
+
+
+def strict_bash(file: str, traced: bool) -> list[str]:
+    """Give the words that run a script's file.
+
+    A tracer judges each stage of a pipeline, with excuses that `pipefail` would not allow.
+    There is no `-u`, since set-up scripts such as ROOT's read variables that are not set.
+    """
+    return ["bash", "-e", *(() if traced else ("-o", "pipefail")), "-O", "inherit_errexit", file]
 
 
 def literal(word: str) -> str:
@@ -48,7 +59,7 @@ def check_words(words: Sequence[str]) -> None:
             raise _refusal(
                 word,
                 'the command runs without a shell, and may only end in "<", PATH and ">", NAME',
-                'use ["bash", "-eo", "pipefail", "-c", SCRIPT]',
+                "write the lines as `script` in place of `command`",
             )
 
 

@@ -46,19 +46,23 @@ class Invocation:
     stdin: str | None
     stdout: str | None  # this and the required outputs are relative to the output folder
     required: list[str]
+    script: str | None = None  # lines for Bash, in place of `argv`
 
 
 class Template:
     """Raises BadInput for a command that no task could run."""
 
     def __init__(self, command: Sequence[str], required_outputs: Sequence[str]) -> None:
-        for word in (*command, *required_outputs):
-            _check_word(word)
-        self._words = list(command)
+        self._is_script = shell.SCRIPT in command[:1]
+        self._words = list(command[self._is_script :])
+        for place, word in enumerate((*self._words, *required_outputs)):
+            _check_word(word, is_script=self._is_script and not place)
         redirects: dict[str, str] = {}
         while len(self._words) > 2 and self._words[-2] in {"<", ">"} - redirects.keys():
             target = self._words.pop()
             redirects[self._words.pop()] = target
+        if self._is_script and (len(self._words) != 1 or not self._words[0].strip()):
+            raise BadInput("a script is one text, and cannot be empty")
         if not self._words or not self._words[0]:
             raise BadInput("the command names no program")
         self._stdin = redirects.get("<")
@@ -67,12 +71,13 @@ class Template:
         self._stdout = _output_name(redirects[">"]) if ">" in redirects else None
         self._required = [_output_name(name) for name in required_outputs]
         # Whatever reads such a word, `sh -c` or `python -c`, would run a name as code.
-        in_script = {key for word in self._words if _SCRIPT.search(word) for key in _keys(word)}
+        code = [word for word in self._words if self._is_script or _SCRIPT.search(word)]
+        in_script = {key for word in code for key in _keys(word)}
         self._scripted, self._paths_in_script = bool(in_script), bool(in_script - {*NAMES})
 
     def check_syntax(self) -> None:
         """For a new command. One that was accepted earlier runs as it is."""
-        shell.check_words(self._words)
+        shell.check_words([] if self._is_script else self._words)
         for target in filter(None, (self._stdin, self._stdout)):
             shell.check_value(target)
         for name in filter(None, (self._stdout, *self._required)):
@@ -92,7 +97,7 @@ class Template:
                 ' the script use "$CAROUSEL_INPUT" and "$CAROUSEL_OUTPUT"'
             )
         argv: list[str] = []
-        for word in self._words:
+        for word in () if self._is_script else self._words:
             if word == "{inputs}":
                 argv += map(str, values.inputs)
                 continue
@@ -105,6 +110,8 @@ class Template:
             None if self._stdin is None else self._fill(self._stdin, values),
             None if self._stdout is None else self._fill(self._stdout, values),
             [self._fill(name, values) for name in self._required],
+            # A file from Windows has CR at each line's end, which Bash would take for text.
+            self._fill(self._words[0].replace("\r\n", "\n"), values) if self._is_script else None,
         )
 
     def _plain(self, name: str) -> str:
@@ -128,6 +135,8 @@ class Template:
             if int(numbered[1]) >= len(values.inputs):
                 raise BadInput(f"the task has too few inputs for {{{key}}}")
             return str(values.inputs[int(numbered[1])])
+        if key == "inputs":
+            return " ".join(map(str, values.inputs))
         if key == "input_name":
             return self._plain(PurePosixPath(values.input_name).name)
         if key == "input_stem":
@@ -157,14 +166,11 @@ def _keys(word: str) -> set[str]:
     return {match["key"] for match in _BRACES.finditer(word) if _known(match["key"] or "")}
 
 
-def _check_word(word: str) -> None:
+def _check_word(word: str, is_script: bool) -> None:
     if "\0" in word:
         raise BadInput(f"{word!r} holds a NUL character")
-    if word != "{inputs}" and "inputs" in _keys(word):
-        raise BadInput(
-            f"{word!r}: {{inputs}} must be a word of its own. To hand the inputs to a script,"
-            ' write ["sh", "-c", "cat \\"$@\\"", "sh", "{inputs}"]'
-        )
+    if word != "{inputs}" and not is_script and "inputs" in _keys(word):
+        raise BadInput(f"{word!r}: {{inputs}} must be a word of its own, except in a `script`")
     for match in _BRACES.finditer(word):
         key = match["key"]
         if key and not _known(key) and (meant := _meant(key)):

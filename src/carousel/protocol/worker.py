@@ -36,6 +36,7 @@ class Payload(Message):
     allow_empty_output: bool = False
     trace_processes: bool = True
     keep_logs: bool = False
+    may_fail: list[str] = []
     unfit: str = ""  # why no attempt can start
 
     def sendable(self) -> "Payload":

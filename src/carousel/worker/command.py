@@ -14,6 +14,7 @@ from typing import NamedTuple
 from carousel import streams
 from carousel.errors import BadInput
 from carousel.net.process_pool import ProcessPool
+from carousel.protocol import shell
 from carousel.protocol.template import Invocation, Template, UnfitFolder, Values, check_depth
 from carousel.protocol.worker import Input, log_name
 from carousel.storage.client import StorageClient, Survey
@@ -229,8 +230,12 @@ class CommandRunner:
             "CAROUSEL_OUTPUT": str(values.output),
         }
         inherited = self._environment | self._threads(job) | {"PWD": work, "TMPDIR": work}
+        argv = call.argv
+        if call.script is not None:  # in a file, since one argument holds only 128 KiB
+            (file := self._folder(job) / "script").write_text(call.script, "utf-8")
+            argv = shell.strict_bash(str(file), job.payload.trace_processes)
         return Order(
-            argv=call.argv,
+            argv=argv,
             cwd=work,
             env=inherited | job.payload.env | ours,
             stdin=call.stdin,

@@ -9,6 +9,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
 from carousel.errors import BadInput, Conflict
+from carousel.protocol import excuses
 from carousel.protocol.commands import SUPPLY, Amend, CampaignSpec, SettingsChange
 from carousel.protocol.sizes import encoded_bytes, require_small
 from carousel.units import duration, size
@@ -21,6 +22,7 @@ def check(spec: CampaignSpec, pools: Collection[str]) -> None:
     for name, value in spec.env.items():
         if not name or "=" in name or "\0" in name + value:
             raise BadInput(f"{name!r} cannot be set in an environment")
+    excuses.parse(spec.may_fail)
     if both := set(spec.final_exit_codes) & set(spec.temporary_exit_codes):
         raise BadInput(f"exit code {min(both)} cannot be both final and temporary")
     if spec.memory_growth > 1 and not spec.memory_bytes:

@@ -346,4 +346,5 @@ def _payload(queue: TaskQueue) -> Payload:
         allow_empty_output=not campaign.facts.declared.needs_output,
         trace_processes=spec.trace_processes,
         keep_logs=spec.keep_logs,
+        may_fail=spec.may_fail,
     )
