@@ -95,6 +95,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [open-campaigns](open-campaigns.md) | campaigns that grow |
 | [redo](redo.md) | a redo that holds, and one account of it |
 | [steps](steps.md) | campaigns that read other campaigns' outputs |
+| [inventories-that-ask](inventories-that-ask.md) | refusing a listing that could be read two ways |
 
 ## Operating a cluster
 

@@ -42,7 +42,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [paused-step-paces-anothers-campaign](paused-step-paces-anothers-campaign.md) | Another owner's paused step paces a campaign that is later made intermediate, or given `drop` |
 | [r03-old-disk-copies-deleted](r03-old-disk-copies-deleted.md) | Claimed copies that an old disk brings back are deleted |
 | [r04-queued-campaign-has-no-claims](r04-queued-campaign-has-no-claims.md) | A queued campaign is accepted with no claims, and its staged inputs are deleted |
-| [r16-rewritten-file-passes-for-repack](r16-rewritten-file-passes-for-repack.md) | With no checksum, a file that was written anew at the same size passes for a repack |
 | [r18-forecasts-are-early](r18-forecasts-are-early.md) | Forecasts can be far too early |
 | [r19-why-misses](r19-why-misses.md) | `why` sometimes omits the remedy that helps, or names one that does not |
 | [r20-paused-campaign-stops-sharer](r20-paused-campaign-stops-sharer.md) | A paused campaign stops a healthy one that shares its inputs |
@@ -334,6 +333,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [r14-trapped-signal-commits](r14-trapped-signal-commits.md) | Where `ptrace` is forbidden, a command that took TERM and exited with 0 committed half an output |
 | [r15-sparse-column-is-dropped](r15-sparse-column-is-dropped.md) | A further column of inputs in a task table was missed if a sample of it had no file |
 | [r16-cut-inventory-line](r16-cut-inventory-line.md) | An inventory that was cut inside its last number was taken in |
+| [r16-rewritten-file-passes-for-repack](r16-rewritten-file-passes-for-repack.md) | With no checksum, a file that was written anew at the same size passes for a repack |
 | [r17-short-outage-holds-few-files](r17-short-outage-holds-few-files.md) | An outage of a site's library while only a few files were wanted had them held as unreadable |
 | [r22-dead-destination-halts-all](r22-dead-destination-halts-all.md) | One campaign's dead destination filled the output area, and every other campaign stopped |
 | [r24-drained-node-stays-witness](r24-drained-node-stays-witness.md) | A witness was called `drained`, and once it was stopped one more fault ended all commits |

@@ -11,3 +11,5 @@ A model tester found it on real processes, before any release had it. The column
 **Cost.** A site whose `cksum` is an Adler-32 must rename the column.
 
 **On the way.** The values cannot tell: both halves of an Adler-32 are below 65,521, but so are those of nearly every CRC. The heading `checksum` is still read as Adler-32, as the manual of 0.2 promises, so a CRC under it still fails its recalls.
+
+**Later.** The heading `checksum` must now state its kind too: see [inventories-that-ask](../inventories-that-ask.md).

@@ -15,3 +15,5 @@ So `Files` now has two floors, one for copies and one for contents. Restarting t
 **Left.** After `add`, nothing checks what was made earlier, since no sum of an input is recorded.
 
 **Test.** `tests/core/campaigns/test_corrections_of_staged_files.py` and `tests/inputs/test_inventory_repacks.py`. The scripts hold, with their triggers and without.
+
+**Later.** `add` now gives an entry its first checksum only with `--unchanged`: see [inventories-that-ask](../inventories-that-ask.md).

@@ -137,10 +137,12 @@ def test_a_task_that_grows_past_the_buffer_is_named_with_the_command_that_frees_
     eventually(lambda: carousel.client.campaign("grown").state == "done")
 
 
-def test_a_move_that_no_checksum_proves_is_not_called_proven(carousel):
-    def add(cartridge, checksum):
+def test_a_move_that_no_checksum_proves_needs_the_operators_word(carousel):
+    def add(cartridge, checksum, *words, **options):
         row = {"file": f"/moves/{checksum}a", "cartridge": cartridge, "order": 1, "size": 9}
-        return carousel("inventory", "add", listing(carousel, [row | {"adler32": checksum}]))
+        path = listing(carousel, [row | {"adler32": checksum}])
+        return carousel("inventory", "add", path, *words, **options)
 
     assert "checksum" not in add("M1", "") + add("M2", "0badc0de") + add("M3", "0badc0de")
-    assert "1 file with no checksum taken to be unchanged" in add("M4", "")
+    assert "line 2: '/moves/a' is at a new place" in add("M4", "", status=2)
+    assert "1 moved" in add("M4", "", "--unchanged")

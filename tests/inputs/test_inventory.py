@@ -149,7 +149,7 @@ def test_a_folder_of_cta_listings_is_joined_to_its_paths(tmp_path, paths):
         ("/a", "T1", 0, 100, "", 0x12345678, None, -1, 1, None),
     ]
     (tmp_path / "U1.json").write_text(listing((1, "U1", 2, 1), (3, "U1", 1, 2)))
-    with pytest.raises(BadInput, match=r"U1\.json, entry 2: disk id '3' has no path"):
+    with pytest.raises(BadInput, match=r"U1\.json, entry 2: disk id '3' of .* has no path"):
         inventory.read(tmp_path, paths)
 
 

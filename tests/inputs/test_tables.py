@@ -46,13 +46,17 @@ def test_a_second_header_with_other_columns_is_refused(saved):
         inventory.read(saved("i.csv", first + second))
 
 
-@pytest.mark.parametrize("row", ["a,/raw/bias", "/raw/bias,a b", "a,bias", "a,bias,x,y"])
+@pytest.mark.parametrize(
+    "row", ["a,/raw/bias", "/raw/bias,a b", "a,bias", "a,bias,x,y", "a b,c d", "a b;c d"]
+)
 def test_rows_of_another_width_above_the_header_are_refused(tasks, row):
     with pytest.raises(BadInput, match="line 1: this looks like data"):
         tasks(f"{row}\ntask,file,note\nb,/raw/n1/flat,ok\n")
 
 
-@pytest.mark.parametrize("title", ["Site,CERN,Tier0,raw,2027", "Helix tapes, by Ann, 4 January"])
+@pytest.mark.parametrize(
+    "title", ["# Site,CERN,Tier0,raw,2027", "Site,CERN,raw", "Helix tapes, by Ann, 4 January"]
+)
 def test_a_title_with_separators_is_still_passed_over(saved, title):
     assert len(inventory.read(saved("i.csv", f"{title}\n{HEAD}/raw/a,T1,1,10\n"))) == 1
 

@@ -30,12 +30,18 @@ PathsOption = Annotated[
 def add(
     inventory: ListingArgument,
     paths: PathsOption = None,
+    unchanged: Annotated[
+        bool,
+        typer.Option(
+            "--unchanged", help="Your word that known files with no checksum have the same content."
+        ),
+    ] = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
     """Tell the cluster which files are on tape, and where. Known files at new places have moved."""
     with common.connect(cluster) as client:
-        outcome = client.add_inventory(inventory, paths)
+        outcome = client.add_inventory(inventory, paths, unchanged)
     common.emit(outcome, as_json, outcome.message)
 
 

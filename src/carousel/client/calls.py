@@ -171,10 +171,17 @@ class AsyncClient:
         return await self._post("/v1/audit", api.Audit, {})
 
     async def add_inventory(
-        self, inventory: "Path | str | pa.Table", paths: Path | str | None = None
+        self,
+        inventory: "Path | str | pa.Table",
+        paths: Path | str | None = None,
+        unchanged: bool = False,
     ) -> Outcome:
-        """A file or a folder as `inventory add` takes, or a table of `inputs.inventory.SCHEMA`."""
-        return await self._offer_inventory(inventory, paths, api.InventoryRequest(upload=""))
+        """A file or a folder as `inventory add` takes, or a table of `inputs.inventory.SCHEMA`.
+
+        An entry with no checksum may move or gain one only on the word that it is `unchanged`.
+        """
+        request = api.InventoryRequest(upload="", unchanged=unchanged)
+        return await self._offer_inventory(inventory, paths, request)
 
     async def correct_inventory(
         self,

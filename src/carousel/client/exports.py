@@ -40,7 +40,7 @@ def write_manifest(manifest: Path, path: Path) -> None:
 
 
 def write_inventory(rows: Path, path: Path) -> int:
-    """A checksum is written in hex, so that `inventory correct` can take the table back."""
+    """A checksum is written as `as_hex` does, so that `inventory correct` reads it back."""
     table, count = pl.scan_parquet(rows, glob=False), int(pq.read_metadata(rows).num_rows)
     if path.suffix.lower() == ".txt":
         write_list(table, path)
@@ -54,7 +54,8 @@ def write_inventory(rows: Path, path: Path) -> int:
             nibbles = (checksum // 16**place % 16 for place in reversed(range(8)))
             digits = (x.replace_strict(dict(enumerate("0123456789abcdef"))) for x in nibbles)
             if "adler32" in table.collect_schema():
-                table = table.with_columns(pl.when(checksum >= 0).then(pl.concat_str(digits)))
+                written = pl.concat_str(digits).str.replace(r"^([1-9][0-9]{7})$", "0x$1")
+                table = table.with_columns(pl.when(checksum >= 0).then(written))
             table.sink_csv(file)
         else:
             with rows.open("rb") as source:

@@ -20,7 +20,6 @@ from carousel.core.catalog.steps import Ints
 from carousel.core.outputs import deletion
 from carousel.core.steps.cascade import head_of
 from carousel.protocol.api import InventoryRequest
-from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.commands import Outcome
 from carousel.units import count
 
@@ -33,7 +32,7 @@ async def change(leading: LeaderContext, request: InventoryRequest, caller: Call
             paths = [
                 stack.enter_context(leading.scratch()) for _ in ("added", "moved", "corrected")
             ]
-            work = leading.inventory_paths(), upload, request.verb, paths
+            work = leading.inventory_paths(), upload, request, paths
             await caller.awaits(
                 leading.offload.run_large(rows, preparation.compare_inventory, *work)
             )
@@ -45,20 +44,8 @@ async def change(leading: LeaderContext, request: InventoryRequest, caller: Call
         outcome = await leading.leader.ask(leading.engine.add_files, added, moved, corrected)
     if request.verb == "retire" and not outcome.changed:
         outcome.message = "nothing to change: these files are retired already"
-    if moved and request.verb == "add":
-        outcome.message += _unproven(moved[1])
     outcome.message = "; ".join([outcome.message, *await leading.growth.catch_up()])
     return outcome
-
-
-def _unproven(moved: FileBatch) -> str:
-    """A listing without checksums reads the same after a repack and after a rewrite."""
-    if not (files := int(np.count_nonzero(moved.adler32 == NO_CHECKSUM))):
-        return ""
-    return (
-        f"; {count(files, 'file')} with no checksum taken to be unchanged "
-        "(`carousel inventory retire` any that was written anew, and add it again)"
-    )
 
 
 async def _publish(leading: LeaderContext, path: Path) -> tuple[str, FileBatch] | None:

@@ -14,20 +14,22 @@ from carousel.coordinator.offload import THREAD_LIMIT_ROWS
 from carousel.core.catalog.records import Patterns
 from carousel.errors import NotFound, TooLarge
 from carousel.inputs import inventory, lookup, resolve, sample, selection
-from carousel.protocol.api import Submission
+from carousel.protocol.api import InventoryRequest, Submission
 from carousel.protocol.sizes import require_small
 from carousel.units import count as count_of
 
 MAX_SCANNED_NAMES = 10  # each takes a pass over the column; more are found by their hashes
 
 
-def compare_inventory(known: list[Path], upload: Path, verb: str, paths: list[Path]) -> None:
+def compare_inventory(
+    known: list[Path], upload: Path, request: InventoryRequest, paths: list[Path]
+) -> None:
     """Write each part of `inventory.Changes` that has any files."""
     held, offered = tables.inventory(known, inventory.WITH_ORDERS), tables.read_upload(upload)
-    if verb == "retire":
+    if request.verb == "retire":
         changes = inventory.retire(held, offered)
     else:
-        changes = inventory.compare(held, offered, correct=verb == "correct")
+        changes = inventory.compare(held, offered, request.verb == "correct", request.unchanged)
     for table, path in zip(changes, paths, strict=True):
         if len(table):
             tables.write(table, path)

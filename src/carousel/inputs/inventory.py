@@ -33,6 +33,8 @@ SCHEMA = pa.schema(
 # another. A table has these columns, after the others, only if some file has a value there.
 ORDERS = ("order", "second_order")
 WITH_ORDERS = pa.schema([*SCHEMA, *(pa.field(name, pa.int64()) for name in ORDERS)])
+_STATED_BASES: dict[str, values.Base] = {"adler32_hex": 16, "adler32_decimal": 10}
+_OFFSET_BITS = 41  # of an order that stands for SECTION+OFFSET: a section may have 2 TB
 _ESTIMATED = {b"carousel.positions": b"estimated"}
 
 COLUMNS = Columns(
@@ -43,9 +45,11 @@ COLUMNS = Columns(
         "position": ("position", "offset", "positionbytes", "offsetbytes"),
         "order": ("order", "fseq", "seq", "sequence"),
         "dataset": ("dataset",),
-        "adler32": ("adler32", "adler", "adler32checksum", "checksumadler32", "adler32hex"),
-        "checksum": ("checksum",),
-        "cksum": ("cksum", "chksum", "csum", "checksumvalue", "filechecksum"),  # of any kind
+        "adler32": ("adler32", "adler", "adler32checksum", "checksumadler32"),
+        "adler32_hex": ("adler32hex",),
+        "adler32_decimal": ("adler32decimal", "adler32dec"),
+        "checksum": ("checksum",),  # this and the next are of any kind
+        "cksum": ("cksum", "chksum", "csum", "checksumvalue", "filechecksum"),
         "checksum_type": (
             *("checksumtype", "checksumalgorithm", "checksumalgo", "checksumname", "cksumtype"),
             *("csumtype", "algorithm", "algo", "hashtype"),
@@ -79,6 +83,8 @@ def read(path: Path, paths: Path | None = None) -> pa.Table:
             "or 'order' (the file's number on it)"
         )
     copies = _copies(source, cells, "order" if ordinal else "position")
+    if not ordinal and "order" in cells.columns:
+        _refuse_contrary_order(source, copies.head(cells.height), cells["order"])
     del cells
     copies = layout.without_repeats(source, copies)
 
@@ -94,12 +100,63 @@ def read(path: Path, paths: Path | None = None) -> pa.Table:
 
 
 def _cells(path: Path, paths: Path | None) -> tuple[Source, pl.DataFrame]:
-    if path.is_dir() or path.suffix.lower() == ".json":
+    if path.is_dir() or path.suffix.lower() in cta.SUFFIXES:
         return cta.read(path, paths)
     if paths is not None:
         raise BadInput(f"{path}: a list of paths goes only with CTA's listing (*.json)")
     source, cells = read_table(path, COLUMNS)
-    return source, _as_labelled(source, cells)
+    return source, _with_hpss_orders(source, _as_labelled(source, _with_stated_base(source, cells)))
+
+
+def _with_stated_base(source: Source, cells: pl.DataFrame) -> pl.DataFrame:
+    """Turn a column whose heading gives the checksums' base into the column `adler32`."""
+    for column, base in _STATED_BASES.items():
+        if column in cells.columns and "adler32" not in cells.columns:
+            stated = cells.select("line", adler32=column)
+            sums = values.adler32(source, stated, base).replace(NO_CHECKSUM, None)
+            cells = cells.with_columns(sums)
+    return cells
+
+
+def _with_hpss_orders(source: Source, cells: pl.DataFrame) -> pl.DataFrame:
+    """Turn HPSS's places, SECTION+OFFSET, into an order. Such an offset counts from the start of
+    its section, so the place is no byte offset on the tape, whatever its heading.
+    """
+    for column in ("position", "order"):
+        if cells.schema.get(column) != pl.String or not cells[column].str.contains(r"\d\+").any():
+            continue
+        parts = cells[column].str.extract_groups(r"^(?<section>[0-9]+)(?:\+(?<offset>[0-9]+))?$")
+        section, offset = (
+            parts.struct[name].fill_null(absent).cast(pl.Int64, strict=False)
+            for name, absent in (("section", ""), ("offset", "0"))
+        )
+        sound = (section < 2 ** (63 - _OFFSET_BITS)) & (offset < 2**_OFFSET_BITS)
+        source.refuse(
+            cells.select("line", cell=column),
+            ~pl.lit(sound).fill_null(False),
+            lambda row: f"the place {shown(row['cell'])} is not a SECTION+OFFSET of HPSS",
+        )
+        cells = cells.drop(column).with_columns(order=section, within_order=offset)
+    return cells
+
+
+def _refuse_contrary_order(source: Source, copies: pl.DataFrame, orders: pl.Series) -> None:
+    """A position is used in place of an order, so it must not put the files in another."""
+    rows = copies.select(
+        "line", "file", "cartridge", "at", order=orders.cast(pl.Int64, strict=False)
+    )
+    rows = rows.drop_nulls("order").sort("cartridge", "order", "at")
+    rows = rows.with_columns(pl.all().shift().name.suffix("_before"))
+    source.refuse(
+        rows,
+        (pl.col("cartridge") == pl.col("cartridge_before")) & (pl.col("at") < pl.col("at_before")),
+        lambda row: (
+            f"{shown(row['file'])} comes after {shown(row['file_before'])} "
+            f"({source.place(row['line_before'])}) by its order, but before it by its position "
+            "or offset. Delete the column that is wrong. If the offset counts from the start of "
+            "an HPSS section, give the order as SECTION+OFFSET"
+        ),
+    )
 
 
 def _as_labelled(source: Source, cells: pl.DataFrame) -> pl.DataFrame:
@@ -112,8 +169,6 @@ def _as_labelled(source: Source, cells: pl.DataFrame) -> pl.DataFrame:
         )
     if "cksum" in cells.columns and "checksum" not in cells.columns:
         cells = cells.rename({"cksum": "checksum"})
-        if "adler32" not in cells.columns:
-            _refuse_unstated_kind(source, cells)
     if "checksum" not in cells.columns:
         return cells
     foreign = pl.lit(False)
@@ -132,6 +187,7 @@ def _as_labelled(source: Source, cells: pl.DataFrame) -> pl.DataFrame:
             ),
         )
         return cells
+    _refuse_unstated_kind(source, cells)
     source.refuse(
         cells,
         pl.col("checksum").is_not_null() & foreign,
@@ -185,6 +241,8 @@ def _copies(source: Source, cells: pl.DataFrame, place: str) -> pl.DataFrame:
         adler32=values.adler32(source, cells),
         copy=values.whole(source, cells, "copy", optional=True),
     )
+    if place == "order" and "within_order" in cells.columns:
+        first = first.with_columns(pl.col("at") * 2**_OFFSET_BITS + cells["within_order"])
     labels = values.text(source, cells, "second_cartridge", values.MAX_LABEL_BYTES, optional=True)
     labels = values.look(labels)
     twice = labels.fill_null("") != ""
@@ -271,9 +329,13 @@ def _with_ids(files: pl.DataFrame, retired: bool | None = None) -> pa.Table:
     return table
 
 
-def compare(known: pa.Table, offered: pa.Table, correct: bool = False) -> Changes:
+def compare(
+    known: pa.Table, offered: pa.Table, correct: bool = False, unchanged: bool = False
+) -> Changes:
     """A file may move, or gain a checksum, a dataset or a second copy. Only to `correct` may it
     change otherwise. One that was retired comes back as it is offered.
+
+    An entry with no checksum may move or gain one only on the word that its file is `unchanged`.
     """
     # Estimates from different listings may well overlap, and do no harm.
     estimated = _ESTIMATED.items() <= (offered.schema.metadata or {}).items()
@@ -294,6 +356,8 @@ def compare(known: pa.Table, offered: pa.Table, correct: bool = False) -> Change
     corrected = both.filter(other).with_columns(dataset)
     corrected = corrected.select("id", *WITH_ORDERS.names, gained=pl.lit(False))
     moved = _moves(both.filter(~other) if corrected.height else both, correct)
+    if not (correct or unchanged):
+        _refuse_unproven(both.filter(~other & (both["old_adler32"] == NO_CHECKSUM).to_numpy()))
     del offered, offer, both
     if not estimated:
         stays[moved["id"]] = stays[corrected["id"]] = False
@@ -317,6 +381,31 @@ def _rewritten() -> pl.Expr:
     elsewhere = ~(_same_place("", "old_") | _same_place("", "old_second_"))
     summed = pl.col("adler32") != NO_CHECKSUM
     return differs("size") | pl.when(summed).then(differs("adler32")).otherwise(elsewhere)
+
+
+def _refuse_unproven(both: pl.DataFrame) -> None:
+    """Without a checksum, a repack and a rewrite at the same size read alike in a listing."""
+
+    def elsewhere(copy: str) -> pl.Expr:
+        return ~(_same_place(copy, "old_") | _same_place(copy, "old_second_"))
+
+    def has_first(prefix: str) -> pl.Expr:
+        return pl.col(f"{prefix}cartridge").ne_missing(pl.col(f"{prefix}second_cartridge"))
+
+    seconds = pl.col("second_cartridge", "old_second_cartridge").is_not_null()
+    moves = (has_first("") & has_first("old_") & elsewhere("")) | (
+        pl.all_horizontal(seconds) & elsewhere("second_")
+    )
+    doubts = both.filter(moves | (pl.col("adler32") != NO_CHECKSUM)).select("file", moves=moves)
+    if doubts.height:
+        file, moved = doubts.row(0)
+        more = f" ({doubts.height - 1:,} more like it)" if doubts.height > 1 else ""
+        raise Conflict(
+            f"{shown(file)} {'is at a new place' if moved else 'gains a checksum'}{more}, and its "
+            "entry has no checksum to show that its content is the same. If it is, as after a "
+            "repack, add it with --unchanged. If it may have been written anew, use "
+            "`carousel inventory correct`, which lists the outputs of the old content as outdated"
+        )
 
 
 def _same_place(one: str, other: str) -> pl.Expr:

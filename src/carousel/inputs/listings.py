@@ -58,7 +58,7 @@ def read_rucio(path: Path) -> tuple[Source, pl.DataFrame]:
         "line",
         pl.col("did").str.splitn(":", 2).struct.rename_fields(["scope", "name"]).struct.unnest(),
         values.whole(source, rows, "size", optional=True),
-        values.adler32(source, rows),
+        values.adler32(source, rows, base=16),
     )
 
 

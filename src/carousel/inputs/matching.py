@@ -1,12 +1,14 @@
 """Matches the names in a selection to rows of the inventory."""
 
 import re
+from urllib.parse import unquote
 
 import numpy as np
 import polars as pl
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from carousel.errors import BadInput
 from carousel.inputs import listings, values
 from carousel.inputs.lookup import ABSENT, Index, repeated, rows_of
 from carousel.inputs.source import Source, shown
@@ -16,7 +18,7 @@ from carousel.protocol.base import NO_CHECKSUM
 MAX_WILDCARD_PATTERNS = 100
 
 _WILDCARD = re.compile(r"(\*|\?|\[!?[\w.-]+\])")
-_URL_START = r"^[A-Za-z][A-Za-z0-9+.-]*://[^/]*/+"
+_URL_START = r"^[A-Za-z][A-Za-z0-9+.-]*://(?:[^?]*\?SFN=/*|[^/]*/+)"  # SRM's path follows SFN=
 
 
 def by_path(names: pl.Series, files: Index) -> NDArray[np.int32]:
@@ -25,7 +27,23 @@ def by_path(names: pl.Series, files: Index) -> NDArray[np.int32]:
     missed = np.flatnonzero(ids == ABSENT)
     urls = missed[names.gather(missed).str.contains(_URL_START).to_numpy()]
     if len(urls):
-        ids[urls] = files.rows_of(paths(names.gather(urls)))
+        ids[urls] = _by_url(names.gather(urls), files)
+    return ids
+
+
+def _by_url(urls: pl.Series, files: Index) -> NDArray[np.int32]:
+    """Some tools write a space in a URL as `%20`, and others leave a name's own `%20` as it is."""
+    plain = paths(urls)
+    ids = files.rows_of(plain)
+    coded = np.flatnonzero(plain.str.contains(r"%[0-9A-Fa-f]{2}").to_numpy())
+    if len(coded):
+        decoded = files.rows_of(pl.Series(map(unquote, plain.gather(coded)), dtype=pl.String))
+        for place in coded[(decoded != ABSENT) & (ids[coded] != ABSENT)][:1].tolist():
+            raise BadInput(
+                f"{shown(urls[place])} could be {shown(plain[place])} or "
+                f"{shown(unquote(plain[place]))}, and the inventory has both: list the path itself"
+            )
+        ids[coded] = np.where(decoded != ABSENT, decoded, ids[coded])
     return ids
 
 
@@ -36,9 +54,7 @@ def paths(names: pl.Series) -> pl.Series:
 def by_basename(
     source: Source, rows: pl.DataFrame, files: pl.Series, inventory: pa.Table
 ) -> NDArray[np.int32]:
-    basenames = files.str.extract(r"([^/]*)$")
-    ids = rows_of(rows["name"], basenames)
-    ambiguous = np.append(repeated(basenames), False)[ids]
+    ids, ambiguous = _by_ending(rows["name"].str.strip_chars_start("/"), files)
     source.refuse(
         rows,
         pl.lit(pl.Series(ambiguous)),
@@ -53,6 +69,23 @@ def by_basename(
         held = held.select(pl.all().name.prefix("held_"), path=files.gather(its))
         _refuse_other_scopes(source, found.hstack(held))
     return ids
+
+
+def _by_ending(names: pl.Series, files: pl.Series) -> tuple[NDArray[np.int32], NDArray[np.bool_]]:
+    """Find the file whose last parts each name gives, and say which names several files end in."""
+    ids, ambiguous = np.full(len(names), ABSENT, np.int32), np.zeros(len(names), np.bool_)
+    depths = names.str.count_matches("/", literal=True).to_numpy()
+    last, wanted = (texts.str.extract(r"([^/]*)$") for texts in (files, names))
+    for depth in np.unique(depths).tolist():
+        rows = np.flatnonzero(depths == depth)
+        near = np.flatnonzero(rows_of(last, wanted.gather(rows)) != ABSENT) if depth else None
+        endings = last
+        if near is not None:
+            endings = files.gather(near).str.split("/").list.tail(depth + 1).list.join("/")
+        found = rows_of(names.gather(rows), endings)
+        ambiguous[rows] = np.append(repeated(endings), False)[found]
+        ids[rows] = found if near is None else np.append(near, ABSENT)[found]
+    return ids, ambiguous
 
 
 def _refuse_other_scopes(source: Source, rows: pl.DataFrame) -> None:

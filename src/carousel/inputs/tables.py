@@ -32,6 +32,11 @@ OTHER = "column "
 # What a row under the header may say of each column, if it changes nothing.
 _PLAIN_UNIT = r"(?i)^[\[(]?(?:[-\u2013\u2014=:]+|b|bytes?|hex|text)[\])]?$"
 
+_NUMBER = re.compile(r"\d[\d\s.,_'\u2019]*(?:[eE]\+?\d+|[kKMGT]?i?B)?")
+# The rules that psql and mysql draw, and the count with which psql ends a table.
+_RULE = re.compile(r"\+?-+(?:\+-+)*\+?")
+_ROW_COUNT = re.compile(r"\((\d+) rows?\)")
+
 FILE_NAMES = ("file", "path", "lfn", "filename", "filepath", "name")
 
 
@@ -155,29 +160,26 @@ def _find_header(head: list[str], source: Source, columns: Columns) -> tuple[int
     header = _cells(head[index], separator)
     if fault := columns.fault(header):
         raise source.error(index + 1, fault)
-    found = columns.find(header)
-    needed = {column: found[column] for column in columns.required}
-    tops = {_top(cell) for text in head[index + 1 :] for cell in _cells(text, separator)} - {""}
     for line, text in enumerate(head[:index], start=1):
-        cells = [cell.strip() for cell in _cells(text, separator)]
-        if not text.startswith("#") and _is_data(cells, len(header), needed, tops):
-            raise source.error(line, f"this looks like data, but the header is on line {index + 1}")
+        if not text.startswith("#") and _could_be_a_row(text, columns.required):
+            raise source.error(
+                line,
+                f"this looks like data, but the header is on line {index + 1}. If it is a title, "
+                "put a '#' before it",
+            )
     return index, separator
 
 
-def _top(cell: str) -> str:
-    """The first folder of a file's whole name."""
-    match = re.match(r" *(/[^/]+/)", cell)
-    return match[1] if match else ""
-
-
-def _is_data(cells: list[str], width: int, needed: Mapping[str, int], tops: set[str]) -> bool:
-    """A title may have separators too. Rows of another export may have other columns."""
-    if sum(map(bool, cells)) >= len(needed) and not tops.isdisjoint(map(_top, cells)):
-        return True
-    its = {column: "".join(cells[place : place + 1]) for column, place in needed.items()}
-    names = " " not in "".join(its.values()) and its.get("size", "0")[:1].isdigit()
-    return all(its.values()) and (names or len(cells) == width)
+def _could_be_a_row(text: str, required: Sequence[str]) -> bool:
+    """Whether a line has as many cells as a row needs, with a number among them if it needs a size.
+    A row of another export may have other columns and another separator.
+    """
+    for separator in SEPARATORS:
+        cells = [cell for raw in _cells(text, separator) if (cell := raw.strip(_BLANKS))]
+        sized = "size" not in required or any(map(_NUMBER.fullmatch, cells))
+        if len(cells) >= len(required) and sized:
+            return True
+    return False
 
 
 def _read_delimited(path: Path, source: Source, columns: Columns) -> pl.DataFrame:
@@ -213,12 +215,15 @@ def _without_headers(
 
 
 def _refuse_cut_end(path: Path, source: Source, cells: pl.DataFrame, column: str) -> None:
-    """Many whole files lack a last line end, so the last cell must look cut as well."""
+    """Many whole files lack a last line end, so the last cell must be in doubt as well. A cut
+    dataset would show nowhere later, so it is in doubt unless an earlier row has it too.
+    """
     last = cells["cell"].last() if cells.height > 1 else None
     if not isinstance(last, str):
         return
     longer = cells["cell"].filter(cells["cell"].str.len_chars() > len(last))
-    if not (len(longer) if last.isdigit() else longer.str.starts_with(last).any()):
+    unseen = column == "dataset" and (cells["cell"] == last).sum() == 1
+    if not (unseen or (len(longer) if last.isdigit() else longer.str.starts_with(last).any())):
         return
     with path.open("rb") as file:  # one that is compressed has a check of its own
         file.seek(max(0, path.stat().st_size - len(last.encode())))
@@ -250,12 +255,17 @@ def _parse(path: Path, source: Source, separator: str, width: int, skip: int) ->
     names = [str(place) for place in range(width)]
     passed_over: list[int] = []
     ragged: list[BadInput] = []
+    counts: dict[int, int] = {}  # by line: how many rows psql says that it has printed
 
     def on_ragged(row: pyarrow.csv.InvalidRow) -> str:
         if re.search(r"[\r\n]", row.text.rstrip("\r\n")):
             ragged.append(source.error(row.number, _OPEN_QUOTE))
             return "error"
-        if row.text.lstrip().startswith("#") or not row.text.strip(f' \t"\ufeff{separator}'):
+        text = row.text.strip()
+        if count := _ROW_COUNT.fullmatch(text):
+            counts[row.number] = int(count[1])
+        blank = not text.strip(f' \t"\ufeff{separator}')
+        if blank or count or text.startswith("#") or _RULE.fullmatch(text):
             passed_over.append(row.number)
             return "skip"
         cause = f"{row.actual_columns} cells where {width} are expected: {shown(row.text)}"
@@ -294,7 +304,11 @@ def _parse(path: Path, source: Source, separator: str, width: int, skip: int) ->
         # The parser takes a quote that follows ", " as part of the value.
         frame = frame.with_columns(cells.str.replace(r'^ +"([^"]*)" *$', "$1"))
     trimmed = cells.str.strip_chars(_BLANKS).replace("", None)
-    return frame.with_columns(trimmed).filter(pl.any_horizontal(cells.is_not_null()))
+    frame = frame.with_columns(trimmed).filter(pl.any_horizontal(cells.is_not_null()))
+    for line, count in counts.items():
+        if (above := frame["line"].search_sorted(line)) < count:
+            raise source.error(line, f"it counts {count:,} rows, but only {above:,} are above it")
+    return frame
 
 
 def _explain(source: Source, message: str) -> BadInput:

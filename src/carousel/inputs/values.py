@@ -1,5 +1,7 @@
 """Turns a column of cells into names, exact numbers or checksums, or refuses it."""
 
+from typing import Literal
+
 import polars as pl
 
 from carousel.errors import BadInput
@@ -22,6 +24,7 @@ _ONCE_GROUPED = r"^[1-9][0-9]{0,2}[.,][0-9]{3}$"
 _UNSEEN = r"[\p{Cf}--\u200c\u200d]|(^|[ -~])\p{Cf}+|\p{Cf}+([ -~]|$)"
 _NUMBER_COLUMNS = ("size", "position", "second_position")
 NO_CHECKSUM_WORDS = ["", "-", "-1", "none", "(none)", "null", "na", "n/a", "nan"]
+Base = Literal[10, 16]
 _HEX_PREFIX = r"^(?:(?:adler-?32|ad)\s*[:= ]\s*)?(?:0x)?"
 
 
@@ -102,26 +105,48 @@ def _parse_whole(cells: pl.Series, frame: pl.DataFrame) -> pl.Series:
     return pl.select(digits.cast(pl.Int64, strict=False).alias(cells.name)).to_series()
 
 
-def adler32(source: Source, frame: pl.DataFrame) -> pl.Series:
-    """The column `adler32` as integers, with NO_CHECKSUM for none."""
+def adler32(source: Source, frame: pl.DataFrame, base: Base | None = None) -> pl.Series:
+    """Read the column `adler32` as integers, with NO_CHECKSUM for none.
+
+    Where no `base` is stated, the cells themselves must show it.
+    """
     cells = frame["adler32"]
-    if cells.dtype.is_integer() or cells.dtype == pl.Null:
+    if cells.dtype == pl.Null or (cells.dtype.is_integer() and base != 16):
         numbers = cells.cast(pl.Int64, strict=False)
         given = cells.is_not_null() & numbers.ne_missing(NO_CHECKSUM)
     else:
         lower = text(source, frame, "adler32", MAX_LABEL_BYTES, optional=True).str.to_lowercase()
         given = ~lower.fill_null("").is_in(NO_CHECKSUM_WORDS)
-        # Hex has 8 digits at most, so a column with longer numbers and no letter is decimal.
-        present = lower.filter(given)
-        if present.str.contains(r"^[0-9]+$").all() and present.str.contains(r"^[1-9].{8}").any():
+        base = base or _evident_base(source, frame.select("line", cell=lower).filter(given))
+        if base == 10:
             numbers = lower.cast(pl.Int64, strict=False)
         else:
             digits = lower.str.replace(_HEX_PREFIX, "").str.extract(r"^([0-9a-f]{1,8})$")
             numbers = digits.str.to_integer(base=16)
+    form = "a number below 2**32" if base == 10 else "8 hex digits, such as 0a1b2c3d"
     checked = frame.select("line", cell=cells, given=given, number=numbers)
     source.refuse(
         checked,
         pl.col("given") & ~pl.col("number").is_between(0, 2**32 - 1).fill_null(False),
-        lambda row: f"adler32 {shown(row['cell'])} is not 8 hex digits, such as 0a1b2c3d",
+        lambda row: f"adler32 {shown(row['cell'])} is not {form}",
     )
     return checked.select(adler32=pl.when("given").then("number").otherwise(NO_CHECKSUM))["adler32"]
+
+
+def _evident_base(source: Source, rows: pl.DataFrame) -> Base:
+    """Only hex has letters or is padded to 8 digits, and only decimal has more than 8."""
+    cells = rows["cell"]
+    if not cells.str.contains(r"^[0-9]+$").all():
+        return 16
+    if cells.str.contains(r"^[0-9]{9}").any():
+        return 10
+    if not cells.str.contains(r"^0[0-9]{7}$").any():
+        source.refuse(
+            rows,
+            ~pl.col("cell").str.contains(r"^0*[0-9]$"),
+            lambda row: (
+                f"adler32 {shown(row['cell'])} could be hex or decimal, and no other row shows "
+                "which. Call its column 'adler32_hex' or 'adler32_decimal'"
+            ),
+        )
+    return 16

@@ -30,6 +30,7 @@ class Upload(View, kw_only=True):
 class InventoryRequest(Strict, frozen=True, kw_only=True):
     upload: str  # of a normalized inventory; to retire, of the one column `file`
     verb: Literal["add", "correct", "retire"] = "add"
+    unchanged: bool = False  # the word that files with no checksum still have their content
     dry_run: bool = False
 
 

@@ -17,3 +17,9 @@ class Message(msgspec.Struct, array_like=True, tag=True, gc=False):
 def first_id(epoch: int) -> int:
     """Copies and attempts are numbered upwards from here, so a later leader's ids are larger."""
     return epoch << EPOCH_SHIFT
+
+
+def as_hex(adler32: int) -> str:
+    """Write a checksum for an inventory, with `0x` if its digits alone could be decimal."""
+    digits = f"{adler32:08x}"
+    return f"0x{digits}" if digits.isdecimal() and digits[0] != "0" else digits

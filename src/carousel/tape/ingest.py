@@ -15,6 +15,7 @@ from zlib_ng import zlib_ng
 from carousel import files, streams
 from carousel.config import LibraryConfig
 from carousel.errors import BadInput, Conflict
+from carousel.protocol.base import as_hex
 from carousel.tape import accession, cartridge, recipe
 from carousel.tape.accession import Ingested
 
@@ -170,7 +171,7 @@ def _lay_out(
             files.sync(drafts.path(label))
             for source, at, adler32 in zip(load, index.positions, index.adler32s, strict=True):
                 size = source.size_bytes
-                table.writerow([source.name, label, at // scale, size, dataset, f"{adler32:08x}"])
+                table.writerow([source.name, label, at // scale, size, dataset, as_hex(adler32)])
         out.flush()
         os.fsync(out.fileno())
 
