@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from operator import methodcaller
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from carousel.client import Client
 from carousel.errors import Unavailable
@@ -16,11 +16,8 @@ from carousel.protocol.status import CampaignStatus
 from checker import access, archive, payload, repair, services
 from checker.load import Load
 from checker.local import noted, until
-from checker.machines import CAROUSEL, CLIENTS, Machine, Network, call, corrupt
+from checker.machines import CAROUSEL, CLIENTS, Firewall, Machine, call, corrupt
 from checker.record import Recorder
-
-if TYPE_CHECKING:
-    from checker.far import Wire
 
 SHORT_S = 7
 OUTAGE_S = 15
@@ -45,7 +42,7 @@ class Lab:
 
     def __init__(
         self, recorder: Recorder, record: Path, folder: Path, machines: list[Machine], files: int,
-        network: "Network | Wire",
+        network: Firewall,
     ) -> None:  # fmt: skip
         self.recorder, self.network, self.cluster = recorder, network, folder / "cluster"
         self.machines = {machine.name: machine for machine in machines}
