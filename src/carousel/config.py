@@ -55,6 +55,7 @@ class CoordinatorConfig(Listener, frozen=True, kw_only=True):
 class StorageConfig(Listener, frozen=True, kw_only=True):
     buffer_bytes: Count  # the most it will ever stage; the cap is split in proportion to these
     output_bytes: Count
+    rack: Name | None = None  # nodes that can be lost together share one; by default, its host
 
 
 class WorkerConfig(Strict, frozen=True, kw_only=True):
@@ -153,6 +154,11 @@ class Cluster(Strict, frozen=True, kw_only=True):
     @property
     def listeners(self) -> list[Listener]:
         return [*self.coordinator, *self.storage, *self.tape_servers]
+
+    def named_rack(self, node: StorageConfig) -> str | None:
+        """Return the node's `rack`, or else that of another node on its host."""
+        neighbours = (other.rack for other in self.storage if other.host == node.host)
+        return node.rack or next(filter(None, neighbours), None)
 
     def require_tls(self, node: Listener) -> None:
         if not (self.tls or node.on_loopback):

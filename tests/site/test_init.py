@@ -173,3 +173,20 @@ def test_a_data_folder_has_one_user_one_owner_and_one_format(tmp_path):
         files.check_format(tmp_path, "storage", 1, "s2")
     with pytest.raises(VersionMismatch):
         files.check_format(tmp_path, "storage", 2, "s1")
+
+
+@pytest.mark.parametrize(
+    ("racks", "witnesses"),
+    [("", "12345"), ("aaabbbccc", "12457"), ("aaaabbbb", "123567"), ("aaaaaaab", "12348")],
+)
+def test_the_witnesses_are_spread_over_the_racks(tmp_path, racks, witnesses):
+    site = init.create(tmp_path, cap_bytes=1, coordinators=1, storage=len(racks) or 7, racks=racks)
+    assert site.cluster.witnesses == [f"s{number}" for number in witnesses]
+
+
+def test_an_added_node_is_in_the_rack_of_its_host_or_must_name_one(tmp_path):
+    hosts = ["127.0.0.2", "127.0.0.3"]
+    site = init.create(tmp_path, cap_bytes=1, coordinators=1, storage=hosts, racks=["a", "b"])
+    with pytest.raises(BadInput, match="--rack"):
+        init.add_storage(site, "s3", "127.0.0.4")
+    assert site.cluster.named_rack(init.add_storage(site, "s3", "127.0.0.2")) == "a"

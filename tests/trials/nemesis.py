@@ -15,6 +15,7 @@ from tests.trials.leaders import Council
 from tests.trials.network import Weather
 from tests.trials.owners import Owners
 from tests.trials.partial import Obstructions
+from tests.trials.racks import Racks
 from tests.trials.releases import Releases
 
 Fault = Literal[
@@ -25,7 +26,7 @@ Fault = Literal[
     "rot", "outputs_full", "worker_kill", "worker_leaves", "worker_pause", "worker_faulty",
     "library_restart", "drive_dies", "bad_read", "unreadable", "repack", "commands", "cancel",
     "destination_down", "destination_slow", "in_the_way", "redirect", "releases",
-    "node_stop", "node_flaps", "worker_hung", "tape_lost",
+    "node_stop", "node_flaps", "worker_hung", "tape_lost", "rack_lost",
 ]  # fmt: skip
 FAULTS: tuple[Fault, ...] = get_args(Fault)
 FIXED_FAULTS = FAULTS.index("node_stop")  # the rest are drawn apart, so a seed keeps its site
@@ -38,11 +39,14 @@ class Nemesis:
         self._rng, self._nodes, self._council, self._owners = rng, nodes, council, owners
         self._clock, self._network, self._checker = council.clock, council.network, council.checker
         self.obstructions = Obstructions(rng, nodes, council)
+        self.racks: Racks | None = None
         self._backups: dict[str, tuple[list[Copy], list[OutputKey]]] = {}
         self._repairs: dict[object, Callable[[], None]] = {}  # by the thing that is broken
 
     def plan(self, faults: Collection[Fault], span_s: float) -> None:
         rng, weather = self._rng, Weather()
+        if "rack_lost" in faults:
+            self.racks = Racks(rng, self._checker, self._council)
         if "late" in faults:
             weather.mean_delay_s, weather.stall_odds = rng.choice([0.2, 1]), rng.choice([0, 0.02])
         if "repeats" in faults:
@@ -81,6 +85,7 @@ class Nemesis:
             "node_flaps": self._flap_node,
             "worker_hung": self._hang_worker,
             "tape_lost": self._lose_tape,
+            "rack_lost": self._lose_rack,
             "node_turns": self._take_turns,
             "node_outage": self._kill_all_nodes,
             "rot": self._rot,
@@ -189,6 +194,17 @@ class Nemesis:
         rng.choice([partial(self._kill_node, lambda _: None), self._cut_node, self._hang_node])()
         for later_s in (0, 20, 50)[: rng.randint(1, 3)]:
             self._clock.after(later_s, partial(self._council.fail_over, 3, 0, QUICK_S))
+
+    def _lose_rack(self) -> None:
+        """A rack loses its power, its disks, or its machines. Or one node moves to another."""
+        assert self.racks
+        if self._rng.random() < 0.3:
+            self._kill_node(lambda node: setattr(node, "rack", self.racks.draw_name()))
+            return
+        damage = self._rng.choice([lambda _: None, self._wipe, self._destroy])
+        for node in self.racks.doomed():
+            self._kill(node)
+            damage(node)
 
     def _kill_all_nodes(self) -> None:
         for node in self._nodes.storage.values():

@@ -11,7 +11,10 @@ from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context
 from carousel.core.engine import Engine
 from carousel.core.outputs.keeper import OutputKeeper
+from carousel.core.outputs.needs import Need
+from carousel.core.outputs.repair import Repair
 from carousel.core.outputs.route import Route
+from carousel.core.peers import domains
 from carousel.core.peers.barriers import Barriers
 from carousel.core.peers.presence import Presences
 from carousel.core.peers.roster import Roster
@@ -54,6 +57,19 @@ def release_at_the_first_commit(patch):
 def cancel_takes_the_others_files(patch):
     no_second_look(patch)
     wrap(patch, Catalog, "_unclaim", lambda real, _, inputs: (real(inputs), inputs)[1])
+
+
+def racks_are_ignored(patch):
+    patch.setattr(domains, "draw", lambda nodes, *_: ("storage node", [n.name for n in nodes]))
+
+
+def outputs_stay_in_one_rack(patch):
+    wrap(
+        patch,
+        Repair,
+        "_batches_for",
+        lambda real, _, need: () if need == Need.SPREAD else real(need),
+    )
 
 
 def claims_outlive_a_cancel(patch):
@@ -328,6 +344,8 @@ BUGS = [
     (a_written_off_node_is_emptied_when_it_returns, ["split"], ["node_cut"], "early delete"),
     (a_winners_output_is_collected, [], [], "winner collected"),
     (lost_outputs_are_not_repaired, [], ["rot"], "outputs not repaired"),
+    (racks_are_ignored, [], ["rack_lost"], "commit in one rack"),
+    (outputs_stay_in_one_rack, [], ["rack_lost"], "outputs not spread"),
     (a_refused_output_counts_as_delivered, ["delivered"], ["in_the_way"], "false delivery"),
     (a_returning_node_starts_no_sweep, ["delivered"], ["failover"], "outputs not delivered"),
     (any_plan_counts_as_certified, ["joins", "hot", "strays", "tiny", "late"], [], "gridlock"),

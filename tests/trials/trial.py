@@ -15,7 +15,7 @@ from carousel.protocol.status import Status
 from carousel.sim.clock import Clock
 from carousel.sim.nodes import Nodes
 from carousel.sim.workers import Script
-from tests.trials import sites
+from tests.trials import racks, sites
 from tests.trials.checks import Checker, Violation, require
 from tests.trials.leaders import Council, Term
 from tests.trials.nemesis import FAULTS, FIXED_FAULTS, Fault, Nemesis
@@ -51,6 +51,7 @@ class Trial:
         self.site = site = sites.draw(rng, self.traits)
         self.clock, self.checker = Clock(), self.checker_kind(site)
         shares = site.shares + [0] * (3 - len(site.shares))  # so that outputs outlive one node
+        shares += [0] * (racks.LEAST_NODES - len(shares)) * ("rack_lost" in self.faults)
         services = ("tape", "tape2")[: 1 + ("tape_lost" in self.faults)]
         files = FileBatch(site.inventory)
         self.nodes = nodes = Nodes(site.scenario, files, self.checker, shares, True, services)
@@ -153,6 +154,8 @@ class Trial:
             return "attempts left behind"
         if checker.unsafe_outputs():
             return "outputs not repaired"
+        if self._nemesis.racks and not self._nemesis.racks.all_spread():
+            return "outputs not spread"
         if rule := self.council.destinations.unfinished():
             return rule
         if any(map(checker.holders, checker.books.deleted)):

@@ -36,6 +36,14 @@ TapeServicesOption = Annotated[
         show_default="2 on several machines, or else 1",
     ),
 ]
+RacksOption = Annotated[
+    str | None,
+    typer.Option(
+        metavar="NAMES",
+        help="Each storage node's rack, with commas between.",
+        show_default="its host",
+    ),
+]
 FirstPortOption = Annotated[
     int,
     typer.Option(min=0, max=65_535, metavar="N", help="The first of the ports; 0 picks free ones."),
@@ -53,6 +61,7 @@ def init(
         ),
     ] = None,
     storage: Annotated[str, typer.Option(metavar="N|HOSTS", help="Storage nodes, likewise.")] = "3",
+    racks: RacksOption = None,
     output_size: Annotated[
         str, typer.Option(metavar="SIZE", help="Each storage node's output area.")
     ] = "100GB",
@@ -94,6 +103,7 @@ def init(
         cap_bytes=units.parse_size(cap),
         coordinators=members,
         storage=_hosts("--storage", storage, 2, MAX_STORAGE_NODES),
+        racks=[rack.strip() for rack in racks.split(",")] if racks else (),
         workers=workers if slots else [],
         pools=pools,
         buffer_bytes=units.parse_size(node_buffer) if node_buffer else None,

@@ -23,6 +23,10 @@ NodeArgument = Annotated[str, typer.Argument(help="The storage node's name.")]
 def node_add(
     name: NodeArgument,
     host: Annotated[str, typer.Option(help="Where the others reach it.")] = "127.0.0.1",
+    rack: Annotated[
+        str | None,
+        typer.Option(metavar="NAME", help="The rack that it is in.", show_default="its host"),
+    ] = None,
     port: Annotated[
         int | None, typer.Option(min=1, max=65_535, show_default="the next unused one")
     ] = None,
@@ -43,7 +47,7 @@ def node_add(
     from carousel.site.init import add_storage
 
     sizes = [None if text is None else units.parse_size(text) for text in (buffer, output_size)]
-    node = add_storage(site := Site(cluster), name, host, port, *sizes)
+    node = add_storage(site := Site(cluster), name, host, port, sizes[0], sizes[1], rack)
     if kept := own_certificate(site, name):
         common.warn(kept)
     next_step = f"up {name}" if node.on_loopback else f"bundle {name} --to DIR"

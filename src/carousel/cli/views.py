@@ -165,11 +165,12 @@ def _queue(tape: TapeStatus, at: float, most: int | None) -> str:
 
 
 def _nodes(now: Status) -> str:
-    header = ["NODE", "STATE", ">BUFFER", ">SHARE", ">OUTPUTS", ">LIMIT", "ADDRESS"]
+    header = ["NODE", "STATE", ">BUFFER", ">SHARE", ">OUTPUTS", ">LIMIT", "RACK", "ADDRESS"]
     rows = [
         [
             *(n.name, n.state),
             *map(size, (n.buffer_bytes, n.share_bytes, n.output_bytes, n.output_limit_bytes)),
+            n.rack,
             n.url,
         ]
         for n in sorted(now.storage, key=lambda node: (len(node.name), node.name))
@@ -186,6 +187,7 @@ def campaign(now: CampaignStatus, detail: CampaignDetail) -> str:
         "delivered",
         "undelivered",
         "outputs_degraded",
+        "outputs_unspread",
         "outputs_lost",
     )
     facts = [

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from carousel.config import CoordinatorConfig, Site
+from carousel.consensus.placement import crowded_rack, spread_witnesses
 from carousel.consensus.rules import Roster
 from carousel.coordinator import access, detours
 from carousel.coordinator.leader import Leader
@@ -69,6 +70,7 @@ class Watch:
             row.owner = access.owner_of(leader.catalog, row.name)
             row.outputs_lost = engine.outputs.lost(campaign)
             row.outputs_degraded = engine.outputs.degraded(campaign, doubted)
+            row.outputs_unspread = engine.outputs.unspread(campaign)
         account.fold(leader.catalog, status)
         for row in status.campaigns:  # a lost output is degraded while its holder is asked again
             row.seeking = engine.outputs.seeking() and row.outputs_lost + row.outputs_degraded > 0
@@ -79,6 +81,7 @@ class Watch:
             if emptied and not engine.outputs.holds_outputs(leader.catalog.node_ids[node.name]):
                 node.state = "drained"
         _keep_needed_witnesses(status, self._site.cluster.witnesses)
+        status.add_alarms(_unspread_witnesses(status, self._site.cluster.witnesses))
         me = CoordinatorStatus(name=self._name, role="leader", sequence=leader.replica.sequence)
         # One that led when it was last polled has been deposed since.
         others = [
@@ -187,6 +190,21 @@ async def _work_out(job: Job) -> None:
         log.exception("The forecast failed")
     finally:
         job.then(ends)
+
+
+def _unspread_witnesses(status: Status, witnesses: list[str]) -> list[Alarm]:
+    """Warn if the loss of one rack would stop the log, and other witnesses would prevent that."""
+    racks = {x.name: x.rack for x in status.storage if x.rack and x.state in ("up", "away")}
+    if not racks.keys() >= {*witnesses}:
+        return []  # while one is out of service, its own alarm says so
+    better = spread_witnesses(racks)
+    if not (rack := crowded_rack(witnesses, racks)) or crowded_rack(better, racks):
+        return []
+    message = (
+        f"over half of the witnesses are in {rack}, so all work would stop without it. "
+        f"These would be spread: {', '.join(better)}"
+    )
+    return [Alarm("witnesses_unspread", "", message)]
 
 
 def _keep_needed_witnesses(status: Status, witnesses: list[str]) -> None:

@@ -42,6 +42,8 @@ AlarmKind = Literal[
     # These concern the whole site. The subject, if there is one, tells several causes apart.
     "buffer_too_small",
     "outputs_degraded",
+    "outputs_unspread",
+    "witnesses_unspread",
     "tape_down",
     "tape_trouble",
     "release_lag",

@@ -66,6 +66,7 @@ class CampaignStatus(View, kw_only=True):
     undelivered: int = 0  # committed, and still owed to the destination
     outputs_lost: int  # committed, with no good copy left
     outputs_degraded: int  # not known to have two copies, nor to be lost
+    outputs_unspread: int = 0  # with both copies in one failure domain, until one has been moved
     input_bytes: int  # summed over tasks
     committed_input_bytes: int
     output_bytes: int
@@ -190,6 +191,7 @@ class NodeStatus(View, kw_only=True):
     buffer_bytes: int
     output_bytes: int
     output_limit_bytes: int
+    rack: str = ""  # by default, its host
     checking: bool = False  # the leader is asking it for every output that it should have
     deletes_written_off_at: float | None = None  # when new claims last went ahead without it
 

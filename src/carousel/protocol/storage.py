@@ -46,6 +46,7 @@ class Address(Row):
     silent: bool = False  # not just restarting: a call to it is likely to hang
     doubted: bool = False  # some caller complains of it, so all should look
     draining: bool = False
+    domain: str = ""  # an output's copies go to two of these; if empty, the node is its own
 
 
 class Directory(Message):
@@ -87,6 +88,7 @@ class StorageHello(Message):
     output_limit_bytes: int
     last_share_bytes: int | None = None  # the last that it was given, also before its start
     last_sharing: Sharing = Sharing()  # likewise
+    rack: str = ""  # if cluster.toml names one
 
 
 class Silence(Message):

@@ -50,6 +50,7 @@ class StorageNode(Node):
         super().__init__(wire, observer)
         self.name, self.most_bytes, self._neighbours = name, most_bytes, neighbours
         self.receipt = Receipt(name, 1)
+        self.rack = ""
         self.reachable = True  # by the tape service, the workers and the other storage nodes
         self.share_bytes = self.used_bytes = self._output_bytes = self._read_floor = 0
         self.staged: dict[int, Copy] = {}
@@ -78,6 +79,7 @@ class StorageNode(Node):
                 list(self.arriving.values()),
                 self._output_bytes,
                 self.output_limit_bytes,
+                rack=self.rack,
             )
         )
         if missing := [key for key in self._rotten if key.attempt not in self.outputs]:

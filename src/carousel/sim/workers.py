@@ -111,6 +111,7 @@ class Worker(Node):
         self.waiting: deque[Attempt] = deque()
         self.finished: dict[int, tuple[Run, Result]] = {}  # with no verdict yet
         self._scripts: dict[int, Script] = {}
+        self._domains: dict[str, str] = {}  # by storage node
         self._targets: list[StorageNode] = []
         self.restart(0)
 
@@ -159,6 +160,7 @@ class Worker(Node):
             self._scripts[message.campaign] = self._farm.scripts[message.name]
         elif isinstance(message, Directory):
             self._targets = [self._farm.storage[n.name] for n in message.nodes if n.accepting]
+            self._domains = {node.name: node.domain for node in message.nodes}
 
     def _prefetch(self, attempts: list[Attempt]) -> None:
         tasks: defaultdict[int, list[int]] = defaultdict(list)  # by campaign
@@ -198,9 +200,8 @@ class Worker(Node):
             if not node.reachable:
                 nodes = [node for node in nodes if node.reachable]
                 break
-        if len(nodes) >= OUTPUT_COPIES:
-            turn = number % len(nodes)
-            first, second = nodes[turn], nodes[(turn + 1) % len(nodes)]
+        if pair := self._pair(nodes, number):
+            first, second = pair
             receipts = [first.receipt, second.receipt]
             if first.keeps_outputs:
                 key = OutputKey(a.campaign, a.task, number)
@@ -217,6 +218,14 @@ class Worker(Node):
             result.size = sum(file.size for file in result.files)
         self.finished[number] = run, result
         return result if receipts else None
+
+    def _pair(self, nodes: list[StorageNode], turn: int) -> tuple[StorageNode, StorageNode] | None:
+        """Return the node whose turn it is, and the next one in another failure domain."""
+        for step in range(1, len(nodes)):
+            first, second = nodes[turn % len(nodes)], nodes[(turn + step) % len(nodes)]
+            if self._domains[first.name] != self._domains[second.name]:
+                return first, second
+        return None
 
     def _fill(self, now: float) -> None:
         """Start waiting attempts in the free slots."""

@@ -20,13 +20,13 @@ from carousel.config import (
     WorkerConfig,
 )
 from carousel.consensus.open import bootstrap
+from carousel.consensus.placement import spread_witnesses
 from carousel.errors import BadInput, Conflict
 from carousel.net import ports
 from carousel.protocol.tape import TAPE
 from carousel.site import credentials
 
 FIRST_PORT = 7_400
-MAX_WITNESSES = 5
 OUTPUT_BYTES = 100 * 10**9
 
 
@@ -36,6 +36,7 @@ def create(
     cap_bytes: int,
     coordinators: int | Sequence[str] = 3,
     storage: int | Sequence[str] = 3,
+    racks: Sequence[str] = (),
     workers: Sequence[WorkerConfig] = (),
     pools: Sequence[str] = (),
     buffer_bytes: int | None = None,
@@ -49,9 +50,9 @@ def create(
 ) -> Site:
     """Coordinators c1, c2, ... and storage nodes s1, s2, ...: so many on loopback, or one a host.
 
-    `buffer_bytes` and `output_bytes` are for each storage node. By default any one of them may
-    hold the whole cap, and a lone coordinator uses the local log. A cluster on several machines has
-    two tape services: tape and tape2.
+    `racks` has one for each storage node, or none. `buffer_bytes` and `output_bytes` are for each
+    storage node. By default any one of them may hold the whole cap, and a lone coordinator uses the
+    local log. A cluster on several machines has two tape services: tape and tape2.
     """
     draw = ports.free_port if free_ports else itertools.count(first_port).__next__
     members = [
@@ -61,11 +62,19 @@ def create(
         for name, host in _place("c", coordinators)
     ]
     most_bytes = cap_bytes if buffer_bytes is None else buffer_bytes
+    places = _place("s", storage)
+    if racks and len(racks) != len(places):
+        raise BadInput(f"name a rack for each of the {len(places)} storage nodes, not {len(racks)}")
     nodes = [
         StorageConfig(
-            name=name, host=host, port=draw(), buffer_bytes=most_bytes, output_bytes=output_bytes
+            name=name,
+            host=host,
+            port=draw(),
+            buffer_bytes=most_bytes,
+            output_bytes=output_bytes,
+            rack=rack,
         )
-        for name, host in _place("s", storage)
+        for (name, host), rack in itertools.zip_longest(places, racks)
     ]
     spread = not all(node.on_loopback for node in (*members, *nodes))
     standbys = (tape_services or 1 + spread) - 1
@@ -77,7 +86,7 @@ def create(
         tls=tls or spread,
         coordinator=members,
         storage=nodes,
-        witnesses=[node.name for node in nodes[:MAX_WITNESSES]],
+        witnesses=spread_witnesses({node.name: node.rack or node.host for node in nodes}),
         worker=list(workers),
         tape_services=[TAPE, *(f"{TAPE}{number + 2}" for number in range(standbys))],
         tape=tape or LibraryConfig(),
@@ -99,8 +108,9 @@ def add_storage(
     port: int | None = None,
     buffer_bytes: int | None = None,
     output_bytes: int | None = None,
+    rack: str | None = None,
 ) -> StorageConfig:
-    """What is not given is as for the last node. A repeat changes nothing."""
+    """Sizes that are not given are as for the last node. A repeat changes nothing."""
     cluster = site.cluster
     like = next((node for node in cluster.storage if node.name == name), cluster.storage[-1])
     next_port = 1 + max(number for node in cluster.listeners for number in node.ports)
@@ -110,8 +120,11 @@ def add_storage(
         port=port or (like.port if like.name == name else next_port),
         buffer_bytes=like.buffer_bytes if buffer_bytes is None else buffer_bytes,
         output_bytes=like.output_bytes if output_bytes is None else output_bytes,
+        rack=rack or (like.rack if like.name == name else None),
     )
     if node != like:
+        if not cluster.named_rack(node) and all(map(cluster.named_rack, cluster.storage)):
+            raise BadInput(f"the other nodes have racks, so give {name} one too, with --rack")
         grown = msgspec.structs.replace(cluster, storage=[*cluster.storage, node])
         _as_toml(grown)  # refuses a bad name before it is used as a folder's
         credentials.issue(site, node)

@@ -19,6 +19,8 @@ from collections.abc import (
     AsyncIterator,
     Awaitable,
     Callable,
+    Collection,
+    Iterable,
     Iterator,
     Sequence,
 )
@@ -121,6 +123,8 @@ class StorageClient:
         self._channels: dict[str, Channel] = {}
         self._nodes: dict[str, Address] = {}
         self._writable: list[str] = []
+        self._domains: dict[str, str] = {}  # by node; one that has left the directory stays
+        self._partners: dict[str, list[str]] = {}  # by domain: the writable nodes outside it
         self._shunned_until: dict[str, float] = {}
         self._read_last_until: dict[str, float] = {}
         self._storing: dict[int, tuple[float, list[str], list[asyncio.Future[wire.Reply]]]] = {}
@@ -140,6 +144,8 @@ class StorageClient:
 
     def update(self, directory: Directory) -> None:
         before, self._nodes = self._nodes, {node.name: node for node in directory.nodes}
+        self._domains.update((node.name, node.domain or node.name) for node in directory.nodes)
+        self._partners = {}
         if self._nodes != before:
             self._leave_silent_nodes()
         self._urls.update((node.name, node.url) for node in directory.nodes if node.url)
@@ -244,7 +250,7 @@ class StorageClient:
     async def store(
         self, key: OutputKey, name: str, data: bytes, earlier: Sequence[Receipt] = ()
     ) -> Stored:
-        """Store an output of one file on two nodes, waiting for as long as there are not two.
+        """Store an output of one file in two failure domains, waiting until there are two.
 
         After a `stale` verdict, call again with the `earlier` receipts: those nodes check their
         copies, and others stand in for any that cannot. Raises TooLarge if it can never fit.
@@ -374,7 +380,7 @@ class StorageClient:
 
     def _leave_silent_nodes(self) -> None:
         """Outputs on their way to one go elsewhere, if there is anywhere."""
-        enough = len(self._takers()) >= COPIES
+        enough = self._are_enough(node.name for node in self._takers())
         silent = {node.name for node in self._nodes.values() if node.silent and enough}
         self._patience.watch(
             (began, put.cancel)
@@ -467,7 +473,6 @@ class StorageClient:
         misses = _Misses({}, Unavailable("too few storage nodes are up"))
         pause_s = RETRY.first_s
         while True:
-            skipped = {receipt.node for receipt in receipts} | misses.unfit.keys()
             asked: list[str] = []  # for room
             try:
                 careful = size > SMALL_BYTES or time.monotonic() < self._tight_until
@@ -476,7 +481,7 @@ class StorageClient:
                     for tell in self.on_cramped if names and pause_s == RETRY.last_s else ():
                         tell(key, None)
                 else:
-                    names = self._choose(COPIES - len(receipts), holders, skipped)
+                    names = self._choose([r.node for r in receipts], holders, misses.unfit)
                 puts = [self._put(name, key, size, sha256, body, name in holders) for name in names]
                 receipts += await self._answers(names, puts, misses)
             finally:
@@ -485,7 +490,7 @@ class StorageClient:
             if len(receipts) == COPIES:
                 return receipts
             staying = {node.name for node in self._nodes.values() if not node.draining}
-            if misses.unfit and len(staying - misses.unfit.keys()) < COPIES:
+            if misses.unfit and not self._are_enough(staying - misses.unfit.keys()):
                 raise next(iter(misses.unfit.values()))
             if pause_s == RETRY.last_s:
                 self._tell_of_wait(key, size, misses.cause)
@@ -498,7 +503,7 @@ class StorageClient:
         """Nodes that hold room for all that it lacks, or none: a lone copy keeps others waiting."""
         found, done = list[str](), [receipt.node for receipt in stored]
         while lacking := COPIES - len(done) - len(found):
-            names = self._choose(lacking, [], {*done, *asked, *misses.unfit})
+            names = self._choose(done + found, [], {*asked, *misses.unfit})
             if len(names) < lacking:
                 return []
             asked += names
@@ -546,15 +551,34 @@ class StorageClient:
             self._quiet_until = time.monotonic() + WARN_EVERY_S
             log.warning("an output waits for two nodes to take it", extra={"cause": str(cause)})
 
-    def _choose(self, count: int, holders: list[str], skipped: set[str]) -> list[str]:
-        if not (holders or skipped or self._shunned_until) and len(self._writable) >= count:
-            return self._random.sample(self._writable, count)
+    def _choose(
+        self, settled: list[str], holders: list[str], skipped: Collection[str]
+    ) -> list[str]:
+        """Return nodes for the copies that `settled` lack, each in a domain of its own, or as many
+        as there are. Those among `holders` may have the output already, and so come first.
+        """
+        if not (settled or holders or skipped or self._shunned_until) and self._writable:
+            first = self._random.choice(self._writable)
+            if partners := self._partners_of(self._domains[first]):
+                return [first, self._random.choice(partners)]
         now = time.monotonic()
         shunned = self._shunned_until = {n: t for n, t in self._shunned_until.items() if t > now}
-        nodes = self._takers()
+        nodes = [node for node in self._takers() if node.name not in skipped]
         self._random.shuffle(nodes)
         nodes.sort(key=lambda n: (n.name in shunned, n.name not in holders, not n.writable))
-        return [node.name for node in nodes if node.name not in skipped][:count]
+        taken, best = {self._domains[name] for name in settled}, dict[str, str]()
+        for node in nodes:
+            if (domain := self._domains[node.name]) not in taken:
+                best.setdefault(domain, node.name)
+        return list(best.values())[: COPIES - len(settled)]
+
+    def _partners_of(self, domain: str) -> list[str]:
+        if domain not in self._partners:
+            self._partners[domain] = [n for n in self._writable if self._domains[n] != domain]
+        return self._partners[domain]
+
+    def _are_enough(self, nodes: Iterable[str]) -> bool:
+        return len({self._domains[node] for node in nodes}) >= COPIES
 
     def _takers(self) -> list[Address]:
         """A full node has a reserve, kept for the attempts that were running when it filled."""

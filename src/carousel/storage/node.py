@@ -189,6 +189,7 @@ class StorageNode:
             space.output_limit_bytes,
             self._last_share.share_bytes,
             self._last_share.sharing,
+            rack=self._site.cluster.named_rack(self._config) or "",
         )
 
     def _receive(self, message: Message) -> None:

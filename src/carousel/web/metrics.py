@@ -24,6 +24,7 @@ _CAMPAIGN = (
     ("delivered_outputs", "delivered", "Outputs delivered to the destination"),
     ("lost_outputs", "outputs_lost", "Committed outputs with no good copy"),
     ("degraded_outputs", "outputs_degraded", "Committed outputs not known to have two copies"),
+    ("unspread_outputs", "outputs_unspread", "Committed outputs with both copies in one rack"),
     ("input_bytes", "input_bytes", "Input, summed over tasks"),
     ("committed_input_bytes", "committed_input_bytes", "Input of committed tasks"),
     ("output_bytes", "output_bytes", "Committed output"),

@@ -279,6 +279,8 @@ class NodeJoined(Record):
     incarnation: int
     url: str
     most_bytes: int
+    rack: str = ""  # if cluster.toml names one
+    takes_outputs: bool = True  # false if its output area has no size
 
 
 class ShareChanged(Record):

@@ -61,6 +61,8 @@ class Node(msgspec.Struct):
     deletes_written_off_at: float | None = None
     tidied_floor: int = 0  # its outputs below this are collected, but for those that have won
     share_known: bool = True  # not after a restore, until it has said what share it last had
+    rack: str = ""  # these two as in the latest NodeJoined
+    takes_outputs: bool = True
 
 
 class SiteFacts(msgspec.Struct):
@@ -559,6 +561,7 @@ class Catalog:
         node = self.site.nodes[self.node_ids[record.name]]
         node.incarnation, node.url = record.incarnation, record.url
         node.most_bytes, node.standing = record.most_bytes, "good"
+        node.rack, node.takes_outputs = record.rack, record.takes_outputs
 
     def _share_changed(self, record: r.ShareChanged) -> None:
         site, node = self.site, self.site.nodes[record.node]

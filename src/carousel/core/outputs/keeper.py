@@ -17,7 +17,9 @@ from carousel.core.outputs.needs import Need, Needs, Tasks, Worth, kept, keys_of
 from carousel.core.outputs.reconcile import Reconciler
 from carousel.core.outputs.repair import Repair
 from carousel.core.outputs.spares import Spares, lacks_room
+from carousel.core.peers import domains
 from carousel.core.peers.node import LiveNode
+from carousel.core.peers.shortage import shortage
 from carousel.protocol import storage as m
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.base import Message
@@ -26,7 +28,7 @@ from carousel.protocol.worker import Result
 MAX_LOST_EARLY = 100_000  # past it, the routine pass finds them
 MAX_COLLECTED_BY_NAME = 50_000  # more are found by listing the nodes, a page at a time
 _VOIDING = (r.Phase.CANCELLED, r.Phase.SUSPENDED)
-_ANY_NEED = (Need.MOVE, Need.COPY, Need.STRANDED, Need.LOST)
+_ANY_NEED = (Need.MOVE, Need.SPREAD, Need.COPY, Need.STRANDED, Need.LOST)
 
 
 class OutputKeeper:
@@ -211,6 +213,10 @@ class OutputKeeper:
         in_doubt = self._doubts.count(self._context.catalog.campaigns[campaign], doubted)
         return self._count(campaign, Need.COPY) + in_doubt
 
+    def unspread(self, campaign: int) -> int:
+        """Count the outputs whose two copies are in one failure domain."""
+        return self._count(campaign, Need.SPREAD)
+
     def holds_outputs(self, node: int) -> bool:
         """For a draining or written-off node: does any output still count on it? Those that a
         restore has forgotten do, since a later backup may turn up.
@@ -258,11 +264,20 @@ class OutputKeeper:
                 cure = f"carousel node tidy {name}"
                 alarms.append(Alarm("outputs_forgotten", name, message, (cure,)))
         message = f"{waiting:,} outputs wait for a second copy, and "
-        if waiting and sum(node.writable for node in context.nodes) < 2:
-            message += "fewer than two storage nodes have room: bring a node back, or add one"
+        roomy = domains.are_enough(node for node in context.nodes if node.writable)
+        if waiting and not roomy:
+            message += f"{shortage(context)}: bring a node back, or add one"
             alarms.append(Alarm("outputs_degraded", "", message))
         elif waiting and self._repair.failures:
             alarms.append(Alarm("outputs_degraded", "", message + "copying has failed"))
+        if unspread := sum(self.unspread(campaign.id) for campaign in context.catalog.campaigns):
+            level, _ = domains.draw(context.catalog.site.nodes)
+            message = (
+                f"the loss of one {level} could take both copies of "
+                f"{units.count(unspread, 'output')}. They "
+            )
+            message += "are being moved apart" if roomy else f"cannot move: {shortage(context)}"
+            alarms.append(Alarm("outputs_unspread", "", message))
         return alarms
 
     def _may_show_spares(self, node: LiveNode) -> bool:

@@ -35,10 +35,11 @@ class Worth(IntEnum):
 class Need(IntEnum):
     NONE = 0
     MOVE = 1  # two good copies, but one is on a draining node
-    COPY = 2  # one good copy, or only such as are failing
-    STRANDED = 3  # none, except on nodes that are written off
-    LOST = 4
-    REDONE = 5  # stranded or lost, and superseded: a spare copy is welcome, and nobody is alarmed
+    SPREAD = 2  # two good copies, but in one failure domain
+    COPY = 3  # one good copy, or only such as are failing
+    STRANDED = 4  # none, except on nodes that are written off
+    LOST = 5
+    REDONE = 6  # stranded or lost, and superseded: a spare copy is welcome, and nobody is alarmed
 
 
 def worth_of(node: Node, grace_s: float = np.inf) -> Worth:
@@ -48,16 +49,20 @@ def worth_of(node: Node, grace_s: float = np.inf) -> Worth:
     return Worth.GONE if node.standing == "destroyed" else Worth.WRITTEN_OFF
 
 
-def _need(first: Worth, second: Worth) -> Need:
+def _need(first: Worth, second: Worth, together: bool) -> Need:
     worse, better = sorted((first, second))
     if better < Worth.FAILING:
         return Need.STRANDED if better == Worth.WRITTEN_OFF else Need.LOST
     if worse < Worth.LEAVING:
         return Need.COPY
+    if together:
+        return Need.SPREAD
     return Need.MOVE if worse == Worth.LEAVING else Need.NONE
 
 
-_NEED_BY_WORTHS = np.array([[_need(a, b) for b in Worth] for a in Worth], np.uint8)
+_NEEDS = np.array(
+    [[[_need(a, b, c) for c in (False, True)] for b in Worth] for a in Worth], np.uint8
+)
 
 
 def _tally(needs: NDArray[np.uint8]) -> NDArray[np.int64]:
@@ -136,7 +141,7 @@ def keys_of(campaign: Campaign, tasks: Tasks) -> list[OutputKey]:
 
 
 class Needs:
-    """A commit has two good copies by construction, so commits cost nothing here."""
+    """A commit has good copies in two domains by construction, so commits cost nothing here."""
 
     def __init__(self, context: Context) -> None:
         self._context = context
@@ -144,7 +149,11 @@ class Needs:
         self._counts: dict[int, NDArray[np.int64]] = {}
         self._unscanned: list[tuple[Campaign, slice]] = []
         self.worth: NDArray[np.uint8] = np.zeros(1, np.uint8)  # by node id; the last is NO_NODE's
+        self.domain: NDArray[np.int16] = np.zeros(1, np.int16)  # likewise: a number for each
+        self._by_pair: NDArray[np.uint8] = np.full((1, 1), Need.LOST, np.uint8)  # of holders
+        self._harmless = True  # any two nodes would do as an output's holders
         self.changes = 0  # rises whenever a need arises or changes
+        self.shortfalls = 0  # rises whenever an output is left with one good copy
         self.losses = 0  # rises whenever an output is left with no good copy
         self._unreadable: dict[int, set[int]] = {}  # attempts, by node id
         self.review_nodes()
@@ -156,8 +165,14 @@ class Needs:
         for node in self._context.node_at.values():
             if node.facts.standing == "good":
                 worth[node.facts.id] = max(worth[node.facts.id], Worth.FAILING)
-        if self.worth[:NO_NODE].tolist() != worth:
+        numbers: dict[str, int] = {}
+        domain = [numbers.setdefault(node.domain, len(numbers)) for node in self._context.nodes]
+        if (self.worth[:NO_NODE].tolist(), self.domain[:NO_NODE].tolist()) != (worth, domain):
             self.worth = np.array([*worth, Worth.GONE], np.uint8)
+            self.domain = np.array([*domain, NO_NODE], np.int16)
+            together = (self.domain[:, None] == self.domain).astype(np.uint8)
+            self._by_pair = _NEEDS[self.worth[:, None], self.worth, together]
+            self._harmless = min(worth) == Worth.SAFE and len(numbers) == len(domain)
             self._unscanned = [(c, page) for c in catalog.campaigns for page in pages(c)]
 
     def scan(self) -> bool:
@@ -165,7 +180,7 @@ class Needs:
         if not self._unscanned:
             return False
         campaign, page = self._unscanned.pop()
-        all_safe = self.worth[:NO_NODE].min() == Worth.SAFE and campaign.id not in self._columns
+        all_safe = self._harmless and campaign.id not in self._columns
         if not all_safe or campaign.holders[page].min() == NO_NODE:
             self.update(campaign, page)
         return True
@@ -186,6 +201,7 @@ class Needs:
         self._counts[campaign.id] += _tally(needs) - _tally(old)
         arisen = needs * (needs != old)
         self.changes += bool(arisen.any())
+        self.shortfalls += bool((arisen == Need.COPY).any())
         self.losses += bool(arisen.max(initial=0) >= Need.STRANDED)
         column[tasks] = needs
 
@@ -195,11 +211,15 @@ class Needs:
             self.update(campaign, tasks[self._column(campaign)[tasks] != Need.NONE])
 
     def of(self, campaign: Campaign, tasks: Tasks | slice) -> NDArray[np.uint8]:
-        worths = self.worth.take(campaign.holders[tasks])
-        needs: NDArray[np.uint8] = _NEED_BY_WORTHS.take(worths[:, 0] * len(Worth) + worths[:, 1])
+        needs = self.of_pairs(campaign.holders[tasks])
         if campaign.facts.counts[r.TaskState.SUPERSEDED]:
             needs[(needs >= Need.STRANDED) & (campaign.state[tasks] > COMMITTED)] = Need.REDONE
         return needs * kept(campaign, tasks)
+
+    def of_pairs(self, holders: NDArray[np.int16]) -> NDArray[np.uint8]:
+        """Return what outputs would need if they had these holders."""
+        needs: NDArray[np.uint8] = self._by_pair[holders[:, 0], holders[:, 1]]
+        return needs
 
     def count(self, campaign: int, *needs: Need) -> int:
         """As far as the scan has got."""

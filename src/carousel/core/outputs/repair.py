@@ -1,4 +1,4 @@
-"""Copies outputs between storage nodes, until each has two copies on nodes that are staying."""
+"""Copies outputs between storage nodes, until each is in two failure domains, on staying nodes."""
 
 import random
 from collections import defaultdict
@@ -17,6 +17,7 @@ from carousel.core.outputs.needs import (
     Need,
     Needs,
     Tasks,
+    Worth,
     bundles,
     keys_in,
     keys_of,
@@ -80,7 +81,9 @@ class Repair:
     def adopt(self, node: LiveNode, campaign: Campaign, tasks: Tasks) -> None:
         """Have a node check those that are spares and are needed, and count the good ones."""
         spares = self._spares(node, campaign, tasks)
-        if len(wanted := spares[self._needs.of(campaign, spares) >= Need.COPY]):
+        needs, domain = self._needs.of(campaign, spares), self._needs.domain
+        apart = node.accepting & (domain[campaign.holders[spares, 0]] != domain[node.facts.id])
+        if len(wanted := spares[(needs >= Need.COPY) | (needs == Need.SPREAD) & apart]):
             self._order(node, node, [(campaign, wanted)])
 
     def discard(self, node: LiveNode, campaign: Campaign, tasks: Tasks, doubted: set[int]) -> None:
@@ -162,21 +165,29 @@ class Repair:
         self._again_at = min(self._again_at, self._context.now + pause_s)
 
     def _batches(self) -> Iterator[Bundle | None]:
+        """Yield a round's work. Moves can take days, so they give way when a copy is newly lost."""
+        shortfalls = self._needs.shortfalls
+        yield from self._batches_for(Need.COPY)
+        for batch in chain(self._batches_for(Need.SPREAD), self._batches_for(Need.MOVE)):
+            if self._needs.shortfalls != shortfalls:
+                return
+            yield batch
+
+    def _batches_for(self, need: Need) -> Iterator[Bundle | None]:
         """The outputs of each have the same two holders, and the pairs of holders take turns."""
         needs, campaigns = self._needs, self._context.catalog.campaigns
-        for need in (Need.COPY, Need.MOVE):
-            for stretch in stretches(c for c in campaigns if needs.count(c.id, need)):
-                by_pair: defaultdict[int, Bundle] = defaultdict(list)
-                for campaign, page in stretch:
-                    tasks = needs.needy(campaign, page, need)
-                    pairs = np.sort(campaign.holders[tasks], axis=1).view(np.int32).ravel()
-                    order = np.argsort(pairs, kind="stable")
-                    for rows in np.split(order, np.flatnonzero(np.diff(pairs[order])) + 1):
-                        if len(rows):
-                            by_pair[int(pairs[rows[0]])].append((campaign, tasks[rows]))
-                turns = zip_longest(*(bundles(parts, order_size) for parts in by_pair.values()))
-                yield from filter(None, chain.from_iterable(turns))
-                yield None
+        for stretch in stretches(c for c in campaigns if needs.count(c.id, need)):
+            by_pair: defaultdict[int, Bundle] = defaultdict(list)
+            for campaign, page in stretch:
+                tasks = needs.needy(campaign, page, need)
+                pairs = np.sort(campaign.holders[tasks], axis=1).view(np.int32).ravel()
+                order = np.argsort(pairs, kind="stable")
+                for rows in np.split(order, np.flatnonzero(np.diff(pairs[order])) + 1):
+                    if len(rows):
+                        by_pair[int(pairs[rows[0]])].append((campaign, tasks[rows]))
+            turns = zip_longest(*(bundles(parts, order_size) for parts in by_pair.values()))
+            yield from filter(None, chain.from_iterable(turns))
+            yield None
 
     def _place(self, bundle: Bundle) -> None:
         needs = self._needs
@@ -187,16 +198,30 @@ class Repair:
         holders, here = campaign.holders[tasks[0]].tolist(), self._context.node_at.values()
         bundle = [(c, its[np.isin(c.holders[its], holders).all(axis=1)]) for c, its in bundle]
         sources = [node for node in here if node.facts.id in holders and node.presence.answers]
-        others = [node for node in here if node.facts.id not in holders]
-        targets = [node for node in others if node.writable]
-        if needs.of(campaign, tasks[:1])[0] == Need.COPY:
-            targets = targets or [node for node in others if node.accepting]
-        elif sum(node.up or node.facts.draining for node in sources) < len(holders):
+        short = needs.of(campaign, tasks[:1])[0] == Need.COPY
+        if not short and sum(node.up or node.facts.draining for node in sources) < len(holders):
             return  # a holder that is away may have lost its copy, so the other is still needed
-        if sources and targets:
-            # Reading from the holder that stays proves its copy, before the other is done without.
-            source = min(sources, key=lambda node: (not node.up, node.facts.draining))
+        if not sources:
+            return
+        # Reading from the holder that stays proves its copy, before the other is done without.
+        self._random.shuffle(sources)
+        source = min(sources, key=lambda node: (not node.up, node.facts.draining))
+        if targets := self._targets(holders, short):
             self._order(self._random.choice(targets), source, bundle)
+
+    def _targets(self, holders: list[int], short: bool) -> list[LiveNode]:
+        """Return the best nodes for a new copy. It goes outside the domain of a holder that stays,
+        unless the output is `short` of a copy: then a neighbour will do for now, or a reserve.
+        """
+        context, worth = self._context, self._needs.worth
+        taken = {context.nodes[node].domain for node in holders if worth[node] == Worth.SAFE}
+        others = [node for node in context.node_at.values() if node.facts.id not in holders]
+        apart = [node for node in others if node.domain not in taken]
+        choices = [[node for node in apart if node.writable]]
+        if short:
+            choices.append([node for node in others if node.writable])
+            choices += [[node for node in nodes if node.accepting] for nodes in (apart, others)]
+        return next(filter(None, choices), [])
 
     def _order(self, target: LiveNode, source: LiveNode, bundle: Bundle) -> None:
         context = self._context
@@ -212,13 +237,16 @@ class Repair:
             context.wake(due_at)
 
     def _count_in(self, node: LiveNode, source: LiveNode, campaign: Campaign, tasks: Tasks) -> None:
-        """The new copy takes the place of the worse holder, if it is worth more. Of two alike, the
-        one that was just read stays.
+        """The new copy takes the place of the worse holder, if it is worth more or spreads the
+        output. Of two alike, one in another domain stays, or else the one that was just read.
         """
-        worth, new = self._needs.worth, node.facts.id
-        holders = campaign.holders[tasks]
-        gains = (worth[holders].min(axis=1) < worth[new]) & (holders != new).all(axis=1)
-        tasks, holders = tasks[gains], holders[gains]
-        ranks = 2 * worth[holders] + (holders == source.facts.id)
+        needs, new = self._needs, node.facts.id
+        worth, domain, old = needs.worth, needs.domain, campaign.holders[tasks]
+        ranks = 4 * worth[old] + 2 * (domain[old] != domain[new]) + (old == source.facts.id)
+        holders = old.copy()
         holders[np.arange(len(tasks)), ranks.argmin(axis=1)] = new
-        self._needs.set_holders(campaign, tasks, holders)
+        before, after = needs.of_pairs(old), needs.of_pairs(holders)
+        least = worth[old].min(axis=1)
+        gains = (least < worth[new]) & (after <= before) | (least == worth[new]) & (after < before)
+        gains &= (old != new).all(axis=1)
+        needs.set_holders(campaign, tasks[gains], holders[gains])

@@ -1,5 +1,7 @@
 """What the output areas have room for. The core knows no output's size, and goes by the mean."""
 
+from collections import Counter, defaultdict
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -7,6 +9,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import COMMITTED
 from carousel.core.context import Context
 from carousel.core.outputs.needs import kept, pages
+from carousel.core.peers import domains
 from carousel.core.peers.node import LiveNode
 from carousel.errors import Conflict
 from carousel.protocol.storage import FREE_AGAIN_FRACTION, OUTPUT_COPIES, ROW_BYTES
@@ -23,8 +26,11 @@ def mean_bytes(campaign: Campaign) -> float:
 
 
 def capacity_bytes(nodes: list[LiveNode]) -> float:
-    """The second copy of an output is on another node, however large the largest is."""
-    limits = sorted([node.output_limit_bytes for node in nodes])
+    """The second copy of an output is in another domain, however large the largest is."""
+    by_domain: Counter[str] = Counter()
+    for node in nodes:
+        by_domain[node.domain] += node.output_limit_bytes
+    limits = sorted(by_domain.values())
     return min(sum(limits) / OUTPUT_COPIES, sum(limits[:-1]))
 
 
@@ -48,19 +54,23 @@ def review_drain(context: Context, node: LiveNode) -> None:
     good = [each for each in context.nodes if each.facts.standing == "good"]
     leaving = [each for each in good if each is node or each.facts.draining]
     staying = [each for each in good if each not in leaving]
-    rooms = {
-        each.facts.id: max(FREE_AGAIN_FRACTION * each.output_limit_bytes - each.output_bytes, 0)
-        for each in staying
-    }
+    _, drawn = domains.draw(context.catalog.site.nodes, [node.facts.id])
+    rooms, members = defaultdict[str, float](float), defaultdict[str, list[int]](list)
+    for each in staying:
+        free_bytes = FREE_AGAIN_FRACTION * each.output_limit_bytes - each.output_bytes
+        rooms[drawn[each.facts.id]] += max(free_bytes, 0)
+        members[drawn[each.facts.id]].append(each.facts.id)
     all_bytes = sum(rooms.values())
     most_bytes = sum(each.output_bytes if each.output_limit_bytes else np.inf for each in leaving)
     if most_bytes <= all_bytes - max(rooms.values(), default=0):
         return
-    # Spares do not move, and no node can take an output of which it has, or gets, the other copy.
+    # Spares do not move, and no domain takes an output of which it has, or gets, the other copy.
     beside = _moving_bytes(context, [each.facts.id for each in leaving])
     twice_bytes = sum(beside[each.facts.id] for each in leaving) / OUTPUT_COPIES
     needs = [(beside.sum(), all_bytes)]
-    needs += [(beside[other] + twice_bytes, all_bytes - its) for other, its in rooms.items()]
+    needs += [
+        (beside[members[name]].sum() + twice_bytes, all_bytes - its) for name, its in rooms.items()
+    ]
     for need_bytes, room_bytes in needs:
         if (need_bytes := min(need_bytes, most_bytes)) > room_bytes:
             if unheard := [each.facts.name for each in staying if not each.presence.heard]:

@@ -1,6 +1,7 @@
 """Gives back the room of third copies, once a node that has one of the three is short of it.
 
-The copy on the fullest node goes, and only after the other two have been read through.
+The copy on the fullest node goes, unless the other two would then share a failure domain. It goes
+only after those have been read through.
 """
 
 from collections import deque
@@ -97,7 +98,7 @@ class Spares:
         free = [each.output_limit_bytes - float(each.output_bytes) for each in context.nodes]
         ranked = []
         for pair in holders.tolist():
-            ranked.append(sorted([node.facts.id, *pair], key=free.__getitem__))
+            ranked.append(self._rank([node.facts.id, *pair], free))
             free[ranked[-1][0]] += size_bytes
         trios = np.array(ranked, holders.dtype)
         peers = {number: context.nodes[number].peer for number in np.unique(trios).tolist()}
@@ -119,12 +120,19 @@ class Spares:
                 context.send(peer, CheckOutputs(token, keys_of(campaign, its), deep=True))
         context.wake(due_at)
 
+    def _rank(self, trio: list[int], free: list[float]) -> list[int]:
+        """Order three nodes so that the one whose copy is to go comes first."""
+        domains = [self._context.nodes[node].domain for node in trio]
+        twinned = {node for node, its in zip(trio, domains, strict=True) if domains.count(its) > 1}
+        return sorted(trio, key=lambda node: (node not in twinned, free[node]))
+
     def _finish(self, batch: _Batch) -> None:
         """An order to collect leaves only when the change of holders is durable."""
         context, campaign, tasks = self._context, batch.campaign, batch.tasks
         busy = [number for number in batch.peers if self._repair.expects(context.nodes[number])]
         sure = (campaign.holders[tasks] == batch.holders).all(axis=1) & kept(campaign, tasks)
         sure &= campaign.attempt[tasks] == batch.attempts
+        sure &= self._needs.of_pairs(batch.staying) == Need.NONE  # the domains may have changed
         sure &= ~np.isin(batch.attempts, list(batch.bad)) & ~np.isin(batch.going, busy)
         moved = sure & (batch.holders == batch.going[:, None]).any(axis=1)
         self._needs.set_holders(campaign, tasks[moved], batch.staying[moved])

@@ -34,6 +34,7 @@ class Twin:
 class LiveNode:
     facts: Node
     presence: Presence
+    domain: str = ""  # its failure domain, as `domains.draw` has it now
     granted_bytes: int = 0  # the share that it has confirmed, or a lower one sent since
     read_floor: int = 0  # likewise
     usable_bytes: int = 0  # what may be placed on it: 0 unless it is up, and not draining

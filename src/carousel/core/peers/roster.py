@@ -7,7 +7,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.state import Node
 from carousel.core.context import Context
 from carousel.core.interface import Peer
-from carousel.core.peers import shares
+from carousel.core.peers import domains, shares
 from carousel.core.peers.barriers import Barriers
 from carousel.core.peers.node import LiveNode, Twin
 from carousel.core.peers.presence import EXPIRED, Kind, Presence
@@ -35,6 +35,7 @@ class Roster:
         self._idle_bytes: int | None = None  # a limit to each share, while there is no work
         context.nodes = list(map(self._expect, context.catalog.site.nodes))
         self._set_targets()
+        self._set_domains()
         self.directory = self._directory()
 
     def node(self, name: str) -> LiveNode:
@@ -57,9 +58,10 @@ class Roster:
         facts = self.node(hello.name).facts if hello.name in context.catalog.node_ids else None
         if facts and facts.incarnation != hello.incarnation:
             self._change_hands(self.node(hello.name), hello)
-        claimed = (hello.incarnation, hello.url, hello.most_bytes, "good")
-        if not facts or (facts.incarnation, facts.url, facts.most_bytes, facts.standing) != claimed:
-            context.record(r.NodeJoined(context.now, hello.name, *claimed[:3]))
+        takes_outputs = hello.output_limit_bytes > 0
+        claimed = (hello.incarnation, hello.url, hello.most_bytes, hello.rack, takes_outputs)
+        if not facts or facts.standing != "good" or _as_joined(facts) != claimed:
+            context.record(r.NodeJoined(context.now, hello.name, *claimed))
         context.node_at[peer] = node = self.node(hello.name)
         if not node.facts.share_known:
             self._learn_share(node.facts, hello)
@@ -149,6 +151,7 @@ class Roster:
         if isinstance(record, shares.MOVED_BY | r.SplitChosen):
             nodes.extend(map(self._expect, known[len(nodes) :]))
             self._set_targets()
+            self._set_domains()
             self._changed = True
         if isinstance(record, r.TapeRelieved):  # the new floor goes ahead of this step's barriers
             self._unconfirmed.clear()
@@ -201,6 +204,11 @@ class Roster:
         for node in context.nodes:
             node.target_bytes = targets[node.facts.name]
             _set_usable(node)
+
+    def _set_domains(self) -> None:
+        _, drawn = domains.draw(self._context.catalog.site.nodes)
+        for node, domain in zip(self._context.nodes, drawn, strict=True):
+            node.domain = domain
 
     def _review_idleness(self) -> None:
         context = self._context
@@ -269,6 +277,10 @@ class Roster:
         self._changed = True
 
 
+def _as_joined(facts: Node) -> tuple[int, str, int, str, bool]:
+    return facts.incarnation, facts.url, facts.most_bytes, facts.rack, facts.takes_outputs
+
+
 def _set_usable(node: LiveNode) -> None:
     most_bytes = min(node.granted_bytes, node.target_bytes, node.disk_bytes)
     node.usable_bytes = int(most_bytes) if node.up else 0
@@ -288,4 +300,5 @@ def _address(node: LiveNode) -> Address:
         silent,
         doubted,
         facts.draining,
+        node.domain,
     )

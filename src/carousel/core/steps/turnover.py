@@ -21,6 +21,7 @@ from carousel.core.catalog.succession import forgotten_redo, unreplaced
 from carousel.core.context import Context
 from carousel.core.interface import Commit
 from carousel.core.outputs.room import capacity_bytes
+from carousel.core.peers import domains
 from carousel.core.steps.listings import BATCH_OUTPUTS, Listings
 from carousel.core.steps.reader import Reader
 from carousel.core.tasks.attempts import Run, TaskQueue
@@ -279,7 +280,7 @@ class Turnover:
         """
         nodes, grace_s = self._context.nodes, self._context.durations.storage_grace_s
         awaited = any(node.away and node.facts.absent_s < grace_s for node in nodes)
-        return awaited or sum(node.accepting for node in nodes) < COPIES
+        return awaited or not domains.are_enough(node for node in nodes if node.accepting)
 
     def _held_for(self, readers: list[Reader]) -> Ints:
         """The keys of the outputs that steps claim, while none of those can go on."""

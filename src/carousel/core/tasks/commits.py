@@ -7,6 +7,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import COMMITTED
 from carousel.core.context import Context
 from carousel.core.interface import Peer
+from carousel.core.peers.node import LiveNode
 from carousel.locality import prefetch
 from carousel.protocol.worker import Cancel, Ended, Held, Report, Result, Verdicts, WorkerHello
 
@@ -50,10 +51,11 @@ class Judge:
         context, campaigns = self._context, self._context.catalog.campaigns
         # Nothing looks at a new commit's holders, so neither may be one that is done without.
         grace_s = context.durations.storage_grace_s
-        incarnations = {
-            node.name: node.incarnation
-            for node in context.catalog.site.nodes
-            if node.standing == "good" and not node.draining and node.absent_s < grace_s
+        holders = {
+            facts.name: node
+            for node in context.nodes
+            if (facts := node.facts).standing == "good"
+            if not facts.draining and facts.absent_s < grace_s
         }
         self._prefetch()
         record = r.Committed(context.now, [], [])
@@ -69,7 +71,7 @@ class Judge:
                     again = won.get(task, _winner(campaign, task)) == attempt
                     (verdicts.accepted if again else verdicts.refused).append(attempt)
                     dismissed.append(result)
-                elif campaign.facts.settled and _stored_twice(result, incarnations):
+                elif campaign.facts.settled and _stored_twice(result, holders):
                     won[task] = attempt
                     record.results.append(result)
                     record.hosts.append(host)
@@ -113,12 +115,16 @@ def _winner(campaign: Campaign, task: int) -> int | None:
     return campaign.attempt_at[task] if campaign.state_at[task] >= COMMITTED else None
 
 
-def _stored_twice(result: Result, incarnations: dict[str, int]) -> bool:
+def _stored_twice(result: Result, holders: dict[str, LiveNode]) -> bool:
+    """Say whether the present runs of two nodes, in two failure domains, have vouched for it."""
     if len(result.receipts) != 2 or len(result.sha256) != SHA256_BYTES:
         return False
     first, second = result.receipts
+    one, other = holders.get(first.node), holders.get(second.node)
     return (
-        first.node != second.node
-        and incarnations.get(first.node) == first.incarnation
-        and incarnations.get(second.node) == second.incarnation
+        one is not None
+        and other is not None
+        and one.domain != other.domain
+        and one.facts.incarnation == first.incarnation
+        and other.facts.incarnation == second.incarnation
     )

@@ -10,6 +10,7 @@ import numpy as np
 from carousel.core.buffer.copies import SHARED_CLAIMS, Buffer
 from carousel.core.context import Context
 from carousel.core.interface import Peer
+from carousel.core.peers import domains
 from carousel.core.tasks.attempts import DEADLINE_MARGIN, NOT_STARTED, Pool, Run, TaskQueue, Worker
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.runtimes import OVERDUE_FACTOR, RunTimes
@@ -17,7 +18,6 @@ from carousel.core.tasks.workforce import Workforce
 from carousel.locality import prefetch
 from carousel.protocol.worker import Assign, Attempt, Input, Payload
 
-OUTPUT_COPIES = 2
 # Attempts wait on busy workers only while at least this many tasks for each slot of the pool are
 # queued. With fewer, one could wait on one worker while another had nothing to do.
 PREFETCH_BACKLOG = 1 / 8
@@ -38,7 +38,7 @@ class Dispatcher:
 
     @property
     def outputs_blocked(self) -> bool:
-        return sum([node.writable for node in self._context.nodes]) < OUTPUT_COPIES
+        return not domains.are_enough([node for node in self._context.nodes if node.writable])
 
     def advance(self) -> None:
         waiting = self._queues.waiting

@@ -8,6 +8,7 @@ from carousel.core.context import Context
 from carousel.core.outputs import deletion
 from carousel.core.outputs.room import ways_to_tidy
 from carousel.core.peers.node import LiveNode
+from carousel.core.peers.shortage import shortage, ways_around
 from carousel.core.recall.orders import Lack
 from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
 from carousel.core.tasks.retries import outlasting_alarm
@@ -246,9 +247,10 @@ def _by_workers(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         )
     waiting = queue.id in of.queues.waiting
     if waiting and of.dispatcher.outputs_blocked and not queue.frees_room:
-        message = "fewer than two storage nodes have room for outputs, so no task is started"
-        full = any(node.output_full for node in context.nodes)
-        return _outputs_full(context, message) if full else Why(limit="outputs", message=message)
+        message = f"{shortage(context)}, so no task is started"
+        if any(node.output_full for node in context.nodes):
+            return _outputs_full(context, message)
+        return Why(limit="outputs", message=message, commands=ways_around(context))
     if not rivals.short_of_slots(of, queue):
         return None
     tasks = f"{count(queue.ready_tasks(), 'task')} ready"
