@@ -6,11 +6,12 @@ import json
 import random
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 import msgspec
 import obstore
@@ -22,9 +23,6 @@ from carousel.protocol.commands import Amend, DestinationChange, Redo, SetHook
 from checker import archive
 from checker.history import PRODUCED
 from checker.record import Recorder
-
-if TYPE_CHECKING:
-    from checker.load import Load
 
 AT_ONCE = 2
 TASK_S = 0.2
@@ -54,9 +52,18 @@ def contents(url: str, known: dict) -> dict[str, str]:
     return found
 
 
+class Caller(Protocol):
+    """What productions need of the load beside which they run."""
+
+    ending: threading.Event
+    given_up: threading.Event
+
+    def call(self, request: Callable[[], object], kind: str, **what: object) -> None: ...
+
+
 class Productions:
     def __init__(
-        self, recorder: Recorder, client: Client, load: "Load", record: Path, urls: Sequence[str]
+        self, recorder: Recorder, client: Client, load: Caller, record: Path, urls: Sequence[str]
     ) -> None:
         self._recorder, self._client, self._load = recorder, client, load
         self._record, self._urls = record, urls
