@@ -28,7 +28,7 @@ def test_redirects_need_no_shell():
 
 
 def test_other_braces_are_left_alone():
-    words = ["awk", "{print}", '{"a": {"b": 1}}', "${input}", "{{name}}", "{}"]
+    words = ["awk", "{print}", '{"a": {"b": 1}}', "${input}", "{}"]
     assert fill([*words, "{{input}}"]).argv == [*words, "{input}"]
 
 

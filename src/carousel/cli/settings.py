@@ -7,12 +7,14 @@ import typer
 
 from carousel import units
 from carousel.errors import BadInput
-from carousel.protocol import shell
+from carousel.protocol import template
 from carousel.protocol.commands import SettingsChange
 
 
-def _option(help: str, metavar: str | None = None) -> Any:
-    return typer.Option(help=help, metavar=metavar, rich_help_panel="For attempts from now on")
+def _option(help: str, metavar: str | None = None, *names: str) -> Any:
+    return typer.Option(
+        *names, help=help, metavar=metavar, rich_help_panel="For attempts from now on"
+    )
 
 
 Text = str | None
@@ -22,6 +24,10 @@ Memory = Annotated[Text, _option("Likewise; or `none`.", "SIZE")]
 Scratch = Annotated[Text, _option("Likewise; or `none`.", "SIZE")]
 Env = Annotated[list[str] | None, _option("Repeatable. It makes a new revision.", "NAME=VALUE")]
 UnsetEnv = Annotated[list[str] | None, _option("Likewise.", "NAME")]
+Send = Annotated[
+    list[str] | None, _option("A file or folder, new or changed. Likewise.", "PATH", "--send")
+]
+Unsend = Annotated[list[str] | None, _option("Likewise.", "NAME")]
 Pools = Annotated[Text, _option("With commas between them; or `all`.", "NAMES")]
 Retries = Annotated[int | None, _option("Further attempts after a failure.", "N")]
 FinalCodes = Annotated[Text, _option("They hold a task at once; or `none`.", "N,N")]
@@ -38,6 +44,7 @@ DiscardUnread = Annotated[bool | None, _option("Even those with files that no st
 def change(
     amounts: tuple[Text, Text, Text],
     variables: tuple[list[str] | None, list[str] | None],
+    files: tuple[list[str] | None, list[str] | None],
     pools: Text,
     codes: tuple[Text, Text, Text],
     **others: object,
@@ -49,6 +56,8 @@ def change(
         "memory_bytes": _size(memory),
         "scratch_bytes": _size(scratch),
         "env": dict(map(_variable, variables[0] or [])) | dict.fromkeys(variables[1] or []),
+        "send": files[0] or [],
+        "sent": dict.fromkeys(files[1] or []),
         "pools": _words(pools, "all"),
         "final_exit_codes": _words(codes[0], "none"),
         "temporary_exit_codes": _words(codes[1], "none"),
@@ -83,5 +92,4 @@ def _variable(text: str) -> tuple[str, str]:
     name, equals, value = text.partition("=")
     if not equals:
         raise BadInput(f"write --env {text}=VALUE, or --unset-env {text}")
-    shell.check_value(value)
-    return name, shell.literal(value)
+    return name, template.as_setting(value)

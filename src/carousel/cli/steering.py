@@ -32,6 +32,9 @@ ReasonOption = Annotated[str, typer.Option(help="Shown in `status`.")]
 Argv = Annotated[
     list[str] | None, typer.Argument(metavar="-- COMMAND...", help="The new command's words.")
 ]
+PriorityOption = Annotated[
+    int | None, typer.Option(min=-1_000, max=1_000, help="Higher goes first.")
+]
 ScriptOption = Annotated[
     str | None, typer.Option(metavar="LINES", help="Or the new lines of Bash, as in `script`.")
 ]
@@ -116,9 +119,7 @@ def amend(
     campaign: CampaignArgument,
     command: Argv = None,
     script: ScriptOption = None,
-    priority: Annotated[
-        int | None, typer.Option(min=-1_000, max=1_000, help="Higher goes first.")
-    ] = None,
+    priority: PriorityOption = None,
     destination: Annotated[
         str | None, typer.Option(metavar="URL", help="Deliver there, also what is still kept.")
     ] = None,
@@ -138,6 +139,8 @@ def amend(
     scratch: settings.Scratch = None,
     env: settings.Env = None,
     unset_env: settings.UnsetEnv = None,
+    send_: settings.Send = None,
+    unsend: settings.Unsend = None,
     pools: settings.Pools = None,
     retries: settings.Retries = None,
     final_exit_codes: settings.FinalCodes = None,
@@ -166,7 +169,7 @@ def amend(
         remove=no_destination,
     )
     running = settings.change(
-        (time_limit, memory, scratch), (env, unset_env), pools,
+        (time_limit, memory, scratch), (env, unset_env), (send_, unsend), pools,
         (final_exit_codes, temporary_exit_codes, may_fail), cores=cores, retries=retries,
         intermediate=intermediate, memory_growth=memory_growth, time_growth=time_growth,
         keep_logs=keep_logs, trace_processes=trace_processes, discard_unread=discard_unread,
@@ -191,14 +194,12 @@ def _destination_url(text: str | None) -> str | None:
 
 
 def _checked(command: list[str] | None, script: str | None) -> list[str] | None:
-    from carousel.protocol import shell, template
+    from carousel.protocol import shell
 
     if script is not None:
         if command:
             raise BadInput("give either --script or a command after --")
         command = [shell.SCRIPT, script]
-    if command:
-        template.check(command, [])
     return command or None
 
 

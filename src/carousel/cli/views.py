@@ -2,12 +2,13 @@
 
 import shlex
 import textwrap
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from carousel.cli.common import table
 from carousel.protocol.api import Audit, CampaignDetail, FailureGroup, Moment, Story
+from carousel.protocol.commands import Sent
 from carousel.protocol.status import CampaignStatus, Status, TapeStatus
 from carousel.units import count, duration, moment, size
 
@@ -200,6 +201,7 @@ def campaign(now: CampaignStatus, detail: CampaignDetail) -> str:
         f"Inputs    {size(now.committed_input_bytes)} of {size(now.input_bytes)} processed",
         f"Outputs   {size(now.output_bytes)}",
         f"Command   {shlex.join(detail.commands[-1])} (revision {now.revision})",
+        *(f"Sent      revision {number}: {_sent(sent)}" for number, sent in detail.sent.items()),
         *[f"Redos     {', '.join(now.redos)}, with {count(now.redone, 'task')}"] * bool(now.redos),
         *[f"Reads     the outputs of {now.reads}"] * bool(now.reads),
         *[f"Redoes    {now.redoes}, whose figures include these"] * bool(now.redoes),
@@ -248,6 +250,10 @@ def _history(moments: Sequence[Moment]) -> str:
         for event in moments
     ]
     return "\n".join(line.replace("\n", "\n    | ") for line in lines)
+
+
+def _sent(sent: Mapping[str, Sent]) -> str:
+    return ", ".join(f"{name} ({its.sha256[:8]})" for name, its in sent.items())
 
 
 def story(told: Story) -> str:

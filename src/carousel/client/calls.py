@@ -1,6 +1,7 @@
 """The calls of the client. Arrow is imported only by those that need it, since that is slow."""
 
 import asyncio
+import io
 import logging
 import tempfile
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sequence
@@ -14,7 +15,7 @@ import aiohttp
 import msgspec
 
 from carousel import files, waits
-from carousel.client import answers, reasons, tokens
+from carousel.client import answers, reasons, sending, tokens
 from carousel.client.reach import Reach
 from carousel.client.transport import Transport, copies
 from carousel.client.waiting import Wait, named
@@ -30,14 +31,16 @@ from carousel.errors import (
     Unavailable,
 )
 from carousel.net import security
-from carousel.protocol import api
+from carousel.protocol import api, parcels
 from carousel.protocol.commands import (
+    Amend,
     AnyCommand,
     CampaignSpec,
     DeleteOutputs,
     IssueToken,
     Outcome,
     PersonRole,
+    Sent,
 )
 from carousel.protocol.people import CALL_HEADER, Decision, HookStatus, Person, TaskLog
 from carousel.protocol.status import CampaignStatus, CartridgeMap, Sample, Status
@@ -116,6 +119,9 @@ class AsyncClient:
 
     async def command(self, command: AnyCommand) -> Outcome:
         """Pause, cancel, retry, limit and the rest: see `carousel.protocol.commands`."""
+        if isinstance(command, Amend) and command.settings:
+            settings = await sending.uploaded(command.settings, self._send_parcel)
+            command = msgspec.structs.replace(command, settings=settings)
         return await self._explained(self._post("/v1/commands", Outcome, command))
 
     async def delete_outputs(
@@ -273,6 +279,7 @@ class AsyncClient:
             )
 
         try:
+            spec = await sending.uploaded(spec, self._send_parcel)
             submitting = self._with_upload(selection, "/v1/campaigns", api.Submitted, body)
             submitted = await self._explained(submitting)
         except (BadInput, Conflict, NoRoom, TooLarge) as refusal:
@@ -416,6 +423,12 @@ class AsyncClient:
         data = aiohttp.BytesPayload(msgspec.json.encode(body), content_type="application/json")
         headers = reasons.headers() | {CALL_HEADER: next(call)}
         return await self._transport.json("POST", url, kind, data=data, headers=headers)
+
+    async def _send_parcel(self, parcel: bytes) -> Sent:
+        transport = self._transport
+        return await transport.with_leader(
+            lambda url: transport.json("POST", url + parcels.PATH, Sent, data=io.BytesIO(parcel))
+        )
 
     async def _send(self, url: str, path: Path) -> str:
         with path.open("rb") as file:

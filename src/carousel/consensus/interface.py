@@ -1,6 +1,7 @@
 """What a coordinator needs from consensus, whether etcd or a local log provides it."""
 
 from collections.abc import AsyncIterator
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Protocol
 
@@ -64,6 +65,15 @@ class Blobs(Protocol):
         """Where a blob is that was published or that `follow` named. Open it within a minute,
         and through `checked`.
         """
+
+    async def has(self, name: str) -> bool:
+        """Whether a good copy is on this disk."""
+
+    async def obtain(self, name: str) -> None:
+        """See that a good copy is on this disk, or raise."""
+
+    def keeping(self, names: list[str]) -> AbstractContextManager[None]:
+        """While this is entered, none of these blobs is dropped."""
 
 
 class Term(Protocol):

@@ -25,6 +25,7 @@ from carousel.coordinator import (
     inquiries,
     inventory,
     notifier,
+    sent,
     tables,
     task_logs,
 )
@@ -37,6 +38,7 @@ from carousel.net import http, hub, wire
 from carousel.net.forward import forward
 from carousel.net.relay import Relay
 from carousel.net.security import Access
+from carousel.protocol import parcels
 from carousel.protocol.api import InventoryQuery, InventoryRequest, ManifestPart, Submission, Upload
 from carousel.protocol.commands import AnyCommand, Redo, SetHook
 from carousel.protocol.status import CoordinatorStatus
@@ -77,13 +79,13 @@ def roles_for(request: web.Request) -> Collection[Access]:
         path = path.removeprefix(wire.THROUGH)
     if path == wire.PATH:
         return hub.LINK_ROLES
-    if path == wire.RELAY_PATH:
+    if path == wire.RELAY_PATH or path.startswith(f"{parcels.PATH}/"):
         return WORKERS
     if path == BACKUP_PATH:
         return OPERATORS
     if path == "/v1/plan" or path.startswith("/v1/uploads"):
         return PLANNERS
-    if path in ("/v1/campaigns", "/v1/commands"):
+    if path in ("/v1/campaigns", "/v1/commands", parcels.PATH):
         return SUBMITTERS
     if path.startswith("/v1/consensus/"):
         return NODES
@@ -119,6 +121,7 @@ class Api:
         }
         writes: dict[str, Handler] = {
             "/v1/uploads": _upload,
+            parcels.PATH: sent.receive,
             "/v1/inventory": _inventory,
             "/v1/campaigns": _submit,
             "/v1/plan": _droppable(_confirmed(_plan)),
@@ -129,6 +132,7 @@ class Api:
             web.get(wire.PATH, self._link),
             web.get(wire.RELAY_PATH, self._host.relay.handle),
             web.route("*", wire.THROUGH + "/v1/{rest:.*}", self._through),
+            web.get(parcels.PATH + "/{sha256}", sent.Counter(self._host.log.blobs).handle),
             web.get("/v1/member", self._member),
             web.get("/metrics", self._metrics),
             *(web.get(path, self._on_leader(handler)) for path, handler in reads.items()),
@@ -375,7 +379,8 @@ async def _submit(leading: LeaderContext, request: web.Request) -> object:
     await calls.begin(leading, request, access.signature(request, f"submit {name}", name), check)
     if name not in leading.catalog.campaign_ids:
         checkpoints.require_room(leading.leader.replica)
-    return await changes.submit(leading, submission, Caller(request))
+    async with sent.secured(leading.blobs, submission.spec):
+        return await changes.submit(leading, submission, Caller(request))
 
 
 async def _plan(leading: LeaderContext, request: web.Request) -> object:
@@ -392,7 +397,8 @@ async def _command(leading: LeaderContext, request: web.Request) -> object:
     if isinstance(command, Redo) and command.name not in leading.catalog.campaign_ids:
         checkpoints.require_room(leading.leader.replica, repair=True)
     repeat = await calls.answer_repeat(leading, command)
-    return repeat or await changes.command(leading, command, Caller(request))
+    async with sent.secured(leading.blobs, getattr(command, "settings", None)):
+        return repeat or await changes.command(leading, command, Caller(request))
 
 
 async def _audit(leading: LeaderContext, request: web.Request) -> object:

@@ -17,11 +17,13 @@ import pyarrow as pa
 from carousel.coordinator import preparation, steps, superseding, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
+from carousel.core.campaigns import settings
 from carousel.core.forecast import proposal, step_proposal
 from carousel.errors import BadInput, Conflict, NotFound
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol import destination, template
 from carousel.protocol.api import Submission, Submitted
+from carousel.protocol.braces import Scope
 from carousel.protocol.commands import (
     SUPPLIER_SUFFIX,
     SUPPLY,
@@ -40,15 +42,38 @@ from carousel.protocol.commands import (
 from carousel.protocol.forecast import Forecast
 
 
-async def _check_command(command: list[str], required_outputs: list[str]) -> None:
-    await asyncio.to_thread(template.check, command, required_outputs)  # the longest takes seconds
+async def _check_command(command: list[str], required_outputs: list[str], scope: Scope) -> None:
+    """The longest takes seconds."""
+    await asyncio.to_thread(template.check, command, required_outputs, scope)
+
+
+async def _check_new_command(leading: LeaderContext, change: Amend | Redo) -> None:
+    """Check the command that would run, against the files that would be sent with it."""
+    sent = change.settings.sent if isinstance(change, Amend) and change.settings else {}
+    if change.command or sent:
+        campaign = leading.catalog.campaign(change.campaign)
+        names = tuple(settings.merged(campaign.spec.sent, sent))
+        scope = msgspec.structs.replace(campaign.scope, sent=names)
+        await _check_command(change.command or campaign.facts.commands[-1], [], scope)
+
+
+async def _scope_of(leading: LeaderContext, submission: Submission) -> Scope:
+    spec = submission.spec
+    columns: tuple[str, ...] = ()
+    if not spec.outputs_of:
+        upload = leading.uploads.path(submission.upload)
+        columns = await asyncio.to_thread(preparation.field_names, upload)
+    known = leading.catalog.campaign_ids
+    lenient = spec.name in known and leading.catalog.campaign(spec.name).scope.lenient
+    return Scope(columns, (*spec.sent, *(Path(path).name for path in spec.send)), lenient)
 
 
 async def _resolve(
     leading: LeaderContext, submission: Submission, tasks: Path, left: Path
 ) -> Submitted:
     """Write the submission's tasks, unless it is not accepted, and any that are left out."""
-    await _check_command(submission.spec.command, submission.spec.required_outputs)
+    scope = await _scope_of(leading, submission)
+    await _check_command(submission.spec.command, submission.spec.required_outputs, scope)
     if submission.spec.destination:
         destination.check(submission.spec.destination)
     if reading := submission.spec.outputs_of:
@@ -174,8 +199,8 @@ async def _plan_step(
 
 
 async def command(leading: LeaderContext, command: Command, caller: Caller) -> Outcome:
-    if argv := getattr(command, "command", None):
-        await _check_command(argv, [])
+    if isinstance(command, Amend | Redo):
+        await _check_new_command(leading, command)
     if change := isinstance(command, Amend) and command.destination:
         if change.url is not None:
             destination.check_url(change.url)

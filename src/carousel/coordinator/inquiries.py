@@ -44,6 +44,7 @@ def detail(leading: LeaderContext, campaign: Campaign) -> CampaignDetail:
         spec=campaign.spec,
         destination=campaign.destination,
         commands=facts.commands.copy(),
+        sent=facts.sent.copy(),
         revisions=campaign.revisions.copy(),
         redoes=None if parent is None else leading.catalog.campaigns[parent].name,
         active=facts.spans.copy(),

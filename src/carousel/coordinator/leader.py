@@ -12,7 +12,7 @@ from typing import Any, TypeVar, TypeVarTuple
 
 from carousel.config import Site
 from carousel.consensus.interface import Lost, Term
-from carousel.coordinator import batches, lookups, troubles
+from carousel.coordinator import batches, fields, lookups, troubles
 from carousel.coordinator.batches import Batch, Segment
 from carousel.coordinator.checkpoints import Checkpoints
 from carousel.coordinator.ledger import campaigns_in
@@ -359,6 +359,7 @@ def _add_names(catalog: Catalog, sends: list[tuple[Peer, Message]]) -> None:
         names = catalog.campaigns[campaign].tasks.names.take([attempt.task for attempt in its])
         for attempt, name in zip(its, names, strict=True):
             attempt.name = name
+        fields.add(catalog, catalog.campaigns[campaign], its)
     if files:
         paths = catalog.files.names.take([item.file for item in files])
         for item, path in zip(files, paths, strict=True):

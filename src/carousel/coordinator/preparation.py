@@ -56,6 +56,11 @@ def resolve_tasks(
     return len(resolved.unknown), news
 
 
+def field_names(upload: Path) -> tuple[str, ...]:
+    """Name the columns of a selection that are placeholders."""
+    return selection.field_names(tables.upload_columns(upload))
+
+
 def patterns(upload: Path) -> Patterns | None:
     """If the upload is the selection of an open campaign, whose patterns go into the log."""
     if not selection.unpack(next(tables.upload_parts(upload, 1)))[0].open:

@@ -137,6 +137,11 @@ def upload_rows(path: Path) -> int:
     return rows
 
 
+def upload_columns(path: Path) -> list[str]:
+    with _upload(path) as file:
+        return list(file.schema_arrow.names)
+
+
 def upload_weight(path: Path, most_rows: int) -> int:
     """Its rows, or as many ordinary ones as take the same memory. Past `most_rows` it is rough.
 

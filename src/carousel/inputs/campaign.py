@@ -3,7 +3,7 @@
 import datetime as dt
 import os
 import re
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -13,12 +13,14 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from carousel import units
+from carousel.core.catalog.bulk import FIELD
 from carousel.errors import BadInput
 from carousel.inputs import companions, listings, selection, values
 from carousel.inputs.document import Document, Keys
 from carousel.inputs.selection import BytesPerTask, FilesPerTask, Rules
 from carousel.inputs.source import Source, shown
 from carousel.protocol import destination, excuses, shell, template
+from carousel.protocol.braces import Scope
 from carousel.protocol.commands import (
     MAX_INPUTS_PER_TASK,
     CampaignSpec,
@@ -37,7 +39,7 @@ _WITH_UNITS: dict[str, tuple[str, Callable[[str], float]]] = {
     "memory": ("memory_bytes", units.parse_size),
     "scratch": ("scratch_bytes", units.parse_size),
 }
-_SPEC_KEYS = [key for key in CampaignSpec.__struct_fields__ if key != "outputs_of"]
+_SPEC_KEYS = [key for key in CampaignSpec.__struct_fields__ if key not in ("outputs_of", "sent")]
 _TOP_KEYS = (*_SPEC_KEYS, *_WITH_UNITS, "script", "inputs")
 _FILE_READERS = {
     "list": listings.read_plain,
@@ -45,6 +47,7 @@ _FILE_READERS = {
     "dirac": listings.read_dirac,
 }
 _SOURCES = (*_FILE_READERS, "tasks", "datasets", "files", "outputs_of")
+_NO_ROWS = pa.table({"name": pa.array([], pa.string())})
 ANY_FOLDER = "*/"
 # An earlier number is a date without its dashes, or a count of days.
 _EARLIEST_UNIX_TIME = 10**9
@@ -54,6 +57,7 @@ class _Inputs(Strict, frozen=True, kw_only=True):
     datasets: Names | None = None
     files: Names | None = None
     shared: Names | None = None
+    columns: Names | None = None
     list: str | None = None
     rucio: str | None = None
     dirac: str | None = None
@@ -71,7 +75,8 @@ def read(path: Path, pools: Collection[str] | None = None) -> tuple[CampaignSpec
     document.refuse_unknown((), document.data, _TOP_KEYS)
     inputs = _read_inputs(document)
     spec = _read_spec(document)
-    _check_payload(document, spec)
+    chosen = _NO_ROWS if inputs.outputs_of else _select(document, inputs, spec)
+    _check_payload(document, spec, selection.field_names(chosen.column_names))
     for pool in spec.pools:
         if pools is not None and pool not in pools:
             cause = f"unknown pool {shown(pool)}; the site has {', '.join(pools)}"
@@ -84,8 +89,8 @@ def read(path: Path, pools: Collection[str] | None = None) -> tuple[CampaignSpec
             bytes_per_task=inputs.bytes_per_task,
             shared=_shared_by_all(document, inputs),
         )
-        return replace(spec, outputs_of=reading), pa.table({"name": pa.array([], pa.string())})
-    return spec, _select(document, inputs)
+        return replace(spec, outputs_of=reading), chosen
+    return spec, chosen
 
 
 def _shared_by_all(document: Document, inputs: _Inputs) -> list[str]:
@@ -154,7 +159,16 @@ def _read_spec(document: Document) -> CampaignSpec:
             _refuse_variable(document, ("destination", key), value)
         if isinstance(url, str) and "://" not in url:
             table["destination"]["url"] = str(_beside(document, url).resolve())
-    return document.convert((), table, CampaignSpec, written)
+    spec = document.convert((), table, CampaignSpec, written)
+    return replace(spec, send=[_to_send(document, name) for name in spec.send])
+
+
+def _to_send(document: Document, name: str) -> str:
+    path = _beside(document, name)
+    if not (name and os.path.exists(path)):
+        _refuse_variable(document, ("send",), name)
+        raise document.error(("send",), f"there is no file or folder {shown(path)} to send")
+    return os.path.abspath(path)
 
 
 def _read_words(document: Document, table: dict[str, Any]) -> None:
@@ -174,7 +188,7 @@ def _read_words(document: Document, table: dict[str, Any]) -> None:
     for key in ("final_exit_codes", "temporary_exit_codes"):
         if type(table.get(key)) is int:
             table[key] = [table[key]]
-    for key in ("pools", "may_fail", "required_outputs"):
+    for key in ("pools", "may_fail", "required_outputs", "send"):
         if isinstance(table.get(key), str):
             table[key] = [table[key]]
     if isinstance(table.get("command"), list):
@@ -184,10 +198,9 @@ def _read_words(document: Document, table: dict[str, Any]) -> None:
         for key, value in env.items():
             if isinstance(value, str):
                 try:
-                    shell.check_value(value)
+                    env[key] = template.as_setting(value)
                 except BadInput as error:
                     raise document.error(("env", key), str(error)) from error
-                env[key] = shell.literal(value)
 
 
 def _refuse_variable(document: Document, keys: Keys, value: object) -> None:
@@ -206,7 +219,8 @@ def _deadline(text: str) -> float:
     return moment.replace(tzinfo=moment.tzinfo or dt.UTC).timestamp() + whole_day_s
 
 
-def _check_payload(document: Document, spec: CampaignSpec) -> None:
+def _check_payload(document: Document, spec: CampaignSpec, columns: tuple[str, ...]) -> None:
+    scope = Scope(columns, tuple(Path(path).name for path in spec.send))
     runs = "script" if "script" in document.data else "command"
     try:
         excuses.parse(spec.may_fail)
@@ -214,7 +228,7 @@ def _check_payload(document: Document, spec: CampaignSpec) -> None:
         raise document.error(("may_fail",), str(error)) from error
     for key, required in ((runs, []), ("required_outputs", spec.required_outputs)):
         try:
-            template.check(spec.command, required)
+            template.check(spec.command, required, scope)
         except BadInput as error:
             raise document.error((key,), str(error)) from error
     if spec.destination is not None:
@@ -246,7 +260,9 @@ def _read_inputs(document: Document) -> _Inputs:
     for key in needless.get(given[0], ()):
         if key in table:
             raise document.error(("inputs", key), f"{key!r} does not go with {given[0]!r}")
-    for key in ("datasets", "files", "shared"):
+    if "columns" in table and given != ["tasks"]:
+        raise document.error(("inputs", "columns"), "'columns' goes only with 'tasks'")
+    for key in ("datasets", "files", "shared", "columns"):
         if isinstance(table.get(key), str):
             table[key] = [table[key]]
     if isinstance(size := table.get("bytes_per_task"), str):
@@ -271,7 +287,29 @@ def _beside(document: Document, name: str) -> Path:
     return document.path.parent / os.path.expanduser(name)
 
 
-def _select(document: Document, inputs: _Inputs) -> pa.Table:
+def _task_table(
+    document: Document, file: Path, listed: Sequence[str], spec: CampaignSpec
+) -> tuple[Source, pl.DataFrame]:
+    """Keep the columns that the command uses, and those that are `listed` for later ones."""
+    used = template.wanted_columns([*spec.command, *spec.required_outputs])
+    source, rows = selection.read_task_table(file, [*used, *listed])
+    columns = selection.field_names(rows.columns)
+    for name in listed:
+        if name not in columns:
+            raise document.error(("inputs", "columns"), f"{file} has no column {shown(name)}")
+    _check_payload(document, spec, columns)
+    scope = Scope(columns)
+    for name in sorted(template.Template(spec.command, [], scope).columns_in_script):
+        cells = rows.select("line", text=FIELD + name, column=pl.lit(name))
+        source.refuse(
+            cells,
+            ~pl.col("text").str.contains(f"^{template.INERT.pattern}$"),
+            lambda row: template.unfit_for_a_script(row["column"], row["text"]),
+        )
+    return source, rows
+
+
+def _select(document: Document, inputs: _Inputs, spec: CampaignSpec) -> pa.Table:
     key = next(key for key in _SOURCES if getattr(inputs, key) is not None)
     if key in (*_FILE_READERS, "tasks"):
         file = _beside(document, getattr(inputs, key))
@@ -279,7 +317,7 @@ def _select(document: Document, inputs: _Inputs) -> pa.Table:
             _refuse_variable(document, ("inputs", key), getattr(inputs, key))
             raise document.error(("inputs", key), f"there is no file {shown(file)}")
         if key == "tasks":
-            source, rows = selection.read_task_table(file)
+            source, rows = _task_table(document, file, inputs.columns or (), spec)
         else:
             source, rows = _FILE_READERS[key](file)
         if not rows.height:

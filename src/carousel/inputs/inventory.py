@@ -70,6 +70,7 @@ COLUMNS = Columns(
         "second_position",
         "second_order",
     ),
+    unchecked=("dataset",),
 )
 
 

@@ -10,6 +10,7 @@ import polars as pl
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from carousel.core.catalog.bulk import FIELD
 from carousel.core.catalog.records import Patterns
 from carousel.errors import BadInput
 from carousel.inputs import companions, grouping, matching, other_cells, values
@@ -102,6 +103,7 @@ class _Draft:
         self._fixed = _shared_ids(rules, inventory)
         self._companions: Companions | None = None
         self._left_out: list[pl.DataFrame] = []
+        self._fields: list[pl.Series] = []  # the columns that are placeholders
 
     def from_files(self, ids: Ids, missing: pl.DataFrame) -> None:
         rules, breaks = self._rules, None
@@ -149,6 +151,7 @@ class _Draft:
         self._leave_out(rows.filter(beside).with_columns(name=self._names(ids[beside])), known=True)
         heads, self._offsets, self._ids = grouping.by_table(self._source, rows, whole, self._fixed)
         self.names = rows["task"].gather(heads)
+        self._fields = [rows[x].gather(heads) for x in rows.columns if x.startswith(FIELD)]
 
     def tasks(self) -> pa.Table:
         offsets, ids, fixed, count = self._offsets, self._ids, self._fixed, len(self.names)
@@ -161,7 +164,10 @@ class _Draft:
             ids = np.insert(ids, np.repeat(offsets[1:], len(fixed)), np.tile(fixed, count))
             offsets = offsets + np.arange(len(offsets)) * len(fixed)
         names = self.names.to_arrow().cast(pa.large_string())
-        return pa.table([names, pa.LargeListArray.from_arrays(offsets, ids)], schema=TASKS_SCHEMA)
+        table = pa.table([names, pa.LargeListArray.from_arrays(offsets, ids)], schema=TASKS_SCHEMA)
+        for cells in self._fields:
+            table = table.append_column(cells.name, cells.to_arrow().cast(pa.large_string()))
+        return table
 
     def unknown(self) -> pa.Table:
         rows = pl.concat(self._left_out).filter(~pl.col("known"))

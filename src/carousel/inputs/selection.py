@@ -4,6 +4,8 @@ It is one table, so that it can be uploaded as Parquet. Its rules travel in the 
 """
 
 import re
+from collections.abc import Sequence
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -11,14 +13,17 @@ import msgspec
 import polars as pl
 import pyarrow as pa
 
+from carousel.core.catalog.bulk import FIELD
 from carousel.core.catalog.records import Patterns
 from carousel.errors import BadInput, VersionMismatch
 from carousel.inputs import other_cells, values
 from carousel.inputs.source import Source, shown
-from carousel.inputs.tables import FILE_NAMES, OTHER, Columns, read_table
+from carousel.inputs.tables import FILE_NAMES, OTHER, Columns, plain, read_table
+from carousel.protocol.braces import Scope
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK, Strict
 
 VERSION = 1
+MAX_FIELDS = 10  # columns that are placeholders
 _OPTIONAL = {"scope", "size", "adler32"}
 _VERSION_KEY, _RULES_KEY = b"carousel.selection.version", b"carousel.selection"
 
@@ -48,7 +53,7 @@ class Rules(Strict, frozen=True, kw_only=True):
 
 def pack(rules: Rules, rows: pl.DataFrame) -> pa.Table:
     """`rows` has `name` and `line`, and may have a `scope`, `size` and `adler32`. A task table has
-    `task`, and may have `other_cells`.
+    `task`, and may have `other_cells`, and columns named FIELD + a placeholder.
     """
     table = rows.to_arrow(compat_level=pl.CompatLevel.oldest())
     metadata = {_VERSION_KEY: str(VERSION).encode(), _RULES_KEY: msgspec.json.encode(rules)}
@@ -77,6 +82,8 @@ def unpack(selection: pa.Table) -> tuple[Rules, Source, pl.DataFrame]:
     names = selection.column_names
     others = {it.name for it in selection.schema if it.type == other_cells.TYPE}
     others &= other_cells.COLUMNS.keys()
+    fields = [FIELD + name for name in field_names(names)]
+    others |= set(fields if rules.kind == "tasks" else ())
     if not needed <= set(names) <= needed | _OPTIONAL | others or len(set(names)) < len(names):
         raise BadInput(f"the selection must have the columns {', '.join(sorted(needed))}")
     source, rows = Source(rules.source, rules.unit), pl.DataFrame(selection)
@@ -85,6 +92,7 @@ def unpack(selection: pa.Table) -> tuple[Rules, Source, pl.DataFrame]:
     rows = rows.with_columns(values.text(source, rows, "name", values.MAX_FILE_NAME_BYTES))
     if "task" in names and (not rows.schema["task"].is_integer() or rows["task"].has_nulls()):
         rows = rows.with_columns(values.text(source, rows, "task", values.MAX_LABEL_BYTES))
+    rows = rows.with_columns(values.text(source, rows, x, values.MAX_LABEL_BYTES) for x in fields)
     if "scope" in names:
         rows = rows.with_columns(values.text(source, rows, "scope", values.MAX_LABEL_BYTES))
     if "size" in names:
@@ -92,6 +100,20 @@ def unpack(selection: pa.Table) -> tuple[Rules, Source, pl.DataFrame]:
     if "adler32" in names:
         rows = rows.with_columns(values.adler32(source, rows))
     return rules, source, rows
+
+
+def field_names(columns: Sequence[str]) -> tuple[str, ...]:
+    """Give the placeholders that a selection with these columns has."""
+    names = tuple(column.removeprefix(FIELD) for column in columns if column.startswith(FIELD))
+    if len(names) > MAX_FIELDS:
+        raise BadInput(f"at most {MAX_FIELDS} columns of a task table can be placeholders")
+    built_in = Scope(columns=("dataset",))
+    for name in names:
+        if not name.isidentifier() or name in built_in.names or built_in.is_path(name):
+            raise BadInput(
+                f"the column {shown(name)} cannot be a placeholder: give it another name"
+            )
+    return names
 
 
 def patterns_of(selection: pa.Table) -> Patterns | None:
@@ -104,15 +126,25 @@ def patterns_of(selection: pa.Table) -> Patterns | None:
     return Patterns(of, names, rules.files_per_task, rules.bytes_per_task, rules.shared)
 
 
-def read_task_table(path: Path) -> tuple[Source, pl.DataFrame]:
-    """A row for each task and input, with the texts in the other columns."""
-    source, cells = read_table(path, TASK_COLUMNS)
+def read_task_table(path: Path, wanted: Sequence[str] = ()) -> tuple[Source, pl.DataFrame]:
+    """A row for each task and input, with those `wanted` columns that the table has as fields, and
+    the texts in the other columns.
+    """
+    keys = {f"{{{name}}}": name for name in wanted}
+    headings = {**TASK_COLUMNS.headings, **{key: (plain(name),) for key, name in keys.items()}}
+    columns = replace(TASK_COLUMNS, headings=headings, cut_short=list(keys), unchecked=list(keys))
+    source, cells = read_table(path, columns)
     task = cells["task"]
     if not task.dtype.is_integer() or task.has_nulls():
         task = values.text(source, cells, "task", values.MAX_LABEL_BYTES)
         _refuse_lookalikes(source, cells.select("line", task=task))
     name = values.text(source, cells, "file", values.MAX_FILE_NAME_BYTES)
     rows = cells.select("line", name=name, task=task)
+    rows = rows.with_columns(
+        _field(source, cells.with_columns(task=task), key).alias(FIELD + name)
+        for key, name in keys.items()
+        if key in cells.columns
+    )
     others = [
         texts
         for column in cells.columns
@@ -121,6 +153,28 @@ def read_task_table(path: Path) -> tuple[Source, pl.DataFrame]:
         is not None
     ]
     return source, other_cells.attach(rows, pl.concat(others)) if others else rows
+
+
+def _field(source: Source, cells: pl.DataFrame, key: str) -> pl.Series:
+    """Give each row its task's one value. Some rows of a task may leave the cell empty."""
+    kind = cells.schema[key]
+    if kind.is_numeric() or kind.is_temporal() or kind == pl.Boolean:
+        cells = cells.with_columns(pl.col(key).cast(pl.String))
+    text = values.text(source, cells, key, values.MAX_LABEL_BYTES, optional=True)
+    rows = cells.select("line", "task", text=text.replace("", None))
+    rows = rows.with_columns(first=pl.col("text").drop_nulls().first().over("task"))
+    source.refuse(
+        rows, pl.col("first").is_null(), lambda row: f"task {shown(row['task'])} has no {key}"
+    )
+    source.refuse(
+        rows,
+        pl.col("text") != pl.col("first"),
+        lambda row: (
+            f"task {shown(row['task'])} has both {shown(row['first'])} and {shown(row['text'])} "
+            f"for {key}"
+        ),
+    )
+    return rows["first"]
 
 
 def _refuse_lookalikes(source: Source, rows: pl.DataFrame) -> None:

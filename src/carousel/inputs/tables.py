@@ -48,6 +48,7 @@ class Columns:
     required: Sequence[str]
     keep_others: bool = False  # each under its heading, after OTHER
     cut_short: Sequence[str] = ()  # those in which nothing else would show that a cell was cut
+    unchecked: Sequence[str] = ()  # of those, the ones in which any text would pass later checks
 
     def chosen(self, cells: Sequence[str]) -> dict[str, int]:
         found = self.find(cells)
@@ -55,30 +56,30 @@ class Columns:
         return found | {f"{OTHER}{p + 1} ({shown(cells[p])})": p for p in others * self.keep_others}
 
     def find(self, cells: Sequence[str]) -> dict[str, int]:
-        plain = [_plain(cell) for cell in cells]
+        bare = [plain(cell) for cell in cells]
         found = {
-            column: [plain.index(heading) for heading in headings if heading in plain]
+            column: [bare.index(heading) for heading in headings if heading in bare]
             for column, headings in self.headings.items()
         }
         return {column: places[0] for column, places in found.items() if places}
 
     def fault(self, cells: Sequence[str]) -> str | None:
         """Why these cells will not do as the header."""
-        found, plain = self.find(cells), [_plain(cell) for cell in cells]
+        found, bare = self.find(cells), [plain(cell) for cell in cells]
         if missing := [column for column in self.required if column not in found]:
             return (
                 f"the header has no column {shown(missing[0])}; it needs "
                 f"{', '.join(self.required)}, and has {shown(', '.join(cells))}"
             )
         for column, place in found.items():
-            if plain.count(plain[place]) > 1:
+            if bare.count(bare[place]) > 1:
                 return f"two columns are called {shown(cells[place])}"
-            rivals = [cell for cell in cells if _plain(cell) in self.headings[column]]
-            if len(rivals) > 1 and plain[place] != _plain(column):
+            rivals = [cell for cell in cells if plain(cell) in self.headings[column]]
+            if len(rivals) > 1 and bare[place] != plain(column):
                 return f"{shown(rivals[0])} or {shown(rivals[1])}? Call the right one {column!r}"
         # Other columns are ignored, but a misspelt one would lose its checksums without a word.
-        absent = {_plain(column): column for column in self.headings if column not in found}
-        for place, cell in enumerate(plain):
+        absent = {plain(column): column for column in self.headings if column not in found}
+        for place, cell in enumerate(bare):
             close = difflib.get_close_matches(cell, absent, n=1, cutoff=0.85)
             if close and place not in found.values():
                 return f"unknown column {shown(cells[place])}; did you mean {absent[close[0]]!r}?"
@@ -112,7 +113,8 @@ def read_lines(path: Path) -> tuple[Source, pl.DataFrame]:
     return source, frame
 
 
-def _plain(heading: str) -> str:
+def plain(heading: str) -> str:
+    """Reduce a heading to what counts in it: its letters and digits, in lower case."""
     return re.sub(r"[\W_]", "", heading.lower())
 
 
@@ -191,7 +193,8 @@ def _read_delimited(path: Path, source: Source, columns: Columns) -> pl.DataFram
     frame = _without_headers(source, frame, header, [places[name] for name in columns.required])
     for column in columns.cut_short:
         if places.get(column) == len(header) - 1:
-            _refuse_cut_end(path, source, frame.select("line", cell=str(places[column])), column)
+            cells = frame.select("line", cell=str(places[column]))
+            _refuse_cut_end(path, source, cells, column, column in columns.unchecked)
     remark = pl.col("0").str.starts_with("#").fill_null(False)
     frame = frame.filter(~(remark & pl.all_horizontal(pl.exclude("0", "line").is_null())))
     source.refuse(
@@ -209,20 +212,22 @@ def _without_headers(
     """Joining files with `cat` repeats the header, and any byte-order mark with it."""
     again = pl.all_horizontal(pl.col(str(p)).eq_missing(header[p].strip()) for p in required)
     for *cells, line in frame.filter(again).iter_rows():
-        if [_plain(cell or "") for cell in cells] != list(map(_plain, header)):
+        if [plain(cell or "") for cell in cells] != list(map(plain, header)):
             raise source.error(line, "this header has other columns than the first: split the file")
     return frame.filter(~again)
 
 
-def _refuse_cut_end(path: Path, source: Source, cells: pl.DataFrame, column: str) -> None:
-    """Many whole files lack a last line end, so the last cell must be in doubt as well. A cut
-    dataset would show nowhere later, so it is in doubt unless an earlier row has it too.
+def _refuse_cut_end(
+    path: Path, source: Source, cells: pl.DataFrame, column: str, unchecked: bool
+) -> None:
+    """Many whole files lack a last line end, so the last cell must be in doubt as well. One that is
+    `unchecked` later is in doubt unless an earlier row has it too.
     """
     last = cells["cell"].last() if cells.height > 1 else None
     if not isinstance(last, str):
         return
     longer = cells["cell"].filter(cells["cell"].str.len_chars() > len(last))
-    unseen = column == "dataset" and (cells["cell"] == last).sum() == 1
+    unseen = unchecked and (cells["cell"] == last).sum() == 1
     if not (unseen or (len(longer) if last.isdigit() else longer.str.starts_with(last).any())):
         return
     with path.open("rb") as file:  # one that is compressed has a check of its own

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from carousel.protocol.commands import CampaignSpec, Destination, Outcome, Strict
+from carousel.protocol.commands import CampaignSpec, Destination, Outcome, Sent, Strict
 from carousel.protocol.people import TaskLog
 from carousel.protocol.status import View
 from carousel.protocol.storage import OutputKey
@@ -79,6 +79,7 @@ class CampaignDetail(View, kw_only=True):
     active: list[tuple[float, float | None]]  # the spans in which it held claims
     active_sequences: list[int]  # the log entries that opened and closed them, in turn
     history: list[Moment]
+    sent: dict[int, dict[str, Sent]] = {}  # by revision, for those that have sent files
     destination: Destination | None = None  # now; `spec` has the one that was submitted
 
 

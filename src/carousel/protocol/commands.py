@@ -62,12 +62,21 @@ SUPPLIER_SUFFIX = ".shared"  # after a step's name: the campaign that stages its
 SUPPLY = ["cp", "{input}", "{output}/copy"]  # that campaign's command
 
 
+class Sent(Strict, frozen=True, kw_only=True):
+    """A file or folder that the coordinators keep for a campaign, packed by `parcels.pack`."""
+
+    sha256: Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
+    size: Count
+
+
 class CampaignSpec(Strict, frozen=True, kw_only=True):
     """All of a campaign but its tasks."""
 
     name: Name
     command: Argv
     env: dict[str, str] = {}
+    send: list[str] = []  # paths on the client's disk, which the client uploads and moves to `sent`
+    sent: dict[str, Sent] = {}  # by the name under `{sent}`
     required_outputs: list[str] = []
     allow_empty_output: bool = False
     keep_logs: bool = False  # of tasks that succeed, each as a file of its output
@@ -105,6 +114,8 @@ class SettingsChange(Strict, frozen=True, kw_only=True):
     memory_bytes: Count | None = None
     scratch_bytes: Count | None = None
     env: dict[str, str | None] = {}  # the other variables stay, and None removes one
+    send: list[str] = []
+    sent: dict[str, Sent | None] = {}  # likewise
     pools: list[str] | None = None
     retries: Retries | None = None
     intermediate: bool | None = None

@@ -1,26 +1,22 @@
 """A campaign's command, and how a task's names and paths are put into it. No I/O."""
 
-import difflib
 import re
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path, PurePosixPath
 from urllib.parse import quote
 
 from carousel.errors import BadInput
 from carousel.protocol import shell
+from carousel.protocol.braces import NUMBERED, Scope
 
-NAMES = ("input_name", "input_stem", "task", "campaign", "attempt")
-PATHS = ("input", "inputs", "inputs_file", "output")
 NAME_LIMIT_BYTES = 255  # of one component of a path
 MOST_FOLDERS_DEEP = 500  # of a file in an output, so that any program can make its folders
-SPELLING_CUTOFF = 0.75  # `{inptu}` is a slip; awk's `{print}` is not
+NO_COLUMNS = Scope()
 
-# `${x}` belongs to a shell, and `{{x}}` stands for a literal `{x}`.
-_BRACES = re.compile(r"(?<!\$)(?:\{\{(?P<escaped>\w+)\}\}|\{(?P<key>\w+)\})")
-_NUMBERED = re.compile(r"input(\d{1,4})", re.ASCII)
 _SCRIPT = re.compile(r"""[\s;&|<>()$`'"]""")
-_INERT = re.compile(r"[\w./+,:@%=\x80-\U0010ffff-]*")
+_SENT_NAME = re.compile(r"(?<![${])\{sent\}/([\w.+-]*\w)")
+INERT = re.compile(r"[\w./+,:@%=\x80-\U0010ffff-]*")
 
 
 class UnfitFolder(Exception):
@@ -38,6 +34,11 @@ class Values:
     inputs: Sequence[Path]
     inputs_file: Path
     output: Path
+    fields: Mapping[str, str] = field(default_factory=dict)  # as in `Attempt`
+
+    @property
+    def sent(self) -> Path:
+        return self.output.with_name("sent")
 
 
 @dataclass(frozen=True, slots=True)
@@ -52,11 +53,14 @@ class Invocation:
 class Template:
     """Raises BadInput for a command that no task could run."""
 
-    def __init__(self, command: Sequence[str], required_outputs: Sequence[str]) -> None:
+    def __init__(
+        self, command: Sequence[str], required_outputs: Sequence[str], scope: Scope = NO_COLUMNS
+    ) -> None:
+        self._scope = scope
         self._is_script = shell.SCRIPT in command[:1]
         self._words = list(command[self._is_script :])
         for place, word in enumerate((*self._words, *required_outputs)):
-            _check_word(word, is_script=self._is_script and not place)
+            self._check_word(word, is_script=self._is_script and not place)
         redirects: dict[str, str] = {}
         while len(self._words) > 2 and self._words[-2] in {"<", ">"} - redirects.keys():
             target = self._words.pop()
@@ -68,12 +72,14 @@ class Template:
         self._stdin = redirects.get("<")
         if self._stdin == "{inputs}":
             raise BadInput('"<" takes one file, such as {input}')
-        self._stdout = _output_name(redirects[">"]) if ">" in redirects else None
-        self._required = [_output_name(name) for name in required_outputs]
+        self._stdout = self._output_name(redirects[">"]) if ">" in redirects else None
+        self._required = [self._output_name(name) for name in required_outputs]
         # Whatever reads such a word, `sh -c` or `python -c`, would run a name as code.
         code = [word for word in self._words if self._is_script or _SCRIPT.search(word)]
-        in_script = {key for word in code for key in _keys(word)}
-        self._scripted, self._paths_in_script = bool(in_script), bool(in_script - {*NAMES})
+        in_script = {key for word in code for key in scope.keys(word)}
+        self.columns_in_script = in_script & {*scope.columns}
+        self._scripted = bool(in_script - self.columns_in_script)
+        self._paths_in_script = any(map(scope.is_path, in_script))
 
     def check_syntax(self) -> None:
         """For a new command. One that was accepted earlier runs as it is."""
@@ -82,6 +88,8 @@ class Template:
             shell.check_value(target)
         for name in filter(None, (self._stdout, *self._required)):
             check_depth(name)
+        for word in (*self._words, self._stdin or ""):
+            self._check_sent(word)
 
     def file_name(self, path: str) -> str:
         """What to call an input on the worker's disk."""
@@ -90,12 +98,15 @@ class Template:
 
     def fill(self, values: Values) -> Invocation:
         """Raises UnfitFolder rather than put a path where a script would take it apart."""
-        if self._paths_in_script and not _INERT.fullmatch(folder := str(values.output.parent)):
+        if self._paths_in_script and not INERT.fullmatch(folder := str(values.output.parent)):
             raise UnfitFolder(
                 f"the command has a path inside a script, where {folder!r} would not stay one word."
                 " Give this worker a --scratch with no space or punctuation in its path, or have"
                 ' the script use "$CAROUSEL_INPUT" and "$CAROUSEL_OUTPUT"'
             )
+        for column in self.columns_in_script:
+            if not INERT.fullmatch(values.fields[column]):
+                raise BadInput(unfit_for_a_script(column, values.fields[column]))
         argv: list[str] = []
         for word in () if self._is_script else self._words:
             if word == "{inputs}":
@@ -103,13 +114,14 @@ class Template:
                 continue
             filled = self._fill(shell.literal(word), values)
             # A name that begins a word must not be read as an option or a response file.
-            disguised = word.startswith("{") and filled.startswith(("-", "@"))
+            named = word.startswith(tuple(f"{{{name}}}" for name in self._scope.names))
+            disguised = named and filled.startswith(("-", "@"))
             argv.append(f"./{filled}" if disguised else filled)
         return Invocation(
             argv,
             None if self._stdin is None else self._fill(self._stdin, values),
-            None if self._stdout is None else self._fill(self._stdout, values),
-            [self._fill(name, values) for name in self._required],
+            None if self._stdout is None else self._fill_name(self._stdout, values),
+            [self._fill_name(name, values) for name in self._required],
             # A file from Windows has CR at each line's end, which Bash would take for text.
             self._fill(self._words[0].replace("\r\n", "\n"), values) if self._is_script else None,
         )
@@ -123,15 +135,14 @@ class Template:
         return name.replace("/", "%2F").replace("\0", "%00")
 
     def _fill(self, word: str, values: Values) -> str:
-        def replace(match: re.Match[str]) -> str:
-            if escaped := match["escaped"]:
-                return f"{{{escaped}}}" if _known(escaped) or _meant(escaped) else match[0]
-            return self._value(match["key"], values) if _known(match["key"]) else match[0]
+        return self._scope.fill(word, lambda key: self._value(key, values))
 
-        return _BRACES.sub(replace, word)
+    def _fill_name(self, name: str, values: Values) -> str:
+        """A column's text goes in as it is, so it could lead out of the output folder."""
+        return _inside_output(filled := self._fill(name, values), filled)
 
     def _value(self, key: str, values: Values) -> str:
-        if numbered := _NUMBERED.fullmatch("input0" if key == "input" else key):
+        if numbered := NUMBERED.fullmatch("input0" if key == "input" else key):
             if int(numbered[1]) >= len(values.inputs):
                 raise BadInput(f"the task has too few inputs for {{{key}}}")
             return str(values.inputs[int(numbered[1])])
@@ -141,12 +152,81 @@ class Template:
             return self._plain(PurePosixPath(values.input_name).name)
         if key == "input_stem":
             return self._plain(PurePosixPath(values.input_name).stem)
+        if key == "dataset" and key in self._scope.names:
+            if not values.fields.get(key):
+                raise BadInput(f"{values.input_name!r} has no dataset in the inventory")
+            return self._plain(values.fields[key])
+        if key in self._scope.columns:
+            return values.fields[key]
         text = str(getattr(values, key))
-        return self._plain(text) if key in NAMES else text
+        return self._plain(text) if key in self._scope.names else text
+
+    def _check_word(self, word: str, is_script: bool) -> None:
+        if "\0" in word:
+            raise BadInput(f"{word!r} holds a NUL character")
+        if word != "{inputs}" and not is_script and "inputs" in self._scope.keys(word):
+            raise BadInput(f"{word!r}: {{inputs}} must be a word of its own, except in a `script`")
+        for key in self._scope.keys(word, "unknown")[:1]:
+            line = next(line for line in word.split("\n") if f"{{{key}}}" in line)
+            raise BadInput(
+                f"{line[:200]!r}: there is no placeholder {{{key}}}. {self._advice(key)},"
+                f" or write {{{{{key}}}}} for the text itself"
+            )
+
+    def _advice(self, key: str) -> str:
+        scope = self._scope
+        if meant := key != "input_dir" and scope.meant(key):
+            return f"Write {{{meant[0]}}}"
+        known = ", ".join(f"{{{name}}}" for name in scope.paths + scope.names + scope.columns)
+        return f"Use one of {known}, or a task table's column that was kept at submission"
+
+    def _check_sent(self, word: str) -> None:
+        sent = self._scope.sent
+        if "sent" in self._scope.keys(word):
+            if not sent:
+                raise BadInput("the command has {sent}, but no file is sent: list them in `send`")
+            for name in _SENT_NAME.findall(word):
+                if not any(its.startswith(name) for its in sent):
+                    raise BadInput(f"{{sent}}/{name} is not among those sent: {', '.join(sent)}")
+
+    def _output_name(self, word: str) -> str:
+        name = word.removeprefix("{output}/")
+        return _inside_output(
+            "" if any(map(self._scope.is_path, self._scope.keys(name))) else name, word
+        )
 
 
-def check(command: Sequence[str], required_outputs: Sequence[str]) -> None:
-    Template(command, required_outputs).check_syntax()
+def check(
+    command: Sequence[str], required_outputs: Sequence[str], scope: Scope = NO_COLUMNS
+) -> None:
+    Template(command, required_outputs, scope).check_syntax()
+
+
+def wanted_columns(words: Sequence[str]) -> list[str]:
+    """List the keys in these words that a task table's columns could give a meaning."""
+    wanted = (key for word in words for key in NO_COLUMNS.keys(word, "unknown"))
+    dataset = ["dataset"] * any("dataset" in NO_COLUMNS.keys(word) for word in words)
+    return list(dict.fromkeys([*filter(str.isidentifier, wanted), *dataset]))
+
+
+def as_setting(value: str) -> str:
+    """Give the text that a variable of `env` stands for. It takes no placeholder."""
+    shell.check_value(value)
+    for key in NO_COLUMNS.keys(value)[:1]:
+        raise BadInput(
+            f"`env` takes no placeholder: give {{{key}}} in the command, or write {{{{{key}}}}}"
+            " for the text itself"
+        )
+    for key in NO_COLUMNS.names + NO_COLUMNS.paths:
+        value = value.replace(f"{{{{{key}}}}}", f"{{{key}}}")
+    return shell.literal(value)
+
+
+def unfit_for_a_script(column: str, text: str) -> str:
+    return (
+        f"the column {column!r} has {text!r}, which a script would not take as one word. List the"
+        f' column in `inputs.columns`, and have the script use "$CAROUSEL_COLUMN_{column}"'
+    )
 
 
 def check_depth(name: str) -> None:
@@ -154,37 +234,11 @@ def check_depth(name: str) -> None:
         raise BadInput(f"{name[:60]!r}... is more than {MOST_FOLDERS_DEEP} folders deep")
 
 
-def _known(key: str) -> bool:
-    return key in NAMES or key in PATHS or bool(_NUMBERED.fullmatch(key))
-
-
-def _meant(key: str) -> list[str]:
-    return difflib.get_close_matches(key.lower(), NAMES + PATHS, 1, SPELLING_CUTOFF)
-
-
-def _keys(word: str) -> set[str]:
-    return {match["key"] for match in _BRACES.finditer(word) if _known(match["key"] or "")}
-
-
-def _check_word(word: str, is_script: bool) -> None:
-    if "\0" in word:
-        raise BadInput(f"{word!r} holds a NUL character")
-    if word != "{inputs}" and not is_script and "inputs" in _keys(word):
-        raise BadInput(f"{word!r}: {{inputs}} must be a word of its own, except in a `script`")
-    for match in _BRACES.finditer(word):
-        key = match["key"]
-        if key and not _known(key) and (meant := _meant(key)):
-            raise BadInput(
-                f"{word!r}: there is no placeholder {{{key}}}. Write {{{meant[0]}}},"
-                f" or {{{{{key}}}}} for the text itself"
-            )
-
-
-def _output_name(word: str) -> str:
-    path = PurePosixPath(word.removeprefix("{output}/"))
-    if path.is_absolute() or not path.parts or ".." in path.parts or _keys(str(path)) - {*NAMES}:
+def _inside_output(name: str, written: str) -> str:
+    path = PurePosixPath(name)
+    if path.is_absolute() or not path.parts or ".." in path.parts:
         raise BadInput(
-            f"{word!r} is not a file inside the output folder: write a name such as"
+            f"{written!r} is not a file inside the output folder: write a name such as"
             ' "result.txt" or "{input_name}.gz"'
         )
     return str(path)

@@ -5,6 +5,8 @@ from typing import Annotated, Literal
 import msgspec
 
 from carousel.protocol.base import Message, Row
+from carousel.protocol.braces import Scope
+from carousel.protocol.commands import Sent
 
 MAX_PAYLOAD_CHARACTERS = 6 * 2**20  # Linux starts no program with more
 # These go into the log as they come, where one that no column can hold would stay for good.
@@ -38,6 +40,8 @@ class Payload(Message):
     keep_logs: bool = False
     may_fail: list[str] = []
     unfit: str = ""  # why no attempt can start
+    scope: Scope = Scope()
+    sent: dict[str, Sent] = {}
 
     def sendable(self) -> "Payload":
         """An earlier release stored settings of any size, even more than a frame holds."""
@@ -86,6 +90,8 @@ class Attempt(Row):
     name: str = ""  # the task's name; the core leaves it to the coordinator
     resources: Resources | None = None  # these two override the Payload's
     time_limit_s: float | None = None
+    # The task's cells of its table, and its `dataset` if that is used. The coordinator adds them.
+    fields: dict[str, str] | None = None
 
 
 class Assign(Message):

@@ -35,7 +35,7 @@ def collect(folder: Path, required: list[str], log_tail: str) -> dict[str, int]:
 
 def empty_output(attempt_folder: Path, ours: Collection[Path], log_tail: str) -> NoResult:
     """The failure of a command that left nothing. It names what the command wrote instead."""
-    found = _files_under(attempt_folder)
+    found = files_under(attempt_folder)
     theirs = (str(path.relative_to(attempt_folder)) for path in found if path not in ours)
     names = ", ".join(map(repr, sorted(islice(theirs, NAMED_AT_MOST)))) or "no file"
     advice = (
@@ -46,7 +46,7 @@ def empty_output(attempt_folder: Path, ours: Collection[Path], log_tail: str) ->
     return NoResult("failed", "empty output", f"{log_tail}\n{advice}".lstrip("\n"))
 
 
-def _files_under(folder: Path) -> Iterator[Path]:
+def files_under(folder: Path) -> Iterator[Path]:
     """`os.walk` would recurse for each level."""
     pending = [folder]
     while pending:

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from carousel import streams
+from carousel.config import Site
 from carousel.errors import BadInput
 from carousel.net.process_pool import ProcessPool
 from carousel.protocol import shell
@@ -28,6 +29,7 @@ from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
 from carousel.worker.live_log import LiveLog
 from carousel.worker.machine import using_scratch
 from carousel.worker.processes import Order, Processes
+from carousel.worker.sent import SentFiles
 from carousel.worker.sharing import SharedFetches
 from carousel.worker.spares import Spares
 
@@ -48,7 +50,7 @@ class _Cached(NamedTuple):
 
 
 class CommandRunner:
-    """An attempt's folder holds `in/N/NAME`, `inputs.json`, `work` (its start) and `out`."""
+    """An attempt's folder has `in/N/NAME`, `inputs.json`, `sent`, `work` (its start) and `out`."""
 
     def __init__(
         self,
@@ -58,6 +60,7 @@ class CommandRunner:
         environment: Mapping[str, str],
         slot_cores: int = 1,
         pool: ProcessPool | None = None,
+        site: Site | None = None,  # whose coordinators have the sent files
     ) -> None:
         self._pool, self._offload = pool, pool.run if pool else in_thread
         self._flush = partial(pool.run, flushes=True) if pool else in_thread
@@ -69,6 +72,7 @@ class CommandRunner:
         self._cache = Cache[_Cached](cache_bytes, lambda old: old.path.unlink(missing_ok=True))
         self._cache_names = (self._root / f"cached-{n}" for n in itertools.count())
         self._processes = Processes(self._root, cluster_id)
+        self._sent = site and SentFiles(site, self._root, self._offload)
         self._spares = Spares(self._discard)
         self._fetches = SharedFetches(self._copy)
         self._discarded: list[Path] = []
@@ -146,7 +150,7 @@ class CommandRunner:
         if job.payload.unfit:
             raise BadInput(job.payload.unfit)
         folder, inputs = self._folder(job), job.attempt.inputs
-        template = Template(job.payload.command, job.payload.required_outputs)
+        template = Template(job.payload.command, job.payload.required_outputs, job.payload.scope)
         values = Values(
             campaign=job.payload.name,
             task=job.attempt.name,
@@ -158,11 +162,14 @@ class CommandRunner:
             ],
             inputs_file=folder / "inputs.json",
             output=folder / "out",
+            fields=job.attempt.fields or {},
         )
         call = template.fill(values)
         spare = self._spares.take(inputs[0].size)
         with self._discarding_on_failure(spare):
             await self._offload(partial(lay_out, folder, inputs, values, spare))
+        if job.payload.sent and self._sent:
+            await self._sent.lay_out(job.payload.sent, values.sent)
         await fetch_each(
             job, lambda place: self._fetch(inputs[place], values.inputs[place], storage)
         )
@@ -228,6 +235,8 @@ class CommandRunner:
             "CAROUSEL_INPUT": str(values.inputs[0]),
             "CAROUSEL_INPUTS_FILE": str(values.inputs_file),
             "CAROUSEL_OUTPUT": str(values.output),
+            **{f"CAROUSEL_COLUMN_{x}": values.fields[x] for x in job.payload.scope.columns},
+            **({"CAROUSEL_SENT": str(values.sent)} if job.payload.sent else {}),
         }
         inherited = self._environment | self._threads(job) | {"PWD": work, "TMPDIR": work}
         argv = call.argv

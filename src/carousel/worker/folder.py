@@ -1,17 +1,19 @@
 """The work on an attempt's folder. It all blocks, and runs outside the worker's own process."""
 
 import contextlib
+import hashlib
 import os
 from pathlib import Path
 
 import msgspec
 
 from carousel import streams
+from carousel.protocol import parcels
 from carousel.protocol.template import Values
 from carousel.protocol.worker import Input
 from carousel.storage.client import Survey, survey
 from carousel.worker import writeback
-from carousel.worker.collect import collect, empty_output
+from carousel.worker.collect import collect, empty_output, files_under
 from carousel.worker.removal import remove_tree
 from carousel.worker.spares import set_aside
 
@@ -37,6 +39,17 @@ def lay_out(folder: Path, inputs: list[Input], values: Values, spare: Path | Non
     values.inputs_file.write_bytes(msgspec.json.encode(listing))
 
 
+def unpack_if_sound(path: Path, sha256: str, target: Path) -> bool:
+    """Unpack the parcel at `path`, unless it is gone or has another checksum."""
+    try:
+        parcel = path.read_bytes()
+    except OSError:
+        return False
+    if sound := hashlib.sha256(parcel).hexdigest() == sha256:
+        parcels.unpack(parcel, target)
+    return sound
+
+
 def copy_and_sum(source: Path, path: Path) -> tuple[int, int]:
     """The size and the Adler-32 of the copy."""
     streams.copy_over(source, path)
@@ -56,8 +69,10 @@ def clear_up(folder: Path, values: Values, expected: Expected, log_tail: str) ->
     """Leaves only the output. Returns its files in order, and the size of the file that is now
     in `spare_of(folder)`, if there is one. Raises NoResult.
     """
-    for path in values.inputs:
+    for path in (*values.inputs, *files_under(values.sent)):
         writeback.check(path)
+    if os.path.lexists(values.sent):
+        remove_tree(values.sent)
     sizes = collect(values.output, expected.required, log_tail)
     for name in sizes:
         writeback.flush(values.output / name)

@@ -52,7 +52,13 @@ async def run(site: Site, settings: Settings) -> None:
         stack.push_async_callback(pool.close)
         slot_cores = max(offer.resources.cores // offer.slots, 1)
         runner = CommandRunner(
-            site.cluster.id, settings.scratch, settings.cache_bytes, environment, slot_cores, pool
+            site.cluster.id,
+            settings.scratch,
+            settings.cache_bytes,
+            environment,
+            slot_cores,
+            pool,
+            site,
         )
         stack.push_async_callback(runner.close)
         await runner.prepare(

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from carousel.core.campaigns import settings
 from carousel.core.campaigns.signer import Signature, Signer
@@ -132,7 +133,7 @@ class Intake:
         self, record: r.Declared, tasks: TaskBatch, signature: Signature | None
     ) -> Campaign:
         context, campaigns = self._context, self._context.catalog.campaigns
-        record.at = context.now
+        record.at, record.strict_braces = context.now, True
         if record.parent is None:
             record.needs_output = not record.spec.allow_empty_output
         else:
@@ -212,7 +213,10 @@ class Intake:
         )
         if known.spec != record.spec or not same_tasks:
             what = "settings" if same_tasks else "tasks"
-            raise Conflict(f"a campaign named {name!r} exists with other {what}: use a new name")
+            advice = "use a new name"
+            if same_tasks and replace(known.spec, sent=record.spec.sent) == record.spec:
+                what, advice = "sent files", f"{advice}, or `carousel amend {name} --send FILE`"
+            raise Conflict(f"a campaign named {name!r} exists with other {what}: {advice}")
         if campaign.facts.phase == r.Phase.CANCELLED:
             raise Conflict(f"{name} was submitted before and cancelled: use a new name")
         return campaign

@@ -304,7 +304,7 @@ class Redos:
             if not (given or parent.root.supplies or part.named.all()):
                 wanted.append(max(maker, parent, key=revisions.recency))
         wanted.sort(key=revisions.recency)
-        payloads = {(*m.facts.commands[-1], frozenset(m.spec.env.items())): m for m in wanted}
+        payloads = {revisions.recipe(m.facts.commands[-1], m.spec): m for m in wanted}
         return sorted(payloads.values(), key=revisions.recency, reverse=True)
 
     def spec(self, redo: Redo, parts: Sequence[Part]) -> CampaignSpec:

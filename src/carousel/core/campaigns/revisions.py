@@ -1,19 +1,27 @@
 """The revisions of a family: their numbers, who ran which, and which is the newest word."""
 
+from collections.abc import Hashable
+
 import numpy as np
 
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.steps import Ints
 from carousel.errors import Conflict
+from carousel.protocol.commands import CampaignSpec
 
 Running = list[tuple[Campaign, int]]  # members, each with its own number for one revision
+
+
+def recipe(command: list[str], spec: CampaignSpec) -> Hashable:
+    """Give all that a revision stands for: a command, its environment and its sent files."""
+    return tuple(command), frozenset(spec.env.items()), frozenset(spec.sent.items())
 
 
 def revision_for(campaign: Campaign, command: list[str], above: int) -> int:
     """The number under which a member of this family runs `command` from now on."""
     for member in numbered_alike(campaign):
-        same = member.facts.commands[-1] == command and member.spec.env == campaign.spec.env
+        same = recipe(member.facts.commands[-1], member.spec) == recipe(command, campaign.spec)
         if same and member.revision > above:
             return member.revision
     return max(member.revision for member in campaign.family) + 1
@@ -71,8 +79,9 @@ def superseded_of(member: Campaign, revision: int) -> Ints:
 
 
 def recency(member: Campaign) -> tuple[int, int]:
-    """Greater for the member whose present command was given later."""
+    """Greater for the member whose present command, or whose sent files, were given later."""
     commands, place = member.facts.commands, len(member.revisions) - 1
-    while place and commands[place - 1] == commands[place]:
+    sent = [member.facts.sent.get(revision) for revision in member.revisions]
+    while place and (commands[place - 1], sent[place - 1]) == (commands[place], sent[place]):
         place -= 1
     return member.revisions[place], member.id

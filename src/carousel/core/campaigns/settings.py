@@ -1,18 +1,22 @@
 """`amend`, for the settings that say how a campaign's attempts are run and judged."""
 
-from collections.abc import Collection
-from typing import Any
+from collections.abc import Collection, Mapping
+from typing import Any, TypeVar
 
 from msgspec.structs import asdict, replace
 
+from carousel.core.campaigns.revisions import recipe
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
 from carousel.errors import BadInput, Conflict
 from carousel.protocol import excuses
 from carousel.protocol.commands import SUPPLY, Amend, CampaignSpec, SettingsChange
-from carousel.protocol.sizes import encoded_bytes, require_small
+from carousel.protocol.sizes import encoded_bytes, require_sendable, require_small
 from carousel.units import duration, size
+
+T = TypeVar("T")
+_MERGED = ("env", "send", "sent")  # the other settings are replaced whole
 
 
 def check(spec: CampaignSpec, pools: Collection[str]) -> None:
@@ -23,6 +27,7 @@ def check(spec: CampaignSpec, pools: Collection[str]) -> None:
         if not name or "=" in name or "\0" in name + value:
             raise BadInput(f"{name!r} cannot be set in an environment")
     excuses.parse(spec.may_fail)
+    require_sendable(spec.sent)
     if both := set(spec.final_exit_codes) & set(spec.temporary_exit_codes):
         raise BadInput(f"exit code {min(both)} cannot be both final and temporary")
     if spec.memory_growth > 1 and not spec.memory_bytes:
@@ -49,40 +54,48 @@ def check_amendment(campaign: Campaign, amend: Amend) -> None:
 def reconfigure(
     context: Context, campaign: Campaign, amend: Amend, change: SettingsChange
 ) -> tuple[str, list[r.Record]]:
-    """It holds for the campaign's own redos too. Another environment may give other outputs, so
-    it makes a new revision, which takes in any new command.
+    """It holds for the campaign's own redos too. Another environment, or other sent files, may
+    give other outputs, so they make a new revision, which takes in any new command.
     """
     if change.intermediate and not (campaign is campaign.root or campaign.root.spec.intermediate):
         raise BadInput(
             f"{campaign.name} is a redo, whose outputs are intermediate only if its root's are: "
             f"`carousel amend {campaign.root.name} --intermediate`"
         )
-    given = {key: x for key, x in asdict(change).items() if x is not None and key != "env"}
+    given = {key: x for key, x in asdict(change).items() if x is not None and key not in _MERGED}
     if given.get("time_limit_s") == 0:
         given["time_limit_s"] = None
-    what = ", ".join([*map(_in_words, given.items()), *map(_variable, change.env.items())])
+    files = (f"{name} {'sent' if its else 'sent no more'}" for name, its in change.sent.items())
+    what = ", ".join([*map(_in_words, given.items()), *map(_variable, change.env.items()), *files])
+    for name, its in change.sent.items():
+        if its is None and not any(name in each for each in campaign.facts.sent.values()):
+            raise BadInput(f"{campaign.name} sends no file named {name!r}")
     records: list[r.Record] = []
     revisions: dict[object, int] = {}
     latest = max(member.revision for member in campaign.family)
     for member in campaign.with_its_redos:
-        env = {name: x for name, x in (member.spec.env | change.env).items() if x is not None}
-        spec = replace(member.spec, env=env, **given)
+        env, sent = merged(member.spec.env, change.env), merged(member.spec.sent, change.sent)
+        spec = replace(member.spec, env=env, sent=sent, **given)
         check(spec, context.settings.pools)
         if change.env and encoded_bytes(spec) > encoded_bytes(member.spec):  # any may shrink
             require_small(spec, f"the settings of {member.name}")
         if spec != member.spec:
             onlookers = context.catalog.onlookers(member)
             records.append(r.Reconfigured(context.now, member.id, spec, what, onlookers))
-        if env != member.spec.env:
+        if (env, sent) != (member.spec.env, member.spec.sent):
             command = (member is campaign and amend.command) or member.facts.commands[-1]
-            payload = tuple(command), frozenset(env.items())
-            number = revisions.setdefault(payload, latest + 1 + len(revisions))
+            number = revisions.setdefault(recipe(command, spec), latest + 1 + len(revisions))
             records.append(
                 r.Amended(context.now, member.id, None, command, context.next_id, number)
             )
             if member is campaign:
                 what += f"; it runs revision {number}"
     return f"{campaign.name}: {what or 'no setting was given'}", records
+
+
+def merged(old: Mapping[str, T], change: Mapping[str, T | None]) -> dict[str, T]:
+    """Apply a change in which None removes an entry."""
+    return {name: x for name, x in {**old, **change}.items() if x is not None}
 
 
 def _in_words(setting: tuple[str, Any]) -> str:

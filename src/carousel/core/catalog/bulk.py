@@ -9,6 +9,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 NO_CARTRIDGE = -1
+FIELD = "field:"  # before the name of a column whose cells are placeholders
 LARGE_ROWS, ROOM_ROWS = 1 << 20, 1 << 27
 
 
@@ -125,6 +126,11 @@ class TaskBatch:
         offsets: NDArray[np.int64] = files.offsets.to_numpy()
         self.count = len(table)
         self.names = Texts(table["task"])
+        self.columns = {
+            name.removeprefix(FIELD): Texts(table[name])
+            for name in table.column_names
+            if name.startswith(FIELD)
+        }
         # For a redo: each task's row in its root.
         self.origins = _numbers(table["origin"]) if "origin" in table.column_names else None
         self.offsets = offsets - offsets[0] if offsets[0] else offsets

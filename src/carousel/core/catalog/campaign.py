@@ -13,7 +13,8 @@ from carousel.core.catalog.files import PART_ROWS
 from carousel.core.catalog.records import Declared, Failure, Phase, StepRedone, TaskState
 from carousel.core.catalog.steps import Column, FormedTasks, Ints
 from carousel.locality import prefetch
-from carousel.protocol.commands import CampaignSpec, Destination, Redo
+from carousel.protocol.braces import Scope
+from carousel.protocol.commands import CampaignSpec, Destination, Redo, Sent
 
 NO_NODE = -1
 PAGE_SHIFT = 20  # a checkpoint writes only those pages of 2**20 tasks that have changed
@@ -42,6 +43,7 @@ class Facts(msgspec.Struct):
     commands: list[list[str]]  # one for each revision, in turn
     counts: list[int]  # of tasks, by TaskState
     input_bytes: int  # summed over tasks
+    sent: dict[int, dict[str, Sent]] = {}  # by revision, for those that have sent files
     revision_floors: list[int] = []  # the first attempt of each revision but the first
     revisions: list[int] = []  # their numbers, which rise; empty for 1, 2, 3 and so on
     withdrawn: list[int] = []  # revisions that were redone
@@ -174,6 +176,13 @@ class Campaign:
     @property
     def revision(self) -> int:
         return self.revisions[-1]
+
+    @property
+    def scope(self) -> Scope:
+        """The placeholders that its command may use."""
+        root = self.root
+        lenient = not root.facts.declared.strict_braces
+        return Scope(tuple(root.tasks.columns), tuple(self.spec.sent), lenient)
 
     @property
     def redone_total(self) -> int:

@@ -125,6 +125,7 @@ class Declared(Record):
     patterns: Patterns | None = None  # it is open, and grows until it is Closed
     sample: bool = False  # it is a trial on tape; a step's `Reading` says so itself
     replacing: bool | None = None  # for a redo: its `replace_superseded`, if that is known
+    strict_braces: bool = False  # see `Scope.lenient`, which a record without this field gets
 
 
 class TasksListed(Record):
@@ -579,6 +580,12 @@ def blobs_of(record: Record) -> list[str]:
     if isinstance(record, Declared):
         return [record.blob, record.skipped_blob] if record.skipped_blob else [record.blob]
     return []
+
+
+def parcels_of(record: Record) -> list[str]:
+    """The further bulk files that a record names, which only workers read."""
+    sent = record.spec.sent if isinstance(record, Declared | Reconfigured) else {}
+    return [its.sha256 for its in sent.values()]
 
 
 def tasks_of(record: Record) -> list[tuple[int, NDArray[np.int32]]]:

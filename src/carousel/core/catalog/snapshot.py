@@ -94,9 +94,15 @@ def take(catalog: Catalog, *, whole: bool) -> tuple[bytes, dict[PageKey, pa.Tabl
 
 
 def blobs_of(catalog: Catalog) -> list[str]:
-    """The inventories and task lists that `restore` will ask for, and the skipped inputs."""
+    """The inventories and task lists that `restore` will ask for, the skipped inputs, and
+    the files that any revision has sent.
+    """
     named = [*catalog.site.inventory, *(c.facts.declared for c in catalog.campaigns)]
     later = [blob for c in catalog.campaigns for blob in (c.facts.grown_blob, c.facts.waiting_blob)]
+    sent = (
+        its for c in catalog.campaigns for each in c.facts.sent.values() for its in each.values()
+    )
+    later += dict.fromkeys(its.sha256 for its in sent)
     return [*(blob for record in named for blob in records.blobs_of(record)), *filter(None, later)]
 
 

@@ -266,6 +266,7 @@ class Catalog:
             growing=record.patterns is not None or record.spec.outputs_of is not None,
         )
         facts.floor = self.site.restored_floor
+        facts.sent = {facts.revisions[0]: record.spec.sent} if record.spec.sent else {}
         _decided(campaign := self.add_campaign(facts, tasks), record, "submitted")
         self.site.hooks.reopened(campaign.root.name)
 
@@ -384,6 +385,8 @@ class Catalog:
             campaign.facts.commands.append(record.command)
             campaign.facts.revision_floors.append(record.floor)
             campaign.revisions.append(record.revision or campaign.revision + 1)
+            if campaign.spec.sent:
+                campaign.facts.sent[campaign.revision] = campaign.spec.sent
             _decided(campaign, record, f"command replaced by revision {campaign.revision}")
 
     def _revision_withdrawn(self, record: r.RevisionWithdrawn) -> None:

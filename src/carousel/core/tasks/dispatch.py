@@ -340,6 +340,8 @@ def _payload(queue: TaskQueue) -> Payload:
         name=spec.name,
         command=campaign.facts.commands[-1],
         env=spec.env,
+        scope=campaign.scope,
+        sent=spec.sent,
         required_outputs=spec.required_outputs,
         time_limit_s=spec.time_limit_s,
         resources=queue.needs,

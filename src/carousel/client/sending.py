@@ -1,0 +1,39 @@
+"""The client's part in `send`: it packs the files, and uploads each before the request."""
+
+import asyncio
+import hashlib
+import os
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from carousel.errors import BadInput
+from carousel.protocol import parcels
+from carousel.protocol.commands import CampaignSpec, Sent, SettingsChange
+from carousel.protocol.sizes import require_sendable
+
+S = TypeVar("S", CampaignSpec, SettingsChange)
+
+
+async def uploaded(settings: S, upload: Callable[[bytes], Awaitable[object]]) -> S:
+    """Give the settings with their `send` turned into `sent`. Nothing goes up if any is refused."""
+    if not settings.send:
+        return settings
+    packed, sent = await asyncio.to_thread(_pack, settings.send)
+    for parcel in packed:
+        await upload(parcel)
+    return replace(settings, send=[], sent={**settings.sent, **sent})
+
+
+def _pack(paths: list[str]) -> tuple[list[bytes], dict[str, Sent]]:
+    packed, sent = [], dict[str, Sent]()
+    for path in dict.fromkeys(Path(os.path.abspath(os.path.expanduser(x))) for x in paths):
+        name = os.fsencode(path.name).decode(errors="replace")
+        if name in sent:
+            raise BadInput(f"two sent files would be {{sent}}/{name}: send their folders")
+        packed.append(parcel := parcels.pack(path))
+        sent[name] = Sent(sha256=hashlib.sha256(parcel).hexdigest(), size=len(parcel))
+        require_sendable(sent)
+    return packed, sent

@@ -1,0 +1,23 @@
+"""What `{dataset}` and a task table's columns stand for in each attempt."""
+
+import numpy as np
+
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.state import Catalog
+from carousel.protocol.worker import Attempt
+
+
+def add(catalog: Catalog, campaign: Campaign, attempts: list[Attempt]) -> None:
+    """Give these attempts of a campaign their `fields`, if it has a use for any."""
+    root, oldest = campaign.root, min(attempt.revision for attempt in attempts)
+    commands = campaign.facts.commands[campaign.revisions.index(oldest) :]
+    texts = (word for words in (*commands, campaign.spec.required_outputs) for word in words)
+    wants_dataset = any("{dataset}" in word for word in texts)
+    if not (wants_dataset or root.tasks.columns):
+        return
+    keys = root.versions.keys(campaign, np.array([attempt.task for attempt in attempts], np.int32))
+    columns = {name: cells.take(keys.tolist()) for name, cells in root.tasks.columns.items()}
+    if wants_dataset and "dataset" not in columns:
+        columns["dataset"] = catalog.files.datasets.take(root.versions.first_files(keys).tolist())
+    for row, attempt in enumerate(attempts):
+        attempt.fields = {name: cells[row] for name, cells in columns.items()}

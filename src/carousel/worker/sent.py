@@ -1,0 +1,104 @@
+"""The files that a campaign sends: fetched once from a coordinator, and copied for each attempt."""
+
+import asyncio
+import hashlib
+import random
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import AsyncExitStack
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+
+from carousel.backoff import Backoff
+from carousel.config import Site
+from carousel.errors import CarouselError, Corrupt, TooFast
+from carousel.net import http
+from carousel.protocol import parcels
+from carousel.protocol.commands import Sent
+from carousel.protocol.sizes import MAX_SENT_BYTES
+from carousel.protocol.worker import Input
+from carousel.worker.cache import Cache
+from carousel.worker.folder import unpack_if_sound
+from carousel.worker.job import NoResult
+
+CACHE_BYTES = 5 * MAX_SENT_BYTES
+PAUSES = Backoff(0.2, 60)  # long, so that the pilots that wait cost few handshakes
+PATIENCE_S = 60  # while no coordinator even says that it is busy
+
+Offload = Callable[[Callable[[], Any]], Awaitable[Any]]
+
+
+class SentFiles:
+    def __init__(self, site: Site, folder: Path, offload: Offload) -> None:
+        self._site, self._folder, self._offload = site, folder, offload
+        self._cache = Cache[Path](CACHE_BYTES, lambda old: old.unlink(missing_ok=True))
+        self._urls = [site.url(node) for node in site.cluster.coordinator]
+        random.shuffle(self._urls)
+
+    async def lay_out(self, sent: Mapping[str, Sent], target: Path) -> None:
+        """Make the folder `target`, with a checked copy of each file. Raises NoResult."""
+        target.mkdir()
+        async with AsyncExitStack() as stack:
+            opened: list[aiohttp.ClientSession] = []  # if need be; no idle connection stays
+
+            async def download(its: Sent, path: Path) -> Path:
+                if not opened:
+                    opened.append(
+                        await stack.enter_async_context(http.session(self._site, "worker"))
+                    )
+                await asyncio.to_thread(path.write_bytes, await self._download(opened[0], its))
+                return path
+
+            for name, its in sent.items():
+                await self._place(its, target / name, partial(download, its))
+
+    async def _place(
+        self, its: Sent, target: Path, download: Callable[[Path], Awaitable[Path]]
+    ) -> None:
+        wanted = Input(-1, -1, "", its.size, shared=True, path=its.sha256)
+        own = target.parent.with_name("parcel")
+
+        async def load() -> Path:
+            return (await download(own)).rename(self._folder / f"sent-{its.sha256}")
+
+        async with self._cache.hold(wanted, load) as cached:
+            if cached:
+                if await self._offload(partial(unpack_if_sound, cached, its.sha256, target)):
+                    return
+                self._cache.reject(wanted, cached)  # it has rotted, or a cleaner has removed it
+        if not await self._offload(
+            partial(unpack_if_sound, await download(own), its.sha256, target)
+        ):
+            raise NoResult("worker", "a sent file changed on the worker's disk")
+        own.unlink()
+
+    async def _download(self, session: aiohttp.ClientSession, its: Sent) -> bytes:
+        pause_s, give_up_at = 0.0, time.monotonic() + PATIENCE_S
+        while True:
+            for url in list(self._urls):
+                try:
+                    return await _get(session, url, its)
+                except TooFast:
+                    give_up_at = time.monotonic() + PATIENCE_S
+                    break  # the others are as busy, since workers choose at random
+                except CarouselError as error:
+                    self._urls.sort(key=url.__eq__)  # it goes last
+                    if time.monotonic() > give_up_at:
+                        raise NoResult("returned", f"no sent file: {error}") from error
+            pause_s = PAUSES.following(pause_s)
+            await asyncio.sleep(pause_s * random.uniform(0.5, 1.5))
+
+
+async def _get(session: aiohttp.ClientSession, url: str, its: Sent) -> bytes:
+    try:
+        async with session.get(f"{url}{parcels.PATH}/{its.sha256}") as response:
+            await http.check(response)
+            parcel = await response.read()
+    except http.UNREACHABLE as error:
+        raise http.explain(url, error) from None
+    if (await asyncio.to_thread(hashlib.sha256, parcel)).hexdigest() != its.sha256:
+        raise Corrupt(f"{url} has a damaged copy")
+    return parcel
