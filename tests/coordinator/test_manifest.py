@@ -10,18 +10,29 @@ TASKS = {
     "open": (TaskState.OPEN, 0, (NO_NODE, NO_NODE)),
     "abandoned": (TaskState.ABANDONED, 0, (NO_NODE, NO_NODE)),
     "degraded": (TaskState.COMMITTED, 0, (WRITTEN_OFF, GOOD)),
-    "lost": (TaskState.COMMITTED, 0, (WRITTEN_OFF, NO_NODE)),
+    "out of reach": (TaskState.COMMITTED, 0, (WRITTEN_OFF, NO_NODE)),
+    "sought": (TaskState.COMMITTED, 0, (NO_NODE, NO_NODE)),
+    "lost": (TaskState.COMMITTED, 0, (NO_NODE, NO_NODE)),
+    "delivered": (TaskState.COMMITTED, TaskFlag.DELIVERED, (NO_NODE, NO_NODE)),
     "dropped": (TaskState.COMMITTED, TaskFlag.DROPPED, (NO_NODE, NO_NODE)),
     "superseded": (TaskState.SUPERSEDED, 0, (NO_NODE, NO_NODE)),
 }
 
 
-def test_a_task_is_left_unless_its_output_is_on_a_node_or_delivered():
+def test_a_task_is_left_if_it_has_no_valid_output_or_that_is_lost():
     state, flags, holders = zip(*TASKS.values(), strict=True)
     columns = np.array(state, np.uint8), np.array(flags, np.uint8), np.array(holders, np.int16)
-    books, names = Books(0, False, *columns, ["s1", None]), np.array(list(TASKS))
+    names = np.array(list(TASKS))
+    books = Books(0, False, *columns, ["s1", None], np.isin(names, ["lost", "delivered"]))
     assert names[books.rows("left")].tolist() == ["open", "abandoned", "lost", "superseded"]
-    assert names[books.rows("committed")].tolist() == ["degraded", "lost", "dropped"]
+    assert names[books.rows("committed")].tolist() == [
+        "degraded",
+        "out of reach",
+        "sought",
+        "lost",
+        "delivered",
+        "dropped",
+    ]
     assert books.rows("all").all()
 
 

@@ -351,7 +351,7 @@ def test_a_new_leader_looks_for_them_though_every_node_joins_before_it_has_count
     site.command(RESUME)
     site.restart()
     site.wait(20)
-    assert site.engine.outputs.lost(0) == 4
+    assert (site.engine.outputs.out_of_reach(0), site.engine.outputs.lost(0)) == (4, 0)
     assert "the oldest order went out" in site.status("reco").why.message
 
 

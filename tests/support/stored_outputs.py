@@ -138,7 +138,8 @@ class Cluster(Nodes):
     async def healthy(self, tasks) -> None:
         """Each output is right on both its holders, and they are there."""
         await self.settled()
-        await until(lambda: not self.outputs.degraded(0) and not self.outputs.lost(0))
+        figures = self.outputs.degraded, self.outputs.out_of_reach, self.outputs.lost
+        await until(lambda: not any(figure(0) for figure in figures))
         for task in tasks:
             key = self.key(task)
             assert len(set(self.holders(task))) == 2

@@ -41,7 +41,8 @@ class Racks:
 
     def all_spread(self) -> bool:
         return len(self._racks_in_service()) < OUTPUT_COPIES or all(
-            len({node.rack for node in self._checker.holders(attempt)}) >= OUTPUT_COPIES
+            len({node.rack or node.name for node in self._checker.holders(attempt)})
+            >= OUTPUT_COPIES
             for attempt in self._kept()
         )
 
@@ -69,7 +70,9 @@ class Racks:
     def _follow(self, record: r.Record) -> None:
         if isinstance(record, r.NodeJoined):
             self._ids += [record.name] * (record.name not in self._ids)
-            self._recorded[record.name] = record.rack
+            self._recorded[record.name] = (
+                record.rack or record.name
+            )  # an added one has its own host
             self._destroyed.discard(record.name)
         elif isinstance(record, r.WrittenOff):
             change = self._destroyed.add if record.destroyed else self._destroyed.discard

@@ -11,6 +11,7 @@ from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context
 from carousel.core.engine import Engine
 from carousel.core.outputs.keeper import OutputKeeper
+from carousel.core.outputs.losses import Losses
 from carousel.core.outputs.needs import Need
 from carousel.core.outputs.repair import Repair
 from carousel.core.outputs.route import Route
@@ -61,6 +62,10 @@ def cancel_takes_the_others_files(patch):
 
 def racks_are_ignored(patch):
     patch.setattr(domains, "draw", lambda nodes, *_: ("storage node", [n.name for n in nodes]))
+
+
+def absent_nodes_are_not_waited_for(patch):
+    wrap(patch, Losses, "_is_unsearched", lambda real, _, node: node.up and real(node))
 
 
 def outputs_stay_in_one_rack(patch):
@@ -345,6 +350,7 @@ BUGS = [
     (a_winners_output_is_collected, [], [], "winner collected"),
     (lost_outputs_are_not_repaired, [], ["rot"], "outputs not repaired"),
     (racks_are_ignored, [], ["rack_lost"], "commit in one rack"),
+    (absent_nodes_are_not_waited_for, [], ["rack_lost", "node_cut"], "false loss"),
     (outputs_stay_in_one_rack, [], ["rack_lost"], "outputs not spread"),
     (a_refused_output_counts_as_delivered, ["delivered"], ["in_the_way"], "false delivery"),
     (a_returning_node_starts_no_sweep, ["delivered"], ["failover"], "outputs not delivered"),

@@ -10,7 +10,7 @@ import msgspec
 
 from carousel.core.catalog.account import fold
 from carousel.core.catalog.bulk import FileBatch
-from carousel.core.catalog.records import TaskState
+from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.protocol.status import Status
 from carousel.sim.clock import Clock
 from carousel.sim.nodes import Nodes
@@ -130,6 +130,8 @@ class Trial:
         self._audits += 1
         if leader:
             self.council.destinations.check_figures(leader.engine)
+        if leader and "node_rollback" not in self.faults:  # an old disk can bring a copy back
+            self._check_losses(leader)
         if leader and self._audits % AUDITS_PER_STATUS == 0:
             self._check_status(leader)
         if checker.seen["commits"] > self._commits:
@@ -164,14 +166,29 @@ class Trial:
         if buffer.staged_bytes or buffer.arriving_bytes:
             return "space leaked"
         for number, account in enumerate(checker.books.accounts):
+            flags = leader.engine.context.catalog.campaigns[number].flags
             valid = {
-                a for t, a in account.winners.items() if account.states[t] == TaskState.COMMITTED
+                attempt
+                for task, attempt in account.winners.items()
+                if account.states[task] == TaskState.COMMITTED
+                if not flags[task] & TaskFlag.DELIVERED  # which `destinations` has checked
             }
             kept = valid - checker.dispensable
             gone = sum(not checker.holders(attempt) for attempt in kept)
             if leader.engine.outputs.lost(number) < gone:
                 return "lost outputs not reported"
+            if leader.engine.outputs.lost(number) > gone or leader.engine.outputs.out_of_reach(
+                number
+            ):
+                return "outputs not found again"
         return ""
+
+    def _check_losses(self, leader: Term) -> None:
+        """No disk has an output that is called lost, whichever nodes are out of reach."""
+        for campaign in leader.engine.context.catalog.campaigns:
+            for attempt in campaign.attempt[campaign.lost()].tolist():
+                self.checker.seen["lost outputs"] += 1
+                require(not self.checker.holders(attempt), "false loss", f"attempt {attempt}")
 
     def _check_status(self, leader: Term) -> Status:
         """The views must work in any state, encode, and balance."""

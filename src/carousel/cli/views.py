@@ -189,6 +189,7 @@ def campaign(now: CampaignStatus, detail: CampaignDetail) -> str:
         "undelivered",
         "outputs_degraded",
         "outputs_unspread",
+        "outputs_out_of_reach",
         "outputs_lost",
     )
     facts = [
@@ -228,7 +229,7 @@ def _no_forecast(now: CampaignStatus) -> str:
 def ending(now: CampaignStatus) -> str:
     text = f"{now.name} is {now.state}: {now.committed:,} of {count(now.tasks, 'task')} committed"
     states = ("held", "unreadable", "deferred", "abandoned", "superseded")
-    for state in (*states, "undelivered", "outputs_lost"):
+    for state in (*states, "undelivered", "outputs_out_of_reach", "outputs_lost"):
         if tasks := getattr(now, state):
             text += f", {tasks:,} {state.replace('_', ' ')}"
     if now.redone and now.reads:
@@ -320,6 +321,8 @@ def books(name: str, held: "Books") -> str:
         + f"\n{held.deleted:,} of the outputs have been deleted from the nodes."
         * bool(held.deleted)
         + f"\nNot delivered yet: {count(held.undelivered, 'output')}." * bool(held.undelivered)
+        + f"\nOut of reach, and not known to be lost: {count(held.out_of_reach, 'output')}."
+        * bool(held.out_of_reach)
         + f"\nLOST: no copy is left of {count(held.lost, 'committed output')}." * bool(held.lost)
     )
 

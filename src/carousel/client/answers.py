@@ -29,6 +29,7 @@ class Books(msgspec.Struct, kw_only=True):
     skipped: int  # inputs that the inventory lacked
     lost: int  # of the committed: no good copy is left
     output_bytes: int
+    out_of_reach: int = 0  # of the committed: unreadable now, and not known to be lost
     redone: int = 0  # tasks that count as they stand in a redo
     undelivered: int = 0  # of the committed: still owed to the destination
     deleted: int = 0  # of the committed: their owner has deleted their outputs
@@ -66,6 +67,7 @@ def books(campaign: CampaignStatus) -> Books:
         cancelled=sum(unfinished.values()) * cancelled,
         skipped=campaign.skipped,
         lost=campaign.outputs_lost,
+        out_of_reach=campaign.outputs_out_of_reach,
         output_bytes=campaign.output_bytes,
         undelivered=campaign.undelivered,
         redone=campaign.redone,

@@ -15,7 +15,7 @@ import pyarrow.parquet as pq
 from carousel import files, waits
 from carousel.client.answers import Fetched
 from carousel.config import Site
-from carousel.errors import BadInput, CarouselError, Conflict, Forbidden
+from carousel.errors import BadInput, CarouselError, Conflict, Forbidden, Unavailable
 from carousel.net.security import Credential
 from carousel.protocol.destination import PLACEHOLDERS, render
 from carousel.protocol.status import NodeStatus
@@ -184,11 +184,13 @@ class Fetch:
             elif not self._overwrite:
                 raise _in_the_way(path)
         if there < len(paths):
-            if row["output"] in ("dropped", "deleted"):
+            if row["output"] in ("dropped", "deleted", "delivered"):
                 self._result.failed += 1
                 self._result.dropped += row["delivered"]
                 self._result.deleted += not row["delivered"]
                 return
+            if row["output"] == "out_of_reach":
+                raise Unavailable("no node in reach has its output, which is not known to be lost")
             await storage.save_output(
                 OutputKey(row["made_by_id"], row["made_by_task_id"], row["attempt"]),
                 nodes,

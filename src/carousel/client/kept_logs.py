@@ -13,7 +13,7 @@ from carousel.storage.client import StorageClient
 
 async def read(site: Site, credential: Credential, kept: KeptLog) -> str:
     error: CarouselError = NotFound(
-        "the task's output has no copy left, and so neither has its log"
+        "the task's output is on no storage node in reach, and so neither is its log"
     )
     async with StorageClient(site, credential) as storage:
         storage.update(

@@ -54,7 +54,7 @@ def check_command(request: web.Request, catalog: Catalog, command: c.Command) ->
     root = catalog.campaign(command.campaign).root
     step = (root.supplies or root).step
     # A step's redo makes again, and so supersedes, those of its inputs that are gone.
-    while step and gone(catalog, step.parent, np.arange(step.parent.versions.count)).any():
+    while step and gone(step.parent, np.arange(step.parent.versions.count)).any():
         _require_owner(request, catalog, step.parent.name)
         step = step.parent.step
 

@@ -51,6 +51,11 @@ async def audit(leading: LeaderContext) -> Audit:
             found.problems.append(
                 f"no good copy is left of {units.count(lost, 'output')} of {campaign.name}"
             )
+        if away := leading.engine.outputs.out_of_reach(campaign.id):
+            found.problems.append(
+                f"{units.count(away, 'output')} of {campaign.name} cannot be read now. "
+                + leading.engine.outputs.awaited()
+            )
         if degraded := leading.engine.outputs.degraded(campaign.id, doubted):
             lack = "are not known to have two copies" if doubted else "have only one copy"
             found.problems.append(f"{degraded:,} outputs of {campaign.name} {lack}")

@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 from carousel.coordinator import tables
 from carousel.coordinator.context import LeaderContext
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.claims import lost
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.errors import BadInput, NotFound
 from carousel.inputs import inventory, matching, values
@@ -54,7 +53,7 @@ def _readers(leading: LeaderContext, campaign: Campaign) -> _Readers:
         of_state[: TaskState.ABANDONED] = TO_DO
     of_state[TaskState.COMMITTED] = DONE
     coverage = of_state[campaign.state]
-    coverage[lost(leading.catalog, campaign, slice(None))] = GIVEN_UP
+    coverage[campaign.lost()] = GIVEN_UP
     waiting = (0, campaign.listed - len(coverage))
     coverage = np.pad(coverage, waiting, constant_values=of_state[TaskState.OPEN])
     return _Readers(leading.blobs.path(campaign.listed_blob), coverage)

@@ -244,8 +244,16 @@ def _task_now(leading: LeaderContext, campaign: Campaign, task: int) -> str:
     facts = [state.name.lower()] + ["delivered"] * (TaskFlag.DELIVERED in flags)
     cause = "as an intermediate" if campaign.root.spec.intermediate else "by its owner"
     facts += [f"its output was deleted {cause}"] * (TaskFlag.DELETED in flags)
-    if TaskFlag.DROPPED not in flags:
-        facts.append(f"its output is on {names}" if names else "NO COPY OF ITS OUTPUT IS LEFT")
+    if TaskFlag.DROPPED in flags:
+        pass
+    elif names:
+        facts.append(f"its output is on {names}")
+    elif not campaign.is_gone(np.array([task]))[0]:
+        facts.append("its output is out of reach, and is not known to be lost")
+    elif TaskFlag.DELIVERED in flags:
+        facts.append("only the destination has its output")
+    else:
+        facts.append("NO COPY OF ITS OUTPUT IS LEFT")
     return "; ".join(facts)
 
 

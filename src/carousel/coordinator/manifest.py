@@ -33,6 +33,7 @@ class Books:
     flags: NDArray[np.uint8]
     holders: NDArray[np.int16]
     nodes: list[str | None]  # by id; None for one whose copies are written off
+    gone: NDArray[np.bool_]  # the verdict that no node has its output
     doubted: Collection[int] = ()  # nodes whose copies are worth trying, and are not counted
     name: str = ""
     is_redo: bool = False
@@ -53,6 +54,7 @@ class Books:
             np.pad(campaign.flags, (0, waiting)),
             np.pad(campaign.holders, ((0, waiting), (0, 0))),
             [node.name if node.standing == "good" else None for node in catalog.site.nodes],
+            campaign.is_gone(np.arange(campaign.listed, dtype=np.int32)),
             doubted,
             campaign.name,
             is_redo,
@@ -82,9 +84,7 @@ class Books:
             return np.asarray(committed if part == "committed" else superseded)
         if part == "all":
             return np.ones(len(committed), np.bool_)
-        good = np.array([*(node is not None for node in self.nodes), False])
-        kept = good[self.places(self.holders)].any(axis=1)
-        lost = committed & ~kept & (self.flags & TaskFlag.DROPPED == 0)
+        lost = committed & self.gone & (self.flags & (TaskFlag.DROPPED | TaskFlag.DELIVERED) == 0)
         # What a later redo took from this one is in the books of their root.
         return np.asarray(
             lost | (self.state < TaskState.COMMITTED) | superseded & (not self.is_redo)
@@ -115,7 +115,7 @@ class _Latest:
             its = np.flatnonzero((redo.state >= TaskState.COMMITTED) | (not redo.cancelled))
             rows = index.rows_of(pl.Series(tables.read(tasks)["task"]))[its]
             books.state[rows], books.flags[rows] = redo.state[its], redo.flags[its]
-            books.holders[rows] = redo.holders[its]
+            books.holders[rows], books.gone[rows] = redo.holders[its], redo.gone[its]
             latest.member[rows], latest.task[rows] = len(latest.members), its
             latest.members.append(redo)
         return latest
@@ -198,6 +198,7 @@ def _tasks(
         first=nodes.gather(holders[:, 0]),
         second=nodes.gather(holders[:, 1]),
         doubted=pl.Series(np.isin(holders, list(books.doubted)).sum(axis=1) > 0),
+        gone=pl.Series(books.gone[rows]),
         dropped=pl.Series(flags & TaskFlag.DROPPED != 0),
         deleted=pl.Series(flags & TaskFlag.DELETED != 0),
         delivered=pl.Series(flags & TaskFlag.DELIVERED != 0),
@@ -235,7 +236,11 @@ def _with_outputs(rows: pl.DataFrame, commits: pl.DataFrame) -> pl.DataFrame:
         .then(pl.lit("dropped"))
         .when("doubted")
         .then(pl.lit("degraded"))
-        .otherwise(copies.replace_strict({0: "lost", 1: "degraded", 2: "present"})),
+        .when((copies == 0) & pl.col("delivered"))
+        .then(pl.lit("delivered"))
+        .when("gone")
+        .then(pl.lit("lost"))
+        .otherwise(copies.replace_strict({0: "out_of_reach", 1: "degraded", 2: "present"})),
         "delivered": pl.col("delivered"),
         **{name: pl.col(name) for name in ("made_by", "made_by_id", "made_by_task_id")},
     }

@@ -22,7 +22,8 @@ from carousel.core.views import peers
 from carousel.errors import CarouselError
 from carousel.net import fair_clock, http
 from carousel.protocol.alarms import Alarm
-from carousel.protocol.status import CoordinatorStatus, Sample, Status
+from carousel.protocol.status import CampaignStatus, CoordinatorStatus, Sample, Status, Why
+from carousel.units import count
 
 T = TypeVar("T")
 
@@ -69,11 +70,14 @@ class Watch:
             engine.outputs.deliveries.describe(row)
             row.owner = access.owner_of(leader.catalog, row.name)
             row.outputs_lost = engine.outputs.lost(campaign)
+            row.outputs_out_of_reach = engine.outputs.out_of_reach(campaign)
             row.outputs_degraded = engine.outputs.degraded(campaign, doubted)
             row.outputs_unspread = engine.outputs.unspread(campaign)
         account.fold(leader.catalog, status)
         for row in status.campaigns:  # a lost output is degraded while its holder is asked again
-            row.seeking = engine.outputs.seeking() and row.outputs_lost + row.outputs_degraded > 0
+            row.seeking = engine.outputs.seeking() and row.outputs_degraded > 0
+            if row.outputs_out_of_reach:
+                _await_outputs(row, engine.outputs.awaited())
         unchecked = engine.outputs.unchecked()
         for node in status.storage:
             node.checking = node.name in unchecked
@@ -190,6 +194,14 @@ async def _work_out(job: Job) -> None:
         log.exception("The forecast failed")
     finally:
         job.then(ends)
+
+
+def _await_outputs(row: CampaignStatus, awaited: str) -> None:
+    """Nobody is told how the campaign has ended until its outputs are found, or are lost."""
+    row.seeking = True
+    if row.ended:
+        message = f"{count(row.outputs_out_of_reach, 'output')} cannot be read now. {awaited}"
+        row.why = Why(limit="outputs", message=message)
 
 
 def _unspread_witnesses(status: Status, witnesses: list[str]) -> list[Alarm]:

@@ -98,7 +98,8 @@ class Scheduler(Observed):
             if self.workforce.committed(record.results):
                 self.replanner.tasks_withdrawn()
         elif not isinstance(
-            record, r.Failed | r.Blamed | r.Absent | r.OutputsMoved | r.OutputsFlagged
+            record,
+            r.Failed | r.Blamed | r.Absent | r.OutputsMoved | r.OutputsGone | r.OutputsFlagged,
         ):
             self._decided(record)
         self.production.applied(record)

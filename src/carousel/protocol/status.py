@@ -64,8 +64,9 @@ class CampaignStatus(View, kw_only=True):
     delivered: int
     owner: str | None = None  # the name of a token; None leaves it to the operators
     undelivered: int = 0  # committed, and still owed to the destination
-    outputs_lost: int  # committed, with no good copy left
-    outputs_degraded: int  # not known to have two copies, nor to be lost
+    outputs_lost: int  # undelivered, and every node has been searched in vain or is destroyed
+    outputs_out_of_reach: int = 0  # undelivered, unreadable now, and not known to be lost
+    outputs_degraded: int  # readable as far as is known, but not known to have two copies
     outputs_unspread: int = 0  # with both copies in one failure domain, until one has been moved
     input_bytes: int  # summed over tasks
     committed_input_bytes: int
@@ -93,7 +94,7 @@ class CampaignStatus(View, kw_only=True):
     unreplaced: int = 0  # for a step: old outputs that were to leave its destination, and cannot
     supplies: str | None = None  # the step whose shared files it stages
     pending: CampaignState | None = None  # it was cancelled, but has not ended: it is in this state
-    seeking: bool = False  # it lacks copies, and the nodes are being searched for spares
+    seeking: bool = False  # it is not yet known whether some of its outputs still exist
 
     @property
     def ended(self) -> bool:

@@ -18,7 +18,7 @@ from tests.support import stored_outputs
 from tests.support.core import task_table
 from tests.support.sites import until
 from tests.support.storage import spoil_output
-from tests.support.stored_outputs import GRACE_S, TASKS
+from tests.support.stored_outputs import DURATIONS, GRACE_S, TASKS
 
 cluster = stored_outputs.cluster
 
@@ -248,21 +248,25 @@ async def test_a_drain_with_nowhere_to_go_removes_nothing_and_says_so(cluster):
     await cluster.healthy(range(5))
 
 
+def figures(cluster) -> tuple[int, int]:
+    return cluster.outputs.out_of_reach(0), cluster.outputs.lost(0)
+
+
 async def test_losing_both_copies_is_recorded_and_loud(cluster):
     await cluster.commit(range(5))
     await cluster.commit(range(5, 9), on=("s2", "s3"))
     await cluster.write_off("s1", "s2")
-    assert cluster.outputs.lost(0) == 5
+    assert figures(cluster) == (5, 0)
     assert "Bring back s1 or s2" in cluster.outputs.alarms()[0].text
 
     cluster.wipe("s1")
     cluster.command(ChangeNode(node="s2", verb="destroyed"))
     await cluster.start("s1")
     await cluster.settled()
-    await until(lambda: not cluster.outputs.degraded(0))
+    await until(lambda: not cluster.outputs.degraded(0) and cluster.outputs.lost(0))
     await cluster.hub.close()
     cluster.lead()
-    assert cluster.outputs.lost(0) == 5
+    assert figures(cluster) == (0, 5)
     assert cluster.outputs.alarms()[0].text.startswith(
         "LOST: every copy of 5 committed outputs of reco"
     )
@@ -301,58 +305,76 @@ async def only_spares(cluster, monkeypatch) -> None:
 
 
 @pytest.mark.parametrize("found", [True, False])
-async def test_no_loss_is_final_until_the_nodes_have_been_searched(cluster, only_spares, found):
-    assert "redo" not in cluster.outputs.alarms()[0].text and cluster.outputs.seeking()
+async def test_nothing_is_lost_until_the_nodes_have_been_searched(cluster, only_spares, found):
+    assert figures(cluster) == (12, 0) and "redo" not in cluster.outputs.alarms()[0].text
     if not found:
         cluster.wipe("s1")
+    seen = set()
     cluster.launch("s1")
-    await until(lambda: not cluster.outputs.seeking())
-    assert cluster.outputs.lost(0) == (0 if found else 12)
+    await until(lambda: seen.add(figures(cluster)[1]) or not figures(cluster)[0])
+    assert max(seen) == cluster.outputs.lost(0) == (0 if found else 12)
     assert found or "`carousel redo`" in cluster.outputs.alarms()[0].text
 
 
-@pytest.mark.parametrize("others", [(), ("s2", "s3")], ids=["alone", "with most"])
-async def test_the_search_does_not_wait_for_a_node_that_stays_away(cluster, only_spares, others):
-    await cluster.take_away(*others)
-    cluster.now += GRACE_S / 2
-    await until(lambda: not cluster.outputs.seeking())
-    assert cluster.outputs.lost(0) == 12
+async def test_a_node_that_stays_away_is_waited_for_until_it_is_declared_destroyed(
+    cluster, only_spares
+):
+    cluster.now += 100 * GRACE_S
+    await until(lambda: cluster.live("s1").facts.standing == "written_off")
+    await cluster.settled()
+    assert figures(cluster) == (12, 0) and "Bring back s1," in cluster.outputs.alarms()[0].text
+    cluster.command(ChangeNode(node="s1", verb="destroyed"))
+    await until(lambda: figures(cluster) == (0, 12))
+    await cluster.start("s1")  # the operator was wrong
+    await cluster.healthy(range(12))
+    assert not cluster.campaign.facts.gone
 
 
-async def test_nor_for_one_that_is_up_and_never_lists_its_outputs(cluster, only_spares):
-    send = cluster.hub.send
+@pytest.mark.parametrize("ignored", [m.ListOutputs, m.CopyOutputs])
+async def test_so_is_one_that_is_up_and_leaves_the_search_unanswered(cluster, only_spares, ignored):
+    send, asked = cluster.hub.send, []
 
-    def unless_listing(peer, message):
-        if not isinstance(message, m.ListOutputs):
+    def unless_searching(peer, message):
+        if isinstance(message, ignored) and peer == cluster.live("s1").peer:
+            asked.append(cluster.now)
+        else:
             send(peer, message)
 
-    cluster.hub.send = unless_listing
+    cluster.hub.send = unless_searching
     cluster.launch("s1")
-    await until(lambda: not cluster.outputs.seeking())
-    assert cluster.outputs.lost(0) == 12 and cluster.live("s1").up
+    await until(lambda: asked)
+    cluster.now += 10 * DURATIONS.repair_order_s
+    later = cluster.now + 10
+    await until(lambda: cluster.now > later)
+    assert figures(cluster) == (12, 0)
 
 
-async def test_the_search_begins_anew_when_a_holder_of_stranded_outputs_is_back(cluster):
+async def test_the_search_goes_on_until_a_holder_that_is_back_has_been_asked(cluster):
     await cluster.commit(range(5))
     await cluster.write_off("s1", "s2")
-    await until(lambda: cluster.outputs.lost(0) == 5 and not cluster.outputs.seeking())
     send, seen = cluster.hub.send, []
 
     def noting_the_check(peer, message):
         if isinstance(message, m.CheckOutputs):
-            seen.append((cluster.outputs.lost(0), cluster.outputs.seeking()))
+            seen.append((figures(cluster), cluster.outputs.seeking()))
         send(peer, message)
 
     cluster.hub.send = noting_the_check
     cluster.wipe("s1")
     await cluster.start("s1")
-    assert (await until(lambda: seen))[0] == (0, True)
-    await until(lambda: cluster.outputs.lost(0) == 5 and not cluster.outputs.seeking())
+    assert (await until(lambda: seen))[0] == ((0, 0), True)
+    await until(lambda: figures(cluster) == (5, 0) and not cluster.outputs.seeking())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they count until a spare is read")
-async def test_outputs_with_a_spare_never_count_as_lost(cluster, only_spares):
-    assert cluster.outputs.lost(0) == 0
+async def test_a_delivered_output_is_never_lost(cluster):
+    await cluster.commit(range(5))
+    cluster.context.record(r.OutputsFlagged(cluster.now, 0, r.pack([0, 1]), r.TaskFlag.DELIVERED))
+    await cluster.write_off("s1", "s2")
+    assert figures(cluster) == (3, 0)
+    for name in "s1", "s2":
+        cluster.command(ChangeNode(node=name, verb="destroyed"))
+    await until(lambda: figures(cluster) == (0, 3))
+    assert cluster.campaign.lost().tolist() == [2, 3, 4]
 
 
 async def test_a_new_leader_finishes_a_repair(cluster):

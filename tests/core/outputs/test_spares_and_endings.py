@@ -11,16 +11,17 @@ from tests.support.sites import PATIENCE_S, until
 from tests.support.watched import Watched
 
 
-@pytest.mark.parametrize("meanwhile", ["lost", "degraded"])
+@pytest.mark.parametrize("meanwhile", ["out_of_reach", "degraded"])
 async def test_wait_outlasts_the_search(tmp_path, monkeypatch, meanwhile):
     """They are degraded while a holder that has come back has yet to say what it lacks."""
     monkeypatch.setattr(OutputKeeper, meanwhile, lambda *_: 1)
-    monkeypatch.setattr(OutputKeeper, "seeking", lambda _: True)
+    monkeypatch.setattr(OutputKeeper, "seeking", lambda _: meanwhile == "degraded")
     async with playing(tmp_path) as (rig, client), rig.coordinator():
         await rig.submit(client)
         await until(lambda: len(rig.acknowledged()) == FILES)
         row = await client.campaign("reco")
         assert (row.state, row.ending) == ("done", None)
+        monkeypatch.setattr(OutputKeeper, meanwhile, lambda *_: 0)
         monkeypatch.setattr(OutputKeeper, "lost", lambda *_: 1)
         monkeypatch.setattr(OutputKeeper, "seeking", lambda _: False)
         async with asyncio.timeout(PATIENCE_S):

@@ -110,7 +110,7 @@ def _lacking(catalog: Catalog, step: Step, keys: Tasks) -> tuple[Flags, str]:
     """Likewise, for an input that is gone. A supplier's redo leaves those to a later one."""
     sources, counts = step.sources_of(keys)
     blocked, cause = _blocked(catalog, step.parent, sources)
-    blocked[blocked] = gone(catalog, step.parent, sources[blocked])
+    blocked[blocked] = gone(step.parent, sources[blocked])
     return any_in_runs(blocked, counts), cause * bool(blocked.any())
 
 
@@ -119,7 +119,7 @@ def refuse_losses(catalog: Catalog, ends: Sequence[DeadEnd]) -> None:
     for end in ends:
         keys, name = end.keys[~end.condemned], end.root.name
         valid = end.root.versions.states(keys) == TaskState.COMMITTED
-        if len(keys := keys[valid & ~gone(catalog, end.root, keys)]):
+        if len(keys := keys[valid & ~gone(end.root, keys)]):
             first = str(keys[0]) if end.root.step else end.root.tasks.names[int(keys[0])]
             raise Conflict(
                 f"this would supersede {count(len(keys), 'output')} of {name}, such as that of "

@@ -23,7 +23,7 @@ REDO_PATIENCE_S = 120  # from a redo's first step to its second, which takes sec
 _UNFINISHED = ("open", "held", "unreadable", "deferred", "abandoned")
 _SUMMED = (
     "committed", "ready", "running", "failures", "delivered", "outputs_lost", "outputs_degraded",
-    "outputs_unspread", "outputs_deleted", "undelivered",
+    "outputs_out_of_reach", "outputs_unspread", "outputs_deleted", "undelivered",
     "committed_input_bytes", "output_bytes", "buffer_bytes", "tasks_per_s",
 )  # fmt: skip
 

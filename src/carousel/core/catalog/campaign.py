@@ -10,7 +10,15 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog.bulk import TaskBatch, extended
 from carousel.core.catalog.files import PART_ROWS
-from carousel.core.catalog.records import Declared, Failure, Phase, StepRedone, TaskState
+from carousel.core.catalog.records import (
+    Declared,
+    Failure,
+    Phase,
+    StepRedone,
+    TaskFlag,
+    TaskState,
+    unpack,
+)
 from carousel.core.catalog.steps import Column, FormedTasks, Ints
 from carousel.locality import prefetch
 from carousel.protocol.braces import Scope
@@ -88,6 +96,7 @@ class Facts(msgspec.Struct):
     withdrawn_bytes: int | None = None  # of the outputs of `half_redone`, once they are counted
     redone_again: bool = False  # while `redo_forgotten`: a redo has been given since that restore
     undropped: bytes = b""  # a bit for each task, set if its output's drop has been taken back
+    gone: bytes = b""  # the sorted tasks of OutputsGone records, but for those found again
     # Of a root: by each folder that its family delivers to, the names that nodes have found for it.
     folder_names: dict[str, list[str]] = {}
 
@@ -270,6 +279,19 @@ class Campaign:
     def only_sought(self, tasks: NDArray[Any]) -> NDArray[np.bool_]:
         """Such outputs take no room, and are dropped again once the destination shows them."""
         return np.asarray(self.undropped(tasks) & (self.holders[tasks] == NO_NODE).all(axis=1))
+
+    def is_gone(self, tasks: NDArray[Any]) -> NDArray[np.bool_]:
+        """Say for each task whether its output has been found to be on no storage node."""
+        gone = unpack(self.facts.gone)
+        if not len(gone):
+            return np.zeros(len(tasks), np.bool_)
+        return np.asarray(gone[np.searchsorted(gone, tasks).clip(max=len(gone) - 1)] == tasks)
+
+    def lost(self) -> NDArray[np.int32]:
+        """Return the tasks whose valid output is gone, and was neither delivered nor given up."""
+        gone, elsewhere = unpack(self.facts.gone), int(TaskFlag.DELIVERED | TaskFlag.DROPPED)
+        valid = self.state[gone] == TaskState.COMMITTED
+        return np.extract(valid & (self.flags[gone] & elsewhere == 0), gone)
 
     def claimed_inputs(self, tasks: NDArray[Any] | None = None) -> NDArray[np.int32]:
         """The inputs, with repeats, of those tasks (by default all) whose state makes a claim."""

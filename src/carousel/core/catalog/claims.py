@@ -64,15 +64,12 @@ def lost(catalog: Catalog, member: Campaign, rows: Ints | slice) -> NDArray[np.b
     return np.asarray((member.state[rows] == TaskState.COMMITTED) & ~accounted)
 
 
-def gone(catalog: Catalog, root: Campaign, keys: Ints) -> NDArray[np.bool_]:
+def gone(root: Campaign, keys: Ints) -> NDArray[np.bool_]:
     """Which of these committed tasks have no copy of their output left, nor hope of one."""
-    nodes = catalog.site.nodes
-    exists = np.array([*(node.standing != "destroyed" for node in nodes), False])
     found = np.zeros(len(keys), np.bool_)
     for member, at, rows in root.versions.locate(keys):
-        holders, dropped = member.holders[rows], member.flags[rows] & np.uint8(TaskFlag.DROPPED) > 0
-        kept = (exists[holders[:, 0]] | exists[holders[:, 1]]) & ~dropped
-        found[at] = (member.state[rows] == TaskState.COMMITTED) & ~kept
+        absent = member.is_gone(rows) | (member.flags[rows] & int(TaskFlag.DROPPED) > 0)
+        found[at] = (member.state[rows] == TaskState.COMMITTED) & absent
     return found
 
 

@@ -369,6 +369,13 @@ class OutputsMoved(Record):
     holders: bytes  # two node ids a task; NO_NODE for a missing copy
 
 
+class OutputsGone(Record):
+    """Every storage node has been searched for these in vain, or has been declared destroyed."""
+
+    campaign: int
+    tasks: bytes  # no repeats
+
+
 class OutputsFlagged(Record):
     campaign: int
     tasks: bytes  # no repeats
@@ -568,6 +575,7 @@ AnyRecord = (
     | NoticeSent | CallRepeated | DeleteEnded
     | Absent | DeletesWrittenOff | TapeRelieved
     | CopiesListed | SplitChosen | OrdersProven | LaterSweep | OutputsVouched
+    | OutputsGone
     | NodeTidied | AttemptsVoided | SupersededCounted | SharesKnown | OutputsAccepted
     | WithdrawnCounted | DropsUndone
 )  # fmt: skip
@@ -595,6 +603,7 @@ def tasks_of(record: Record) -> list[tuple[int, NDArray[np.int32]]]:
         TasksChanged
         | Blamed
         | OutputsMoved
+        | OutputsGone
         | OutputsFlagged
         | OutputsDeleted
         | DeliveriesUndone

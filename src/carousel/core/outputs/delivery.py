@@ -169,6 +169,10 @@ class Deliveries:
         """Look for its lost outputs at the destination once more, and count them."""
         return sum(self._routes[c.id].seek_again() for c in campaign.family if c.id in self._routes)
 
+    def is_seeking(self, campaign: Campaign) -> bool:
+        """Say whether its destination has yet to be read for outputs that the nodes lack."""
+        return campaign.id in self._routes and self._routes[campaign.id].unsought() > 0
+
     def end_alarms(self, campaign: Campaign) -> bool:
         """Those of files that were spared. False if there is none."""
         routes = [self._routes[c.id] for c in campaign.family if c.id in self._routes]

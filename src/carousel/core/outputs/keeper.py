@@ -13,7 +13,8 @@ from carousel.core.interface import Peer
 from carousel.core.outputs import verdicts
 from carousel.core.outputs.delivery import Deliveries
 from carousel.core.outputs.doubts import Doubts
-from carousel.core.outputs.needs import Need, Needs, Tasks, Worth, kept, keys_of, pages
+from carousel.core.outputs.losses import Losses
+from carousel.core.outputs.needs import Need, Needs, Tasks, kept, keys_of, pages
 from carousel.core.outputs.reconcile import Reconciler
 from carousel.core.outputs.repair import Repair
 from carousel.core.outputs.spares import Spares, lacks_room
@@ -42,10 +43,12 @@ class OutputKeeper:
             context, self._needs, self._repair, self._doubts, self._spares
         )
         self.deliveries = Deliveries(context, self._needs)
+        self._losses = Losses(context, self._needs, self._repair, self._reconciler, self.deliveries)
         # A node that is no holder may have a spare of a dropped output. By campaign: when to look
         # for those at the latest, since it may never come to drop them all.
         self._dropping: dict[int, float] = {}
-        self._losses_seen = self._losses_sought = 0
+        self._losses_seen = 0
+        self._returned: set[str] = set()  # nodes that came back while outputs were stranded
         self._routine_at = context.now + context.durations.routine_check_s
         self._tidy_at = context.now  # the earliest next look for garbage on full nodes
         self._targets: list[tuple[bool, bool, bool, bool]] = []
@@ -139,7 +142,7 @@ class OutputKeeper:
                 self._due += self._lost_early.pop(result.attempt, {}).items()
             if campaigns[record.results[-1].campaign].facts.finished_at is not None:
                 self._list_all()
-        elif isinstance(record, r.OutputsMoved | r.DropsUndone):
+        elif isinstance(record, r.OutputsMoved | r.OutputsGone | r.DropsUndone):
             self._needs.update(campaigns[record.campaign], r.unpack(record.tasks))
         elif isinstance(record, r.OutputsDeleted) or (
             isinstance(record, r.OutputsFlagged) and record.flags & r.TaskFlag.DROPPED
@@ -180,8 +183,8 @@ class OutputKeeper:
             self._losses_seen = needs.losses
             self.deliveries.sweep_soon()  # so may a destination
             self._list_all()
-        elif self.seeking() and not any(map(self._may_show_spares, context.nodes)):
-            self._losses_sought = needs.losses
+            self._losses.search()
+        self._losses.advance()
         if context.now >= self._routine_at:
             self._routine_at = context.now + context.durations.routine_check_s
             self._list_all(check=True)
@@ -200,12 +203,23 @@ class OutputKeeper:
         return self._doubts.nodes()
 
     def lost(self, campaign: int) -> int:
-        """Committed outputs with no good copy, though a written-off node may bring one back."""
-        return self._count(campaign, Need.STRANDED, Need.LOST)
+        """Count the valid outputs that are known to have no copy left, here or at a destination."""
+        return self._losses.lost(self._context.catalog.campaigns[campaign])
+
+    def out_of_reach(self, campaign: int) -> int:
+        """Count the undelivered outputs that cannot be read now, and are not known to be lost."""
+        self._catch_up()
+        return self._losses.out_of_reach(self._context.catalog.campaigns[campaign])
+
+    def awaited(self) -> str:
+        """Say what would show whether the outputs that are out of reach still exist."""
+        return self._losses.awaited()
 
     def seeking(self) -> bool:
-        """Whether the nodes in reach have yet to be searched for spares of what was last lost."""
-        return self._losses_sought != self._needs.losses
+        """Say whether a node whose copies count again has yet to be asked if it still has them."""
+        if self._returned:
+            self._returned &= self._reconciler.unchecked()
+        return bool(self._returned)
 
     def degraded(self, campaign: int, doubted: set[int] | None = None) -> int:
         """The other outputs that are not known to have two copies. It is never too low."""
@@ -234,25 +248,9 @@ class OutputKeeper:
 
     def alarms(self) -> list[Alarm]:
         context, alarms, waiting = self._context, self.deliveries.alarms(), 0
+        self._catch_up()
         for campaign in context.catalog.campaigns:
-            name = campaign.name
-            if count := self._count(campaign.id, Need.LOST):
-                message = f"LOST: every copy of {units.count(count, 'committed output')} of {name} "
-                message += (
-                    "that the catalog names is gone. The nodes are being searched for spares"
-                    if self.seeking()
-                    else f"is gone. `carousel outputs {name}` names them, and `carousel redo` runs "
-                    "their tasks again"
-                )
-                alarms.append(Alarm("outputs_lost", name, message))
-            if count := self._count(campaign.id, Need.STRANDED):
-                worths = zip(context.nodes, self._needs.worth, strict=False)
-                away = [node.facts.name for node, worth in worths if worth == Worth.WRITTEN_OFF]
-                message = (
-                    f"{units.count(count, 'committed output')} of {name} cannot be read: the "
-                    f"only copies are on written-off nodes. Bring back {' or '.join(sorted(away))}"
-                )
-                alarms.append(Alarm("outputs_stranded", name, message))
+            alarms += self._losses.alarms(campaign)
             waiting += self._count(campaign.id, Need.COPY, Need.MOVE)
         for node in context.node_at.values():
             if node.facts.draining and (count := context.forgotten.get(node.facts.id, 0)):
@@ -280,26 +278,6 @@ class OutputKeeper:
             alarms.append(Alarm("outputs_unspread", "", message))
         return alarms
 
-    def _may_show_spares(self, node: LiveNode) -> bool:
-        """The search has its own patience: a node may stay up and never answer, and a leader that
-        misses most nodes gives none up.
-        """
-        context = self._context
-        if not node.presence.heard and not node.given_up:
-            since = context.started_at
-        elif not (node.up and node.presence.answers):
-            return False
-        elif self._repair.is_adopting(node):
-            return True  # an order lapses in time
-        elif self._reconciler.is_listing(node):
-            since = self._reconciler.waiting_since(node)
-        else:
-            return False
-        due_at = since + context.durations.down_s
-        if awaited := context.now < due_at:
-            context.wake(due_at)
-        return awaited
-
     def _may_need_spares(self, node: LiveNode) -> bool:
         """Whether a copy that the catalog does not name may yet turn out to be a last one."""
         campaigns = self._context.catalog.campaigns
@@ -309,23 +287,27 @@ class OutputKeeper:
             for page in pages(campaign)
         ):
             return True
-        return any(self.lost(campaign.id) for campaign in campaigns) and (
+        return any(self._count(c.id, Need.STRANDED, Need.LOST) for c in campaigns) and (
             self._needs.losses != self._losses_seen
             or self._reconciler.is_listing(node)
             or self._repair.expects(node)
         )
 
     def _count(self, campaign: int, *needs: Need) -> int:
-        while self._needs.scan():  # a figure is never too low because the scan is behind
-            pass
+        self._catch_up()
         return self._needs.count(campaign, *needs)
+
+    def _catch_up(self) -> None:
+        """Finish the scan, so that no figure is too low because it is behind."""
+        while self._needs.scan():
+            pass
 
     def _nodes_changed(self, record: r.NodeJoined | r.WrittenOff | r.NodeDraining) -> None:
         if isinstance(record, r.NodeJoined) and any(
             self._needs.count(campaign.id, Need.STRANDED)
             for campaign in self._context.catalog.campaigns
         ):
-            self._losses_sought = -1  # its copies count again before it has been asked for them
+            self._returned.add(record.name)
         self._needs.review_nodes()
         self._repair.nudge()
         if isinstance(record, r.NodeJoined):

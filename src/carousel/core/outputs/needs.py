@@ -38,7 +38,7 @@ class Need(IntEnum):
     SPREAD = 2  # two good copies, but in one failure domain
     COPY = 3  # one good copy, or only such as are failing
     STRANDED = 4  # none, except on nodes that are written off
-    LOST = 5
+    LOST = 5  # none on any holder. Whether a spare is left elsewhere is for `Losses` to say
     REDONE = 6  # stranded or lost, and superseded: a spare copy is welcome, and nobody is alarmed
 
 
@@ -154,7 +154,7 @@ class Needs:
         self._harmless = True  # any two nodes would do as an output's holders
         self.changes = 0  # rises whenever a need arises or changes
         self.shortfalls = 0  # rises whenever an output is left with one good copy
-        self.losses = 0  # rises whenever an output is left with no good copy
+        self.losses = 0  # rises whenever an output may have been left with no good copy
         self._unreadable: dict[int, set[int]] = {}  # attempts, by node id
         self.review_nodes()
 
@@ -168,6 +168,7 @@ class Needs:
         numbers: dict[str, int] = {}
         domain = [numbers.setdefault(node.domain, len(numbers)) for node in self._context.nodes]
         if (self.worth[:NO_NODE].tolist(), self.domain[:NO_NODE].tolist()) != (worth, domain):
+            self.losses += worth.count(Worth.GONE) > self.worth[:NO_NODE].tolist().count(Worth.GONE)
             self.worth = np.array([*worth, Worth.GONE], np.uint8)
             self.domain = np.array([*domain, NO_NODE], np.int16)
             together = (self.domain[:, None] == self.domain).astype(np.uint8)

@@ -36,7 +36,6 @@ class _Pass:
     node: LiveNode
     steps: Steps | None = None
     token: int = 0  # of the question that is out
-    asked_at: float = 0
     check: bool = False  # these two are wanted, and have not begun
     listing: bool = False
     checking: bool = False
@@ -49,6 +48,7 @@ class Reconciler:
         self._context, self._needs, self._repair, self._doubts = context, needs, repair, doubts
         self._spares = spares
         self._passes: dict[Peer, _Pass] = {}
+        self._searched: dict[Peer, int] = {}  # `Needs.losses`, as its last whole listing began
 
     def unchecked(self) -> set[str]:
         """The nodes that have yet to be asked for every output that they should have."""
@@ -57,10 +57,9 @@ class Reconciler:
     def is_listing(self, node: LiveNode) -> bool:
         return node.peer in self._passes
 
-    def waiting_since(self, node: LiveNode) -> float:
-        """For a node that is being listed: since when it has owed an answer, or now."""
-        current = self._passes.get(node.peer) if node.peer is not None else None
-        return current.asked_at if current and current.token else self._context.now
+    def has_searched(self, node: LiveNode) -> bool:
+        """Say whether the node has listed all its outputs since one last lost its copies."""
+        return node.peer is not None and self._searched.get(node.peer) == self._needs.losses
 
     def start(self, peer: Peer, check: bool) -> None:
         """List the node's outputs. With `check`, first look for those it should have."""
@@ -73,6 +72,7 @@ class Reconciler:
 
     def gone(self, peer: Peer) -> None:
         self._passes.pop(peer, None)
+        self._searched.pop(peer, None)
         self._context.timers.cancel(self._step, peer, None)
 
     def answered(self, peer: Peer, answer: OutputsChecked | OutputListing) -> None:
@@ -90,7 +90,7 @@ class Reconciler:
             del self._passes[peer]
             return
         if question:
-            current.token, current.asked_at = question.token, context.now
+            current.token = question.token
             context.send(peer, question)
             return
         turns = len(self._passes) if self._doubts.checked(current.node) else 1
@@ -120,7 +120,7 @@ class Reconciler:
     def _find_extra(self, node: LiveNode, peer: Peer) -> Generator[Question | None, Any, bool]:
         """Returns whether it had losers collected. A winner's spare is only passed on."""
         context, after_attempt, losers = self._context, -1, False
-        kept = 0
+        kept, losses = 0, self._needs.losses
         while True:
             page = yield ListOutputs(context.new_id(), after_attempt, PAGE_OUTPUTS)
             columns = page.campaigns, page.tasks, page.attempts
@@ -139,6 +139,7 @@ class Reconciler:
                 context.send(peer, CollectOutputs(unwanted))
             if len(page.attempts) < PAGE_OUTPUTS:
                 context.forgotten[node.facts.id] = kept
+                self._searched[peer] = losses
                 return losers
             after_attempt = page.attempts[-1]
             yield None

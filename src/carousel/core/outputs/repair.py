@@ -101,8 +101,8 @@ class Repair:
         """Whether the node has an order, by whose answer its copies may come to be counted."""
         return any(o.target is node for o in chain(self._orders.values(), self._lapsed.values()))
 
-    def is_adopting(self, node: LiveNode) -> bool:
-        return any(order.target is order.source is node for order in self._orders.values())
+    def has_orders_before(self, token: int) -> bool:
+        return any(its < token for its in chain(self._orders, self._lapsed))
 
     def advance(self) -> None:
         context = self._context

@@ -49,7 +49,7 @@ def missing_inputs(context: Context, campaign: Campaign, keys: Ints) -> Seeds:
     """The outputs that these tasks of a step read, and that are gone."""
     if campaign.step and not spent(campaign):
         sources = campaign.step.sources_of(keys)[0]
-        yield campaign.step.parent, sources[gone(context.catalog, campaign.step.parent, sources)]
+        yield campaign.step.parent, sources[gone(campaign.step.parent, sources)]
 
 
 def reopened(step: Campaign, keys: Ints) -> Ints:

@@ -202,7 +202,7 @@ class Feeder:
         if self.dissolve(rows[given_up], f"{parent.name} no longer has all that they read"):
             return self._usable(rows)
         states, is_open = parent.versions.states(sources), campaign.state[rows] == TaskState.OPEN
-        missing = (states == TaskState.ABANDONED) | gone(context.catalog, parent, sources)
+        missing = (states == TaskState.ABANDONED) | gone(parent, sources)
         hopeless = any_in_runs(missing, counts)
         if (is_open & hopeless).any():
             reason = f"an output of {parent.name} that it reads is gone, or was given up"

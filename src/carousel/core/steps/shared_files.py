@@ -40,7 +40,7 @@ def outdated(catalog: Catalog, supplier: Campaign) -> NDArray[np.bool_]:
 def only_gone(catalog: Catalog, supplier: Campaign) -> NDArray[np.bool_]:
     """For each shared file, whether its copy is gone, and a new one would have the same bytes."""
     keys = np.arange(supplier.tasks.count)
-    return np.asarray(gone(catalog, supplier, keys) & ~outdated(catalog, supplier))
+    return np.asarray(gone(supplier, keys) & ~outdated(catalog, supplier))
 
 
 class SharedFiles:
@@ -78,7 +78,7 @@ class SharedFiles:
     def missing(self) -> list[int]:
         """The supplier's tasks whose outputs were made, and are gone or of no use."""
         catalog = self._context.catalog
-        lacking = gone(catalog, self.supplier, self._keys) | outdated(catalog, self.supplier)
+        lacking = gone(self.supplier, self._keys) | outdated(catalog, self.supplier)
         lacking[self._spoilt] = True
         return list(np.flatnonzero(lacking))
 

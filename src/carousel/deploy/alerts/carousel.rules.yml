@@ -106,4 +106,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.campaign }} has committed outputs with no good copy left."
-          action: Bring back the storage nodes that held them, or use `carousel redo`.
+          action: "`carousel outputs` names them, and `carousel redo` runs their tasks again."
+
+      - alert: CarouselOutputsOutOfReach
+        expr: max by (job, campaign) (carousel_campaign_out_of_reach_outputs) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.campaign }} has committed outputs that cannot be read now."
+          action: carousel status names the storage nodes to bring back, or to declare destroyed.

@@ -173,6 +173,7 @@ function progressCell(campaign, colour) {
     deferred,
     abandoned,
     undelivered: campaign.undelivered,
+    "outputs out of reach": campaign.outputs_out_of_reach,
     "outputs lost": campaign.outputs_lost,
   };
   const notes = Object.entries(others).filter(([, number]) => number);

@@ -1,0 +1,120 @@
+"""Decides that an output is gone from the storage nodes. Nothing else may call one lost.
+
+Any node may have a spare that the catalog does not name. So an output is gone only once every node
+has been searched for it, or has been declared destroyed. No time-out stands in for either. Until
+then the output is out of reach. The verdict is in the log, and a copy that turns up undoes it.
+"""
+
+import numpy as np
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.state import COMMITTED
+from carousel.core.context import Context
+from carousel.core.outputs.delivery import Deliveries
+from carousel.core.outputs.needs import Need, Needs, Tasks, Worth, kept, pages
+from carousel.core.outputs.reconcile import Reconciler
+from carousel.core.outputs.repair import Repair
+from carousel.core.peers.node import LiveNode
+from carousel.protocol.alarms import Alarm
+from carousel.units import count
+
+LOOK_AGAIN_S = 1.0  # at campaigns whose destination is still being read
+MAX_NAMED = 10
+
+
+class Losses:
+    def __init__(
+        self,
+        context: Context,
+        needs: Needs,
+        repair: Repair,
+        reconciler: Reconciler,
+        deliveries: Deliveries,
+    ) -> None:
+        self._context, self._needs, self._repair = context, needs, repair
+        self._reconciler, self._deliveries = reconciler, deliveries
+        self._suspects: list[Campaign] = []  # those that may have outputs without a verdict
+        self._listed_by: int | None = None  # an id from when the last node had been listed
+        self._look_at = context.now
+
+    def search(self) -> None:
+        """Begin anew, because some output has been left with no good copy."""
+        campaigns = self._context.catalog.campaigns
+        self._suspects = [c for c in campaigns if self._needs.count(c.id, Need.LOST, Need.REDONE)]
+        self._listed_by = None
+
+    def advance(self) -> None:
+        context = self._context
+        if not self._suspects:
+            return
+        if any(map(self._is_unsearched, context.nodes)):
+            self._listed_by = None
+            return
+        self._listed_by = self._listed_by or context.next_id
+        if self._repair.has_orders_before(self._listed_by):
+            return  # a spare that was listed is still being read
+        if context.now < self._look_at:
+            context.wake(self._look_at)
+            return
+        suspects, self._suspects = self._suspects, []
+        for campaign in suspects:
+            if self._deliveries.is_seeking(campaign):
+                self._suspects.append(campaign)
+                self._look_at = context.now + LOOK_AGAIN_S
+            else:
+                self._pronounce(campaign)
+
+    def lost(self, campaign: Campaign) -> int:
+        """Count the valid outputs that are gone from the nodes, and that no destination has."""
+        return len(campaign.lost()) if campaign.facts.gone else 0
+
+    def out_of_reach(self, campaign: Campaign) -> int:
+        """Count the valid outputs that cannot be read now, and are not known to be lost."""
+        if not (unreadable := self._needs.count(campaign.id, Need.STRANDED, Need.LOST)):
+            return 0
+        gone = r.unpack(campaign.facts.gone)
+        unreadable -= int(
+            np.count_nonzero(kept(campaign, gone) & (campaign.state[gone] == COMMITTED))
+        )
+        for page in pages(campaign) if unreadable and campaign.facts.delivered else ():
+            tasks = self._needs.needy(campaign, page, Need.STRANDED, Need.LOST)
+            delivered = campaign.flags[tasks] & r.TaskFlag.DELIVERED != 0
+            unreadable -= int(np.count_nonzero(delivered & ~campaign.is_gone(tasks)))
+        return unreadable
+
+    def alarms(self, campaign: Campaign) -> list[Alarm]:
+        name, alarms = campaign.name, []
+        if lost := self.lost(campaign):
+            message = (
+                f"LOST: every copy of {count(lost, 'committed output')} of {name} is gone. "
+                f"`carousel outputs {name}` names them, and `carousel redo` runs their tasks again"
+            )
+            alarms.append(Alarm("outputs_lost", name, message))
+        if unreadable := self.out_of_reach(campaign):
+            message = f"{count(unreadable, 'committed output')} of {name} cannot be read now"
+            alarms.append(Alarm("outputs_stranded", name, f"{message}. {self.awaited()}"))
+        return alarms
+
+    def awaited(self) -> str:
+        """Say what would show whether the outputs that are out of reach still exist."""
+        nodes = [node for node in self._context.nodes if node.facts.standing != "destroyed"]
+        if away := sorted(node.facts.name for node in nodes if not node.presence.answers):
+            return (
+                f"Bring back {' or '.join(away[:MAX_NAMED])}, which may have the only copies. If "
+                "a disk is gone for good, say so with `carousel node destroyed`"
+            )
+        if self._suspects and not any(map(self._is_unsearched, nodes)):
+            return "Spare copies, or the destination, are being read"
+        return "The nodes are being searched for spare copies"
+
+    def _is_unsearched(self, node: LiveNode) -> bool:
+        return node.facts.standing != "destroyed" and not self._reconciler.has_searched(node)
+
+    def _pronounce(self, campaign: Campaign) -> None:
+        context, needs = self._context, self._needs
+        for page in pages(campaign):
+            tasks: Tasks = needs.needy(campaign, page, Need.LOST, Need.REDONE)
+            unheld = needs.worth[campaign.holders[tasks]].max(axis=1) == Worth.GONE
+            if len(tasks := tasks[unheld & ~campaign.is_gone(tasks)]):
+                context.record(r.OutputsGone(context.now, campaign.id, r.pack(tasks)))
