@@ -16,6 +16,22 @@ from carousel.net import http, security
 from carousel.web import page
 from tests.support import views
 
+# The share of a canvas that has the colour of a variable in style.css.
+SHARE_OF_COLOUR = """
+const [canvas, colour] = [document.querySelector(arguments[0]), ink(arguments[1])];
+const probe = el("canvas").getContext("2d");
+probe.fillStyle = colour;
+probe.fillRect(0, 0, 1, 1);
+const wanted = probe.getImageData(0, 0, 1, 1).data;
+const copy = new OffscreenCanvas(canvas.width, canvas.height).getContext("2d");
+copy.drawImage(canvas, 0, 0);
+const {data} = copy.getImageData(0, 0, canvas.width, canvas.height);
+let hits = 0;
+for (let i = 0; i < data.length; i += 4)
+  hits += data[i + 3] > 128 && [0, 1, 2].every((c) => Math.abs(data[i + c] - wanted[c]) < 4);
+return hits / (data.length / 4);
+"""
+
 
 @pytest.fixture
 def served(site):
@@ -55,6 +71,10 @@ def text(browser, name):
 
 def shows(browser, name, words):
     WebDriverWait(browser, 60, 0.05).until(lambda _: words in text(browser, name), words)
+
+
+def share(browser, selector, colour):
+    return browser.execute_script(SHARE_OF_COLOUR, selector, colour)
 
 
 def open_page(browser, served):

@@ -105,6 +105,7 @@ def history(campaigns, start=NOW - 20 * DAY_S, points=600):
             buffer_bytes=noise.randrange(85, 95) * TB,
             buffer_by_campaign={c.name: c.tasks * 4_000_000 for c in campaigns},
             committed={c.name: c.committed * n // points for c in campaigns},
+            tasks={c.name: c.tasks for c in campaigns},
         )
         for n in range(1, points + 1)
     ]

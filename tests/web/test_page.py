@@ -10,30 +10,11 @@ from carousel.protocol.status import Why
 from carousel.web import report
 from tests.support import pages, views
 from tests.support.browser import REDRAW_MS
-from tests.support.pages import open_page, shows, text
+from tests.support.pages import open_page, share, shows, text
 
 served = pages.served
 
 MARKUP = '</script><img src=x onerror="document.title=1"><b>$x'
-# The share of a canvas that has the colour of a variable in style.css.
-SHARE_OF_COLOUR = """
-const [canvas, colour] = [document.querySelector(arguments[0]), ink(arguments[1])];
-const probe = el("canvas").getContext("2d");
-probe.fillStyle = colour;
-probe.fillRect(0, 0, 1, 1);
-const wanted = probe.getImageData(0, 0, 1, 1).data;
-const copy = new OffscreenCanvas(canvas.width, canvas.height).getContext("2d");
-copy.drawImage(canvas, 0, 0);
-const {data} = copy.getImageData(0, 0, canvas.width, canvas.height);
-let hits = 0;
-for (let i = 0; i < data.length; i += 4)
-  hits += data[i + 3] > 128 && [0, 1, 2].every((c) => Math.abs(data[i + c] - wanted[c]) < 4);
-return hits / (data.length / 4);
-"""
-
-
-def share(browser, selector, colour):
-    return browser.execute_script(SHARE_OF_COLOUR, selector, colour)
 
 
 def test_the_page_asks_for_the_token_and_forgets_it(browser, served):

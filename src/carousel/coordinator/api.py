@@ -89,7 +89,7 @@ def roles_for(request: web.Request) -> Collection[Access]:
         return SUBMITTERS
     if path.startswith("/v1/consensus/"):
         return NODES
-    if path in ("/v1/member", "/v1/history"):
+    if path in ("/v1/member", "/v1/member/history", "/v1/history"):
         return READERS + NODES
     if request.method not in ("GET", "HEAD"):
         return OPERATORS
@@ -134,6 +134,7 @@ class Api:
             web.route("*", wire.THROUGH + "/v1/{rest:.*}", self._through),
             web.get(parcels.PATH + "/{sha256}", sent.Counter(self._host.log.blobs).handle),
             web.get("/v1/member", self._member),
+            web.get("/v1/member/history", self._own_history),
             web.get("/metrics", self._metrics),
             *(web.get(path, self._on_leader(handler)) for path, handler in reads.items()),
             *(web.post(path, self._on_leader(handler)) for path, handler in writes.items()),
@@ -200,6 +201,9 @@ class Api:
         response = _json(self._host.member())
         response.headers.update(hub.leader_header(self._host.site, self._host.log.leader()))
         return self._offer_detour(response)
+
+    async def _own_history(self, request: web.Request) -> web.Response:
+        return _json(self._host.watch.history)
 
     async def _metrics(self, request: web.Request) -> web.Response:
         host = self._host

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from carousel.config import CoordinatorConfig, Site
 from carousel.consensus.placement import crowded_rack, spread_witnesses
 from carousel.consensus.rules import Roster
-from carousel.coordinator import access, detours
+from carousel.coordinator import access, detours, history
 from carousel.coordinator.leader import Leader
 from carousel.core.catalog import account
 from carousel.core.interface import Job
@@ -27,7 +27,6 @@ from carousel.units import count
 
 T = TypeVar("T")
 
-MAX_SAMPLES = 600
 POLL_S = 1
 FORECAST_WAIT_S = 0.3
 HISTORY_COPY_S = 10
@@ -46,6 +45,7 @@ class Watch:
         # Empty until it is worked out. It must not keep a deposed leader's catalog alive.
         self._answers: WeakKeyDictionary[Leader, list[Status]] = WeakKeyDictionary()
         self.history: list[Sample] = []
+        self._led_at = -math.inf  # when some coordinator was last known to lead
         self.client_detoured_at = -math.inf  # on the monotonic clock
 
     async def status(self, leader: Leader) -> Status:
@@ -87,11 +87,16 @@ class Watch:
         _keep_needed_witnesses(status, self._site.cluster.witnesses)
         status.add_alarms(_unspread_witnesses(status, self._site.cluster.witnesses))
         me = CoordinatorStatus(name=self._name, role="leader", sequence=leader.replica.sequence)
-        # One that led when it was last polled has been deposed since.
+        # One that led when it was last polled has been deposed since, and may well be dead.
+        deposed = {x.name for x in self._others.values() if x.role == "leader"}
         others = [
-            replace(x, role="follower") if x.role == "leader" else x for x in self._others.values()
+            replace(x, role="unreachable", detail="not heard since it led")
+            if x.name in deposed
+            else x
+            for x in self._others.values()
         ]
         status.coordinators = sorted([me, *others], key=lambda row: row.name)
+        status.settling |= bool(deposed)
         status.add_alarms(engine.outputs.alarms())
         if alarm := detours.alarm(self._name, leader.hub.detoured(), self.client_detoured_at):
             status.add_alarms([alarm])
@@ -121,6 +126,8 @@ class Watch:
             others = [node for node in self._site.cluster.coordinator if node.name != self._name]
             found = await asyncio.gather(*map(self._member, others))
             self._others = {row.name: row for row in found}
+            if any(row.role == "leader" for row in found):
+                self._led_at = time.time()
             self._following_since = {
                 row.name: self._following_since.get(row.name, time.monotonic())
                 for row in found
@@ -129,22 +136,25 @@ class Watch:
             await asyncio.sleep(POLL_S)
 
     async def record_history(self, leader: Leader) -> None:
-        """Samples thin out as the history grows. Its counters go on from the last leader's."""
-        read_bytes, mounts = (
-            (self.history[-1].read_bytes, self.history[-1].mounts) if self.history else (0, 0)
-        )
-        await asyncio.sleep(POLL_S)  # for the nodes to find this leader
-        while True:
-            with leader.alone("a sample for the charts"):
-                await self._count_buffer(leader)
-                sample = leader.engine_now().scheduler.sample()
-                sample.read_bytes += read_bytes
-                sample.mounts += mounts
-                self.history.append(sample)
-            if len(self.history) > MAX_SAMPLES:
-                del self.history[1::2]
-            span_s = self.history[-1].at - self.history[0].at if self.history else 0
-            await asyncio.sleep(max(POLL_S, span_s / MAX_SAMPLES))
+        """Go on from the latest history that any coordinator has. It thins out as it grows."""
+        others = [node for node in self._site.cluster.coordinator if node.name != self._name]
+        led_at, began_at = self._led_at, time.time()
+        asked = (self._get(node, "/v1/member/history", list[Sample]) for node in others)
+        # The pause is for the nodes to find this leader.
+        _, *copies = await asyncio.gather(asyncio.sleep(POLL_S), *asked)
+        self.history = history.latest([self.history, *filter(None, copies)])
+        leaderless_s = began_at - max(led_at, self.history[-1].at) if self.history else 0
+        try:
+            while True:
+                with leader.alone("a sample for the charts"):
+                    await self._count_buffer(leader)
+                    engine = leader.engine_now()
+                    sample = engine.scheduler.sample()
+                    sample.leaderless_s, leaderless_s = max(leaderless_s, 0), 0
+                    history.add(self.history, sample, engine.tallies())
+                await asyncio.sleep(max(POLL_S, history.spacing_s(self.history)))
+        finally:
+            self._led_at = time.time()
 
     async def copy_history(self) -> NoReturn:
         """So that the charts outlive the leader."""
@@ -152,8 +162,8 @@ class Watch:
             await asyncio.sleep(POLL_S)
             leaders = [row.name for row in self._others.values() if row.role == "leader"]
             node = self._site.coordinator(leaders[0]) if leaders else None
-            if node and (history := await self._get(node, "/v1/history", list[Sample])) is not None:
-                self.history = history
+            if node and (copy := await self._get(node, "/v1/history", list[Sample])):
+                self.history = history.latest([copy, self.history])
                 await asyncio.sleep(HISTORY_COPY_S)
 
     async def _forecast(self, leader: Leader) -> None:

@@ -86,7 +86,11 @@ class Engine(Generic[S]):
             storage.OutputSpace: self._roster.output_space,
             tape.TapeHello: self._tape_hello,
             tape.TapeReport: self._tape_report,
+            tape.Tally: self._tapes.tally,
         }
+
+    def tallies(self) -> list[tape.Tally]:
+        return list(self._tapes.tallies.values())
 
     def at(self, now: float) -> Self:
         """For questions about this moment: an idle core has not been told the time."""

@@ -42,7 +42,7 @@ TICK_S = 0.25
 SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
     worker.WorkerHello: ("worker", (worker.Report, storage.Complaints, storage.OutOfReach)),
     relay.RelayHello: ("node", (relay.FromWorkers,)),
-    tape.TapeHello: ("node", (tape.TapeReport, storage.Complaints, storage.OutOfReach)),
+    tape.TapeHello: ("node", (tape.TapeReport, tape.Tally, storage.Complaints, storage.OutOfReach)),
     storage.StorageHello: (
         "node",
         (

@@ -269,3 +269,7 @@ class Sample(View, kw_only=True):
     buffer_bytes: int
     buffer_by_campaign: dict[str, int]  # staged; shared files count for each of their campaigns
     committed: dict[str, int]
+    tasks: dict[str, int] = {}  # as they were then; a step that was still forming has none
+    leaderless_s: float = 0  # since the sample before
+    # By tape service: its run, and the bytes and mounts of that run that the counters include.
+    counted: dict[str, tuple[int, int, int]] = {}

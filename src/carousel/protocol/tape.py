@@ -140,6 +140,15 @@ class ReadFailure(Row):
     detail: str = ""
 
 
+class Tally(Message):
+    """All that one run of a tape service has done, whoever led meanwhile. It is for the charts."""
+
+    service: str
+    run: int  # drawn anew each time the service starts
+    read_bytes: int
+    mounts: int
+
+
 class TapeReport(Message):
     """What happened since the last report. A read that worked is reported by its storage node.
 

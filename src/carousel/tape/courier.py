@@ -23,6 +23,7 @@ class Courier:
     def __init__(self, client: StorageClient) -> None:
         self._client = client
         self.silent: set[str] = set()  # by the leader's word
+        self.delivered_bytes = 0
         self._accepting: set[str] = set()
         self._failed_at: dict[str, float] = {}
         self._pulls = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(PULLS_PER_NODE))
@@ -61,6 +62,7 @@ class Courier:
                 self._failed_at[read.node] = time.monotonic()
             return ReadFailure(read.copy, "node", str(error))
         self._failed_at.pop(read.node, None)
+        self.delivered_bytes += read.size
         return None
 
     def _patience_s(self, node: str) -> float:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import secrets
 from pathlib import Path
 
 from carousel import files
@@ -12,7 +13,7 @@ from carousel.eventlog import EventLog
 from carousel.net.link import LeaderLink
 from carousel.protocol.base import Message
 from carousel.protocol.storage import Complaints, Directory
-from carousel.protocol.tape import TAPE, OnHold, Recall, Samples, TakeBack
+from carousel.protocol.tape import TAPE, OnHold, Recall, Samples, TakeBack, Tally, TapeReport
 from carousel.storage.client import StorageClient
 from carousel.storage.probe import OwnDisk
 from carousel.tape import server
@@ -27,6 +28,7 @@ from carousel.tape.rest.record import Record
 
 FORMAT = 1
 FLUSH_S = 1.0
+TALLY_S = 0.25
 # Each read that waits for its node is a task. At Python's 700, the collector walks them all again
 # and again, just when slow nodes have made them many.
 ALLOCATIONS_PER_COLLECTION = 100_000
@@ -67,10 +69,12 @@ class _Service:
         self._lookout.patrols = True
         self._lookout.watchers.append(self._complain)
         self._name, self._stopping = name, False
+        self._run, self._mounts = secrets.randbits(48), 0
+        self._told: Tally | None = None  # to the present leader
         tape = site.cluster.tape
         log_name = LIBRARY_LOG if isinstance(tape, LibraryConfig) else GATEWAY_LOG
         events = stack.enter_context(contextlib.closing(EventLog(journal, log_name)))
-        courier, send = self._courier, self._link.send
+        courier, send = self._courier, self._send
         self._backend: Backend
         if isinstance(tape, LibraryConfig) and servers:
             folder = site.folder / tape.path
@@ -86,7 +90,8 @@ class _Service:
             self._backend = Gateway(tape, remote, record, events, copier, send, tasks)
 
     async def run(self, tasks: asyncio.TaskGroup) -> None:
-        parts = [tasks.create_task(self._link.run()), tasks.create_task(self._backend.run())]
+        works = self._link.run(), self._backend.run(), self._tell_tallies()
+        parts = [tasks.create_task(work) for work in works]
         try:
             await asyncio.Future()
         finally:
@@ -96,7 +101,21 @@ class _Service:
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(self._link.flush(), FLUSH_S)
 
+    def _send(self, message: Message) -> None:
+        if isinstance(message, TapeReport):
+            self._mounts += len(message.mounted)
+        self._link.send(message)
+
+    async def _tell_tallies(self) -> None:
+        while True:
+            await asyncio.sleep(TALLY_S)
+            tally = Tally(self._name, self._run, self._courier.delivered_bytes, self._mounts)
+            if tally != self._told and (tally.read_bytes or tally.mounts):
+                self._told = tally
+                self._link.send(tally)
+
     def _hello(self) -> Message:
+        self._told = None
         if self._lookout.complaints != Complaints([]):
             self._link.send(self._lookout.complaints)
         hello = self._backend.hello()

@@ -43,7 +43,9 @@ def test_a_campaign_is_not_done_while_written_off_nodes_have_what_it_owes(carous
         eventually(lambda n=node: {s.name: s.state for s in client.status().storage}[n] == "away")
         carousel("node", "write-off", node)
     (carousel.folder / "share").unlink()
-    eventually(lambda: (it := client.campaign("copy")).delivered + it.outputs_out_of_reach == FILES, 60)
+    eventually(
+        lambda: (it := client.campaign("copy")).delivered + it.outputs_out_of_reach == FILES, 60
+    )
     copy = client.campaign("copy")
     assert not copy.outputs_lost and copy.undelivered and copy.state == "delivering"
     carousel.local.start()

@@ -93,15 +93,19 @@ def test_a_task_that_its_outputs_still_suit_keeps_its_name():
     assert site.catalog.campaign("skim").step.keys == 2 and site.read_by("skim") == once("a")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/step-keeps-old-input-sizes.md"
-)
 def test_a_step_counts_the_sizes_of_the_inputs_that_were_made_again():
     site = run_first(["a"], {"files_per_task": 100})
     site.makes["reco"] = lambda _: ["a", "b"]
     site.redo("reco", range(6))
     site.settle()
-    assert site.status("skim").input_bytes == site.read_by("skim").total()
+    for _ in "before", "after":
+        row = site.status("skim")
+        assert row.input_bytes == row.committed_input_bytes == site.read_by("skim").total() == 12
+        site.restart()
+    site.makes["reco"] = lambda _: ["a"]
+    site.redo("reco", range(6), "again")
+    site.settle()
+    assert site.status("skim").input_bytes == site.status("skim").committed_input_bytes == 6
 
 
 def test_a_dissolved_task_cannot_be_retried():

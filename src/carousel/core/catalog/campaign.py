@@ -13,10 +13,12 @@ from carousel.core.catalog.files import PART_ROWS
 from carousel.core.catalog.records import (
     Declared,
     Failure,
+    InputsResized,
     Phase,
     StepRedone,
     TaskFlag,
     TaskState,
+    pack,
     unpack,
 )
 from carousel.core.catalog.steps import Column, FormedTasks, Ints
@@ -279,6 +281,22 @@ class Campaign:
     def only_sought(self, tasks: NDArray[Any]) -> NDArray[np.bool_]:
         """Such outputs take no room, and are dropped again once the destination shows them."""
         return np.asarray(self.undropped(tasks) & (self.holders[tasks] == NO_NODE).all(axis=1))
+
+    def resize(self, record: InputsResized) -> None:
+        if step := self.step:
+            tasks = unpack(record.tasks)
+            step.size.values[step.key.values[tasks]] = np.frombuffer(record.sizes, "<i8")
+            self.facts.input_bytes += record.more_bytes
+            self.touch(tasks)
+
+    def mark_gone(self, tasks: NDArray[Any]) -> None:
+        self.facts.gone = pack(np.union1d(unpack(self.facts.gone), tasks))
+
+    def unmark_found(self, tasks: NDArray[Any]) -> None:
+        """Take back the verdict on those of these outputs that have a holder again."""
+        if self.facts.gone:
+            found = tasks[(self.holders[tasks] != NO_NODE).any(axis=1)]
+            self.facts.gone = pack(np.setdiff1d(unpack(self.facts.gone), found))
 
     def is_gone(self, tasks: NDArray[Any]) -> NDArray[np.bool_]:
         """Say for each task whether its output has been found to be on no storage node."""

@@ -169,6 +169,15 @@ class TasksRepeated(Record):
     tasks: bytes  # no repeats, and their keys rise
 
 
+class InputsResized(Record):
+    """These unfinished tasks of a step read outputs that were made again, with other sizes."""
+
+    campaign: int
+    tasks: bytes  # no repeats
+    sizes: bytes  # as in TasksFormed
+    more_bytes: int  # than before, in all
+
+
 class Growing(Record):
     """Whether a step's parent may yet give it more to read."""
 
@@ -575,7 +584,7 @@ AnyRecord = (
     | NoticeSent | CallRepeated | DeleteEnded
     | Absent | DeletesWrittenOff | TapeRelieved
     | CopiesListed | SplitChosen | OrdersProven | LaterSweep | OutputsVouched
-    | OutputsGone
+    | OutputsGone | InputsResized
     | NodeTidied | AttemptsVoided | SupersededCounted | SharesKnown | OutputsAccepted
     | WithdrawnCounted | DropsUndone
 )  # fmt: skip

@@ -136,6 +136,7 @@ class Catalog:
             r.SupersededCounted: self._superseded_counted,
             r.WithdrawnCounted: self._withdrawn_counted,
             r.OutputsMoved: self._outputs_moved,
+            r.InputsResized: lambda record: self.campaigns[record.campaign].resize(record),
             r.OutputsGone: self._outputs_gone,
             r.OutputsFlagged: self._outputs_flagged,
             r.DestinationChanged: self._destination_changed,
@@ -626,17 +627,14 @@ class Catalog:
         if campaign.destinations:
             self._note_lost_holders(campaign, tasks, holders)
         campaign.holders[tasks] = holders
-        if campaign.facts.gone:
-            found = tasks[(holders != NO_NODE).any(axis=1)]
-            campaign.facts.gone = r.pack(np.setdiff1d(r.unpack(campaign.facts.gone), found))
+        campaign.unmark_found(tasks)
         campaign.touch(tasks)
 
     def _outputs_gone(self, record: r.OutputsGone) -> None:
         """Should a destroyed holder come back after all, its copies are found as spares."""
-        campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
-        nowhere = r.pack(np.full((len(tasks), 2), NO_NODE))
+        nowhere = r.pack(np.full((len(tasks := r.unpack(record.tasks)), 2), NO_NODE))
         self._outputs_moved(r.OutputsMoved(record.at, record.campaign, record.tasks, nowhere))
-        campaign.facts.gone = r.pack(np.union1d(r.unpack(campaign.facts.gone), tasks))
+        self.campaigns[record.campaign].mark_gone(tasks)
 
     def _note_lost_holders(self, campaign: Campaign, tasks: Ints, new: Ints) -> None:
         """One that hands its copy over in good order can still clear its own drafts away."""

@@ -181,4 +181,5 @@ class FormedTasks(TaskBatch):
                     keys[start:end], np.flatnonzero(np.diff(keys[start:end]) <= 0) + 1
                 ):
                     self.repeat(run)
+        self.size.values[keys] = sizes  # the page with a task's latest row has its present size
         self.output_bytes.values[first:] = page["output_bytes"].to_numpy()

@@ -13,7 +13,7 @@ from carousel.core.catalog import records as r
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import DOWN, UP, Kind, Presence
-from carousel.protocol.tape import OnHold, Sample, Samples, TakeBack, TapeHello, TapeReport
+from carousel.protocol.tape import OnHold, Sample, Samples, TakeBack, Tally, TapeHello, TapeReport
 
 SAMPLES = 64
 TURN_FACTOR = 30  # after a turn of duty so many times `_least_fault_s`, any fault will do
@@ -24,6 +24,7 @@ class TapeServices:
         self._context = context
         self._standbys: dict[Peer, TapeHello] = {}  # what each would say in a hello now
         self._testers: dict[Peer, None] = {}  # those that read files unasked
+        self.tallies: dict[str, Tally] = {}  # the latest of each service
         self._samples_sent = 0
         self._relieved_at = -math.inf
         self._least_fault_s = 0.0  # for which one that is still connected is relieved
@@ -57,6 +58,9 @@ class TapeServices:
             if report.obstacles is not None:
                 hello.obstacles = report.obstacles
         return hello is None
+
+    def tally(self, _: Peer, tally: Tally) -> None:
+        self.tallies[tally.service] = tally
 
     def gone(self, peer: Peer) -> None:
         self._standbys.pop(peer, None)

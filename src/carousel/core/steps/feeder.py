@@ -224,6 +224,7 @@ class Feeder:
             self._offered.appendleft(new[~now])
         misfits = np.array(self._note_sources(new[now]), np.int64)
         self.dissolve(misfits, f"{step.parent.name} has made other files for them to read")
+        self._note_sizes(np.setdiff1d(new[now], misfits))
         self._requeue(rows)
         # Only a catalog of an earlier release has such a piece beside one that has committed.
         left = misfits[campaign.state[misfits] == TaskState.OPEN].tolist()
@@ -235,6 +236,19 @@ class Feeder:
         for row in rows.tolist():
             if row in self._sources and row not in self._queue.runs:
                 self._queues.requeue(self._queue, row, first=False)
+
+    def _note_sizes(self, rows: Ints) -> None:
+        """Record the sizes of inputs that have been made again since their tasks were formed."""
+        context, step = self._context, self._step
+        rows = rows[self._campaign.state[rows] == TaskState.OPEN]
+        read = (self._sources.get(row, ()) for row in rows.tolist())
+        sizes = np.array([sum([one.file.size for _, one in its]) for its in read], "<i8")
+        more = sizes - step.size.values[step.key.values[rows]]
+        if (changed := more != 0).any():
+            columns = r.pack(rows[changed]), sizes[changed].tobytes()
+            context.record(
+                r.InputsResized(context.now, self._campaign.id, *columns, int(more.sum()))
+            )
 
     def _note_sources(self, rows: Ints) -> list[int]:
         """Return the rows that their outputs no longer suit."""

@@ -148,6 +148,11 @@ class Figures:
                 campaign.name: sum([m.facts.counts[TaskState.COMMITTED] for m in scope(campaign)])
                 for campaign in self._catalog.campaigns
             },
+            tasks={
+                c.name: c.step.keys - c.step.dissolved if c.step else c.tasks.count
+                for c in self._catalog.campaigns
+                if not (c.step and c.facts.growing and not c.ended)
+            },
         )
 
     def cartridge_map(self) -> s.CartridgeMap:
@@ -337,12 +342,18 @@ class Figures:
             mean_task_s=facts.committed_seconds / done if done else None,
             submitted_at=facts.declared.at,
             finished_at=facts.finished_at,
-            forecast_at=None if unknown or ended else self.forecaster.end_at(queue.id),
+            forecast_at=None if unknown or ended else self._end_at(queue),
             no_forecast=unknown,
             stalled_s=self.stalls.still_s(queue) if stalled else None,
             deadline=campaign.spec.deadline,
             why=reason,
         )
+
+    def _end_at(self, queue: TaskQueue) -> float | None:
+        """Return the forecast, which cannot come before a task has had the retry it waits for."""
+        end_at, run_s = self.forecaster.end_at(queue.id), queue.mean_run_s() or 0
+        retries = [rest.until + run_s for rest in queue.resting.values() if rest.until < np.inf]
+        return None if end_at is None else max([end_at, *retries])
 
     def _state(self, queue: TaskQueue) -> s.CampaignState:
         facts, forming = queue.campaign.facts, queue.forming

@@ -255,7 +255,7 @@ def _by_workers(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         return None
     tasks = f"{count(queue.ready_tasks(), 'task')} ready"
     if queue.ready_tasks() < len(queue.runs):
-        tasks = f"{count(len(queue.runs), 'task')} running"
+        tasks = f"{count(min(len(queue.runs), queue.slots), 'task')} running"  # the rest are queued
     message = f"it has {tasks}, and {count(queue.slots, 'slot')} in {', '.join(pools)}"
     if others := rivals.in_its_pools(of, queue):
         message += f", which it shares with {_names(others[:MAX_RIVALS])}"

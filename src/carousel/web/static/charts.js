@@ -68,12 +68,14 @@ function roundStep(least) {
 
 // A clock names a tick and a moment: in UTC when live, and from the start in a report.
 const WALL_CLOCK = {
+  zone: "UTC",
   tick(at, step) {
     return utc(at, step < 60 ? SECOND : at % DAY_S ? MINUTE : DATE);
   },
   moment: (at) => `${utc(at, { ...DATE, ...SECOND })} UTC`,
 };
 const RUN_CLOCK = {
+  zone: "",
   tick(at, step) {
     if (step >= DAY_S) return `day ${at / DAY_S}`;
     return step >= 3600 ? `${at / 3600} h` : step >= 60 ? `${at / 60} min` : `${at} s`;
@@ -104,13 +106,15 @@ function frame(holder, { from, to, clock }, name, entries) {
     );
     if (x(at) < width - 22) label(pen, clock.tick(at, step), x(at), bottom + 13, "center");
   }
+  label(pen, clock.zone, MARGIN.left - 30, bottom + 13, "right");
   return { canvas, pen, right, bottom, x, at: (px) => from + ((px - MARGIN.left) / inner) * span };
 }
 
 // Each of `series` has a name, a colour, a value for each of `times`, and is drawn as an `area`
 // (stacked on the areas before it), a `line` or `dashes`. A null value is a gap.
 // `rules` are named levels, and `guides` are dashed lines between two [time, value] points.
-// The scale reaches at least `least`, and at most `most`.
+// The scale reaches at least `least`, and at most `most`. A rule at over `headroom` times the data
+// would flatten them, so it is left to the legend. Nothing is drawn across the axis's `gaps`.
 function timeChart(holder, axis, chart) {
   const {
     name,
@@ -121,6 +125,7 @@ function timeChart(holder, axis, chart) {
     guides = [],
     least = 4,
     most = Infinity,
+    headroom = Infinity,
   } = chart;
   const plot = frame(holder, axis, name, [
     ...series.map((one) => [one.name, one.colour, one.style]),
@@ -134,8 +139,9 @@ function timeChart(holder, axis, chart) {
     floor = one.values.map((value, index) => under[index] + value);
     return { ...one, under, top: floor };
   });
-  const highest = [...layers.map((layer) => Math.max(...layer.top)), ...rules.map((r) => r.value)];
-  const ceiling = Math.min(most, Math.max(least, ...highest) * 1.12);
+  const peak = Math.max(0, ...layers.map((layer) => Math.max(...layer.top)));
+  const levels = rules.map((rule) => rule.value).filter((at) => !peak || at <= headroom * peak);
+  const ceiling = Math.min(most, Math.max(least, peak, ...levels) * 1.12);
   const y = (value) => bottom - (value / ceiling) * (bottom - MARGIN.top);
   const step = roundStep(ceiling / 5);
   for (let tick = 0; tick * step <= ceiling; tick++) {
@@ -154,7 +160,14 @@ function timeChart(holder, axis, chart) {
   pen.rect(MARGIN.left, 0, right - MARGIN.left, bottom + 1);
   pen.clip();
   const points = (values) => values.flatMap((v, i) => (v === null ? [] : [[x(times[i]), y(v)]]));
+  const gaps = axis.gaps ?? [];
+  const edges = [-Infinity, ...gaps.flat(), Infinity].map((at) => Math.max(0, Math.min(right, x(at))));
+  pen.save();
+  pen.beginPath();
+  for (let n = 0; n < edges.length; n += 2) pen.rect(edges[n], 0, edges[n + 1] - edges[n], bottom + 1);
+  pen.clip();
   for (const layer of layers) drawLayer(pen, layer, points);
+  pen.restore();
   for (const { from, to, colour } of guides) {
     stroke(
       pen,
@@ -182,6 +195,7 @@ function timeChart(holder, axis, chart) {
   explainOnHover(plot.canvas, (px) => {
     const index = times.findIndex((time) => time >= plot.at(px));
     if (index < 0 || px < MARGIN.left) return null;
+    if (gaps.some(([from, to]) => from < plot.at(px) && plot.at(px) < to)) return ["no leader"];
     const lines = series
       .filter((one) => one.values[index] !== null)
       .map((one) => [swatch(one.colour), `${one.name}: ${format(one.values[index])}`]);

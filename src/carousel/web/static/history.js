@@ -4,7 +4,8 @@
 const PALETTE = ["c0", "c1", "c2", "c3", "c4", "c5", "c6", "c7"];
 // Bytes count when a whole file arrives, so a rate over a shorter step would be noise.
 const MOST_RATE_POINTS = 120;
-const MOST_HEADROOM = 10;
+// A sample with no leader for more of the time since the one before is not joined to it.
+const GAP_FRACTION = 0.5;
 
 // The first campaigns get colours of their own, and keep those that they had in `before`.
 function assignColours(names, before = new Map()) {
@@ -14,6 +15,14 @@ function assignColours(names, before = new Map()) {
 }
 
 const timesOf = (samples) => samples.map((sample) => sample.at);
+
+// The spans of time about which nothing is known, as [from, to].
+function gapsOf(samples) {
+  return samples.flatMap(({ at, leaderless_s }, index) => {
+    const from = samples[index - 1]?.at;
+    return leaderless_s > GAP_FRACTION * (at - from) ? [[from, at]] : [];
+  });
+}
 
 function throughputChart(holder, axis, samples, { fullSpeed, needed }) {
   const stride = Math.ceil(samples.length / MOST_RATE_POINTS);
@@ -32,8 +41,7 @@ function throughputChart(holder, axis, samples, { fullSpeed, needed }) {
     series: [{ name: "read from tape", colour: "tape", style: "area", opacity: 0.16, values }],
     rules: rules.filter((rule) => rule.value > 0),
     format: speed,
-    // A rule far above the rates would flatten them, so it is left to the legend.
-    most: MOST_HEADROOM * Math.max(0, ...values) || Infinity,
+    headroom: 2,
   });
 }
 
@@ -65,18 +73,19 @@ function bufferChart(holder, axis, samples, colours, { cap, usable = cap }) {
   });
 }
 
-// Each campaign has a name and a number of tasks, and may have `submitted_at` and a `deadline`.
+// A sample is a share of the tasks that there were then. Each campaign has a name, and may have
+// `submitted_at` and a `deadline`.
 function progressChart(holder, axis, samples, colours, campaigns) {
   const shown = campaigns.filter(({ name }) => colours.has(name));
   timeChart(holder, axis, {
     name: "Share of each campaign's tasks that are committed",
     times: timesOf(samples),
-    series: shown.map(({ name, tasks }) => ({
+    series: shown.map(({ name }) => ({
       name,
       colour: colours.get(name),
       style: "line",
-      values: samples.map(({ committed }) =>
-        own(committed, name) === null ? null : Math.min(1, committed[name] / (tasks || 1)),
+      values: samples.map(({ committed, tasks }) =>
+        own(tasks, name) ? Math.min(1, own(committed, name) / tasks[name]) : null,
       ),
     })),
     guides: shown

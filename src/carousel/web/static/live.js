@@ -84,16 +84,19 @@ function draw() {
   );
   const counted = status.campaigns.filter(counts);
   const open = counted.filter(isOpen).length;
+  const hidden = status.campaigns.length - campaigns.length;
   const parts = {
     archive: `${plural(status.files, "file")}, ${size(status.archive_bytes)} on ${plural(status.cartridges, "cartridge")}`,
     updated: `${utc(status.at, { ...DATE, ...SECOND })} UTC`,
     verdict: view.old ? pill("out of date", "bad") : verdict(status),
     alarms: alarmBanners(status, view.allAlarms),
-    tiles: tiles(status),
+    tiles: tiles(status, history),
     "drives-note": drivesNote(status),
     drives: driveCards(status, map),
     "throughput-note": needed ? `${needed.name} needs ${speed(needed.rate)} from now on` : "",
-    "campaigns-note": `${count(open)} open, ${count(counted.length - open)} ended`,
+    "campaigns-note":
+      `${count(open)} open, ${count(counted.length - open)} ended` +
+      (hidden ? `; the ${count(hidden)} that ended first are not listed` : ""),
     campaigns: campaignRows(mostUrgentFirst(campaigns), view.colours, status.at),
     epoch: `epoch ${status.epoch}`,
     coordinators: coordinatorRows(status),
@@ -107,6 +110,7 @@ function draw() {
     from: history[0]?.at ?? status.at,
     to: history.at(-1)?.at ?? status.at,
     clock: WALL_CLOCK,
+    gaps: gapsOf(history),
   };
   const fullSpeed = usableDrives(tape) * tape.drive_bytes_per_s;
   drawRing(byId("ring"), byId("ring-legend"), map, tape);

@@ -35,7 +35,9 @@ const counts = (campaign) => !campaign.redoes;
 
 // The open ones, largest first, and then the latest to end. An alarm keeps an old one in sight.
 function shownCampaigns(status) {
+  const endOf = (campaign) => campaign.finished_at ?? campaign.submitted_at;
   const ended = status.campaigns.filter((campaign) => !isOpen(campaign)).reverse();
+  ended.sort((a, b) => endOf(b) - endOf(a));
   const open = status.campaigns.filter(isOpen).sort((a, b) => b.tasks - a.tasks);
   const kept = (campaign, age) => age < MOST_ENDED_CAMPAIGNS || campaign.attention !== "none";
   return [...open, ...ended.filter(kept)];
@@ -102,30 +104,42 @@ function finishTile(status) {
   return tile("Finish", figure, `${moment(last, status.at)} UTC`);
 }
 
-function tiles(status) {
-  const { tape, buffer, pools } = status;
+// The history's counters go on through a change of leader, and those of the status do not.
+function mountTile(history, now) {
+  const { read_bytes = 0, mounts = 0 } = history.at(-1) ?? {};
+  if (!mounts) return tile("Each mount", "–", "no mount yet");
+  const note = `${plural(mounts, "mount")} by ${moment(history.at(-1).at, now)} UTC`;
+  return tile("Each mount", size(read_bytes / mounts), note);
+}
+
+function committedTile(status) {
   const open = status.campaigns.filter(isOpen);
   const finished = status.campaigns.filter((campaign) => campaign.state === "done");
   const counted = (open.length ? open : finished).filter(counts);
   const whose = plural(counted.length, `${open.length ? "open" : "finished"} campaign`);
   const [done, tasks] = [sum(counted, (c) => c.committed), sum(counted, (c) => c.tasks)];
+  if (counted.some((campaign) => campaign.forming))
+    return tile("Committed", count(done), `of ${plural(tasks, "task")} so far in ${whose}`);
+  return tile("Committed", tasks ? percent(done / tasks) : "–", `of ${plural(tasks, "task")} in ${whose}`);
+}
+
+function tiles(status, history) {
+  const { tape, buffer, pools } = status;
+  const open = status.campaigns.filter(isOpen);
   const full = usableDrives(tape) * tape.drive_bytes_per_s;
   const [busy, slots] = [sum(pools, (pool) => pool.busy), sum(pools, (pool) => pool.slots)];
   return [
-    tile("Committed", tasks ? percent(done / tasks) : "–", `of ${plural(tasks, "task")} in ${whose}`),
+    committedTile(status),
     finishTile(status),
     tape.connected
       ? tile("From tape", speed(tape.bytes_per_s), `the drives can do ${speed(full)}`)
       : tile("From tape", "–", "not connected", "bad"),
-    tile(
-      "Each mount",
-      tape.mounts ? size(tape.read_bytes / tape.mounts) : "–",
-      plural(tape.mounts, "mount"),
-    ),
+    mountTile(history, status.at),
     tile(
       "Buffer",
-      size(buffer.staged_bytes + buffer.arriving_bytes),
-      `of ${size(buffer.cap_bytes)}; ${size(buffer.shared_bytes)} shared`,
+      size(buffer.staged_bytes),
+      `of ${size(buffer.cap_bytes)}; ${size(buffer.shared_bytes)} shared, ` +
+        `${size(buffer.arriving_bytes)} more on the way`,
     ),
     tile(
       "Busy slots",
@@ -174,13 +188,14 @@ function progressCell(campaign, colour) {
     abandoned,
     undelivered: campaign.undelivered,
     "outputs out of reach": campaign.outputs_out_of_reach,
+    "outputs in one rack": campaign.outputs_unspread,
     "outputs lost": campaign.outputs_lost,
   };
   const notes = Object.entries(others).filter(([, number]) => number);
   return el(
     "td",
     bar(
-      tasks,
+      campaign.forming ? 0 : tasks, // an empty bar, until it is known how many there will be
       [committed, colour],
       [running + ready, "waiting"],
       [held + unreadable, "bad"],
@@ -303,7 +318,7 @@ function storageCards({ storage }) {
       "div.unit",
       el(
         "div.pair",
-        el("b", node.name),
+        el("span", el("b", node.name), " ", el("span.quiet", node.rack)),
         el(`span.${toneOf(node.state)}`, node.state.replace("_", " ") + (node.checking ? ", checking" : "")),
       ),
       el(

@@ -97,7 +97,11 @@ function drawReport({ run, bars }) {
   fill(byId("drive-time"), driveTime(run.drive_time));
   fill(byId("campaigns"), reportRows(run, campaigns, colours));
   timeline(byId("timeline"), axis, run.drives, bars);
-  progressChart(byId("progress"), axis, samples, colours, campaigns);
+  const shares = samples.map((sample) => ({
+    ...sample,
+    tasks: Object.fromEntries(Object.keys(sample.committed).map((n) => [n, own(run.tasks, n)])),
+  }));
+  progressChart(byId("progress"), axis, shares, colours, campaigns);
   bufferChart(byId("buffer"), axis, samples, colours, { cap: run.cap_bytes });
   throughputChart(byId("throughput"), axis, samples, {
     fullSpeed: run.drives * run.drive_bytes_per_s,
