@@ -360,6 +360,17 @@ def books(h: History) -> Found:
                 yield f"{campaign}/{row['task']} ends {row['state']}"
 
 
+def outlives_a_rack(h: History) -> Found:
+    """The polls end before any disks are lost past the assumptions."""
+    if called := next((row for row in h.rows["status"] if row.get("lost")), None):
+        yield f"{called['lost']} outputs were called lost at {called['at']}"
+    racks = h.rows["status"][-1].get("racks", {}) if h.rows["status"] else {}
+    for campaign, final in h.final.items() if len(set(racks.values())) > 1 else ():
+        for row in final["rows"]:
+            if len(its := [racks.get(node, node) for node in row["nodes"] or ()]) > len(set(its)):
+                yield f"{campaign}/{row['task']} ends with both copies in the rack {its[0]}"
+
+
 def losses_are_told(h: History) -> Found:
     outputs = {row["output"] for loss in h.rows["loss"] for row in loss["rows"]}
     if h.rows["loss"] and "lost" not in outputs:
@@ -526,7 +537,7 @@ CHECKS = [
     complete, claims, one_winner, right_outputs, readable, never_backwards, decisions_hold, cap,
     removal, tapes, resumes, goes_on, no_repeats, no_rereads, stops_without_majority, catches_up,
     books, losses_are_told, restores, spares_retries, holds_only_the_unreadable, waits_for_room,
-    delays_only_the_linked, streams, times.in_time, *lineage.CHECKS,
+    delays_only_the_linked, outlives_a_rack, streams, times.in_time, *lineage.CHECKS,
 ]  # fmt: skip
 
 

@@ -91,6 +91,19 @@ def aimed(lab: Lab) -> None:
             lab.strike("follower", "cut-etcd", seconds)
 
 
+def racks(lab: Lab) -> None:
+    """Two storage nodes share a rack, and are struck together."""
+    rack = lab.of("storage")[:2]
+    for how, seconds in (
+        ("power", SHORT_S),
+        ("wipe", SHORT_S),
+        ("pause", STORAGE_LOST_S),
+        ("wipe", SHORT_S),
+    ):
+        with lab.struck(*rack, how=how):
+            time.sleep(seconds)
+
+
 def storage(lab: Lab) -> None:
     lab.save_disks("storage")
     faults = ["kill", "pause", "power", "wipe", "mute", "rollback", "full", "deaf", "wipe", "stop"]
@@ -374,6 +387,7 @@ PARTS = (
             flaps,
             aimed,
             storage,
+            racks,
             others,
             outages,
             five,
@@ -404,6 +418,7 @@ SITES = {
     "partial": {"options": [partial.CAP], "drive_bytes_per_s": partial.DRIVE_BYTES_PER_S},
     # 200 kB/s on the wall clock. The reads ordered ahead, an eighth of the room, then last 15 s.
     "drives": {"options": [f"--cap={scaled(100)}"], "drive_bytes_per_s": 500},
+    "racks": {"options": ["--racks=a,a,b,c"]},
     "outputs": {"options": ["--output-size=15MB"]},
     "stalls": STALLING,
     "pause": STALLING | {"dialect": "eos"},
@@ -422,7 +437,7 @@ EPILOGUES = {
 
 # Those whose faults and scenes all work across machines.
 FAR = [
-    "crashes", "partitions", "storage", "outages", "five", "drives", "retries", "stalls",
+    "crashes", "partitions", "storage", "racks", "outages", "five", "drives", "retries", "stalls",
     "productions", "partial", *DIALECTS, "everything", "troubles", "pause",
 ]  # fmt: skip
 

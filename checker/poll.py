@@ -63,6 +63,7 @@ class Poller:
                 epoch=status["epoch"],
                 campaigns=campaigns,
                 storage={s["name"]: s["state"] for s in status["storage"]},
+                racks={s["name"]: s["rack"] for s in status["storage"]},
                 lost=sum(c["outputs_lost"] for c in status["campaigns"]),
                 degraded=sum(c["outputs_degraded"] for c in status["campaigns"]),
                 alarms=status["alarms"],

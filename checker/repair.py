@@ -52,6 +52,8 @@ class View:
                 found.append(f"{node['name']} is {state}")
         if degraded := sum(campaign["outputs_degraded"] for campaign in self.status["campaigns"]):
             found.append(f"{degraded} outputs are degraded")
+        if unspread := sum(its.get("outputs_unspread", 0) for its in self.status["campaigns"]):
+            found.append(f"{unspread} outputs have both copies in one rack")
         if not self.status["tape"]["connected"]:
             found.append("the tape service is away")
         services = self.status["tape"].get("services", [])
