@@ -24,7 +24,7 @@ from carousel.config import LibraryConfig, WorkerConfig
 from carousel.site import init
 from carousel.site.local import LocalCluster
 from carousel.tape.ingest import ingest
-from carousel.worker.warden import children_of
+from carousel.worker.proc import children_of
 
 FILES_PER_RUN = 400
 CALM_S, PAUSE_S = 2, 7

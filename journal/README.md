@@ -82,6 +82,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | entry | about |
 | --- | --- |
 | [whole-results](whole-results.md) | why an exit status of 0 is not a whole result |
+| [statuses-alone](statuses-alone.md) | judging a command by statuses, `may_fail`, and how strict a `script` is |
 | [containing-commands](containing-commands.md) | leaving no process behind |
 | [hiding-secrets](hiding-secrets.md) | hiding the cluster's secrets from a payload |
 | [cost-of-the-workers-guards](cost-of-the-workers-guards.md) | what tracing and flushing cost a task |

@@ -23,7 +23,8 @@ RUNS = 300
 # The daemon is known by a lock that it holds, since its id differs inside a PID namespace.
 DAEMON = 'setsid flock "$0" sh -c \'touch "$0.up"; sleep 3\' "$0" & '
 DAEMON += 'until [ -e "$0.up" ]; do sleep 0.01; done; sleep "$1"'
-KEEPER = "import runpy, socket, sys; runpy.run_path(sys.argv[1])['_keep'](socket.socket(fileno=0))"
+SHEPHERD = "import runpy, socket, sys; "
+SHEPHERD += "runpy.run_path(sys.argv[1])['_tend'](socket.socket(fileno=0))"
 UNSHARE = ["unshare", "--user", "--map-current-user", "--pid", "--fork", "--kill-child"]
 
 
@@ -38,12 +39,12 @@ async def pid_namespace(argv, folder):
     subprocess.run(["setpriv", "--pdeathsig", "KILL", *UNSHARE, *argv], check=True)
 
 
-async def fresh_keeper(argv, folder):
-    """The product's keeper, started as a new interpreter for each attempt."""
+async def fresh_shepherd(argv, folder):
+    """The product's shepherd, started as a new interpreter for each attempt."""
     ours, theirs = socket.socketpair()
     with theirs:
-        keeper = [sys.executable, "-I", "-S", "-c", KEEPER, warden.__file__]
-        child = subprocess.Popen(keeper, stdin=theirs, start_new_session=True)
+        shepherd = [sys.executable, "-I", "-S", "-c", SHEPHERD, warden.__file__]
+        child = subprocess.Popen(shepherd, stdin=theirs, start_new_session=True)
     order = {"argv": argv, "cwd": folder, "env": dict(os.environ), "time_limit_s": None}
     with ours:
         ours.sendall(
@@ -53,7 +54,7 @@ async def fresh_keeper(argv, folder):
     child.wait()
 
 
-async def forked_keeper(argv, folder):
+async def forked_shepherd(argv, folder):
     """The product."""
     if folder not in _wardens:
         _wardens[folder] = Processes(Path(folder) / "scratch", "bench")
@@ -61,7 +62,7 @@ async def forked_keeper(argv, folder):
 
 
 _wardens: dict[str, Processes] = {}
-WAYS = {way.__name__: way for way in (process_group, pid_namespace, fresh_keeper, forked_keeper)}
+WAYS = {x.__name__: x for x in (process_group, pid_namespace, fresh_shepherd, forked_shepherd)}
 
 
 async def median_ms(way, folder):

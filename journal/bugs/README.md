@@ -12,19 +12,13 @@ Names that begin with `r` and a number were known from earlier entries.
 | [busy-answer-shields-a-corrupt-file](busy-answer-shields-a-corrupt-file.md) | A corrupt file is never held if the gateway's own downloads always get a 5xx |
 | [copied-folder-keeps-superseded](copied-folder-keeps-superseded.md) | A replacing redo leaves its superseded files if another campaign has them in a copy of the folder |
 | [crawl-beside-stalled-campaign](crawl-beside-stalled-campaign.md) | Tasks that nothing links to a stalled campaign crawled beside it |
-| [cut-output-commits](cut-output-commits.md) | Cut-off outputs committed after a clean-up, in `>(...)` and in a job with `&` |
-| [cut-output-in-jobs](cut-output-in-jobs.md) | Cut-off outputs committed from jobs, and before a failed last stage |
 | [denied-gateway-keeps-a-refused-file](denied-gateway-keeps-a-refused-file.md) | A refused file is never held if the gateway may not download |
 | [denied-key-still-leaves-superseded-files](denied-key-still-leaves-superseded-files.md) | A store that denied a node for a moment still left superseded files for good |
 | [drain-waits-with-no-alarm](drain-waits-with-no-alarm.md) | A drain waits with no alarm while no other node can fsync a hot file |
 | [dropped-and-replaced-counts](dropped-and-replaced-counts.md) | Dropped outputs that a forgotten redo had replaced count as delivered after `resume` |
-| [dropped-status-unseen](dropped-status-unseen.md) | A failed stage still commits where nothing is traced, or where it passes for a probe |
 | [first-delivery-passes-for-roll-back](first-delivery-passes-for-roll-back.md) | A first delivery waits for a right that only a roll-back needs |
 | [former-witnesses-not-asked](former-witnesses-not-asked.md) | An old log served though former witnesses that were up had later marks |
 | [gateways-swap-duty-for-ever](gateways-swap-duty-for-ever.md) | Two gateways whose disks stalled in turn swapped duty for ever |
-| [handled-failures-blamed](handled-failures-blamed.md) | Handled failures and harmless jobs failed sound scripts |
-| [held-kill-interrupted](held-kill-interrupted.md) | With `--no-require-ptrace`, a shell's `kill` can fail if a child ends at that moment |
-| [helper-dies-with-its-thread](helper-dies-with-its-thread.md) | A helper that asked to die with a threaded launcher fails a sound attempt |
 | [late-plain-request](late-plain-request.md) | An HTTP request with no `Carousel-Call` can arrive late, and undo a later one |
 | [late-removal](late-removal.md) | At an object store, a paused node's removal can take a later file |
 | [lift-offered-for-task-above-the-cap](lift-offered-for-task-above-the-cap.md) | `limit --lift` was offered for a task that the whole cap could not hold |
@@ -35,7 +29,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [lowered-cap-stops-all-work](lowered-cap-stops-all-work.md) | A cap that is lowered below what half-read tasks hold stops all work |
 | [moved-on-called-lost](moved-on-called-lost.md) | Files that were moved on are called lost, though the forgotten redo replaced nothing |
 | [new-gateway-holds-sound-files](new-gateway-holds-sound-files.md) | A spell of wrong bytes holds sound files if the gateway has been served none |
-| [no-ptrace-misses-signals](no-ptrace-misses-signals.md) | With `--no-require-ptrace`, a trapped signal and a crash under `SA_NOCLDWAIT` go unseen |
 | [old-failure-spends-the-patience](old-failure-spends-the-patience.md) | One corrupt file used up the patience for a later outage of the tape site |
 | [one-input-waits-behind-wide-tasks](one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
 | [outage-of-polls-leaks-pins](outage-of-polls-leaks-pins.md) | An outage of a tape site's polls left every pin behind |
@@ -51,7 +44,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [r34-node-and-leader-lost-together](r34-node-and-leader-lost-together.md) | A storage node that is away for 7 s together with the leader has its files read again |
 | [r36-draft-outlasts-its-node](r36-draft-outlasts-its-node.md) | A draft stays in a destination's folder if its node loses its disk |
 | [r36-pins-stay-at-the-site](r36-pins-stay-at-the-site.md) | Files stay pinned at a tape site after a lost reply, or the loss of the gateway's folder |
-| [rare-waits-without-ptrace](rare-waits-without-ptrace.md) | With `--no-require-ptrace`, two rare kinds of wait can fail a sound attempt |
 | [redo-removes-file-behind-a-link](redo-removes-file-behind-a-link.md) | A redo removed a file that another campaign had delivered through a link |
 | [refused-file-outlives-the-outage](refused-file-outlives-the-outage.md) | A refused file was never held after an outage of the tape site |
 | [restore-believes-rolled-back-share](restore-believes-rolled-back-share.md) | After a restore, a rolled-back disk's old share let the buffer pass its cap |
@@ -61,21 +53,17 @@ Names that begin with `r` and a number were known from earlier entries.
 | [roll-back-without-listing](roll-back-without-listing.md) | A late replacement overwrote a roll-back if the key could not list uploads |
 | [roster-there-and-back](roster-there-and-back.md) | With the first `cluster.toml` put back, two old logs outvoted the current one |
 | [rotted-copy-counts-as-good](rotted-copy-counts-as-good.md) | A copy of an output that has rotted counts as good until something reads it |
-| [saved-status-after-grep](saved-status-after-grep.md) | A script that exits with its failed program's 1 commits, if a `grep` said no in between |
 | [sick-hold-half](sick-hold-half.md) | Sick campaigns that held half of a small buffer stopped a healthy one that shared nothing with them |
 | [sizes-that-remain](sizes-that-remain.md) | A cluster's life, a storage node's hello and an upload's cells have limits |
 | [slow-node-is-noticed-late](slow-node-is-noticed-late.md) | A node that is only slow is noticed late, and a `submit` waits for that |
-| [sound-idioms-now-fail](sound-idioms-now-fail.md) | Loops that end on a false test failed, though no program in them had |
-| [sound-scripts-fail](sound-scripts-fail.md) | More sound scripts failed in a pipeline |
 | [sound-tasks-flake](sound-tasks-flake.md) | Identical sound tasks committed or failed by chance |
 | [spares-called-lost](spares-called-lost.md) | After a restore, `wait` gave up on outputs that had two good copies |
 | [step-keeps-old-input-sizes](step-keeps-old-input-sizes.md) | After a redo, a step's `input_bytes` keeps the old inputs' sizes |
 | [storage-node-runs-twice](storage-node-runs-twice.md) | A storage node that ran twice swapped its link with its twin, and the buffer passed its cap |
-| [tied-helper-killed-from-outside](tied-helper-killed-from-outside.md) | A cut-off output committed if a helper that was to die with its parent was killed from outside |
 | [twin-keeps-restarted-node-out](twin-keeps-restarted-node-out.md) | A refused twin kept the real node out after its restart |
 | [two-mounts-pass-for-one](two-mounts-pass-for-one.md) | Two file systems of one kind passed for one |
 | [unheard-node-stops-joined-reads](unheard-node-stops-joined-reads.md) | Under a new leader, an absent node stops tasks that would fit without it |
-| [untraced-probe-fails](untraced-probe-fails.md) | Where nothing is traced, a probe that nothing waits for fails a sound attempt |
+| [unmarked-job](unmarked-job.md) | A failed job commits if its shell has not marked it as one |
 | [woken-upload-revives-superseded-file](woken-upload-revives-superseded-file.md) | A node that woke from a pause completed the upload of a file that a redo had removed |
 
 ## Fixed
@@ -134,6 +122,8 @@ Names that begin with `r` and a number were known from earlier entries.
 | [csv-round-trip-renames-dataset](csv-round-trip-renames-dataset.md) | A table of files, written as CSV and given back, renamed the dataset `-20C` |
 | [cta-folder-leaves-listings-out](cta-folder-leaves-listings-out.md) | A folder of CTA listings was taken in without those in `HX0002.gz`, or behind a link |
 | [cut-off-node-stops-production](cut-off-node-stops-production.md) | A storage node that only the leader could reach stopped a whole production |
+| [cut-output-commits](cut-output-commits.md) | Cut-off outputs committed after a clean-up, in `>(...)` and in a job with `&` |
+| [cut-output-in-jobs](cut-output-in-jobs.md) | Cut-off outputs committed from jobs, and before a failed last stage |
 | [cut-output-still-commits](cut-output-still-commits.md) | A cut-off input committed through `<(...)`, and behind `bash -Eeuc` |
 | [damaged-sector-in-sqlite-crashes-node](damaged-sector-in-sqlite-crashes-node.md) | A zeroed sector in a node's database ended the node at every start |
 | [data-option-never-founds](data-option-never-founds.md) | A first start with `--data`, as the manual has it, never formed a cluster |
@@ -158,6 +148,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [drained-with-the-last-copies](drained-with-the-last-copies.md) | After a restore, a node with the last copies of outputs showed as `drained` |
 | [drop-takes-shared-copies](drop-takes-shared-copies.md) | `drop` on `STEP.shared` removed copies that the step had yet to read |
 | [dropped-restore-comes-back](dropped-restore-comes-back.md) | A restore that the other coordinators had overtaken came to life at a later restart |
+| [dropped-status-unseen](dropped-status-unseen.md) | A failed stage still commits where nothing is traced, or where it passes for a probe |
 | [emptied-folder-refuses-the-fix](emptied-folder-refuses-the-fix.md) | A redo's file was kept out by the folder that its superseded files had been in |
 | [empty-shared-copy-kills-every-leader](empty-shared-copy-kills-every-leader.md) | A redo of `STEP.shared` with a command that leaves no file killed every leader |
 | [empty-shared-input](empty-shared-input.md) | A campaign whose tasks shared one empty file made `status` answer 500 to everybody |
@@ -207,13 +198,16 @@ Names that begin with `r` and a number were known from earlier entries.
 | [guard-kept-for-sick](guard-kept-for-sick.md) | The room kept for a campaign that could not run stopped a healthy one |
 | [guards-let-cut-output-through](guards-let-cut-output-through.md) | A cut-off output committed under `\| tee`, or from a pipeline in a here-document |
 | [half-stored-outputs-fill-the-areas](half-stored-outputs-fill-the-areas.md) | First copies of different attempts filled every output area, and nothing committed again |
+| [handled-failures-blamed](handled-failures-blamed.md) | Handled failures and harmless jobs failed sound scripts |
 | [hash-in-url-cuts-prefix](hash-in-url-cuts-prefix.md) | A `#` in a bucket's URL cut its prefix short |
 | [head-and-long-address](head-and-long-address.md) | A follower answered HEAD with 503, and the error for a long address was not JSON |
 | [held-back-campaign-freezes-reads](held-back-campaign-freezes-reads.md) | A campaign that was held back for its destination kept a drain of the buffer from ending |
 | [held-bytes-zero-after-failover](held-bytes-zero-after-failover.md) | A new leader took held tasks to keep no buffer |
 | [held-for-a-saved-redo](held-for-a-saved-redo.md) | A backup of 0.2.0 had a sound campaign held, and then called lost |
+| [held-kill-interrupted](held-kill-interrupted.md) | With `--no-require-ptrace`, a shell's `kill` can fail if a child ends at that moment |
 | [held-outputs-are-dropped](held-outputs-are-dropped.md) | Outputs that a restore held were dropped on the strength of deliveries that the forgotten redo had replaced |
 | [held-step-tasks-halt-the-site](held-step-tasks-halt-the-site.md) | A step's held tasks let its intermediate parent fill the output area |
+| [helper-dies-with-its-thread](helper-dies-with-its-thread.md) | A helper that asked to die with a threaded launcher fails a sound attempt |
 | [hook-calls-partial-step-complete](hook-calls-partial-step-complete.md) | A hook was told that a step was complete, though it lacked an input |
 | [hook-error-shows-address](hook-error-shows-address.md) | A failing command hook showed its secret address to every viewer |
 | [hook-misses-end-of-idle-campaign](hook-misses-end-of-idle-campaign.md) | A new hook missed the end of an idle campaign that was closed at once |
@@ -283,6 +277,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [no-alarm-beside-failing](no-alarm-beside-failing.md) | A bad release's probes hid the stall of the campaign that it held up |
 | [no-destination-deletes-undelivered](no-destination-deletes-undelivered.md) | `amend --no-destination` said that undelivered outputs stay, and intermediate ones were deleted at once |
 | [no-pipeline-refused-as-one](no-pipeline-refused-as-one.md) | Scripts with no pipeline were refused for having one |
+| [no-ptrace-misses-signals](no-ptrace-misses-signals.md) | With `--no-require-ptrace`, a trapped signal and a crash under `SA_NOCLDWAIT` go unseen |
 | [no-room-to-test-the-site](no-room-to-test-the-site.md) | A sound file was blamed if `staged_bytes` had no room for a file to test the site with |
 | [old-cancelled-redo-not-taken-up](old-cancelled-redo-not-taken-up.md) | `redo --revision` did not take up what a cancelled redo of 0.1.0 had left |
 | [one-bad-file-stops-redo-and-neighbour](one-bad-file-stops-redo-and-neighbour.md) | One file that could not be replaced stopped the rest of its redo, and a campaign beside it |
@@ -349,6 +344,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [r35-stuttering-disk](r35-stuttering-disk.md) | A tape gateway whose disk only stuttered was relieved by chance, and had no steady alarm |
 | [r36-restore-leaks-outputs](r36-restore-leaks-outputs.md) | Outputs that a restore had forgotten filled the output area, and no command removed them |
 | [r39-checkers-excuses](r39-checkers-excuses.md) | The checkers had gained excuses after failing runs |
+| [rare-waits-without-ptrace](rare-waits-without-ptrace.md) | With `--no-require-ptrace`, two rare kinds of wait can fail a sound attempt |
 | [raw-redirect-stops-reads](raw-redirect-stops-reads.md) | A redirect with a plain space in it stopped the reads |
 | [read-only-spell-leaks-output-room](read-only-spell-leaks-output-room.md) | After a read-only spell, an empty output area refused every output until its node restarted |
 | [readable-key-is-used](readable-key-is-used.md) | A signing key that others could read was used without a word |
@@ -434,6 +430,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [rucio-size-alone](rucio-size-alone.md) | A Rucio name matched another scope's file because their sizes agreed |
 | [running-attempts-fill-the-area](running-attempts-fill-the-area.md) | Attempts that were running when their destination died filled the output area for every campaign |
 | [same-file-on-s3-wait-exits-3](same-file-on-s3-wait-exits-3.md) | Outputs that wrote the same file to S3 at the same moment were refused |
+| [saved-status-after-grep](saved-status-after-grep.md) | A script that exits with its failed program's 1 commits, if a `grep` said no in between |
 | [scratch-with-space-splits-paths](scratch-with-space-splits-paths.md) | A space in the scratch's path split `{output}` in a script, and `rm` took a user's folder |
 | [second-failover-ends-command](second-failover-ends-command.md) | A long command gave up at once at its second failover |
 | [second-header-differs](second-header-differs.md) | A second header with its optional columns in another order was taken for a repeat |
@@ -457,6 +454,8 @@ Names that begin with `r` and a number were known from earlier entries.
 | [small-page-faults](small-page-faults.md) | The page had six small faults |
 | [small-upload-swells-leader](small-upload-swells-leader.md) | An upload of 729 bytes took 2 GB of the leader's memory |
 | [sought-outputs-take-room](sought-outputs-take-room.md) | Outputs that were only looked for took room, and broke up a step's groups |
+| [sound-idioms-now-fail](sound-idioms-now-fail.md) | Loops that end on a false test failed, though no program in them had |
+| [sound-scripts-fail](sound-scripts-fail.md) | More sound scripts failed in a pipeline |
 | [stale-word-of-no-room](stale-word-of-no-room.md) | An upload that had found room could lose its slot, and a campaign its one trial |
 | [stall-passes-for-a-slow-disk](stall-passes-for-a-slow-disk.md) | A leader that stood still for 2 s during a trial of its disk gave up the lead |
 | [starved-leader-holds-on](starved-leader-holds-on.md) | A starved leader that had been replaced kept its nodes for up to 44 s |
@@ -494,6 +493,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [task-table-with-path-crashes-submit](task-table-with-path-crashes-submit.md) | `submit` crashed on a task table with `path` and a further column that had no text |
 | [task-with-needs-starves](task-with-needs-starves.md) | An urgent campaign that named its memory got no slot beside a lesser one that named nothing |
 | [term-waits-for-the-flush](term-waits-for-the-flush.md) | A worker that got TERM waited for its disk's flush |
+| [tied-helper-killed-from-outside](tied-helper-killed-from-outside.md) | A cut-off output committed if a helper that was to die with its parent was killed from outside |
 | [too-large-bars-newcomers](too-large-bars-newcomers.md) | One campaign's oversized file kept every campaign with several inputs a task queued |
 | [traded-names-wait-exits-3](traded-names-wait-exits-3.md) | `wait` exited with 3 while two tasks of a redo were trading names |
 | [traded-names-with-drop-deadlock](traded-names-with-drop-deadlock.md) | A redo with `drop` stopped for good, when its first tasks took names that its later ones had |
@@ -514,6 +514,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [unreadable-object-overwritten](unreadable-object-overwritten.md) | An object that the nodes might not read was overwritten by a large output |
 | [unreadable-task-stops-the-rest](unreadable-task-stops-the-rest.md) | One task on an unreadable cartridge stopped the rest of its campaign |
 | [unstarted-node-takes-share](unstarted-node-takes-share.md) | A storage node that had never started took a share of the cap |
+| [untraced-probe-fails](untraced-probe-fails.md) | Where nothing is traced, a probe that nothing waits for fails a sound attempt |
 | [unwaited-probe-fails-sound-payload](unwaited-probe-fails-sound-payload.md) | A sound payload failed for a helper that it had read from and never waited for |
 | [unwritable-top-gets-no-mark](unwritable-top-gets-no-mark.md) | A destination whose top folder could not be written took no outputs |
 | [up-stops-a-working-cluster](up-stops-a-working-cluster.md) | `up` stopped the healthy nodes that it had started because another hung |

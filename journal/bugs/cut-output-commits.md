@@ -1,6 +1,8 @@
 # Cut-off outputs committed after a clean-up, in `>(...)` and in a job with `&`
 
-**Open.** Only where a program, or a script that says `wait` or sources a file, reaps its child and ignores the status, for zsh's jobs, and for a job that [passes for a probe](dropped-status-unseen.md). The rest is fixed.
+**Fixed.** [Statuses alone](../statuses-alone.md) decide now: a stage or job counts whatever its script says. A status that a program reaps and ignores is that program's decision.
+
+**Until then it was open.** Only where a program, or a script that says `wait` or sources a file, reaps its child and ignores the status, for zsh's jobs, and for a job that [passes for a probe](dropped-status-unseen.md). The rest is fixed.
 
 **Found** by a model tester: ten scripts committed 8,410 of 20,000 lines, as in 0.2.0. Among them were `( zcat x > o; rc=$?; rm -f tmp; exit $rc ) | tee log`, `tee >(gunzip > y)`,
 `zcat x > fifo & sort fifo`, and any script with the word `pipefail` in a comment or its path.

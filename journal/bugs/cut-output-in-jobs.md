@@ -1,6 +1,8 @@
 # Cut-off outputs committed from jobs, and before a failed last stage
 
-**Open.** For a job that is a Bash function or a `timeout` that runs out, in a script with the word `wait`, and where the script ignores that the last stage failed too. The rest is fixed.
+**Fixed.** [Statuses alone](../statuses-alone.md) decide now: functions, `timeout` and scripts with `wait` are no exceptions.
+
+**Until then it was open.** For a job that is a Bash function or a `timeout` that runs out, in a script with the word `wait`, and where the script ignores that the last stage failed too. The rest is fixed.
 
 **Found** by a model tester. 0.2.0 commits them all: `timeout 60 zcat cut > fifo &`, `g() { zcat cut; }; g > fifo &`, a job in a script that says "please wait" or has `wait` in its path,
 `zcat cut 2>&1 | grep -v -e -warm`, and `zcat cut | tar x; echo done`.

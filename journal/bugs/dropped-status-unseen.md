@@ -1,6 +1,8 @@
 # A failed stage still commits where nothing is traced, or where it passes for a probe
 
-**Open.** It is what [the rule for pipelines](r13-pipeline-commits-cut-output.md) leaves, and e457525 has it too. `bash -eo pipefail` cures them, but for `<(...)`.
+**Fixed.** [Statuses alone](../statuses-alone.md) decide now, and nothing passes for a probe. With no trace, a `script` gets `pipefail`.
+
+**Until then it was open.** It is what [the rule for pipelines](r13-pipeline-commits-cut-output.md) leaves, and e457525 has it too. `bash -eo pipefail` cures them, but for `<(...)`.
 
 - With `trace_processes = false` or `--no-require-ptrace`, the keeper sees no birth and no redirection. A seccomp listener could hold `fork` and `dup2`, but a signal
   that comes before the keeper has heard makes a held call fail with `EINTR`, which shells take for an error.

@@ -1,6 +1,8 @@
 # Handled failures and harmless jobs failed sound scripts
 
-**Open.** Where a stage ends with 1 on a false test, and a program in it had failed with 1 or after writing over 1 KiB. And where a script file cleans up after a `grep` that said no. The rest is fixed.
+**Fixed.** [Statuses alone](../statuses-alone.md) decide now: only a stage's own status counts, and a harmless one is excused by the line that the failure prints.
+
+**Until then it was open.** Where a stage ends with 1 on a false test, and a program in it had failed with 1 or after writing over 1 KiB. And where a script file cleans up after a `grep` that said no. The rest is fixed.
 
 **Found** by a model tester: eight scripts that committed until [the rule was widened](cut-output-commits.md). Among them were `main() { nvidia-smi || echo no gpu; work; [ -n "$DEBUG" ] && ls; }; main | tee log`,
 `grep ERROR log > errs &`, a watchdog whose `sleep` is killed, and `echo "Job #1"; set -o pipefail`.

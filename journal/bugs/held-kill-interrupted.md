@@ -1,6 +1,8 @@
 # With `--no-require-ptrace`, a shell's `kill` can fail if a child ends at that moment
 
-**Open.** A model found it by pausing the processes of the worker's tests at random. A sound script said `kill: Interrupted system call`, its helper lived on, and the attempt
+**Fixed.** The watch without `ptrace` [is gone](../statuses-alone.md).
+
+**Until then it was open.** A model found it by pausing the processes of the worker's tests at random. A sound script said `kill: Interrupted system call`, its helper lived on, and the attempt
 failed: in 2 of 132 runs of one script, and 15 of 55 of another. With no pauses, none of 741 runs on two busy cores did. A worker that traces does not have it.
 
 **Cause.** The seccomp watch holds each `kill`, to learn which deaths the command has ordered. Until the keeper has heard of the call, a signal interrupts it. Dash handles CHLD

@@ -1,6 +1,8 @@
 # A helper that asked to die with a threaded launcher fails a sound attempt
 
-**Open.** A model tester found it on real processes: 36 of 60 tasks of a Python launcher with idle threads, and 2 of 12 of a Go program with `Pdeathsig`, failed with "a process got signal 9".
+**Fixed.** [Statuses alone](../statuses-alone.md) decide now: such a `KILL` always counts, and the line that the failure prints excuses it.
+
+**Until then it was open.** A model tester found it on real processes: 36 of 60 tasks of a Python launcher with idle threads, and 2 of 12 of a Go program with `Pdeathsig`, failed with "a process got signal 9".
 
 **Cause.** Such a death is excused if the helper has another parent by then. But Linux sends the signal when the *thread* that forked it ends, and the helper first passes to another thread of the same process.
 

@@ -1,6 +1,8 @@
 # With `--no-require-ptrace`, a trapped signal and a crash under `SA_NOCLDWAIT` go unseen
 
-**Open.** Model testers found [the first](r14-trapped-signal-commits.md), and the second is what is left of [another](fallback-misses-unreaped-crash.md). A worker
+**Fixed.** The watch without `ptrace` [is gone](../statuses-alone.md): such a machine runs only campaigns that ask for no trace.
+
+**Until then it was open.** Model testers found [the first](r14-trapped-signal-commits.md), and the second is what is left of [another](fallback-misses-unreaped-crash.md). A worker
 without that option has neither.
 
 **Why there is no fix.** An unprivileged process that may not trace has `/proc` and seccomp. `/proc` shows a signal only while it is pending or its handler runs, which may be

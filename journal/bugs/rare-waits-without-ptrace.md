@@ -1,6 +1,8 @@
 # With `--no-require-ptrace`, two rare kinds of wait can fail a sound attempt
 
-**Open.** A model found the first by reading, and the second on a real worker, while it reviewed [the holding of waits for a group](crash-reaped-while-seen.md).
+**Fixed.** The watch without `ptrace` [is gone](../statuses-alone.md).
+
+**Until then it was open.** A model found the first by reading, and the second on a real worker, while it reviewed [the holding of waits for a group](crash-reaped-while-seen.md).
 Neither commits anything wrong, and a worker that traces has neither.
 
 **A wait with `__WNOTHREAD` or `__WCLONE`** is not held. If it reaps a child that died of PIPE before the keeper has looked, the signal is unknown, and counts as a crash.

@@ -1,6 +1,8 @@
 # A script that exits with its failed program's 1 commits, if a `grep` said no in between
 
-**Open.** One fix was built, and dropped.
+**Fixed.** [Statuses alone](../statuses-alone.md) decide now: a stage's status is its own, whatever it ran last.
+
+**Until then it was open.** One fix was built, and dropped.
 
 **Found** by a model tester. A script file that is piped to `tee` says `reco > log; rc=$?; n=$(cat log | grep -c WARNING); exit $rc`. With status 1 and no warning, it commits. So it does in 0.2.0.
 For a while it failed as it should, until [a `grep`'s no was followed into subshells](handled-failures-blamed.md). With a bare `$(grep -c ...)` it always committed.

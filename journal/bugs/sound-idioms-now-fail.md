@@ -1,6 +1,8 @@
 # Loops that end on a false test failed, though no program in them had
 
-**Open.** Only where the stage is a script file that ends on a false test. The rest is fixed.
+**Fixed.** [Statuses alone](../statuses-alone.md) decide now: such a stage counts by the rule, and the line that the failure prints excuses it.
+
+**Until then it was open.** Only where the stage is a script file that ends on a false test. The rest is fixed.
 
 **Found** by a model tester. `while read n q; do [ $q = good ] && echo $n; done | sort` failed whenever the last line was not good. So did a `grep` without a match
 in `<(... | sort)` under `pipefail`, or under `xargs sh -c`. 0.2.0 committed them all.

@@ -1,6 +1,8 @@
 # More sound scripts failed in a pipeline
 
-**Open.** Where a program fails harmlessly but aloud, or `pipefail` is set only in a sourced file. The rest is fixed.
+**Fixed.** [Statuses alone](../statuses-alone.md) decide now: such a stage counts by the rule, and the line that the failure prints excuses it.
+
+**Until then it was open.** Where a program fails harmlessly but aloud, or `pipefail` is set only in a sourced file. The rest is fixed.
 
 **Found** by a model tester: ten scripts that 0.2.0 committed. Four were loops that end on a false test, in a script that also says `exit 1`. Others were probes: in a helper script under `$(...)`, before a `grep -q`, and `tty`.
 

@@ -20,7 +20,9 @@ parent, alone or in a chain, still commit.
 **Cost.** One more stop for each traced process. On a busy machine, a loop of 2,000 `/bin/true` took 10 to 11 s, against 7 to 8. A helper that is already dying with
 [the thread that made it](helper-dies-with-its-thread.md) is no longer excused by luck.
 
-**Open.** The keeper does not hear in advance of a parent that ends by the bare `exit` call of its last thread, or, without ptrace, by PIPE. A cut-off output then commits, if the parent is gone before the keeper looks.
+**Fixed.** Dying with a parent [is no excuse any more](../statuses-alone.md).
+
+**Until then it was open.** The keeper does not hear in advance of a parent that ends by the bare `exit` call of its last thread, or, without ptrace, by PIPE. A cut-off output then commits, if the parent is gone before the keeper looks.
 `so_it_does_if_that_parent_ends_unannounced` pauses the keeper for that, and is expected to fail. No fix was tried.
 
 **No bug.** `unshare -Urpf --kill-child sh -c 'sleep 600 & true'` fails its attempt where processes are traced. The kernel kills the job as its PID namespace ends, so it is cut off, and with no

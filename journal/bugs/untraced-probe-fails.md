@@ -1,6 +1,8 @@
 # Where nothing is traced, a probe that nothing waits for fails a sound attempt
 
-**Open.** In part: a probe that says no in silence now passes. It is the sibling of [a tester's find](unwaited-probe-fails-sound-payload.md).
+**Fixed.** [Statuses alone](../statuses-alone.md) decide now: a process that nothing waits for counts, traced or not, and `may_fail` excuses it.
+
+**Until then it was open.** In part: a probe that says no in silence now passes. It is the sibling of [a tester's find](unwaited-probe-fails-sound-payload.md).
 
 **Cause.** Untraced, the keeper first meets such a helper as a zombie, which has no descriptors to look at.
 

@@ -21,7 +21,7 @@ from carousel.coordinator import api, node, tables, uploads
 from carousel.errors import TooFast, TooLarge
 from carousel.net import http, security
 from carousel.storage import node as storage
-from carousel.worker.warden import children_of
+from carousel.worker.proc import children_of
 from tests.support.live_machines import archive, needs_etcd, run_campaign
 from tests.support.sites import make_site, running, until, without_witnesses
 

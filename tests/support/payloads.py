@@ -6,6 +6,7 @@ from collections import Counter
 from pathlib import Path
 
 from carousel.errors import NotFound
+from carousel.protocol.commands import MAY_FAIL
 from carousel.protocol.worker import Attempt, Input, OutputFile, Payload, Receipt, Resources
 from carousel.storage.client import Stored
 from carousel.storage.lookout import Lookout
@@ -13,6 +14,7 @@ from carousel.storage.lookout import Lookout
 
 def payload(*command: str, campaign: int = 0, **fields) -> Payload:
     defaults = {"env": {}, "required_outputs": [], "time_limit_s": None, "resources": Resources()}
+    defaults["may_fail"] = list(MAY_FAIL)
     return Payload(campaign, 1, "reco", list(command), **defaults | fields)
 
 

@@ -1,39 +1,11 @@
-"""Runs real commands through the real warden, with storage in memory."""
-
-import os
+"""Fixtures for tests of the worker."""
 
 import pytest
 
-from carousel.worker.command import CommandRunner
-from carousel.worker.job import Job, NoResult
-from tests.support.payloads import MemoryStorage, alive, attempt, payload
+from carousel.worker import endings
+from tests.support.bench import Bench
+from tests.support.pilot import flags, pilot, wrapper  # noqa: F401
 from tests.support.sites import until
-
-
-class Bench:
-    def __init__(self, folder):
-        self.scratch, self.pids = folder / "scratch", folder / "pids"
-        self.runner = CommandRunner(
-            str(folder), self.scratch, 100, os.environ | {"PIDS": str(self.pids)}
-        )
-        self.storage = MemoryStorage()
-        self._count = 0
-
-    async def run(self, *command, inputs=(), name="t", tries=0, **fields):
-        self._count = number = self._count + 1
-        inputs = inputs or [self.storage.stage(b"data")]
-        job = Job(attempt(number, *inputs, name=name), payload(*command, **fields))
-        job.attempt.number = tries
-        (await self.runner.run(job, self.storage)).discard()
-        return self.storage.outputs[number]
-
-    async def fail(self, *command, **options):
-        with pytest.raises(NoResult) as raised:
-            await self.run(*command, **options)
-        return raised.value
-
-    def daemon_alive(self):
-        return alive(int(self.pids.read_text()))
 
 
 @pytest.fixture
@@ -43,3 +15,8 @@ async def bench(tmp_path):
     await until(lambda: not list(made.scratch.glob("*/[0-9]*")))
     await made.runner.close()
     assert not list(made.scratch.iterdir())
+
+
+@pytest.fixture
+def no_notice(monkeypatch):
+    monkeypatch.setattr(endings, "PREEMPTION_NOTICE_S", 0)

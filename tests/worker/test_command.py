@@ -2,6 +2,7 @@
 
 import asyncio
 import gzip
+import hashlib
 import json
 import os
 import shutil
@@ -12,6 +13,8 @@ from unittest.mock import AsyncMock
 import pytest
 
 from carousel.errors import BadInput
+from carousel.protocol.shell import SCRIPT
+from carousel.protocol.worker import Resources
 from carousel.worker import processes, spares
 from carousel.worker.command import payload_environment
 from tests.support.payloads import alive
@@ -121,7 +124,7 @@ async def test_a_cancelled_attempt_ends_only_once_its_processes_have(bench):
     assert not bench.daemon_alive()
 
 
-async def test_a_killed_keeper_leaves_nothing_and_spares_other_attempts(bench, tmp_path):
+async def test_a_killed_shepherd_leaves_nothing_and_spares_other_attempts(bench, tmp_path):
     go = tmp_path / "go"
     waits = f"until [ -e {go} ]; do sleep 0.01; done; echo"
     other = asyncio.create_task(bench.run("sh", "-c", waits, ">", "x"))
@@ -192,3 +195,66 @@ async def test_a_spent_input_is_written_over_unless_the_output_shares_it(bench, 
     monkeypatch.setattr(spares, "KEEP_S", 0)
     await bench.run(*inode)
     await until(lambda: not list(bench.scratch.glob("*/spare-*")))
+
+
+async def test_threads_follow_the_declared_cores_unless_the_campaign_sets_them(bench):
+    command, cores = ("printenv", "OMP_NUM_THREADS", ">", "x"), Resources(cores=3)
+    assert await bench.run(*command, resources=cores) == {"x": b"3\n"}
+    assert await bench.run(*command, resources=cores, env={"OMP_NUM_THREADS": "5"}) == {"x": b"5\n"}
+
+
+@pytest.mark.parametrize("rot", [b"dirk", b"dar", b"dark\0"])
+async def test_a_cached_input_that_has_changed_is_fetched_and_cached_again(bench, rot):
+    hot = bench.storage.stage(b"dark", shared=True)
+    await bench.run("echo", ">", "x", inputs=[hot])
+    next(bench.scratch.glob("*/cached-*")).write_bytes(rot)
+    for _ in range(4):
+        assert await bench.run("cat", "{input}", ">", "x", inputs=[hot]) == {"x": b"dark"}
+    assert bench.storage.fetches[hot.copy] == 3
+    assert [path.read_bytes() for path in bench.scratch.glob("*/cached-*")] == [b"dark"]
+
+
+@pytest.mark.parametrize("name", ["-b", "--version", "-"])
+async def test_a_name_is_no_option_in_a_script(bench, name):
+    script = "cp {input} . ; sha256sum {input_name}"
+    inputs = [bench.storage.stage(b"data", f"/raw/{name}")]
+    files = await bench.run("sh", "-ec", script, ">", "x", inputs=inputs)
+    assert files["x"].startswith(hashlib.sha256(b"data").hexdigest().encode())
+
+
+ODD_NAMES = ["a b.gz", "$(touch pwned)", 'it\'s "so"', "-rf", "*", "a\nb", "`x`;{output}", "é\\"]
+
+
+@pytest.mark.parametrize("name", ODD_NAMES)
+async def test_a_scripts_placeholders_take_any_name_within_any_quotes(bench, name):
+    script = """cp {input} {output}/bare.{input_name}
+        cp "{input}" "{output}/double"
+        cp '{input}' '{output}/single'
+        cat {inputs} > {output}/all
+        sh -c "cp '{input1}' {input_stem}"; cp {input_stem} {output}/nested
+        ls | wc -l > {output}/n"""
+    inputs = [bench.storage.stage(data, f"/raw/{name}") for data in (b"0", b"1")]
+    files = await bench.run(SCRIPT, script, inputs=inputs, name=name)
+    assert [files[key] for key in sorted(files)] == [b"01", b"0", b"0", b"1\n", b"1", b"0"]
+
+
+async def test_a_script_takes_more_inputs_than_one_argument_holds(bench):
+    inputs = [bench.storage.stage(b".", "/raw/" + "n" * 200) for _ in range(600)]
+    assert await bench.run(SCRIPT, "cat {inputs} > {output}/x", inputs=inputs) == {"x": b"." * 600}
+
+
+@pytest.mark.parametrize("line", ["cat absent", "x=$(cat absent; echo)", "f() { cat absent; }; f"])
+async def test_a_script_stops_at_its_first_failure_and_says_where(bench, line):
+    why = await bench.fail(SCRIPT, f"echo half > {{output}}/x\r\n{line}\r\necho done\r\n")
+    assert why.cause == "exit 1" and why.log_tail.count("the script stopped at line 2: ") == 1
+
+
+async def test_a_scripts_pipelines_have_the_same_excuses_as_any(bench):
+    script = "yes | head -n 1; grep absent {input} | wc -l; echo $UNSET; set +e; { false; } 2>&1; :"
+    assert await bench.run(SCRIPT, script, ">", "x") == {"x": b"y\n0\n\n"}
+
+
+@pytest.mark.parametrize(("trace", "cause"), [(True, "exit 1 in a pipeline"), (False, "exit 1")])
+async def test_a_scripts_broken_stage_is_seen_even_with_no_trace(bench, trace, cause):
+    why = await bench.fail(SCRIPT, "cat absent | wc > {output}/x", trace_processes=trace)
+    assert why.cause == cause

@@ -1,59 +1,35 @@
 """`carousel worker` as a process, with real storage nodes, and the signals of a batch system."""
 
-import asyncio
 import ctypes
 import hashlib
 import os
 import signal
 import subprocess
 import sys
-from contextlib import AsyncExitStack
 from pathlib import Path
 
 import pytest
 
 from carousel.net import security
-from carousel.protocol.base import NO_CHECKSUM
-from carousel.protocol.storage import (
-    Address,
-    Barrier,
-    BarrierPassed,
-    Directory,
-    SetShare,
-    StorageHello,
-)
-from carousel.protocol.tape import Read
-from carousel.protocol.worker import Assign, Input, Report, Verdicts, WorkerHello
-from carousel.storage import node
+from carousel.protocol.worker import Verdicts
 from carousel.worker import hiding, strays
 from carousel.worker.command import CommandRunner
-from carousel.worker.warden import children_of
-from tests.support.payloads import alive, attempt, payload
-from tests.support.sites import fake_leader, running, until
-from tests.support.sources import Tape
+from carousel.worker.proc import children_of
+from tests.support.bench import AS_ROOT, AS_USER, needs_namespaces
+from tests.support.payloads import alive
+from tests.support.pilot import CONTENT
+from tests.support.sites import until
 
-CONTENT = bytes(range(256)) * 1_000
-# Leaves a daemon, writes down its id and its own, and waits to be let go.
-WAITS = '(setsid sleep 600 & echo $! > "$0/daemon"); echo $$ > "$0/new"; mv "$0/new" "$0/main"'
-WAITS += '; until [ -e "$0/go" ]; do sleep 0.01; done; kill $(cat "$0/daemon")'
-# An ordinary user, whoever runs the tests.
-AS_USER = ["unshare", "--map-user=1000", "--map-group=1000"]
-AS_ROOT = ["unshare", "--map-root-user"]
 WITHOUT_NAMESPACES = [*AS_ROOT, "setpriv", "--bounding-set=-sys_admin"]
-# Runs a command on a machine whose filter refuses ptrace (101 on x86-64) and, with "seccomp", that.
+# Runs a command on a machine whose filter refuses ptrace (101 on x86-64).
 FORBIDDING = """
 import os, sys
 from carousel.worker import seccomp
-calls = [101] + [seccomp.CALLS.seccomp] * (sys.argv[1] == "seccomp")
-seccomp.install(seccomp.program(*[(call, (), 0x5_0001) for call in calls]))
-os.execv(sys.argv[2], sys.argv[2:])
+seccomp.install(seccomp.program((101, (), 0x5_0001)))
+os.execv(sys.argv[1], sys.argv[1:])
 """
 on_x86 = pytest.mark.skipif(os.uname().machine != "x86_64", reason="it names a call by number")
 CRASHES = "sh -c 'echo half; kill -SEGV $$' | cat"
-needs_namespaces = pytest.mark.skipif(
-    subprocess.run([*AS_ROOT, "--mount", "true"]).returncode != 0,
-    reason="this machine allows no user namespaces",
-)
 needs_landlock = pytest.mark.skipif(
     ctypes.CDLL(None).syscall(hiding.CREATE_RULESET, None, ctypes.c_long(0), 1) < 2,
     reason="this machine has no Landlock",
@@ -68,79 +44,6 @@ PRYING = """
     done
     id -u
 """
-
-
-class Pilot:
-    def __init__(self, leader, process, folder):
-        self.leader, self.process, self.folder = leader, process, folder
-        self.peer = next(p for p, hello in leader.peers.items() if isinstance(hello, WorkerHello))
-
-    def send(self, *messages):
-        for message in messages:
-            self.leader.hub.send(self.peer, message)
-
-    def assign(self, *command, count=1, **fields):
-        source = Input(0, 1, "s1", len(CONTENT), False, "/raw/a")
-        attempts = [attempt(n + 1, source) for n in range(count)]
-        self.send(payload(*command, **fields), Assign(attempts))
-
-    async def start_waiting_command(self, **fields):
-        self.assign("sh", "-c", WAITS + "; echo", str(self.folder), ">", "x", count=2, **fields)
-        await until((self.folder / "main").exists)
-        return [int((self.folder / name).read_text()) for name in ("main", "daemon")]
-
-    async def output_of(self, script, *arguments):
-        seen = self.folder / "seen"
-        self.assign("sh", "-c", f'({script}) > "{seen}"; echo', *map(str, arguments), ">", "x")
-        await until(lambda: self.told("results") or self.told("ended"))
-        return seen.read_text()
-
-    def told(self, part):
-        return [item for report in self.leader.of(Report) for item in getattr(report, part)]
-
-
-async def _stage(site, leader):
-    hellos = await until(lambda: len(found := leader.of(StorageHello)) == 3 and found)
-    leader.broadcast(SetShare(10**8))
-    leader.broadcast(Barrier(1))
-    await until(lambda: len(leader.of(BarrierPassed)) == 3)
-    storage = Tape(site, "node")
-    await storage.deliver(Read(1, 0, len(CONTENT), NO_CHECKSUM, "s1"), CONTENT)
-    await storage.close()
-    return Directory([Address(h.name, h.url, h.incarnation, True, True) for h in hellos])
-
-
-@pytest.fixture
-def wrapper():
-    return []
-
-
-@pytest.fixture
-def flags():
-    return []
-
-
-@pytest.fixture
-async def pilot(site, tmp_path, wrapper, flags):
-    token = security.token_path(site, "operator")
-    token.symlink_to(token.rename(site.folder / "elsewhere"))
-    async with AsyncExitStack() as stack:
-        leader = await stack.enter_async_context(fake_leader(site))
-        for name in ("s1", "s2", "s3"):
-            await stack.enter_async_context(running(node.run(site, name, site.data(name))))
-        directory = await _stage(site, leader)
-        options = ["--cluster", site.folder, "--slots", "1", "--scratch", tmp_path / "scratch"]
-        command = [*wrapper, sys.executable, "-m", "carousel", "worker", *options, *flags]
-        process = await asyncio.create_subprocess_exec(*command, start_new_session=True)
-        try:
-            await until(lambda: leader.of(WorkerHello))
-            made = Pilot(leader, process, tmp_path)
-            made.send(directory)
-            yield made
-        finally:
-            if process.returncode is None:
-                process.kill()
-            await process.wait()
 
 
 async def test_a_large_output_is_streamed(pilot):
@@ -248,8 +151,8 @@ async def test_a_secret_cannot_be_a_commands_standard_input(pilot, site, way):
 
 @needs_namespaces
 def test_a_worker_that_cannot_hide_the_secrets_does_not_start(site, tmp_path):
-    lacking = FORBIDDING.replace("[101]", f"[{hiding.CREATE_RULESET}]")
-    command = [*WITHOUT_NAMESPACES, sys.executable, "-c", lacking, "", sys.executable, "-m"]
+    lacking = FORBIDDING.replace("101", str(hiding.CREATE_RULESET))
+    command = [*WITHOUT_NAMESPACES, sys.executable, "-c", lacking, sys.executable, "-m"]
     command += ["carousel", "worker", "--cluster", site.folder, "--scratch", tmp_path / "scratch"]
     command += ["--idle-timeout", "1s"]
     said = subprocess.run(command, capture_output=True, text=True, timeout=120)
@@ -268,42 +171,24 @@ async def test_commands_run_unhidden_if_the_worker_is_told_so(pilot, site):
 
 
 @on_x86
-@pytest.mark.parametrize("wrapper", [[sys.executable, "-c", FORBIDDING, "ptrace"]])
+@pytest.mark.parametrize("wrapper", [[sys.executable, "-c", FORBIDDING]])
 @pytest.mark.parametrize("trace", [True, False])
 async def test_without_ptrace_a_traced_command_does_not_start_unasked(pilot, trace):
     mark = pilot.folder / "ran"
     pilot.assign("sh", "-c", f"touch {mark}; echo", ">", "x", trace_processes=trace)
     await until(lambda: pilot.told("results") or pilot.told("ended"))
-    told = [(x.outcome, "--no-require-ptrace" in x.log_tail) for x in pilot.told("ended")]
+    told = [(x.outcome, "trace_processes = false" in x.log_tail) for x in pilot.told("ended")]
     assert told == [("worker", True)] * trace and mark.exists() != trace
 
 
-@on_x86
 @needs_namespaces
-@pytest.mark.parametrize(
-    ("wrapper", "flags"),
-    [
-        ([sys.executable, "-c", FORBIDDING, "ptrace"], ["--no-require-ptrace"]),
-        (AS_USER, ["--no-hide-secrets"]),
-    ],
-)
+@pytest.mark.parametrize(("wrapper", "flags"), [(AS_USER, ["--no-hide-secrets"])])
 @pytest.mark.parametrize("script", [CRASHES, "yes | head -n 1"])
-async def test_a_crash_is_seen_without_ptrace_and_without_hiding(pilot, script):
+async def test_a_crash_is_seen_without_hiding(pilot, script):
     pilot.assign("sh", "-c", script, ">", "x")
     await until(lambda: pilot.told("results") or pilot.told("ended"))
     causes = [ended.cause for ended in pilot.told("ended")]
     assert causes == ["a process got signal 11 (Segmentation fault)"] * (script == CRASHES)
-
-
-@on_x86
-@pytest.mark.parametrize("wrapper", [[sys.executable, "-c", FORBIDDING, "seccomp"]])
-@pytest.mark.parametrize("flags", [["--no-require-ptrace"]])
-@pytest.mark.parametrize("trace", [True, False])
-async def test_a_machine_that_can_watch_nothing_runs_only_what_need_not_be(pilot, trace):
-    pilot.assign("sh", "-c", CRASHES, ">", "x", trace_processes=trace)
-    await until(lambda: pilot.told("results") or pilot.told("ended"))
-    told = [(x.outcome, "trace_processes = false" in x.log_tail) for x in pilot.told("ended")]
-    assert told == [("worker", True)] * trace
 
 
 @pytest.mark.parametrize("wrapper", [["env", "LC_ALL=C", "PYTHONUTF8=0", "PYTHONCOERCECLOCALE=0"]])

@@ -16,19 +16,12 @@ from carousel.errors import BadInput
 CACHE_FRACTION = 0.1  # of the scratch space, unless --cache says otherwise
 MAX_SLOTS = 100_000
 
-# These two have variables, which also reach the workers of `carousel up`.
+# Its variable also reaches the workers of `carousel up`.
 HideSecrets = Annotated[
     bool,
     typer.Option(
         envvar="CAROUSEL_HIDE_SECRETS",
         help="Hide `secrets/` from commands. Setuid programs then do not work.",
-    ),
-]
-RequirePtrace = Annotated[
-    bool,
-    typer.Option(
-        envvar="CAROUSEL_REQUIRE_PTRACE",
-        help="Refuse traced campaigns where ptrace is forbidden, since a signal could go unseen.",
     ),
 ]
 
@@ -69,7 +62,6 @@ def worker(
         str | None, _option("URL", "Reach the cluster through this HTTP proxy.", "none")
     ] = None,
     hide_secrets: HideSecrets = True,
-    require_ptrace: RequirePtrace = True,
     journal: common.JournalOption = None,
 ) -> None:
     """Run tasks. A worker only dials out and needs no root, so any batch job can be one.
@@ -102,9 +94,7 @@ def worker(
         deadline=time.monotonic() + units.parse_duration(deadline) if deadline else None,
     )
     idle_timeout_s = units.parse_duration(idle_timeout) if idle_timeout else None
-    settings = pilot.Settings(
-        offer, scratch, cache_bytes, idle_timeout_s, journal, hide_secrets, require_ptrace
-    )
+    settings = pilot.Settings(offer, scratch, cache_bytes, idle_timeout_s, journal, hide_secrets)
     process.run(offer.host, pilot.run(site, settings))
     signal.signal(signal.SIGUSR1, signal.SIG_IGN)  # a drain that comes as it leaves
 

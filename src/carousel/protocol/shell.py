@@ -8,6 +8,11 @@ from carousel.errors import BadInput
 
 # `script = LINES` is stored as the command [SCRIPT, LINES], so it is amended and redone as any is.
 SCRIPT = "{script}"
+# It goes before a script's first line, since `-e` ends Bash without a word.
+SAY_WHERE = (
+    """trap '(($? * (BASHPID == $$))) && [[ $- = *e* ]] &&"""
+    """ echo "the script stopped at line $LINENO: $BASH_COMMAND" >&2' ERR; """
+)
 SHELLS = ("sh", "bash", "dash", "ksh", "zsh", "csh", "tcsh")
 
 # These may also be a separator, as in `cut -d "|" -f 1`, so they count only before a program.
@@ -31,7 +36,7 @@ def strict_bash(file: str, traced: bool) -> list[str]:
     A tracer judges each stage of a pipeline, with excuses that `pipefail` would not allow.
     There is no `-u`, since set-up scripts such as ROOT's read variables that are not set.
     """
-    return ["bash", "-e", *(() if traced else ("-o", "pipefail")), "-O", "inherit_errexit", file]
+    return ["bash", "-eE", *(() if traced else ("-o", "pipefail")), "-O", "inherit_errexit", file]
 
 
 def literal(word: str) -> str:

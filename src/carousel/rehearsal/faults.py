@@ -25,7 +25,7 @@ from carousel.rehearsal.options import Fault, Kind, Options
 from carousel.rehearsal.stage import Stage
 from carousel.site.local import LocalCluster
 from carousel.tape import conditions
-from carousel.worker.warden import children_of
+from carousel.worker.proc import children_of
 
 GAP_S = (0.5, 4.0)
 LENGTHS_S = ((0.0, 1.0), (1.0, 7.0))  # shorter than every timer, or longer than some

@@ -23,7 +23,15 @@ from carousel.waits import in_thread
 from carousel.worker import writeback
 from carousel.worker.cache import Cache
 from carousel.worker.endings import judge
-from carousel.worker.folder import Expected, clear_up, copy_and_sum, lay_out, remove_all, spare_of
+from carousel.worker.folder import (
+    SCRIPT_FILE,
+    Expected,
+    clear_up,
+    copy_and_sum,
+    lay_out,
+    remove_all,
+    spare_of,
+)
 from carousel.worker.inputs import fetch_each
 from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
 from carousel.worker.live_log import LiveLog
@@ -78,11 +86,11 @@ class CommandRunner:
         self._discarded: list[Path] = []
         self._removals: set[asyncio.Future[None]] = set()
 
-    async def prepare(self, secrets: Path | None, require_ptrace: bool) -> None:
+    async def prepare(self, secrets: Path | None) -> None:
         """Hide `secrets` from commands. With none, those that are not traced can use setuid."""
         if secrets:
             await self.hide(secrets)
-        await self._processes.check_tracing(require_ptrace)
+        await self._processes.check_tracing()
 
     async def hide(self, secrets: Path) -> None:
         """The folder, and any token or key that a link in it leads to."""
@@ -181,7 +189,7 @@ class CommandRunner:
         work_was_used = writeback.watch_for_files(folder / "work")
         with writeback.watching(folder) as since:
             answer = await self._processes.run(self._order(job, call, values), job.log)
-            await judge(answer, job.attempt)
+            await judge(answer, job.attempt, job.payload)
             had_files = work_was_used()
             clear = partial(clear_up, folder, values, expected, answer.tail)
             with self._discarding_on_failure(spare_of(folder)):
@@ -241,7 +249,9 @@ class CommandRunner:
         inherited = self._environment | self._threads(job) | {"PWD": work, "TMPDIR": work}
         argv = call.argv
         if call.script is not None:  # in a file, since one argument holds only 128 KiB
-            (file := self._folder(job) / "script").write_text(call.script, "utf-8")
+            (file := self._folder(job) / SCRIPT_FILE).write_text(
+                shell.SAY_WHERE + call.script, "utf-8"
+            )
             argv = shell.strict_bash(str(file), job.payload.trace_processes)
         return Order(
             argv=argv,

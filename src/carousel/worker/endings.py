@@ -1,44 +1,46 @@
-"""Whether the way in which a command's processes ended allows a result."""
+"""Turns the way in which a command ended into a result or a failure, with advice for its owner."""
 
 import asyncio
 import errno
+import json
+import shlex
 import signal
 
-from carousel.protocol.worker import Attempt
+from carousel.protocol import excuses
+from carousel.protocol.worker import Attempt, Payload
+from carousel.worker import verdict
 from carousel.worker.job import NoResult
 from carousel.worker.processes import Answer
-from carousel.worker.tracer import UNKNOWN_SIGNAL
-from carousel.worker.warden import CANNOT_WATCH
+from carousel.worker.verdict import End
+from carousel.worker.warden import CANNOT_TRACE
 
 # The command could not start for want of something on this machine, whatever the task.
 MACHINE_ERRORS = {errno.ENOMEM, errno.EAGAIN, errno.ENOSPC, errno.EDQUOT, errno.EMFILE}
-MACHINE_ERRORS |= {errno.ENFILE, errno.EIO, errno.EROFS, CANNOT_WATCH}
+MACHINE_ERRORS |= {errno.ENFILE, errno.EIO, errno.EROFS, CANNOT_TRACE}
 # A KILL may be for the task's use of memory or for the pilot's end, and an untraced TERM may be
 # anyone's. If the worker is told to leave within this time, the attempt is handed back instead.
 PREEMPTION_NOTICE_S = 2.0
 # A task that has started this often draws its signals itself, say from a watchdog on memory.
 MOST_HAND_BACKS = 10
-DROPPED = (
-    "and its shell ignored that, as it does before a `|` or within `<(...)`, so the output may be"
-    " cut off. If that exit is harmless, write the stage as `{ STAGE || true; }`. For scripts that"
-    ' you cannot edit, put CAROUSEL_PIPEFAIL = "0" in the campaign\'s env'
-)
+WHERE = {"stage": "in a pipeline", "job": "in the background", "orphan": "in the background"}
+NAMED_AT_MOST = 10
 
 
-async def judge(answer: Answer, attempt: Attempt) -> None:
-    """Raises NoResult unless each process ended as the command meant it to, and that with 0."""
+async def judge(answer: Answer, attempt: Attempt, payload: Payload) -> None:
+    """Raise NoResult unless the command and its processes ended in a way that allows a commit."""
     if answer.errno is not None:
         cause = f"cannot start: {errno.errorcode.get(answer.errno, 'bad argument')}"
         raise NoResult("worker" if answer.errno in MACHINE_ERRORS else "failed", cause, answer.tail)
-    if not (fault := _fault(answer)):
+    failed = verdict.failures(answer.ends, excuses.parse(payload.may_fail))
+    if not (fault := _fault(answer, failed, payload)):
         return
     cause, detail = fault
     tail = f"{answer.tail}\n{detail}".lstrip("\n") if detail else answer.tail
     if answer.signalled and attempt.number < MOST_HAND_BACKS:
         raise NoResult("returned", cause, tail)
-    killed = answer.killed and answer.killed[0] == signal.SIGKILL
-    ends = answer.status, answer.killed and -answer.killed[0]
-    terminated = not answer.traced and (-signal.SIGTERM in ends or 128 + signal.SIGTERM in ends)
+    statuses = {answer.status, *(end.status for end in failed if end.crashed)}
+    killed = -signal.SIGKILL in statuses
+    terminated = not answer.traced and statuses & {-signal.SIGTERM, 128 + signal.SIGTERM}
     if answer.signalled or killed or terminated:
         await asyncio.sleep(PREEMPTION_NOTICE_S)
     if answer.status is None:
@@ -47,35 +49,42 @@ async def judge(answer: Answer, attempt: Attempt) -> None:
     raise NoResult("failed", cause, tail, exit_code, "memory" if killed else "")
 
 
-def _fault(answer: Answer) -> tuple[str, str] | None:
-    """A cause, and a line for the end of the log."""
+def _fault(answer: Answer, failed: list[End], payload: Payload) -> tuple[str, str] | None:
+    """Give a cause, and lines for the end of the log."""
     if answer.signalled:
         number, name = answer.signalled
-        return f"{_signal(number)} from outside", f"{name} was sent {_signal(number)}"
-    death = f"{answer.killed[1]} was ended by {_signal(answer.killed[0])}" if answer.killed else ""
-    if answer.status is None:
-        return "time limit", death
-    if answer.status:
-        return _signal(-answer.status) if answer.status < 0 else f"exit {answer.status}", death
-    if answer.killed:
-        return f"a process got {_signal(answer.killed[0])}", death
-    if answer.left:
+        return f"{_status(-number)} from outside", f"{name} was sent {_status(-number)}"
+    told = "\n".join(dict.fromkeys(map(_tell, failed[:NAMED_AT_MOST])))
+    if answer.status != 0:
+        return "time limit" if answer.status is None else _status(answer.status), told
+    if answer.left and not any(end.crashed for end in failed):
         names = ", ".join(answer.left)
         return "processes left running", f"{names} had to be killed: stop it, or `wait` for it"
-    if answer.unheard:
-        status, name = answer.unheard
-        advice = "If that is harmless, add `|| true` to it"
-        return (
-            f"exit {status} in the background",
-            f"{name} failed, and nothing waited for it. {advice}",
-        )
-    if answer.dropped:
-        status, name = answer.dropped
-        return f"exit {status} in a pipeline", f"{name} failed, {DROPPED}"
-    return None
+    if not failed:
+        return None
+    what = _status((first := failed[0]).status)
+    cause = f"a process got {what}" if first.crashed else f"{what} {WHERE[first.role]}"
+    return cause, f"{told}\n{_advice(failed, payload)}"
 
 
-def _signal(number: int) -> str:
-    if number == UNKNOWN_SIGNAL:
-        return "a signal"
-    return f"signal {number} ({signal.strsignal(number)})"
+def _tell(end: End) -> str:
+    if end.crashed:
+        return f"{end.name} was ended by {_status(end.status)}"
+    before = f" before `| {end.piped_to}`" if end.piped_to else ""
+    return f"{end.name} failed {WHERE[end.role]}{before}, with {_status(end.status)}"
+
+
+def _advice(failed: list[End], payload: Payload) -> str:
+    new = list(dict.fromkeys(excuses.spell(end.name, end.status) for end in failed))
+    entries = [*payload.may_fail, *new[:NAMED_AT_MOST]]
+    amend = shlex.join(["carousel", "amend", payload.name, "--may-fail", ",".join(entries)])
+    once = "" if failed[0].crashed else "write that one command as `{ COMMAND || true; }`, or "
+    return (
+        f"The output may be cut off. If it is harmless, {once}excuse every such end with this line:"
+        f"\n  may_fail = {json.dumps(entries, ensure_ascii=False)}"
+        f"\nor, for this campaign as it runs:\n  {amend}"
+    )
+
+
+def _status(status: int) -> str:
+    return f"exit {status}" if status > 0 else f"signal {-status} ({signal.strsignal(-status)})"

@@ -18,6 +18,7 @@ from carousel.worker.removal import remove_tree
 from carousel.worker.spares import set_aside
 
 SPARE = "spare"
+SCRIPT_FILE = "script"
 
 
 def lay_out(folder: Path, inputs: list[Input], values: Values, spare: Path | None) -> None:
@@ -81,7 +82,9 @@ def clear_up(folder: Path, values: Values, expected: Expected, log_tail: str) ->
     allowed = expected.may_have_no_byte if sizes else expected.may_have_no_file
     if not (any(sizes.values()) or allowed):
         logs = (values.output / name for name in expected.logs)
-        raise empty_output(folder, {*values.inputs, values.inputs_file, *logs}, log_tail)
+        raise empty_output(
+            folder, {*values.inputs, values.inputs_file, folder / SCRIPT_FILE, *logs}, log_tail
+        )
     output = survey(values.output, expected.logs + sorted(sizes))
     spare_bytes = set_aside(values.inputs[0], values.inputs_file, spare_of(folder) / SPARE)
     remove_tree(folder / "in")

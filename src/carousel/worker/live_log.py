@@ -1,11 +1,11 @@
-"""Asks a keeper for the end of its command's log."""
+"""Asks a shepherd for the end of its command's log."""
 
 import asyncio
 import contextlib
 import socket
 from collections.abc import Iterator
 
-ASK_AGAIN_S = 1.0  # a keeper misses a question that comes together with its order
+ASK_AGAIN_S = 1.0  # a shepherd misses a question that comes together with its order
 MOST_QUESTIONS = 5
 
 
@@ -34,7 +34,7 @@ class LiveLog:
             if self._channel is None:
                 break
             answer = self._answer = self._answer or asyncio.get_running_loop().create_future()
-            with contextlib.suppress(OSError):  # the keeper has just ended
+            with contextlib.suppress(OSError):  # the shepherd has just ended
                 self._channel.send(b"?")
             if (await asyncio.wait([answer], timeout=ASK_AGAIN_S))[0]:
                 return answer.result()

@@ -1,4 +1,4 @@
-"""What a command has printed, in its keeper's memory. It imports only the standard library."""
+"""What a command has printed, in its shepherd's memory. It imports only the standard library."""
 
 FIRST_BYTES, LAST_BYTES = 1 << 20, 3 << 20  # of a log that is kept
 UNKEPT_BYTES = 1 << 16

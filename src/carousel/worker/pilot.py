@@ -37,7 +37,6 @@ class Settings:
     idle_timeout_s: float | None = None
     journal: Path | None = None
     hide_secrets: bool = True
-    require_ptrace: bool = True
 
 
 async def run(site: Site, settings: Settings) -> None:
@@ -61,9 +60,7 @@ async def run(site: Site, settings: Settings) -> None:
             site,
         )
         stack.push_async_callback(runner.close)
-        await runner.prepare(
-            site.secrets if settings.hide_secrets else None, settings.require_ptrace
-        )
+        await runner.prepare(site.secrets if settings.hide_secrets else None)
         storage = StorageClient(site, "worker", pool)
         stack.push_async_callback(storage.close)
         scratch = stack.enter_context(contextlib.closing(OwnDisk(settings.scratch)))

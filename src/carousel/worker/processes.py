@@ -18,12 +18,13 @@ from carousel.net.process_pool import PYTHON
 from carousel.waits import finish
 from carousel.worker import strays, warden
 from carousel.worker.live_log import LiveLog
+from carousel.worker.verdict import End
 
 log = logging.getLogger(__name__)
 
 ANSWER_LIMIT_BYTES = 1 << 16
 LINGER_S = 10.0
-IDLE_S = 2.0  # a keeper whose command has succeeded waits this long for another
+IDLE_S = 2.0  # a shepherd whose command has succeeded waits this long for another
 # With no site packages and no settings from the environment, so that the warden stays small.
 START_WARDEN = (
     "import sys; sys.path.append(sys.argv[1]);"
@@ -51,14 +52,11 @@ class Answer(msgspec.Struct):
     status: int | None = None  # negative for a signal; none if it was stopped or never started
     errno: int | None = None  # why it could not be started
     traced: bool = False
-    # Each of these four is a number and the name of a process.
-    signalled: tuple[int, str] | None = None  # a signal came from outside the attempt
-    killed: tuple[int, str] | None = None  # a signal that the command did not send was fatal
-    unheard: tuple[int, str] | None = None  # an exit status but 0, which no process waited for
-    dropped: tuple[int, str] | None = None  # the same, of a stage whose shell ignores it
-    left: list[str] = []  # the processes that the keeper had to kill
+    signalled: tuple[int, str] | None = None  # a signal from outside the attempt, and to whom
+    ends: list[End] = []
+    left: list[str] = []  # the processes that the shepherd had to kill
     written_bytes: int = 0  # of the pages that its processes dirtied on any disk
-    declined: bool = False  # the keeper is no longer as good as new, and has started nothing
+    declined: bool = False  # the shepherd is no longer as good as new, and has started nothing
 
 
 class Processes:
@@ -68,21 +66,18 @@ class Processes:
         self._scratch, self._label = scratch, strays.label(cluster_id)
         self._hidden: list[str] = []
         self._landlock = False  # hides them, in place of mounts
-        self._may_trace = self._require_ptrace = True
+        self._may_trace = True
         self._idle: dict[socket.socket, asyncio.TimerHandle] = {}
         self._start_warden()
 
-    async def check_tracing(self, require_ptrace: bool) -> None:
+    async def check_tracing(self) -> None:
         """Use `ptrace` on later commands only if this machine allows it."""
-        self._require_ptrace = require_ptrace
         try:
             self._may_trace = (await self.run(PROBE)).traced
         except ChildProcessError:  # a filter of system calls may kill rather than refuse
             self._may_trace = False
-        if not self._may_trace and require_ptrace:
+        if not self._may_trace:
             log.warning(warden.UNTRACEABLE)
-        elif not self._may_trace:
-            log.info("this machine forbids ptrace, so commands are watched through seccomp")
 
     async def hide(self, paths: Sequence[Path]) -> None:
         """From every later command. Raises BadInput if this machine allows no way."""
@@ -121,10 +116,10 @@ class Processes:
             )
 
     async def run(self, order: Order, live: LiveLog | None = None) -> Answer:
-        """Raises OSError if the warden or the keeper dies."""
+        """Raises OSError if the warden or the shepherd dies."""
         while True:
             with contextlib.ExitStack() as unless_kept:
-                channel = unless_kept.enter_context(self._keeper())
+                channel = unless_kept.enter_context(self._shepherd())
                 answer = await self._ask(channel, order, live or LiveLog())
                 if answer.status == 0 and answer.errno is None:
                     unless_kept.pop_all()
@@ -146,7 +141,7 @@ class Processes:
         self._idle.pop(channel).cancel()
         channel.close()
 
-    def _keeper(self) -> socket.socket:
+    def _shepherd(self) -> socket.socket:
         """The channel to one that is idle, or else to a new one."""
         if self._warden.poll() is not None:
             self._let_go()
@@ -179,13 +174,12 @@ class Processes:
             await finish(asyncio.ensure_future(lines.answer()))
             raise
         if not line:
-            raise ChildProcessError("the command's keeper was killed")
+            raise ChildProcessError("the command's shepherd was killed")
         return msgspec.json.decode(line, type=Answer)
 
     def _line(self, order: Order) -> bytes:
         fields = msgspec.structs.asdict(order) | {"hidden": self._hidden, "label": self._label}
-        fields |= {"ptrace": self._may_trace, "require_ptrace": self._require_ptrace}
-        fields |= {"landlock": self._landlock}
+        fields |= {"ptrace": self._may_trace, "landlock": self._landlock}
         # The standard encoder, since an environment may hold bytes that are not UTF-8.
         return json.dumps(fields).encode() + b"\n"
 

@@ -1,4 +1,4 @@
-"""Filters that show a keeper some of its command's system calls. They forbid nothing.
+"""Filters that show a shepherd some of its command's system calls. They forbid nothing.
 
 This file imports only the standard library, as the warden does.
 """
@@ -9,11 +9,11 @@ import struct
 from collections.abc import Sequence
 from typing import NamedTuple
 
-ALLOW, TRACE, NOTIFY = 0x7FFF_0000, 0x7FF0_0000, 0x7FC0_0000
-SET_MODE_FILTER, KEEP_SPECULATION, NEW_LISTENER, UNINTERRUPTED_ONCE_HEARD = 1, 4, 8, 32
+ALLOW, TRACE = 0x7FFF_0000, 0x7FF0_0000
+SET_MODE_FILTER, KEEP_SPECULATION = 1, 4
 LOAD, JUMP_IF_EQUAL, RETURN = 0x20, 0x15, 0x06
 CALL_AT, ARCHITECTURE_AT, ARGUMENTS_AT = 0, 4, 16
-PR_SET_PDEATHSIG, PR_SET_NO_NEW_PRIVS = 1, 38
+PR_SET_NO_NEW_PRIVS = 38
 
 
 class Calls(NamedTuple):
@@ -22,13 +22,10 @@ class Calls(NamedTuple):
     architecture: int
     seccomp: int
     kill: int
-    prctl: int
     sigtimedwait: int
     signalfd: int
     read: int
-    wait4: int
-    waitid: int
-    exit_group: int
+    close: int
     ioprio_get: int
     sigqueue: int
     tkill: int
@@ -39,15 +36,9 @@ class Calls(NamedTuple):
 
 
 CALLS = {
-    "x86_64": Calls(
-        0xC000_003E, 317, 62, 157, 128, 289, 0, 61, 247, 231, 252, 129, 200, 234, 33, 292
-    ),
-    "aarch64": Calls(
-        0xC000_00B7, 277, 129, 167, 137, 74, 63, 260, 95, 94, 31, 138, 130, 131, -1, 24
-    ),
-    "ppc64le": Calls(
-        0xC000_0015, 358, 37, 171, 176, 313, 3, 114, 272, 234, 274, 177, 208, 250, 63, 316
-    ),
+    "x86_64": Calls(0xC000_003E, 317, 62, 128, 289, 0, 3, 252, 129, 200, 234, 33, 292),
+    "aarch64": Calls(0xC000_00B7, 277, 129, 137, 74, 63, 57, 31, 138, 130, 131, -1, 24),
+    "ppc64le": Calls(0xC000_0015, 358, 37, 176, 313, 3, 6, 274, 177, 208, 250, 63, 316),
 }.get(os.uname().machine, Calls(*[-1] * len(Calls._fields)))
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -67,11 +58,11 @@ def program(*rules: tuple[int, Sequence[int | None], int]) -> bytes:
     return b"".join(struct.pack("HBBI", *step[:3], step[3] & 0xFFFF_FFFF) for step in steps)
 
 
-def install(steps: bytes, flags: int = 0) -> int:
+def install(steps: bytes) -> int:
     """For this process and all that it starts. Negative where the machine does not allow it."""
     code = ctypes.create_string_buffer(steps)
     header = struct.pack("HP", len(steps) // 8, ctypes.addressof(code))
-    arguments = (CALLS.seccomp, SET_MODE_FILTER, KEEP_SPECULATION | flags, header)
+    arguments = (CALLS.seccomp, SET_MODE_FILTER, KEEP_SPECULATION, header)
     if (answer := _libc.syscall(*arguments)) < 0:
         # Without a capability it takes this, after which setuid programs gain nothing.
         _libc.prctl(PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))

@@ -1,9 +1,10 @@
-"""Ends what payloads left running when their keepers and the warden were all killed at once.
+"""Ends what payloads left running when their shepherds and the warden were all killed at once.
 
-A keeper names the mounts that hide the secrets after itself. Only its descendants have those
+A shepherd names the mounts that hide the secrets after itself. Only its descendants have those
 mounts, and they keep them whatever they do to their session, name or environment.
 """
 
+import ctypes
 import logging
 import os
 import re
@@ -11,13 +12,16 @@ import signal
 from contextlib import suppress
 from pathlib import Path
 
+from carousel.worker.seccomp import CALLS
+
 log = logging.getLogger(__name__)
+_libc = ctypes.CDLL(None)
 
 MAX_ROUNDS = 20  # for a tree that forks as it is killed, or a process stuck in the kernel
 
 
 def label(cluster_id: str) -> str:
-    """A keeper adds its process id, which means something only in this PID namespace."""
+    """A shepherd adds its process id, which means something only in this PID namespace."""
     return f"carousel-{cluster_id.encode().hex()}-{os.stat('/proc/self/ns/pid').st_ino}-"
 
 
@@ -41,10 +45,10 @@ def _kill_if_stray(pid: str, mount: re.Pattern[bytes]) -> bool:
             if os.fstat(process).st_uid != os.geteuid():
                 return False
             with open(os.open("mountinfo", os.O_RDONLY, dir_fd=process), "rb") as mounts:
-                keeper = mount.search(mounts.read())
-            if keeper and _has_ended(int(keeper[1])):
-                signal.pidfd_send_signal(process, signal.SIGKILL)
-                return True
+                shepherd = mount.search(mounts.read())
+            if shepherd and _has_ended(int(shepherd[1])):
+                # Some builds of Python, such as conda-forge's, have no function for this.
+                return not _libc.syscall(CALLS.pidfd_send_signal, process, signal.SIGKILL, None, 0)
         finally:
             os.close(process)
     return False

@@ -1,10 +1,10 @@
 """Starts payloads and sees to it that none of their descendants is left behind. Linux only.
 
-The worker runs `main` as a small process of its own, the warden, which forks a keeper for each
+The worker runs `main` as a small process of its own, the warden, which forks a shepherd for each
 attempt that finds none idle. Both are subreapers, so a child that daemonises still falls to one of
-them. A keeper kills its whole tree when the command ends, its time is up, or its socket to the
-worker closes, as it does when the worker is killed. The warden kills what a killed keeper leaves. A
-keeper also hides the cluster's secrets from its command, and traces it. It imports only the
+them. A shepherd kills its whole tree when the command ends, its time is up, or its socket to the
+worker closes, as it does when the worker is killed. The warden kills what a killed shepherd leaves.
+A shepherd also hides the cluster's secrets from its command, and traces it. It imports only the
 standard library, so that a fork is cheap.
 """
 
@@ -13,7 +13,6 @@ import ctypes
 import errno
 import fcntl
 import json
-import math
 import os
 import resource
 import select
@@ -23,34 +22,28 @@ import time
 from collections.abc import Iterator
 from typing import Any, NoReturn
 
-from carousel.worker import heritage, hiding, pipelines, tracer, wait_watcher
+from carousel.worker import heritage, hiding, proc, tracer
 from carousel.worker.log import Log
 from carousel.worker.removal import remove_tree
+from carousel.worker.verdict import End
 
 LOG_TAIL_BYTES = 4_096
-LIVE_TAIL_BYTES = 16_384  # as JSON it fits a socket's buffer, so a keeper never waits to send it
+LIVE_TAIL_BYTES = 16_384  # as JSON it fits a socket's buffer, so a shepherd never waits to send it
 READ_BYTES = 1 << 16
 LONGEST_POLL_S = 3_600
 EVENTS_AT_ONCE = 100  # then the clock, the log and the worker get their turn
 NAMED_AT_MOST = 10
 CANNOT_HIDE = errno.EAGAIN  # whatever the cause: it is the machine's trouble, not the task's
-CANNOT_WATCH = errno.ENOSYS
-UNWATCHABLE = (
-    "this machine allows neither ptrace nor a seccomp listener (Linux 5.19), so a crash inside the "
-    "command would go unseen. Only campaigns with `trace_processes = false` can run here"
-)
+CANNOT_TRACE = errno.ENOSYS
 UNTRACEABLE = (
-    "this machine forbids ptrace, so a command that takes a signal and exits with 0 would commit "
-    "a cut-off output. To accept that, start the worker with --no-require-ptrace. Until then only "
+    "this machine forbids ptrace, so a crash or a signal inside the command would go unseen. Only "
     "campaigns with `trace_processes = false` can run here"
-)
-BLINDED = (
-    "{} ignores CHLD, so a crash of its children would go unseen on this machine, which forbids "
-    "ptrace. Let it wait for them, or give the campaign `trace_processes = false`"
 )
 PR_SET_CHILD_SUBREAPER = 36
 # A batch system sends these to every process of a job. It is for the worker to act on them.
 WORKERS_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1)
+# With no trace there is no telling who ended an orphan, so these pass for the command's own doing.
+UNTRACED_STOPS = (0, -signal.SIGTERM, -signal.SIGPIPE, 128 + signal.SIGPIPE)
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -66,15 +59,6 @@ def _adopt_orphans() -> int:
     return woken
 
 
-def children_of(parent: int) -> list[int]:
-    found = []
-    for pid in filter(str.isdigit, os.listdir("/proc")):
-        with contextlib.suppress(OSError, IndexError), open(f"/proc/{pid}/stat", "rb") as stat:
-            if int(stat.read().rpartition(b")")[2].split()[1]) == parent:
-                found.append(int(pid))
-    return found
-
-
 def _kill(children: list[int]) -> None:
     """Their own children then fall to us. A child's id cannot be reused until we reap it."""
     for pid in children:
@@ -84,21 +68,11 @@ def _kill(children: list[int]) -> None:
         os.waitpid(pid, 0)
 
 
-def _reap_writer(pid: int) -> bool:
-    """Whether it may have written anything. Its counters are added to its reaper's."""
-    mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])  # its handler writes a byte
-    before = pipelines.written_bytes(os.getpid())
-    os.waitpid(pid, 0)
-    after = pipelines.written_bytes(os.getpid())
-    signal.pthread_sigmask(signal.SIG_SETMASK, mask)
-    return before == math.inf or after != before
-
-
 def _kill_descendants() -> None:
     with contextlib.suppress(ChildProcessError):
         while True:
             if os.waitpid(-1, os.WNOHANG)[0] == 0:
-                for pid in children_of(os.getpid()):
+                for pid in proc.children_of(os.getpid()):
                     with contextlib.suppress(PermissionError):
                         os.kill(pid, signal.SIGKILL)
                 # For any: a traced process is reported only after its threads.
@@ -116,13 +90,14 @@ def _confine(order: dict[str, Any]) -> str:
     return ""
 
 
-def _become(order: dict[str, Any], log: int, keeper: socket.socket, errors: int) -> NoReturn:
-    """The command's process until its exec. It waits for a byte that says if it is traced."""
+def _become(order: dict[str, Any], log: int, shepherd: socket.socket, errors: int) -> NoReturn:
+    """The command's process until its exec. It waits for a byte, which comes once it is traced."""
     try:
         os.setsid()
-        for number in (signal.SIGPIPE, signal.SIGXFSZ, *WORKERS_SIGNALS):
+        for number in (signal.SIGPIPE, signal.SIGXFSZ, signal.SIGQUIT, *WORKERS_SIGNALS):
             signal.signal(number, signal.SIG_DFL)
-        traced = keeper.recv(1)[0]  # before all that can fail, since a zombie cannot be traced
+        if not shepherd.recv(1):  # before all that can fail, since a zombie cannot be traced
+            os._exit(127)
         if order["hidden"] and (cause := _confine(order)):
             os.write(errors, json.dumps({"errno": CANNOT_HIDE, "tail": cause}).encode())
             os._exit(127)
@@ -130,11 +105,8 @@ def _become(order: dict[str, Any], log: int, keeper: socket.socket, errors: int)
         os.dup2(os.open(order["stdin"] or os.devnull, os.O_RDONLY), 0)
         os.dup2(os.open(order["stdout"], create, 0o666) if order["stdout"] else log, 1)
         os.dup2(log, 2)
-        if traced:
+        if order["trace"]:
             tracer.show_own_kills()
-        elif order["trace"]:
-            wait_watcher.show_waits(keeper)
-            keeper.recv(1)  # if there is no watcher, it is killed instead
         os.execvpe(order["argv"][0], order["argv"], order["env"])
     except (OSError, ValueError) as error:
         code, name = getattr(error, "errno", None) or 0, order["argv"][0][:LOG_TAIL_BYTES]
@@ -147,60 +119,38 @@ def _become(order: dict[str, Any], log: int, keeper: socket.socket, errors: int)
 class _Attempt:
     """The processes of one command.
 
-    They inherit a tripwire: one end of a pipe whose other end stays open for as long as this keeper
+    They inherit a tripwire: one end of a pipe whose other end stays open while this shepherd
     lives. When that closes, the kernel itself kills the command's process group.
     """
 
     def __init__(self, order: dict[str, Any], log: int) -> None:
         self.status: int | None = None  # the command's own
-        self.unheard: tuple[int, str] | None = None  # a bad end that nobody else has waited for
-        self._answered: set[tuple[int, bytes]] = set()  # processes whose bad ends do not count
-        self._outlived = False  # any process that ends from now on has outlived the command
-        self._log = f"pipe:[{os.fstat(log).st_ino}]"
+        self.orphans: dict[End, None] = {}  # all that is seen with no trace
         tripwire, self._taut = os.pipe()
         os.set_inheritable(tripwire, True)
-        command, keeper = socket.socketpair()
+        command, shepherd = socket.socketpair()
         self._errors, errors = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         self.pid = os.fork()
         if not self.pid:
             command.close()
-            _become(order, log, keeper, errors)
-        keeper.close()
+            _become(order, log, shepherd, errors)
+        shepherd.close()
         fcntl.fcntl(tripwire, fcntl.F_SETOWN, -self.pid)
         fcntl.fcntl(tripwire, fcntl.F_SETSIG, signal.SIGKILL)
         fcntl.fcntl(tripwire, fcntl.F_SETFL, os.O_ASYNC)
         self.tracer = tracer.Tracer(self.pid)
         self.traced: bool = order["trace"] and order["ptrace"] and tracer.seize(self.pid)
-        self.watcher: wait_watcher.WaitWatcher | None = None
-        with contextlib.suppress(ConnectionError):  # it has failed to start
-            if order["trace"] and not self.traced and order["require_ptrace"]:
-                self.kill()
-                raise OSError(CANNOT_WATCH, UNTRACEABLE)
-            command.send(bytes([self.traced]))
-            if order["trace"] and not self.traced:
-                self._watch_waits(command)
-
-    def _watch_waits(self, command: socket.socket) -> None:
-        message, listeners, _, _ = socket.recv_fds(command, 1, 1)
-        if listeners:
-            self.watcher = wait_watcher.WaitWatcher(listeners[0], self.tracer)
-            command.send(b".")
-        elif message:
+        if order["trace"] and not self.traced:
             self.kill()
-            raise OSError(CANNOT_WATCH, UNWATCHABLE)
-
-    @property
-    def blinded_by(self) -> str:
-        return self.watcher.blinded_by if self.watcher else ""
+            raise OSError(CANNOT_TRACE, UNTRACEABLE)
+        with contextlib.suppress(ConnectionError):  # it has failed to start
+            command.send(b".")
 
     def runs(self) -> bool:
         """Deal with the processes that have stopped or ended. False once none is left."""
-        if self.watcher:
-            self.watcher.look()
         try:
             for _ in range(EVENTS_AT_ONCE):
                 if not (info := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)):
-                    self._outlived = self.status is not None
                     return True
                 if info.si_code == os.CLD_TRAPPED:
                     self.tracer.stopped(info.si_pid, info.si_status)
@@ -208,43 +158,27 @@ class _Attempt:
                     sign = 1 if info.si_code == os.CLD_EXITED else -1
                     self._ended(info.si_pid, sign * info.si_status)
         except ChildProcessError:
-            if self.watcher:
-                self.watcher.look()
             return False
         signal.raise_signal(signal.SIGCHLD)  # to come back for the rest
         return True
 
     def _ended(self, pid: int, status: int) -> None:
-        failed = None
-        if self.status is None and pid == self.pid:
+        is_command = self.status is None and pid == self.pid
+        if is_command:
             self.status = status
-        elif status > 0 and status != 128 + signal.SIGPIPE and not self.tracer.dismissed(pid):
-            failed = None if self._has_answered(pid) else (status, tracer.name_of(pid))
+        elif not self.traced and status not in UNTRACED_STOPS:
+            self.orphans[End(proc.name_of(pid), status, "orphan")] = None
         if self.traced:
-            self.tracer.look_for_pending(pid)
-        # Untraced, there is no telling who sent a signal. Commands dismiss their helpers with TERM.
-        if self.traced or self.watcher or status != -signal.SIGTERM:
             self.tracer.ended(pid, status)
+        if is_command or not status or not self.traced:
+            os.waitpid(pid, 0)
+            return
         # A tracer's wait only passes a process on to its parent, unless it has become that parent,
         # as it may at any moment. Only then is the process's usage added to its children's.
         before = resource.getrusage(resource.RUSAGE_CHILDREN)
-        if status == 1 and not self.traced and not self._outlived:
-            # Its pipes are unknown, but one that has not written a byte has only said no.
-            failed = failed if _reap_writer(pid) else None
-        else:
-            os.waitpid(pid, 0)
-        if not self.traced or resource.getrusage(resource.RUSAGE_CHILDREN) != before:
-            self.unheard = self.unheard or failed
-
-    def _has_answered(self, pid: int) -> bool:
-        """Whether it had a pipe of its own, and ended while the command could still act on what it
-        wrote, as the `grep` of `os.popen("grep ...").read()` does, or is left to `Pipelines`.
-        It may be reported twice.
-        """
-        read = self.status is None and self.tracer.pipelines.own_pipe(pid) not in ("", self._log)
-        if read or self.tracer.pipelines.judges(pid):
-            self._answered.add(tracer.identity(pid))
-        return tracer.identity(pid) in self._answered
+        os.waitpid(pid, 0)
+        if resource.getrusage(resource.RUSAGE_CHILDREN) != before:
+            self.tracer.orphaned(pid)
 
     def kill(self) -> None:
         # The group goes at one stroke, which a tree that forks quickly cannot outrun.
@@ -282,33 +216,27 @@ def _watch(order: dict[str, Any], channel: socket.socket, woken: int) -> dict[st
         return {"errno": error.errno, "tail": error.strerror}
     deadline = time.monotonic() + (order["time_limit_s"] or float("inf"))
     printed, signals, lingering = Log(keep=bool(order["keep_log"])), set[int](), False
-    while (runs := attempt.runs()) and not attempt.status and not attempt.blinded_by:
+    while (runs := attempt.runs()) and not attempt.status:
         if attempt.status == 0 and not lingering:
             lingering, deadline = True, min(deadline, time.monotonic() + order["linger_s"])
         if (left_s := deadline - time.monotonic()) <= 0:
             break
-        wait_s = min(left_s, LONGEST_POLL_S)
         sources = [woken, log, channel.fileno()]
-        if watcher := attempt.watcher:
-            sources.append(watcher.fileno())
-            wait_s = min(wait_s, max(watcher.due - time.monotonic(), 0))
-        ready = select.select(sources, [], [], wait_s)[0]
+        ready = select.select(sources, [], [], min(left_s, LONGEST_POLL_S))[0]
         if channel.fileno() in ready and not _show(printed, channel):
             break
         if woken in ready:
             signals.update(os.read(woken, READ_BYTES))
         if log in ready:
             printed.add(os.read(log, READ_BYTES))
-    left = [tracer.name_of(pid) for pid in children_of(os.getpid())] if runs else []
+    left = [proc.name_of(pid) for pid in proc.children_of(os.getpid())] if runs else []
     attempt.kill()
-    if attempt.blinded_by:
-        return {"errno": CANNOT_WATCH, "tail": BLINDED.format(attempt.blinded_by)}
     with contextlib.suppress(BlockingIOError):
         while True:
             printed.add(os.read(log, READ_BYTES))
     with contextlib.suppress(BlockingIOError):
         signals.update(os.read(woken, READ_BYTES))
-    # What reaches a keeper was sent to the whole job. A trace shows if USR1, a drain, did harm.
+    # What reaches a shepherd was sent to the whole job. A trace shows if USR1, a drain, did harm.
     signals -= {signal.SIGCHLD, signal.SIGUSR1} if attempt.traced else {signal.SIGCHLD}
     try:
         if order["keep_log"] and attempt.status == 0:
@@ -320,9 +248,7 @@ def _watch(order: dict[str, Any], channel: socket.socket, woken: int) -> dict[st
         "tail": printed.end(LOG_TAIL_BYTES),
         "traced": attempt.traced,
         "signalled": attempt.tracer.signalled or ((min(signals), "the job") if signals else None),
-        "killed": attempt.tracer.killed,
-        "unheard": attempt.unheard or attempt.tracer.pipelines.failure(background=True),
-        "dropped": attempt.tracer.pipelines.failure(),
+        "ends": attempt.tracer.ends() or list(attempt.orphans),
         "written_bytes": _dirtied_bytes() - dirtied_before,
         "left": (left[:NAMED_AT_MOST] or ["?"]) if runs else [],
     } | attempt.failure_to_start()
@@ -347,7 +273,7 @@ def _identities(paths: list[str]) -> dict[str, tuple[int, int] | None]:
 
 
 def _answers(channel: socket.socket) -> Iterator[dict[str, Any]]:
-    """A keeper takes another order only while it is as good as new: no mount has changed, nor
+    """A shepherd takes another order only while it is as good as new: no mount has changed, nor
     any setting that a command would inherit, and what is to be hidden is what it has hidden.
     """
     woken = _adopt_orphans()
@@ -375,8 +301,8 @@ def _answers(channel: socket.socket) -> Iterator[dict[str, Any]]:
             os.read(woken, READ_BYTES)
 
 
-def _keep(channel: socket.socket) -> None:
-    """A keeper's life: orders in, and answers out, each a line of JSON. Before an answer come any
+def _tend(channel: socket.socket) -> None:
+    """A shepherd's life: orders in, and answers out, each a line of JSON. Before an answer come any
     ends of the log that were asked for, as strings.
     """
     with contextlib.suppress(ConnectionError):
@@ -384,47 +310,47 @@ def _keep(channel: socket.socket) -> None:
             channel.sendall(json.dumps(answer).encode() + b"\n")
 
 
-def _fork_keeper(control: socket.socket, channel: int) -> int:
+def _fork_shepherd(control: socket.socket, channel: int) -> int:
     if pid := os.fork():
         return pid
     status = 1
     try:
-        # Other attempts' channels must close when their own keepers and the warden let go.
+        # Other attempts' channels must close when their own shepherds and the warden let go.
         os.dup2(channel, control.fileno(), inheritable=False)
         signal.set_wakeup_fd(-1)
         os.closerange(control.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
-        _keep(control)
+        _tend(control)
         status = 0
     finally:
         os._exit(status)
 
 
-def _reap(keepers: dict[int, int]) -> None:
+def _reap(shepherds: dict[int, int]) -> None:
     """The warden holds each channel open until no process of its attempt is left."""
     with contextlib.suppress(ChildProcessError):
         while (ended := os.waitpid(-1, os.WNOHANG))[0]:
-            channel = keepers.pop(ended[0], None)
-            while ended[1] and (strays := list({*children_of(os.getpid())} - {*keepers})):
+            channel = shepherds.pop(ended[0], None)
+            while ended[1] and (strays := list({*proc.children_of(os.getpid())} - {*shepherds})):
                 _kill(strays)
             if channel is not None:
                 os.close(channel)
 
 
 def main(scratch: str) -> None:
-    """Each message on standard input carries the socket of one keeper."""
+    """Each message on standard input carries the socket of one shepherd."""
     control = socket.socket(fileno=os.dup(0))
     woken = _adopt_orphans()
-    keepers: dict[int, int] = {}
+    shepherds: dict[int, int] = {}
     while True:
         ready = select.select([woken, control.fileno()], [], [])[0]
         if woken in ready:
             os.read(woken, READ_BYTES)
-            _reap(keepers)
+            _reap(shepherds)
         if control.fileno() in ready:
             message, channels, _, _ = socket.recv_fds(control, 1, 1)
             if not message:
                 break
             for channel in channels:
-                keepers[_fork_keeper(control, channel)] = channel
+                shepherds[_fork_shepherd(control, channel)] = channel
     _kill_descendants()
     remove_tree(scratch)

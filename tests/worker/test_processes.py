@@ -1,4 +1,4 @@
-"""What attempts have in common on a worker, a fetch or a keeper, and what they must not."""
+"""What attempts have in common on a worker, a fetch or a shepherd, and what they must not."""
 
 import asyncio
 import os
@@ -74,18 +74,18 @@ def lasting(monkeypatch):
     monkeypatch.setattr(processes, "IDLE_S", 600)
 
 
-async def keeper_of(bench, script="true", **fields):
+async def shepherd_of(bench, script="true", **fields):
     return int((await bench.run("sh", "-c", f"{script}; echo $PPID", ">", "x", **fields))["x"])
 
 
-async def test_a_keeper_is_used_again_and_gathers_no_descriptors(bench, lasting):
-    keeper = await keeper_of(bench)
-    descriptors = os.listdir(f"/proc/{keeper}/fd")
+async def test_a_shepherd_is_used_again_and_gathers_no_descriptors(bench, lasting):
+    shepherd = await shepherd_of(bench)
+    descriptors = os.listdir(f"/proc/{shepherd}/fd")
     for trace in (True, False, True):
-        assert await keeper_of(bench, "echo chatter >&2", trace_processes=trace) == keeper
-    assert os.listdir(f"/proc/{keeper}/fd") == descriptors
+        assert await shepherd_of(bench, "echo chatter >&2", trace_processes=trace) == shepherd
+    assert os.listdir(f"/proc/{shepherd}/fd") == descriptors
     assert (await bench.fail("false")).log_tail == ""
-    assert await keeper_of(bench) != keeper
+    assert await shepherd_of(bench) != shepherd
 
 
 @pytest.mark.parametrize(
@@ -101,7 +101,7 @@ async def test_a_keeper_is_used_again_and_gathers_no_descriptors(bench, lasting)
 )
 async def test_what_a_command_does_to_its_parent_is_not_inherited(bench, lasting, change, show):
     before = await bench.run("sh", "-c", show, ">", "x")
-    await keeper_of(bench, f"({change}) >&2")
+    await shepherd_of(bench, f"({change}) >&2")
     assert await bench.run("sh", "-c", show, ">", "x") == before
 
 
@@ -122,17 +122,17 @@ async def test_a_spent_input_that_was_marked_is_not_written_over(bench, monkeypa
     assert await python(show) == before
 
 
-async def test_an_idle_keeper_leaves(bench, monkeypatch):
+async def test_an_idle_shepherd_leaves(bench, monkeypatch):
     monkeypatch.setattr(processes, "IDLE_S", 0)
-    keeper = await keeper_of(bench)
-    await until(lambda: not alive(keeper))
+    shepherd = await shepherd_of(bench)
+    await until(lambda: not alive(shepherd))
 
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
-async def test_a_signal_to_an_idle_keeper_is_nothing_to_the_next_command(bench, lasting, number):
-    os.kill(keeper := await keeper_of(bench), number)
+async def test_a_signal_to_an_idle_shepherd_is_nothing_to_the_next_command(bench, lasting, number):
+    os.kill(shepherd := await shepherd_of(bench), number)
     if number == signal.SIGKILL:
-        await until(lambda: not os.path.exists(f"/proc/{keeper}"))
+        await until(lambda: not os.path.exists(f"/proc/{shepherd}"))
     await asyncio.sleep(0.2)
     assert await bench.run("echo", ">", "x") == {"x": b"\n"}
 
@@ -144,9 +144,9 @@ async def test_secrets_are_hidden_anew_once_they_have_come_to_light(
 ):
     (secrets := tmp_path / "secrets").mkdir()
     await bench.runner.hide(secrets)
-    keeper = await keeper_of(bench, "true")
+    shepherd = await shepherd_of(bench, "true")
     if change == "unmounted":
-        subprocess.run(["nsenter", "-m", "-t", str(keeper), "umount", secrets], check=True)
+        subprocess.run(["nsenter", "-m", "-t", str(shepherd), "umount", secrets], check=True)
     if change == "replaced":
         secrets.rename(tmp_path / "old")
         secrets.mkdir()

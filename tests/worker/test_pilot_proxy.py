@@ -8,8 +8,8 @@ import pytest
 
 from carousel.errors import BadInput
 from carousel.net import ports, proxy
+from tests.support.pilot import CONTENT
 from tests.support.sites import make_site, until
-from tests.worker.test_pilot import CONTENT, pilot, wrapper  # noqa: F401
 
 
 class Proxy:
@@ -60,7 +60,7 @@ def flags(middle):
 
 
 @pytest.mark.parametrize("count", [0, 40], ids=["in a batch", "streamed"])
-async def test_all_goes_through_it_and_it_can_read_nothing(pilot, middle, site, count):  # noqa: F811
+async def test_all_goes_through_it_and_it_can_read_nothing(pilot, middle, site, count):
     pilot.assign("cat", *["{input}"] * count, ">", "out", allow_empty_output=True)
     [result] = await until(lambda: pilot.told("results") or pilot.told("ended"))
     assert result.sha256 == hashlib.sha256(CONTENT * count).digest()

@@ -1,23 +1,27 @@
-"""A stage that breaks off fails the attempt, wherever its script is. Sound idioms do not."""
+"""A stage or job that fails gives no commit, wherever its script is, unless it is excused."""
 
 import gzip
-import os
 import random
 import shutil
-import signal
 import sys
 
 import pytest
 
 from carousel.protocol import template
-from carousel.worker import pipelines, tracer
-from carousel.worker.job import NoResult
+from carousel.protocol.shell import SCRIPT
+from tests.support.bench import (
+    line_to_add,
+)
+
+pytestmark = pytest.mark.usefixtures("no_notice")
+
 
 LINES = random.Random(1).randbytes(100_000).hex("\n", 20).encode()
 CUT = gzip.compress(LINES)[:50_000]
 SHELLS = ["sh", "bash"]
 # Lasts until the shell has reaped its last job. A job that outlives the script is judged otherwise.
 REAPED = "tail --pid=$! -s 0.01 -f /dev/null"
+
 BROKEN = [
     "zcat $IN | sort",
     "cat $IN | gunzip | sort",
@@ -66,38 +70,100 @@ BROKEN = [
     "{ sh -c 'seq 1000; exit 2' || { rm -f tmp; exit 1; }; } | cat && true",
     "zcat $IN 2>&1 | grep -v -e -quiet",
     "zcat $IN 2>&1 | grep -ve -warm",
+    "zcat absent 2>/dev/null | gzip",
+    "([ -d . ] && echo half; exit 1) | cat",
+    "sh -c 'grep -q absent $IN || { echo bad; exit 1; }' | sort",
+    "for f in a; do echo half; [ -s $f ] || exit 1; done | cat",
+    "zcat $IN 2>&1 | head -n 1000000",
+    "mkfifo f; zcat $IN > f & sort f; sleep 0.3; wait",
+    "bash -o pipefail -c 'zcat $IN | sort; echo'",
+    "{ ls absent || { rm -f tmp; exit 1; }; } | cat && echo",
+    "zcat $IN | { cat; exit 2; }; echo",
+    f"echo please wait; mkfifo f; zcat $IN > f & sort f; {REAPED}; true",
+    f"bash -c 'g() {{ zcat $IN; }}; mkfifo f; g > f & sort f; {REAPED}; true'",
+    f"timeout 0.1 sleep 60 & {REAPED}; echo",
+    "echo 'zcat $IN; rc=$?; n=$(echo | grep -c x); exit $rc' > s; bash s | cat",
+    "( zcat $IN > o & wait ) & wait",
+    "g() { zcat $IN > o & wait; }; g & wait",
+    "(cd /; zcat $IN) > o & wait",
+    "{ zcat $IN; } > o & wait",
+    "echo 'zcat $IN > o & wait' > s; bash s & wait",
+    "echo 'zcat $IN > o & wait' > s; sh s & wait",
+    "echo a | while read x; do zcat $IN > o & wait; done",
+    "x=$(zcat $IN > o & wait)",
+    "zcat absent 2>/dev/null > o & wait",
+    "timeout 60 sh -c 'echo half; exit 124' > o & wait",
+    "bash -c 'seq 1000000 | tee >(head -n 1 >&2) | sort'",
+    "bash -c 'shopt -s lastpipe; zcat $IN | while read x; do :; done; :'",
 ]
+
+# The status is handed to a program, which discards it.
+OWN_DECISION = [
+    '"$PYTHON" -c "${CHECKS_FOR_ITSELF%assert*}"',
+    "zcat $IN > o",
+    'echo "$(zcat $IN)"',
+    "echo a | gunzip",
+]
+
 SOUND = [
     "seq 1000000 | head -n 1",
     "\"$PYTHON\" -c 'while True: print(1)' | head -n 1",
     "echo /dev/zero | xargs cat | head -c 1",
     "grep absent /dev/null | wc -l",
     "grep -c absent /dev/null | cat",
+    "echo a | diff - /dev/null | wc -l",
+    "x=$(cat absent || true); x=$(cat absent) || x=$(zcat $IN) || true",
+    "echo a | cat absent || true",
+    "{ zcat $IN || true; } | sort",
+    "{ cat absent; echo; } | cat",
+    "{ x=$(cat absent >&2) || true; } 2>&1 | cat",
+    "bash -c 'cat absent > >(cat) || true; exec > >(cat); cat absent || true'",
+    "bash -c 'sort <(grep absent /dev/null) <(sleep 0.1); head -n 1 <(yes); true'",
+    '"$PYTHON" -c "$CHECKS_FOR_ITSELF"',
+    "exec <&-; x=$(cat absent) || true; cat /dev/null",
+    "{ cat absent || true; } & sleep 0.2",
+    "sleep 60 & kill $!; sleep 0.2",
+    "true & trap '' INT QUIT; cat absent || true",
+    "(trap 'rm -f t' EXIT; cat absent || true; x=$(cat absent); cat absent; true) & sleep 0.3",
+    "bash -c 'cat absent 2> >(grep -v absent >&2) || true'",
+    f"grep absent /dev/null & {REAPED}; ls",
+    "echo 'cat absent || (exit 1) || x=$(false) || echo | (exit 1) || :' > s; bash s & sh s & wait",
+    "sh -c 'seq 1000; sleep 0.1; echo; exit 2' 2>&1 | head -n 1",
+    "head -c 1 <<EOF\n$(seq 100000)\nEOF",
+    "mkfifo f; yes > f & head -n 1 f; wait",
+    "x=$( (false) || /bin/false || true ); g() { /bin/false || (exit 1) || true; }; g & wait",
+    "cat absent </dev/null || (exit 1) </dev/null || true",
+    "cat absent <&- || true",
+]
+
+# As conda, ROOT, Lmod, Make and Snakemake have them.
+SET_UPS = [
+    'if [ "x`echo linux | grep -v win32gcc | grep -i win32`" != x ]; then exit 1; fi',
+    'eval "$(echo export A=1)"; [ -n "$UNSET" ] || command -v absent > /dev/null || hash -r',
+    "if echo a b | grep -q c; then exit 1; fi; x=$(which absent) || x=; x=`expr 0` || :",
+    "printf 'N := $(shell echo | wc -l)\\nall: a b\\na b:\\n"
+    "\\t-rm absent\\n\\t+x=`false` || echo | cat\\n'"
+    " > m; make -j4 -f m",
+    '"$PYTHON" -c \'import subprocess as s; s.run(["bash", "-c", "set -euo pipefail; false"])\'',
+]
+
+# Harmless, which only their owner can know.
+NEED_A_LINE = [
     "zgrep absent /dev/null | cat",
     "echo a > a; for f in a /dev/null; do grep a $f; done | sort",
     "echo /dev/null | xargs grep -c absent | sort",
-    "echo a | diff - /dev/null | wc -l",
     "if command -v absent | grep -q x; then exit 1; fi",
     "if ls absent 2>/dev/null | grep -q x; then exit 1; fi",
     "x=$(no-such-program 2>/dev/null | head -n 1)",
     "x=$(no-such-program --version 2>&1 | head -n 1)",
-    "x=$(cat absent || true); x=$(cat absent) || x=$(zcat $IN) || true",
-    "echo a | cat absent || true",
     "bash -c 'x=$(type -p absent cat | head -n 1)'",
     "x=$(for n in 1 2; do [ $n = 1 ] && echo $n; done | sort)",
     "if no-such-program | sort | grep -q x; then exit 1; fi",
     "cat absent | gunzip || echo another way",
-    "{ zcat $IN || true; } | sort",
-    "{ cat absent; echo; } | cat",
-    "{ x=$(cat absent >&2) || true; } 2>&1 | cat",
-    "CAROUSEL_PIPEFAIL=0 sh -c 'zcat $IN | sort'",
+    "sh -c 'zcat $IN | sort'",
     "bash -o pipefail -c 'zcat $IN | sort || echo handled'",
     "bash -c 'zcat $IN | sort; echo ${PIPESTATUS[0]}'",
     "echo 'set -o pipefail; (cd /; zcat $IN | sort) || true' > s; bash s; bash < s",
-    "bash -c 'cat absent > >(cat) || true; exec > >(cat); cat absent || true'",
-    "bash -c 'sort <(grep absent /dev/null) <(sleep 0.1); head -n 1 <(yes); true'",
-    '"$PYTHON" -c "$CHECKS_FOR_ITSELF"',
-    # The first stage of the loop's pipeline ends after the last, and then before it.
     "for n in 1 2; do { echo 1; exec >&-; sleep 0.1; } | grep $n; done | sort",
     "for n in 1 2; do echo 1 | { sleep 0.1; grep $n; }; done | sort",
     "for f in absent /dev/null; do cat $f || continue; echo; grep x $f; done | sort",
@@ -113,10 +179,7 @@ SOUND = [
     '"$PYTHON" -c "import os; os.popen(\'cat absent 2>&1 | head -n 1\').read()"',
     "bash -eo pipefail -c 'cat <(echo 1 | grep 2 | sort; exit) <(ls absent 2>/dev/null | sort)'",
     'bash -eo pipefail -c \'cat <("$PYTHON" -c "while True: print(1)" | head -n 2)\'',
-    "exec <&-; x=$(cat absent) || true; cat /dev/null",
-    # The tool ends before its reader, and then after it.
     "sh -c 'seq 1000; exit 2' 2>&1 | (sleep 0.1; exec head -n 1)",
-    "sh -c 'seq 1000; sleep 0.1; echo; exit 2' 2>&1 | head -n 1",
     "if sh -c 'seq 1000; exit 2' 2>&1 | (sleep 0.1; exec grep -q 1); then :; fi",
     "echo 'for d in / /no; do [ -d $d ]'' && echo; done | sort' > s; . ./s || exit 1",
     "ok() { [ $1 = 1 ] || return 1; }; for n in 1 2; do ok $n && echo; done | sort",
@@ -125,18 +188,12 @@ SOUND = [
     "echo 'no-such-program --version 2>&1 | sed 1q' > s; v=$(sh s)",
     "t=$(tty | sed s,/dev/,,)",
     "cat absent & sleep 0.2; wait $! || true",
-    "{ cat absent || true; } & sleep 0.2",
-    "sleep 60 & kill $!; sleep 0.2",
-    "true & trap '' INT QUIT; cat absent || true",
-    "(trap 'rm -f t' EXIT; cat absent || true; x=$(cat absent); cat absent; true) & sleep 0.3",
-    "bash -c 'cat absent 2> >(grep -v absent >&2) || true'",
     "main() { no-such-program || echo none; ls; [ a = b ] && ls; }; main 2>&1 | tee log",
     "main() { ls absent || echo none; ls; [ a = b ] && ls; }; main 2>&1 | tee log",
     "{ cat absent || true; timeout 60 grep x /dev/null; } | sort",
     "{ zcat $IN || true; echo /dev/null | xargs grep x; } | sort",
     "{ cat absent || true; echo a | { read -r head; grep x; }; } | sort",
     "bash -c 'echo \"Job #1\"; set -o pipefail; zcat $IN | sort || echo handled'",
-    f"grep absent /dev/null & {REAPED}; ls",
     f"[ -f core ] && gzip core & {REAPED}; ls",
     f"(for n in 1 2; do grep x absent 2>/dev/null; done) & {REAPED}; ls",
     "(sh -c 'echo $$ > p; exec sleep 60' && kill $$) & "
@@ -149,7 +206,16 @@ SOUND = [
     f"timeout 60 no-such-program 2>/dev/null & {REAPED}; ls",
     f"timeout 60 bash -c 'no-such-program 2>/dev/null; exit' & {REAPED}; ls",
     "echo 'cat absent || true; n=$(echo | grep -c x)' > s; bash s | cat",
+    """bash -c 'echo set -o pipefail > s; . ./s; zcat $IN | sort || echo another way'""",
+    "touch run_{1..200}.root; ls *.root *.hist 2>/dev/null | sort",
+    "printf 'all:\\n\\t-ls *.tmp | xargs -r rm\\n' > Makefile; make",
+    "for f in absent /dev/null; do cat $f || continue; [ -s $f ] && echo; done | sort; echo",
+    "{ seq 2; exit 3; } | (sleep 0.2; exec head -n 1)",
+    "main() { cat absent || true; ls; [ a = b ] && ls; }; main 2>&1 | tee log; echo",
+    "echo 'trap \"rm -f t\" EXIT; grep -c x /dev/null' > s; sh s | cat",
+    "echo 'echo; [ a = b ] && echo' > s; sh s | cat",
 ]
+
 CHECKS_FOR_ITSELF = """
 import os, subprocess as s
 first = s.Popen(["zcat", os.environ["IN"]], stdout=s.PIPE)
@@ -164,22 +230,58 @@ def env(tmp_path):
     return {"IN": str(cut), "PYTHON": sys.executable, "CHECKS_FOR_ITSELF": CHECKS_FOR_ITSELF}
 
 
+def command_for(shell, script):
+    command = [shell, "-c", f"{script}\necho", ">", "x"]
+    assert template.check(command, []) is None
+    return command
+
+
 @pytest.mark.parametrize("shell", SHELLS)
 @pytest.mark.parametrize("script", BROKEN)
-async def test_a_stage_that_breaks_off_fails_the_attempt(bench, env, shell, script):
-    command = [shell, "-c", f"{script}\necho", ">", "x"]
-    assert template.check(command, []) is None
-    why = await bench.fail(*command, env=env)
-    assert why.outcome == "failed" and why.cause.endswith("in a pipeline")
-    assert "|| true" in why.log_tail and "CAROUSEL_PIPEFAIL" in why.log_tail
+async def test_a_stage_or_job_that_breaks_off_fails_the_attempt(bench, env, shell, script):
+    why = await bench.fail(*command_for(shell, script), env=env)
+    assert why.outcome == "failed" and why.cause.endswith(("in a pipeline", "in the background"))
+    assert "|| true" in why.log_tail and line_to_add(why)
 
 
 @pytest.mark.parametrize("shell", SHELLS)
-@pytest.mark.parametrize("script", SOUND)
-async def test_a_sound_script_is_accepted_and_commits(bench, env, shell, script):
-    command = [shell, "-c", f"{script}\necho", ">", "x"]
-    assert template.check(command, []) is None
-    assert await bench.run(*command, env=env)
+@pytest.mark.parametrize("script", SOUND + SET_UPS + OWN_DECISION)
+async def test_a_sound_script_commits(bench, env, shell, script):
+    assert await bench.run(*command_for(shell, script), env=env)
+
+
+@pytest.mark.parametrize("script", SET_UPS)
+async def test_a_set_up_commits_under_strict_bash(bench, env, script):
+    assert await bench.run(SCRIPT, f"{script}\necho", ">", "x", env=env)
+
+
+@pytest.mark.parametrize("script", OWN_DECISION[1::2])
+async def test_strict_bash_discards_no_commands_status(bench, env, script):
+    assert (await bench.fail(SCRIPT, f"{script}\necho", ">", "x", env=env)).cause == "exit 1"
+
+
+@pytest.mark.parametrize("shell", SHELLS)
+@pytest.mark.parametrize("script", NEED_A_LINE)
+async def test_a_harmless_failure_commits_with_the_line_that_it_prints(bench, env, shell, script):
+    why = await bench.fail(*command_for(shell, script), env=env)
+    assert await bench.run(*command_for(shell, script), env=env, **line_to_add(why))
+
+
+@pytest.mark.skipif(not shutil.which("zsh"), reason="zsh is not installed")
+@pytest.mark.parametrize(
+    "script", ["zcat $IN | sort", "zcat $IN | while read x; do :; done", "zcat $IN > o & wait"]
+)
+async def test_zsh_has_stages_and_jobs_too(bench, env, script):
+    assert line_to_add(await bench.fail(*command_for("zsh", script), env=env))
+    assert await bench.run(*command_for("zsh", "x=$(zcat $IN) || cat absent || (false)"), env=env)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/unmarked-job.md")
+@pytest.mark.parametrize(
+    "script", ["echo 'zcat < $IN > o & wait' > s; bash s & wait", "set -m; zcat $IN > o & wait"]
+)
+async def test_a_job_is_seen_even_if_bash_does_not_mark_it(bench, env, script):
+    await bench.fail(*command_for("bash", script), env=env)
 
 
 @pytest.mark.parametrize(
@@ -216,172 +318,44 @@ async def test_a_job_that_its_shell_merely_reaps_was_not_waited_for(bench, env, 
     assert why.cause == "exit 1 in the background" and "|| true" in why.log_tail
 
 
-@pytest.mark.parametrize("shell", SHELLS)
-@pytest.mark.parametrize(
-    ("job", "status"),
-    [("60 sh -c 'echo half; exit 255'", 255), ("60 no-such-program", 127), ("soon ls", 125)],
-)
-async def test_a_job_under_timeout_is_excused_only_if_it_runs_out(bench, shell, job, status):
-    script = f"mkfifo f; timeout {job} > f & sort f; {REAPED}; echo"
-    why = await bench.fail(shell, "-c", script, ">", "x")
-    assert why.cause == f"exit {status} in the background"
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/failed-job-under-timeout.md"
-)
-@pytest.mark.parametrize("status", [124, 130])
-async def test_a_program_that_exits_as_timeout_would_has_not_run_out(bench, status):
-    script = f"mkfifo f; timeout 60 sh -c 'echo half; exit {status}' > f & sort f; {REAPED}; echo"
-    await bench.fail("sh", "-c", script, ">", "x")
-
-
 @pytest.mark.parametrize(
     "script", ["tee >(gunzip > o) < $IN", "yes > >(sleep 0.1; exec <&-; sleep 0.1; cat absent)"]
 )
-async def test_nor_was_the_reader_of_a_substitution(bench, env, script):
+async def test_the_reader_of_a_substitution_is_a_job(bench, env, script):
     command = "bash", "-o", "pipefail", "-c", f"{script}; sleep 0.5; echo", ">", "x"
     assert (await bench.fail(*command, env=env)).cause == "exit 1 in the background"
 
 
-async def test_the_failure_names_the_program_within_a_stage(bench, env):
-    why = await bench.fail("sh", "-c", "{ cat absent; exit 3; } | sort", ">", "x", env=env)
-    assert "cat failed" in why.log_tail
-
-
-async def test_a_probe_may_be_started_by_any_thread(bench):
-    probe = "subprocess.check_output('no-such-program 2>&1 | sed 1q', shell=True)"
-    script = f"import subprocess, threading; threading.Thread(target=lambda: print([{probe}"
-    script += " for _ in range(60)])).start()"
-    assert await bench.run(sys.executable, "-c", script, ">", "x")
-
-
-async def test_a_campaign_can_leave_pipelines_to_its_scripts(bench, env):
-    env["CAROUSEL_PIPEFAIL"] = "0"
-    assert await bench.run("sh", "-c", "zcat $IN | sort", ">", "x", env=env)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/dropped-status-unseen.md"
-)
 @pytest.mark.parametrize(
-    ("script", "trace"),
+    "command",
     [
-        ("zcat $IN | sort", False),
-        ("zcat absent 2>/dev/null | gzip", True),
-        ("([ -d . ] && echo half; exit 1) | cat", True),
-        ("sh -c 'grep -q absent $IN || { echo bad; exit 1; }' | sort", True),
-        ("for f in a; do echo half; [ -s $f ] || exit 1; done | cat", True),
-        ("zcat $IN 2>&1 | head -n 1000000", True),
-        ("mkfifo f; zcat $IN > f & sort f; sleep 0.3; wait", True),
-        ('"$PYTHON" -c "${CHECKS_FOR_ITSELF%assert*}"; echo', True),
-        ("bash -o pipefail -c 'zcat $IN | sort; echo'", True),
-        ("{ ls absent || { rm -f tmp; exit 1; }; } | cat && echo", True),
-        ("zcat $IN | { cat; exit 2; }; echo", True),
-        (f"echo please wait; mkfifo f; zcat $IN > f & sort f; {REAPED}; true", True),
-        (f"bash -c 'g() {{ zcat $IN; }}; mkfifo f; g > f & sort f; {REAPED}; true'", True),
-        (f"timeout 0.1 sleep 60 & {REAPED}; echo", True),
-        ("echo 'zcat $IN; rc=$?; n=$(echo | grep -c x); exit $rc' > s; bash s | cat", True),
+        ["/bin/bash", "-ce", "zcat $IN|sort"],
+        ["bash", "-e", "-c", "--", "zcat $IN |& sort"],
+        ["env", "bash", "-c", "true\nzcat $IN |\n sort"],
+        ["sh", "-c", "echo a | gunzip | sort"],
+        ["sh", "-c", "for f in $IN; do zcat $f; done | sort # it's sorted"],
+        ["bash", "-Eeuc", "zcat $IN | sort"],
+        ["bash", "--norc", "-o", "errexit", "-eO", "extglob", "-c", "zcat $IN | sort"],
+        ["bash", "-c", "[[ -n $(zcat $IN | sort) ]]"],
+        ["bash", "-c", "echo $(( $(zcat $IN | wc -l) + 1 ))"],
+        ["bash", "-c", "zcat <<EOF | sort\na\nEOF"],
+        ["bash", "-c", "cat <<EOF\na\nEOF\nzcat $IN | sort"],
+        ["bash", "-c", "[[ -e $IN ]] && zcat $IN | sort && [[ -e $IN ]]"],
     ],
 )
-async def test_every_dropped_failure_is_seen(bench, env, script, trace):
-    await bench.fail("sh", "-c", script, ">", "x", env=env, trace_processes=trace)
-
-
-def unseen(*values):
-    reason = "journal/bugs/cut-output-commits.md"
-    return pytest.param(
-        *values, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
-    )
+async def test_a_pipeline_is_seen_however_it_is_written(bench, env, command):
+    why = await bench.fail(*command, ">", "x", env=env)
+    assert why.outcome == "failed" and why.cause.endswith("in a pipeline")
 
 
 @pytest.mark.parametrize(
-    ("shell", "job"),
+    "command",
     [
-        ("bash", "zcat $IN"),
-        ("bash", "zcat absent"),
-        unseen("zsh", "zcat $IN"),
-        unseen("bash", "zcat absent 2>/dev/null"),
+        ["bash", "-c", "[[ a =~ ^(b|a)$ ]]"],
+        ["bash", "-c", "echo $((1|2)); ((n |= (4|8)))"],
+        ["bash", "-c", "cat <<EOF\na|b\nEOF\ncat <<-'END' >x\n\tc|d\n\tEND"],
+        ["bash", "select.sh", "-c", "mu|e"],
     ],
 )
-async def test_a_failed_job_is_seen_in_any_shell_however_quiet(bench, env, shell, job):
-    if not shutil.which(shell):
-        pytest.skip(f"{shell} is not installed")
-    script = f"mkfifo f; {job} > f & sort f; echo; {REAPED}; true"
-    why = await bench.fail(shell, "-c", script, ">", "x", env=env)
-    assert why.cause == "exit 1 in the background"
-
-
-@pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bugs/sound-idioms-now-fail.md")
-async def test_a_script_file_may_end_on_a_false_test(bench):
-    assert await bench.run("sh", "-c", "echo 'echo; [ a = b ] && echo' > s; sh s | cat", ">", "x")
-
-
-@pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bugs/sound-scripts-fail.md")
-@pytest.mark.parametrize(
-    "script",
-    [
-        "echo 'set -o' pipe''fail > s; . ./s; zcat $IN | sort || echo another way",
-        "touch run_{1..200}.root; ls *.root *.hist 2>/dev/null | sort",
-        "printf 'all:\\n\\t-ls *.tmp | xargs -r rm\\n' > Makefile; make",
-        "for f in absent /dev/null; do cat $f || continue; [ -s $f ] && echo; done | sort; echo",
-        "{ seq 2; exit 3; } | (sleep 0.2; exec head -n 1)",
-        "main() { cat absent || true; ls; [ a = b ] && ls; }; main 2>&1 | tee log; echo",
-        "echo 'trap \"rm -f t\" EXIT; grep -c x /dev/null' > s; sh s | cat",
-    ],
-)
-async def test_no_harmless_failure_counts(bench, env, script):
-    assert await bench.run("bash", "-c", script, ">", "x", env=env)
-
-
-def test_a_middle_stage_may_end_before_the_last_has_begun(monkeypatch):
-    """As in `cat absent | grep x | wc -l`. Each stage's pipe is named after its process."""
-    monkeypatch.setattr(pipelines, "_link", lambda _, descriptor: f"pipe:{descriptor}")
-    monkeypatch.setattr(
-        pipelines, "_pipe_ends", lambda pid: ({f"pipe:{pid}": 3}, {f"pipe:{pid}": 4})
-    )
-    monkeypatch.setattr(pipelines, "written_bytes", {11: 40, 12: 0}.get)
-    watch = pipelines.Pipelines(10)
-    watch._processes[10].shell = True
-    for pid, name in ((11, "cat"), (12, "grep")):
-        watch.born(pid, 10)
-        watch._processes[pid].shell = False
-        watch.redirects(pid, pid - 1, 0)
-        watch.fails(pid, 1, name, excused=False)
-        watch.ended(pid, 1)
-    watch.born(13, 10)
-    watch.redirects(13, 12, 0)
-    watch.ended(13, 0)
-    assert watch.failure() == (1, "cat")
-
-
-def test_a_fork_may_be_reported_after_the_child_has_ended(monkeypatch):
-    parent, child = os.getppid(), os.getpid()
-
-    def ptrace(request, _thread, _address, data):
-        if request == tracer.PTRACE_GETEVENTMSG:
-            data._obj.value = child
-
-    monkeypatch.setattr(tracer._libc, "ptrace", ptrace)
-    watch = tracer.Tracer(parent)
-    for status in (1, 2):  # the second time, its id is in use again
-        watch.stopped(child, tracer.EVENT_STOP << 8 | signal.SIGTRAP)
-        assert child not in watch._ended
-        watch.exits(child, status)
-        watch.ended(child, status)
-        watch.stopped(parent, tracer.EVENT_FORK << 8 | signal.SIGTRAP)
-        assert [x.status for x in watch.pipelines._processes[parent].last_command] == [status]
-        assert child in watch._ended and child not in watch._live
-
-
-@pytest.mark.parametrize("program", ["cat", "grep"])
-def test_subshells_may_be_nested_deeply(program):
-    chain = [pipelines._Process(None, "")]
-    for _ in range(sys.getrecursionlimit()):
-        shell = chain[-1]
-        shell.shell, shell.status = True, 1
-        chain.append(child := pipelines._Process(shell, ""))
-        shell.last_command = shell.suspects = [child]
-    child.shell, child.status, child.name, child.excused = False, 1, program, program == "grep"
-    assert chain[0].said_no() == (program == "grep")
-    assert chain[0].culprit() is (None if program == "grep" else child)
+def test_a_bar_that_is_no_pipe_is_accepted(command):
+    assert template.check(command, []) is None

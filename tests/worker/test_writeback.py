@@ -81,3 +81,13 @@ async def test_nor_does_one_on_another_file_system(bench, monkeypatch, tmp_path)
         script = f"cd {other}; head -c {BYTES} /dev/zero > t; cksum t; rm t"
         with pytest.raises(OSError, match="Input/output error"):
             await bench.run("sh", "-c", script, ">", "x")
+
+
+async def test_an_output_that_the_disk_has_refused_is_not_stored(bench, monkeypatch):
+    def refuse(_):
+        raise OSError(errno.EIO, "the disk has refused a write")
+
+    monkeypatch.setattr(os, "fdatasync", refuse)
+    with pytest.raises(OSError, match="refused a write"):
+        await bench.run("cat", "{input}", ">", "x")
+    assert not bench.storage.outputs

@@ -8,8 +8,7 @@ import pytest
 
 from carousel.errors import BadInput
 from carousel.protocol import template
-from tests.worker.conftest import Bench
-from tests.worker.test_pilot import AS_ROOT, AS_USER, needs_namespaces
+from tests.support.bench import AS_ROOT, AS_USER, Bench, needs_namespaces
 
 REMOVE = "import sys; from carousel.worker.warden import remove_tree; remove_tree(sys.argv[1])"
 NESTS = """

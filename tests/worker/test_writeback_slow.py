@@ -49,7 +49,7 @@ async def stuck(bench, fault, monkeypatch, tmp_path):
     monkeypatch.setenv("STUCK", str(folder))
     monkeypatch.setenv("FAULTY_DISK", fault)
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
-    pool = ProcessPool(4, "tests.worker.test_slow_flush")
+    pool = ProcessPool(4, "tests.worker.test_writeback_slow")
     await bench.runner.close()
     bench.runner = CommandRunner(str(tmp_path), bench.scratch, 100, os.environ, pool=pool)
     yield folder

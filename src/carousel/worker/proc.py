@@ -1,0 +1,113 @@
+"""What /proc says about a process. Most calls raise OSError once that has been reaped.
+
+This file imports only the standard library, as the warden does.
+"""
+
+import contextlib
+import errno
+import os
+import select
+import stat
+
+
+class Status:
+    """The fields of a process or thread, as they were at one moment."""
+
+    def __init__(self, pid: int, file: str = "status") -> None:
+        self._text = b"\n" + read(pid, file)
+
+    def _field(self, key: bytes) -> bytes:
+        return self._text.partition(b"\n%s:\t" % key)[2].partition(b"\n")[0]
+
+    def ids(self, key: bytes) -> list[int]:
+        """Give one id for each PID namespace, from ours inwards. Some kernels show none."""
+        return [int(word) for word in self._field(key).split()]
+
+    def has(self, key: bytes, signal: int) -> bool:
+        return bool(self.signals(key) >> (signal - 1) & 1)
+
+    def signals(self, key: bytes) -> int:
+        return int(self._field(key) or b"0", 16)
+
+    @property
+    def name(self) -> str:
+        return self._field(b"Name").decode(errors="ignore") or "?"
+
+    @property
+    def process(self) -> int:
+        return int(self._field(b"Tgid"))
+
+    @property
+    def parent(self) -> int:
+        return int(self._field(b"PPid"))
+
+
+def read(pid: int, file: str) -> bytes:
+    descriptor = os.open(f"/proc/{pid}/{file}", os.O_RDONLY)
+    try:
+        return os.read(descriptor, 1 << 16)
+    finally:
+        os.close(descriptor)
+
+
+def name_of(pid: int) -> str:
+    with contextlib.suppress(OSError):
+        return Status(pid).name
+    return "?"
+
+
+def program_of(pid: int) -> str:
+    """Give the name of its executable file, which for a script is the interpreter's."""
+    name = os.path.basename(os.readlink(f"/proc/{pid}/exe")).removesuffix(" (deleted)")
+    if name != "busybox":
+        return name
+    words = map(os.path.basename, os.fsdecode(read(pid, "cmdline")).split("\0"))
+    return next((word for word in words if word != name), name)
+
+
+def memory(thread: int, address: int, size_bytes: int) -> bytes:
+    with open(f"/proc/{thread}/mem", "rb", buffering=0) as file:
+        return os.pread(file.fileno(), size_bytes, address)
+
+
+def link(pid: int, descriptor: int | str) -> str:
+    """Give what a descriptor is open on, such as `pipe:[7]`. It is empty for a closed one."""
+    try:
+        return os.readlink(f"/proc/{pid}/fd/{descriptor}")
+    except FileNotFoundError:
+        return ""
+
+
+def pipe_ends(pid: int) -> tuple[dict[str, int], dict[str, int]]:
+    """Give its descriptors for reading and those for writing, by pipe."""
+    reads: dict[str, int] = {}
+    writes: dict[str, int] = {}
+    for number in os.listdir(f"/proc/{pid}/fd"):
+        if (pipe := link(pid, number)).startswith("pipe:"):
+            mode = os.lstat(f"/proc/{pid}/fd/{number}").st_mode
+            (writes if mode & stat.S_IWUSR else reads)[pipe] = int(number)
+    return reads, writes
+
+
+def is_unread(pid: int, descriptor: int) -> bool:
+    """Whether a descriptor is of a pipe that has no reader any more."""
+    path = f"/proc/{pid}/fd/{descriptor}"
+    try:
+        if not stat.S_ISFIFO(os.stat(path).st_mode):
+            return False
+        pipe = os.open(path, os.O_WRONLY | os.O_NONBLOCK)
+    except OSError as error:
+        return error.errno == errno.ENXIO  # which is how a named pipe says so
+    (poll := select.poll()).register(pipe, 0)
+    broken = bool(poll.poll(0))
+    os.close(pipe)
+    return broken
+
+
+def children_of(parent: int) -> list[int]:
+    found = []
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError, IndexError):
+            if int(read(int(pid), "stat").rpartition(b")")[2].split()[1]) == parent:
+                found.append(int(pid))
+    return found

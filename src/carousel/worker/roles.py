@@ -1,0 +1,122 @@
+"""Tells which children of a shell are stages or jobs, from how the shell sets each of them up.
+
+A shell makes a pipe just before it forks the writer, so only that child is born with both ends.
+If the next child is born with the reading end, or the shell takes that for its own input, the
+writer is a stage. Otherwise it is a `$(...)`, whose status the script gets. Bash moves the reading
+end of a `<(...)` above the other.
+
+POSIX has a job ignore INT and QUIT, and read /dev/null. The second mark is needed only where the
+shell itself ignores both. And any child that still runs when its shell forks again is a job.
+
+Each call is for a process that is stopped, and may raise OSError if that has been killed.
+This file imports only the standard library, as the warden does.
+"""
+
+import os
+import re
+from collections.abc import Callable
+from signal import SIGINT, SIGQUIT
+
+from carousel.worker import proc
+from carousel.worker.verdict import End, Role
+
+SHELL = re.compile(r"(?:[bd]?a|z|mk)?sh(?:-[\w.]+)?")
+USERS_DESCRIPTORS = 9  # scripts name those up to this one
+
+Report = Callable[[End, "Process"], None]
+
+
+class Process:
+    """One of a command's processes. It reports a bad end again if its role is learned later."""
+
+    def __init__(self, pid: int, parent: "Process | None", report: Report) -> None:
+        self.pid, self.parent, self._report = pid, parent, report
+        self.runs = True
+        self.lost_reader = False
+        self.program: str = parent.program if parent else ""
+        self.reader: Process | None = None  # the next stage, which helps to find this one
+        self._role: Role = "child"
+        self._end: End | None = None
+        self._is_shell: bool = bool(parent and parent._is_shell)
+        self._last_child: Process | None = None
+        self._whole_pipes: set[str] = set()  # those of which it was born with both ends
+        self._own_pipes: dict[str, int] = {}  # the new ones among them, with its end for writing
+        self._may_become_job = False  # a shell has forked it, and it has started no program yet
+        self._born_deaf = False  # to INT and QUIT
+        self._reads_null = False  # it has replaced its input with /dev/null
+
+    def born(self, status: proc.Status | None) -> None:
+        """Look at it before it has run."""
+        if not (shell := self.parent) or not shell._is_shell:
+            return
+        earlier, shell._last_child = shell._last_child, self
+        reads, writes = proc.pipe_ends(self.pid)
+        self._whole_pipes = reads.keys() & writes.keys()
+        self._own_pipes = {pipe: writes[pipe] for pipe in self._whole_pipes - shell._whole_pipes}
+        if any(reads[pipe] > max(end, USERS_DESCRIPTORS) for pipe, end in self._own_pipes.items()):
+            self.becomes("stage")
+        if earlier and earlier._own_pipes.keys() & (reads.keys() - writes.keys()):
+            earlier.becomes("stage")
+            earlier.reader = self
+        elif earlier and earlier.runs:
+            earlier.becomes("job")
+        self._may_become_job = True
+        self._born_deaf = _is_deaf(status or proc.Status(self.pid))
+
+    def started_program(self) -> None:
+        if self._may_become_job and _is_deaf(proc.Status(self.pid)):
+            self._is_marked()
+        self._may_become_job, self._last_child = False, None
+        self.program = proc.program_of(self.pid)
+        self._is_shell = bool(SHELL.fullmatch(self.program))
+        if self._is_shell:  # Make hands a whole pipe to all that it starts
+            reads, writes = proc.pipe_ends(self.pid)
+            self._whole_pipes = reads.keys() & writes.keys()
+
+    def replaces_input(self, source: int | None) -> None:
+        """It is about to take a descriptor for its input, or to close that and open another."""
+        if not self._is_shell:
+            return
+        file = os.devnull if source is None else proc.link(self.pid, source)
+        if file in self._own_pipes:  # it is a `>(...)`
+            self.becomes("job")
+        elif self._last_child and file in self._last_child._own_pipes:
+            self._last_child.becomes("stage")  # zsh runs a last stage itself
+        elif file == os.devnull and self._may_become_job:
+            self._reads_null = True
+            if _is_deaf(proc.Status(self.pid)):  # a subshell of Bash listens again before an exec
+                self._is_marked()
+
+    def got_sigpipe(self) -> None:
+        """It has lost its reader if its output has none, and so has each process that runs it."""
+        process: Process | None = self
+        while process and process.runs:
+            pid, pipes = process.pid, process._own_pipes.items()
+            outputs = [1, *(end for pipe, end in pipes if proc.link(pid, end) == pipe)]
+            process.lost_reader |= any(proc.is_unread(pid, output) for output in outputs)
+            process = process.parent
+
+    def failed(self, end: End, status: proc.Status) -> None:
+        # Bash handles INT while a job runs a function, and ignores QUIT in a `$(...)`.
+        deaf = _is_deaf(status) if self._own_pipes else status.has(b"SigIgn", SIGQUIT)
+        if self._may_become_job and deaf:
+            self._is_marked()
+        self._end = end._replace(lost_reader=self.lost_reader)
+        self._report(self._end._replace(role=self._role), self)
+
+    def ended(self) -> None:
+        self.runs, self.parent, self._last_child = False, None, None
+
+    def becomes(self, role: Role) -> None:
+        if self._role == "child" or role == "stage":
+            self._role = role
+            if self._end:
+                self._report(self._end._replace(role=role), self)
+
+    def _is_marked(self) -> None:
+        if self._reads_null or not self._born_deaf:
+            self.becomes("job")
+
+
+def _is_deaf(status: proc.Status) -> bool:
+    return status.has(b"SigIgn", SIGINT) and status.has(b"SigIgn", SIGQUIT)
