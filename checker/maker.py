@@ -1,4 +1,7 @@
-"""A production's command: python -m checker.maker RECORD SECONDS RELEASE INPUT..."""
+"""A production's command: python -m checker.maker RECORD SECONDS RELEASE INPUT...
+
+A RELEASE that is a path names a sent file, which holds the release.
+"""
 
 import hashlib
 import os
@@ -14,6 +17,8 @@ FILES = ("out", "side")
 
 
 def main(record: str, seconds: str, release: str, *paths: str) -> None:
+    if os.path.isabs(release):
+        release = Path(release).read_text()
     run = {
         "campaign": os.environ["CAROUSEL_CAMPAIGN"],
         "task": os.environ["CAROUSEL_TASK"],

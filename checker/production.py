@@ -19,7 +19,7 @@ from obstore.store import S3Store
 
 from carousel.client import Client
 from carousel.errors import Unavailable
-from carousel.protocol.commands import Amend, DestinationChange, Redo, SetHook
+from carousel.protocol.commands import Amend, DestinationChange, Redo, SetHook, SettingsChange
 from checker import archive
 from checker.history import PRODUCED
 from checker.record import Recorder
@@ -27,8 +27,9 @@ from checker.record import Recorder
 AT_ONCE = 2
 TASK_S = 0.2
 LOOK_GAP_S = 1.0
-# Its revision after `amend`; its revision with a new command; some of its tasks; the step alone.
-REDOS = ["amended", "command", "tasks", "step"]
+# Its revision after `amend` with a command; after `amend --send`; its revision with a new command;
+# some of its tasks; the step alone.
+REDOS = ["amended", "sent", "command", "tasks", "step"]
 PATHS = ["{campaign}/{task}/{file}", "{task}/{file}", "{attempt}/{task}/{file}"]
 ROOT = str(Path(__file__).parent.parent)
 COLUMNS = ["task", "state", "attempt", "committed_at", "files", "inputs", "output", "delivered"]
@@ -69,6 +70,9 @@ class Productions:
         self._record, self._urls = record, urls
         self._numbers, self._known = itertools.count(), {}
         self._plans: list[dict] = []
+        for release in ("good", "bad"):
+            (path := Path(self._release(release))).parent.mkdir(parents=True, exist_ok=True)
+            path.write_text(release)
 
     def add_hook(self) -> None:
         program = ["env", f"PYTHONPATH={ROOT}", sys.executable, "-S", "-m", "checker.hook"]
@@ -79,6 +83,10 @@ class Productions:
     def _command(self, release: str) -> list[str]:
         words = [sys.executable, "-S", "-m", "checker.maker", self._record, TASK_S, release]
         return [*map(str, words), "{inputs}"]
+
+    def _release(self, release: str) -> str:
+        """Give the path of a file to send, which makes a run a good or a bad one."""
+        return str(self._record / "releases" / release / "release")
 
     def _plan(self, draw: random.Random, number: int, files: int) -> dict:
         count = draw.randint(8 + files // 100, 12 + files // 25)
@@ -107,6 +115,9 @@ class Productions:
         keys = {f"destination.{k}": v for k, v in plan["destinations"].get(name, {}).items()} | keys
         keys = {"name": name, "command": self._command("bad" if bad else "good"), **keys}
         keys["env.PYTHONPATH"] = ROOT
+        if plan["redo"] == "sent":
+            keys["command"] = self._command("{sent}/release")
+            keys["send"] = [self._release("bad" if bad else "good")]
         with tempfile.TemporaryDirectory() as folder:
             pairs = [f"{task},{archive.name(n)}" for task, n in plan["tasks"].items()]
             Path(folder, "tasks.csv").write_text("\n".join(["task,file", *pairs]))
@@ -166,7 +177,7 @@ class Productions:
         # Only an intermediate output waits for a step that has yet to be submitted.
         drops_later = plan["destinations"].get(make, {}).get("drop") and not plan["intermediate"]
         keys |= {"destination.drop": False} if drops_later else {}
-        self._submit(plan, make, how in ("amended", "command"), keys)
+        self._submit(plan, make, how in ("sent", "amended", "command"), keys)
         keys = {"inputs.outputs_of": make, "inputs.files": ["out"], "inputs.files_per_task": 4}
         self._submit(plan, merge, how == "step", keys)
         if drops_later:
@@ -182,6 +193,9 @@ class Productions:
         name, good = merge if how == "step" else make, self._command("good")
         if how == "amended":
             self._order(name, "amend", Amend(campaign=name, command=good))
+        if how == "sent":
+            change = SettingsChange(send=[self._release("good")])
+            self._order(name, "amend", Amend(campaign=name, settings=change))
         done = {row["task"]: row["attempt"] for row in rows[make] if committed(row)}
         named = {task: done[task] for task in list(done)[::3]} if how == "tasks" else {}
         redo = Redo(

@@ -19,8 +19,9 @@ def main() -> None:
         # A pilot may be drained or stopped during the imports, when it has nothing to hand back.
         for number in (signal.SIGUSR1, signal.SIGTERM):
             signal.signal(number, lambda *_: os._exit(0))
-        if sys.getfilesystemencoding() != "utf-8":  # files' names are, whatever a pilot's locale
-            os.execv(sys.executable, [sys.executable, "-X", "utf8", *sys.orig_argv[1:]])
+    # Outputs' names are UTF-8, whatever the locale of the node that reads or delivers them.
+    if sys.argv[1:2] in (["storage"], ["worker"]) and sys.getfilesystemencoding() != "utf-8":
+        os.execv(sys.executable, [sys.executable, "-X", "utf8", *sys.orig_argv[1:]])
     from carousel.cli import main as cli
 
     cli.main()

@@ -1,6 +1,7 @@
 """Sent files, a task table's columns and `{dataset}`, on a live cluster."""
 
 import csv
+import shutil
 
 import pytest
 
@@ -105,3 +106,21 @@ def test_columns_and_the_dataset_reach_tasks_redos_and_steps(carousel):
     ):
         file = carousel.campaign("bad", command, {"tasks": "t.csv"})
         assert cause in carousel("submit", file, status=2)
+
+
+def test_a_backup_has_the_sent_files(carousel):
+    (carousel.folder / "cuts.txt").write_text("kept")
+    carousel("submit", carousel.campaign("saved", SAY, ALL, send=["cuts.txt"]))
+    carousel("wait", "saved")
+    (carousel.folder / "cuts.txt").write_text("restored")
+    carousel("amend", "saved", "--send", "cuts.txt")
+    carousel("backup", "catalog.tar")
+    for name in ("c1", "c2", "c3"):
+        carousel.local.stop(name)
+        shutil.rmtree(carousel.site.data(name))
+    carousel("restore", "catalog.tar", "--name", "c1", "--yes")
+    for name in ("c1", "c2", "c3"):
+        carousel.local.start(name)
+    carousel.local.wait_ready()
+    carousel("redo", "saved", "--revision", 1, "--name", "saved-2", "--yes")
+    assert said(carousel, "saved") == ["restored"] * 4

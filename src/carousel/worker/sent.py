@@ -49,7 +49,7 @@ class SentFiles:
                     opened.append(
                         await stack.enter_async_context(http.session(self._site, "worker"))
                     )
-                await asyncio.to_thread(path.write_bytes, await self._download(opened[0], its))
+                await asyncio.to_thread(path.write_bytes, await self.download(opened[0], its))
                 return path
 
             for name, its in sent.items():
@@ -75,7 +75,8 @@ class SentFiles:
             raise NoResult("worker", "a sent file changed on the worker's disk")
         own.unlink()
 
-    async def _download(self, session: aiohttp.ClientSession, its: Sent) -> bytes:
+    async def download(self, session: aiohttp.ClientSession, its: Sent) -> bytes:
+        """Fetch a parcel from any coordinator, and wait for as long as they are only busy."""
         pause_s, give_up_at = 0.0, time.monotonic() + PATIENCE_S
         while True:
             for url in list(self._urls):
