@@ -18,18 +18,17 @@ import time
 from pathlib import Path
 
 from aiohttp import web
-from alternatives.links import Cold, Lease, Reconnect
+from alternatives.links import Cold, Lease, Probe, Reconnect
 
 from carousel.net import http, process, wire
 from carousel.net.hub import LINK_ROLES, Hub, not_leader
-from carousel.net.link import LeaderLink
 from carousel.protocol.worker import Held, Receipt, Report, Resources, Result, Verdicts, WorkerHello
 from carousel.site import init
 
 NODE_PROCESSES = 4
 ELECTION_S = 1
 STALL_S = 2
-LINKS = {"probe": LeaderLink, "reconnect": Reconnect, "lease": Lease, "cold": Cold}
+LINKS = {"probe": Probe, "reconnect": Reconnect, "lease": Lease, "cold": Cold}
 HELLO = WorkerHello("w", "h", "p", 200, Resources(), [Held(2**41, 1, 10**6, 1, 9.5)] * 200)
 RECEIPTS = [Receipt("s1", 2**60), Receipt("s2", 2**60)]
 REPORT = Report(results=[Result(2**41, 1, 10**6, 1, 9.5, 10**6, bytes(32), [], RECEIPTS)])

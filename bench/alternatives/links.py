@@ -8,7 +8,13 @@ import asyncio
 from carousel.net import link, wire
 
 
-class _Closing(link.LeaderLink):
+class Probe(link.LeaderLink):
+    """The way of storage nodes and tape services, also for a worker."""
+
+    _run_as_worker = link.LeaderLink._run_direct
+
+
+class _Closing(Probe):
     """Closes the connection after so much silence, and then looks for any leader."""
 
     def patience_ticks(self):
@@ -17,7 +23,7 @@ class _Closing(link.LeaderLink):
     async def _watch(self, outbox, search, url):
         while self.connected and self._silent_ticks <= self.patience_ticks():
             await asyncio.sleep(wire.TICK_S)
-            outbox.tick(self.lease_ticks / link.HEARTBEATS_PER_LEASE)
+            outbox.tick(self.lease_ticks / wire.HEARTBEATS_PER_LEASE)
             self._silent_ticks += 1
 
 
@@ -26,11 +32,11 @@ class Reconnect(_Closing):
         return link.SUSPECT_TICKS
 
 
-class Cold(link.LeaderLink):
+class Cold(Probe):
     """Probes as the real link does, but keeps no connection to the followers in quiet times."""
 
     async def _carry(self, socket, search, url):
-        search.keep_warm = lambda besides: asyncio.Event().wait()
+        search.keep_warm = lambda *_: asyncio.Event().wait()
         return await super()._carry(socket, search, url)
 
 

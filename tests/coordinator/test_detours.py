@@ -10,7 +10,7 @@ from carousel.client import Client
 from carousel.errors import Forbidden
 from carousel.net import http, wire
 from carousel.net.link import LeaderLink
-from carousel.protocol.storage import Directory
+from carousel.protocol.storage import Directory, StorageHello
 from carousel.protocol.worker import Resources, WorkerHello
 from tests.support.clusters import GZIP, Shell, write_files
 from tests.support.sites import running, until
@@ -58,7 +58,7 @@ def test_a_client_uploads_submits_and_fetches_through_a_follower(carousel, unrea
     assert outputs == {path.name: path.read_bytes() for path in (folder / "raw").iterdir()}
 
 
-async def test_a_worker_links_through_a_follower_is_named_and_goes_home(carousel, unreachable):
+async def test_a_worker_that_cannot_reach_the_leader_is_relayed_and_named(carousel, unreachable):
     def hello():
         return WorkerHello("far", "far-host", "default", 0, Resources(), [])
 
@@ -67,6 +67,23 @@ async def test_a_worker_links_through_a_follower_is_named_and_goes_home(carousel
 
     heard = []
     link = LeaderLink(carousel.site, "worker", hello, heard.append)
+    async with running(link.run()), asyncio.timeout(60):
+        await until(lambda: any(isinstance(message, Directory) for message in heard))
+        while not await is_named():
+            pass
+        unreachable.clear()
+        while await is_named():
+            pass
+        assert link.connection == 1
+
+
+async def test_a_node_links_through_a_follower_is_named_and_goes_home(carousel, unreachable):
+    async def is_named() -> bool:
+        alarms = (await asyncio.to_thread(carousel.json, "status"))["alarms"]
+        return "through a follower by 1 storage node (far)" in " ".join(alarms)
+
+    heard, hello = [], StorageHello("far", "", 1, 0, 0, [], [], 0, 0)
+    link = LeaderLink(carousel.site, "node", lambda: hello, heard.append)
     async with running(link.run()):
         await until(lambda: any(isinstance(message, Directory) for message in heard))
         assert await is_named()

@@ -6,7 +6,6 @@ import weakref
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from socket import SHUT_RDWR
 
-import msgspec
 import pytest
 from aiohttp import web
 
@@ -28,7 +27,7 @@ from carousel.protocol.storage import (
     StorageHello,
 )
 from carousel.protocol.worker import Report, Resources, WorkerHello
-from carousel.site import init
+from tests.support.links import moved, valve
 from tests.support.sites import fake_leader, make_site, running, until
 
 
@@ -45,17 +44,6 @@ def ignore(message):
     pass
 
 
-def moved(site, folder, name, port):
-    """The same cluster, as seen by a node that has another port for one coordinator."""
-    members = [
-        msgspec.structs.replace(node, port=port) if node.name == name else node
-        for node in site.cluster.coordinator
-    ]
-    folder.mkdir()
-    (folder / "secrets").symlink_to(site.secrets)
-    return init.save(folder, msgspec.structs.replace(site.cluster, coordinator=members))
-
-
 @asynccontextmanager
 async def follower(site, name, leader):
     probes = []
@@ -68,35 +56,6 @@ async def follower(site, name, leader):
     app.router.add_get(wire.PATH, handle)
     async with http.serve(app, site, site.coordinator(name)):
         yield probes
-
-
-@asynccontextmanager
-async def valve(port):
-    """A relay that can stop passing bytes without closing anything, as a paused process does."""
-    is_open, pumps = asyncio.Event(), []
-    is_open.set()
-
-    async def pump(reader, writer):
-        try:
-            while data := await reader.read(65_536):
-                await is_open.wait()
-                writer.write(data)
-        finally:
-            writer.close()
-
-    async def accept(reader, writer):
-        far_reader, far_writer = await asyncio.open_connection("127.0.0.1", port)
-        pumps.extend(map(asyncio.create_task, (pump(reader, far_writer), pump(far_reader, writer))))
-
-    front = free_port()
-    server = await asyncio.start_server(accept, "127.0.0.1", front)
-    try:
-        yield front, is_open
-    finally:
-        server.close()
-        for task in pumps:
-            task.cancel()
-        await asyncio.gather(*pumps, return_exceptions=True)
 
 
 @pytest.fixture
@@ -150,7 +109,7 @@ async def test_a_silent_leader_is_left_only_for_a_later_epoch(trio, tmp_path):
         valve(trio.coordinator("c1").port) as (port, is_open),
         follower(trio, "c3", None) as probes,
     ):
-        link = LeaderLink(moved(trio, tmp_path / "node", "c1", port), "node", storage_hello, ignore)
+        link = LeaderLink(moved(trio, tmp_path / "node", c1=port), "node", storage_hello, ignore)
         async with running(link.run()):
             await until(lambda: old.peers)
             async with fake_leader(trio, epoch=5, name="c2") as twin:
@@ -170,7 +129,7 @@ async def test_a_leader_that_stalls_and_wakes_hears_no_second_hello(trio, tmp_pa
         valve(trio.coordinator("c1").port) as (port, is_open),
         follower(trio, "c2", None) as probes,
     ):
-        view = moved(trio, tmp_path / "node", "c1", port)
+        view = moved(trio, tmp_path / "node", c1=port)
         link = LeaderLink(view, "node", storage_hello, heard.append)
         async with running(link.run()):
             await until(lambda: leader.peers)
@@ -201,7 +160,7 @@ async def test_a_restarted_node_refuses_a_deposed_leader(trio, tmp_path):
 
 
 async def test_a_follower_points_to_a_leader_at_an_address_the_node_lacks(trio, tmp_path):
-    stale = moved(trio, tmp_path / "node", "c1", free_port())
+    stale = moved(trio, tmp_path / "node", c1=free_port())
     link = LeaderLink(stale, "node", storage_hello, ignore)
     async with fake_leader(trio) as leader, follower(trio, "c2", "c1"), running(link.run()):
         assert await until(lambda: leader.heard)
@@ -210,7 +169,7 @@ async def test_a_follower_points_to_a_leader_at_an_address_the_node_lacks(trio, 
 async def test_both_ends_give_up_a_connection_that_is_silent_for_a_lease(tmp_path):
     site = make_site(tmp_path / "site", timers=Timers(link_lease_s=2))
     async with fake_leader(site) as leader, valve(site.coordinator("c1").port) as (port, is_open):
-        link = LeaderLink(moved(site, tmp_path / "node", "c1", port), "node", storage_hello, ignore)
+        link = LeaderLink(moved(site, tmp_path / "node", c1=port), "node", storage_hello, ignore)
         async with running(link.run()):
             await until(lambda: leader.peers)
             await asyncio.sleep(3)  # idle for longer than the lease, with only heartbeats
@@ -225,7 +184,7 @@ async def three_nodes(tmp_path, behind_valve):
     async with AsyncExitStack() as stack:
         leader = await stack.enter_async_context(fake_leader(site))
         port, is_open = await stack.enter_async_context(valve(site.coordinator("c1").port))
-        far = moved(site, tmp_path / "node", "c1", port)
+        far = moved(site, tmp_path / "node", c1=port)
         for number in range(3):
             hello = storage_hello()
             link = LeaderLink(
@@ -250,7 +209,7 @@ async def test_a_storage_nodes_silence_and_its_end_are_told_within_its_lease(tmp
 async def test_a_peer_that_reads_too_slowly_is_dropped(site, tmp_path, monkeypatch):
     monkeypatch.setattr(wire, "MAX_QUEUED_BYTES", 2**20)
     async with fake_leader(site) as leader, valve(site.coordinator("c1").port) as (port, is_open):
-        link = LeaderLink(moved(site, tmp_path / "node", "c1", port), "node", storage_hello, ignore)
+        link = LeaderLink(moved(site, tmp_path / "node", c1=port), "node", storage_hello, ignore)
         async with running(link.run()):
             await until(lambda: leader.peers)
             is_open.clear()
@@ -300,7 +259,8 @@ async def test_a_wrong_token_stops_the_node(site):
     ("change", "error"),
     [({"protocol": protocol.VERSION + 1}, VersionMismatch), ({"cluster": "other"}, Forbidden)],
 )
-async def test_another_protocol_or_cluster_stops_the_node(site, change, error):
+@pytest.mark.parametrize("role", ["node", "worker"])
+async def test_another_protocol_or_cluster_stops_the_node(site, change, error, role):
     async def handle(request):
         welcome = {"protocol": protocol.VERSION, "cluster": site.cluster.id, "epoch": 1}
         return web.json_response(welcome | change)
@@ -309,7 +269,7 @@ async def test_another_protocol_or_cluster_stops_the_node(site, change, error):
     app.router.add_get(wire.PATH, handle)
     async with http.serve(app, site, site.coordinator("c1")):
         with pytest.raises(error):
-            await LeaderLink(site, "node", storage_hello, ignore).run()
+            await LeaderLink(site, role, storage_hello, ignore).run()
 
 
 async def test_a_bug_in_the_node_is_not_taken_for_a_broken_connection(site):

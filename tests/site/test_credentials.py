@@ -31,7 +31,6 @@ READERS, OPERATORS, NODES = {"operator", "viewer"}, {"operator"}, {"node"}
 COORDINATOR = {
     r"GET /(static/.*)?": ANYONE,
     r"GET /v1/link": {"worker", "node"},
-    r"GET /v1/relay": {"worker"},
     r"GET /v1/(member|history)": READERS | NODES,
     r"GET /(metrics|v1/(status|cartridges|story))": READERS,
     r"GET /v1/campaigns/x(/failures|/skipped|/manifest)?": READERS,

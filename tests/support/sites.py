@@ -73,8 +73,8 @@ def paused_node() -> Iterator[tuple[str, socket.socket]]:
 class FakeLeader:
     """A real Hub that only records what it hears."""
 
-    def __init__(self, site: Site, epoch: int) -> None:
-        self.hub = Hub(site, epoch, self._received, self._gone)
+    def __init__(self, site: Site, epoch: int, kind: type[Hub] = Hub) -> None:
+        self.hub = kind(site, epoch, self._received, self._gone)
         self.heard: list[tuple[int, Message]] = []
         self.peers: dict[int, Message] = {}  # the hello of each that is connected
 
@@ -94,8 +94,10 @@ class FakeLeader:
 
 
 @asynccontextmanager
-async def fake_leader(site: Site, epoch: int = 1, name: str = "c1") -> AsyncIterator[FakeLeader]:
-    leader = FakeLeader(site, epoch)
+async def fake_leader(
+    site: Site, epoch: int = 1, name: str = "c1", kind: type[Hub] = Hub
+) -> AsyncIterator[FakeLeader]:
+    leader = FakeLeader(site, epoch, kind)
     app = http.application(site, lambda request: LINK_ROLES)
     app.router.add_get(wire.PATH, leader.hub.handle)
     async with http.serve(app, site, site.coordinator(name)):

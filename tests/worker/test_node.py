@@ -189,7 +189,7 @@ async def test_room_that_is_found_around_a_change_of_link_is_told(site, when):
 
 async def test_what_ends_with_no_leader_is_told_to_the_next(site, caplog):
     puppet = Puppet()
-    caplog.set_level("INFO", "carousel.net.link")
+    caplog.set_level("INFO", "carousel.net")
     async with running(make_worker(site, puppet).run()):
         async with fake_leader(site) as leader:
             await assign(leader, 1, 2, 3)

@@ -79,7 +79,7 @@ def roles_for(request: web.Request) -> Collection[Access]:
         path = path.removeprefix(wire.THROUGH)
     if path == wire.PATH:
         return hub.LINK_ROLES
-    if path == wire.RELAY_PATH or path.startswith(f"{parcels.PATH}/"):
+    if path.startswith(f"{parcels.PATH}/"):
         return WORKERS
     if path == BACKUP_PATH:
         return OPERATORS
@@ -130,7 +130,6 @@ class Api:
         }
         return [
             web.get(wire.PATH, self._link),
-            web.get(wire.RELAY_PATH, self._host.relay.handle),
             web.route("*", wire.THROUGH + "/v1/{rest:.*}", self._through),
             web.get(parcels.PATH + "/{sha256}", sent.Counter(self._host.log.blobs).handle),
             web.get("/v1/member", self._member),
@@ -195,7 +194,11 @@ class Api:
         if wire.WAIT in request.query:
             await self._host.wait_to_lead()
         leading = self._host.leading
-        return await leading.leader.hub.handle(request) if leading else self._not_leader()
+        if leading:
+            return await leading.leader.hub.handle(request)
+        if request[http.ROLE] == "worker":
+            return await self._host.relay.handle(request)
+        return self._not_leader()
 
     async def _member(self, request: web.Request) -> web.Response:
         response = _json(self._host.member())

@@ -6,14 +6,14 @@ from typing import NoReturn
 import aiohttp
 from aiohttp import web
 
+from carousel.coordinator.leader import Leader
+from carousel.core.peers.presence import Kind
 from carousel.errors import Unavailable
 from carousel.net import wire
 from carousel.net.forward import forward
 from carousel.net.relay import Relay
 from carousel.protocol.alarms import Alarm
-from carousel.protocol.base import Message
 from carousel.protocol.storage import StorageHello
-from carousel.protocol.worker import WorkerHello
 from carousel.units import count
 from carousel.waits import first
 
@@ -35,18 +35,19 @@ async def pass_on(
     return await first(forward(session, request, leader, {wire.THROUGH_HEADER: me}), unlinked())
 
 
-def alarm(leader: str, hellos: list[Message], client_at: float) -> Alarm | None:
-    """`hellos` opened the links that take a detour, and a client last did so at `client_at`."""
-    hosts = sorted({hello.host for hello in hellos if isinstance(hello, WorkerHello)})
+def alarm(name: str, leader: Leader, client_at: float) -> Alarm | None:
+    """Name those who cannot reach the leader `name`. A client last took a detour at `client_at`."""
+    hellos, missing = leader.hub.detoured(), leader.engine.context.presences.missing(name)
+    hosts = sorted({each.host for each in missing if each.kind is Kind.WORKER})
     nodes = sorted({hello.name for hello in hellos if isinstance(hello, StorageHello)})
     who = [
         f"{count(len(names), kind)} ({', '.join(names[:MAX_NAMED])})"
         for kind, names in (("worker", hosts), ("storage node", nodes))
         if names
     ]
-    who += ["the tape service"] * any(not isinstance(h, WorkerHello | StorageHello) for h in hellos)
+    who += ["the tape service"] * any(not isinstance(h, StorageHello) for h in hellos)
     who += ["clients"] * (time.monotonic() < client_at + REMEMBERED_S)
     if not who:
         return None
-    message = f"the leader {leader} is reached only through a follower by {', '.join(who)}"
-    return Alarm("leader_out_of_reach", leader, message)
+    message = f"the leader {name} is reached only through a follower by {', '.join(who)}"
+    return Alarm("leader_out_of_reach", name, message)

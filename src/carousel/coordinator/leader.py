@@ -29,7 +29,7 @@ from carousel.core.outbox import Outbox
 from carousel.core.scheduler import Scheduler
 from carousel.errors import CarouselError, Unavailable
 from carousel.net.parts import in_parts
-from carousel.net.relay import RelayingHub
+from carousel.net.relaying_hub import RelayingHub
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
 from carousel.protocol.storage import Delete

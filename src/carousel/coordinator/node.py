@@ -29,6 +29,7 @@ from carousel.errors import Forbidden, Unavailable
 from carousel.locality import heap, prefetch
 from carousel.net import http, security, wire
 from carousel.net.relay import Relay
+from carousel.net.relay_processes import RelayProcesses
 from carousel.net.security import Identity
 from carousel.protocol.status import CoordinatorStatus
 from carousel.waits import first
@@ -44,6 +45,7 @@ RESIGN_TIMEOUT_S = 2
 MAX_WAITING_PROBES = 32
 PROBE_WAIT_S = 1
 VOUCH_EVERY_S = 0.5
+FOLLOWER_PATIENCE_S = 2  # for a silent leader, until those who go through this follower are let go
 
 
 class Coordinator:
@@ -51,7 +53,7 @@ class Coordinator:
         self.site, self.session, self._name = site, session, name
         self.log = open_log(site, name, data)
         self.watch = Watch(site, name, session)
-        self.relay = Relay(site, site.url(site.coordinator(name)))
+        self.relay = Relay(site, FOLLOWER_PATIENCE_S)
         self.leading: LeaderContext | None = None
         self._leading = asyncio.Event()
         self._waiting_probes = asyncio.Semaphore(MAX_WAITING_PROBES)
@@ -68,6 +70,10 @@ class Coordinator:
             detail=waiting or "",
             handicap=self.log.handicap(),
         )
+
+    def worker_links(self) -> int:
+        """Return how many workers have links to this process."""
+        return self.leading.leader.hub.workers if self.leading else self.relay.peers
 
     @web.middleware
     async def vouch(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -160,7 +166,10 @@ async def _serve(site: Site, name: str, data: Path) -> None:
         app.on_response_prepare.append(calls.end_plain_connection)
         app.add_routes([*api.Api(coordinator).routes(), *coordinator.log.routes()])
         page.add_to(app, {node.name: site.url(node) for node in site.cluster.coordinator})
-        async with http.serve(app, site, site.coordinator(name)):
+        async with (
+            RelayProcesses(site, name, coordinator.worker_links) as relays,
+            http.serve(app, site, site.coordinator(name), divert=relays.take),
+        ):
             chores = coordinator.watch.poll_others(), memory.collect_garbage()
             # The log stops last, since a leader needs it to resign.
             await first(coordinator.take_part(), *chores, coordinator.log.run())

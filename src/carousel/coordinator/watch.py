@@ -98,7 +98,7 @@ class Watch:
         status.coordinators = sorted([me, *others], key=lambda row: row.name)
         status.settling |= bool(deposed)
         status.add_alarms(engine.outputs.alarms())
-        if alarm := detours.alarm(self._name, leader.hub.detoured(), self.client_detoured_at):
+        if alarm := detours.alarm(self._name, leader, self.client_detoured_at):
             status.add_alarms([alarm])
         status.add_alarms(
             Alarm(

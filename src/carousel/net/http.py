@@ -23,6 +23,7 @@ from carousel.net.security import Access, Credential, Identity
 log = logging.getLogger(__name__)
 
 PROTOCOL_HEADER = "Carousel-Protocol"
+MARK_HEADER = "Carousel-Mark"
 MAX_BODY_BYTES = 64 * 2**20  # for a body that is read whole; streams have limits of their own
 VIEWER_REQUESTS_PER_S = 100
 BURST_S = 2
@@ -38,6 +39,8 @@ IDENTITY: web.RequestKey[Identity] = web.RequestKey("identity")
 PUBLIC: Collection[Role] = frozenset(ROLES)
 # What a request raises when the other end is down, slow or cut off.
 UNREACHABLE = (aiohttp.ClientError, TimeoutError)
+
+Answer = Callable[[socket.socket, float], Awaitable[None]]  # a connection, and when it was opened
 
 
 class _ErrorBody(msgspec.Struct):
@@ -76,7 +79,7 @@ class WebSocket(web.WebSocketResponse):
 class Connection(web.RequestHandler):
     """The server's end of one. It knows its age, and refuses what is not HTTP as any bad input."""
 
-    def __init__(self, server: web.Server, read_bufsize: int) -> None:
+    def __init__(self, server: web.Server, read_bufsize: int, opened_at: float) -> None:
         super().__init__(
             server,
             loop=asyncio.get_running_loop(),
@@ -84,7 +87,7 @@ class Connection(web.RequestHandler):
             auto_decompress=False,
             read_bufsize=read_bufsize,
         )
-        self.opened_at = time.monotonic()
+        self.opened_at = opened_at  # on the monotonic clock
 
     def handle_error(
         self,
@@ -101,10 +104,15 @@ class Connection(web.RequestHandler):
 
 
 def session(
-    site: Site, role: Credential, connect_s: float = CONNECT_TIMEOUT_S
+    site: Site, role: Credential, connect_s: float = CONNECT_TIMEOUT_S, mark: str | None = None
 ) -> aiohttp.ClientSession:
-    """Callers bound their own concurrency. There is no total time limit, since files stream."""
-    bearer = f"Bearer {security.token(site, role)}"
+    """Callers bound their own concurrency. There is no total time limit, since files stream.
+
+    A server can read `mark` in the first bytes of each connection, before any handshake.
+    """
+    bearer, context = f"Bearer {security.token(site, role)}", security.client_ssl(site)
+    if mark and not isinstance(context, bool):
+        context.set_alpn_protocols(["http/1.1", mark])
 
     # Not among the session's headers, which aiohttp also shows to a proxy.
     async def sign(
@@ -115,12 +123,12 @@ def session(
 
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(
-            ssl=security.client_ssl(site),
+            ssl=context,
             limit=0,
             keepalive_timeout=KEEP_ALIVE_S,
             socket_factory=acks.make_socket,
         ),
-        headers={PROTOCOL_HEADER: str(protocol.VERSION)},
+        headers={PROTOCOL_HEADER: str(protocol.VERSION)} | ({MARK_HEADER: mark} if mark else {}),
         middlewares=[sign],
         proxy=site.proxy,
         timeout=aiohttp.ClientTimeout(sock_connect=connect_s, sock_read=READ_TIMEOUT_S),
@@ -269,18 +277,33 @@ async def serve(
     divert: Callable[[socket.socket], Awaitable[bool]] | None = None,
 ) -> AsyncIterator[None]:
     """`divert` sees each connection first, and returns True if it has dealt with it."""
-    runner = web.AppRunner(app, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
-
-    async def admit(connection: socket.socket) -> None:
-        if not (divert and await divert(connection)) and (server := runner.server):
-            handler = partial(Connection, server, read_bufsize)
-            await loop.connect_accepted_socket(handler, connection.dup(), ssl=context)
-
     with _listen(site, listener) as door:
-        loop, context = asyncio.get_running_loop(), security.server_ssl(site, listener.name)
-        await runner.setup()
-        try:
+        async with answering(app, site, listener.name, read_bufsize) as answer:
+
+            async def admit(connection: socket.socket) -> None:
+                opened_at = time.monotonic()
+                if not (divert and await divert(connection)):
+                    await answer(connection, opened_at)
+
             async with accept_queue.admitting(door, admit):
                 yield
-        finally:
-            await runner.cleanup()
+
+
+@asynccontextmanager
+async def answering(
+    app: web.Application, site: Site, name: str, read_bufsize: int = READ_BUFFER_BYTES
+) -> AsyncIterator[Answer]:
+    """Yield a call that serves a duplicate of an accepted connection, as the node `name`."""
+    runner = web.AppRunner(app, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
+    loop, context = asyncio.get_running_loop(), security.server_ssl(site, name)
+
+    async def answer(connection: socket.socket, opened_at: float) -> None:
+        if server := runner.server:
+            handler = partial(Connection, server, read_bufsize, opened_at)
+            await loop.connect_accepted_socket(handler, connection.dup(), ssl=context)
+
+    await runner.setup()
+    try:
+        yield answer
+    finally:
+        await runner.cleanup()

@@ -7,42 +7,36 @@ import os
 import select
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import aclosing
 from functools import partial
 from pathlib import Path
 
 import aiohttp
-from aiohttp import WSMsgType
 
 from carousel import waits
-from carousel.backoff import Backoff
 from carousel.config import Role, Site
-from carousel.errors import CarouselError, Forbidden
-from carousel.net import epoch, fair_clock, http, wire
-from carousel.net.search import WARM_PAUSE_S, WATCH_PAUSE_S, Search, jittered, read_welcome
+from carousel.errors import CarouselError
+from carousel.net import dialling, epoch, fair_clock, http, wire
+from carousel.net.dialling import Socket
+from carousel.net.search import Search, jittered
+from carousel.net.worker_route import Owner, WorkerRoute
 from carousel.protocol.base import Message
 from carousel.protocol.storage import OutOfReach
 
 log = logging.getLogger(__name__)
 
-Socket = aiohttp.ClientWebSocketResponse[bool]
-
 LONG_SILENCE_S = 3  # in which the leader may have been replaced, or have given this node up
 STEADY_S = 1  # after one; a leader that wakes learns sooner that it was replaced
 SUSPECT_TICKS = 4  # of silence, after which the other coordinators are probed
-HEARTBEATS_PER_LEASE = 5
-OPEN_TIMEOUT_S = 3
-CLOSE_TIMEOUT_S = 0.1
 RECONNECT_PAUSE_S = 0.05
 SAVE_AGAIN_S = 1.0
-STAY = Backoff(4, 86_400, factor=3)
-
-_DECODER = wire.decoder(wire.protocol_messages())
 
 
 class LeaderLink:
     """Never goes back to a leader older than one it has seen. With `epoch_file`, that holds across
     restarts too, which a node that obeys deletes needs.
+
+    A worker takes a `WorkerRoute`. Any other node has a connection to the leader of its own.
     """
 
     def __init__(
@@ -61,8 +55,8 @@ class LeaderLink:
         self._outbox: wire.Outbox | None = None
         self._silent_ticks, self._heard_at = 0, 0.0
         self._resumed_at = -math.inf  # when the last long silence ended
-        self._relayed, self._stay_s = False, STAY.first_s
-        self.heartbeat_ticks = self.lease_ticks / HEARTBEATS_PER_LEASE
+        self._route: WorkerRoute | None = None
+        self.heartbeat_ticks = self.lease_ticks / wire.HEARTBEATS_PER_LEASE
         self.may_detour = True  # through a follower, if the leader is out of reach
         self._socket_id: tuple[int, int | None] = -1, None  # its descriptor and its inode
         self.epoch = self._saved_epoch = 0
@@ -76,7 +70,7 @@ class LeaderLink:
         """Dropped while there is no connection: the next hello has to make up for it."""
         if self._outbox and not self._outbox.put(message, links=links):
             log.warning("leaving a leader that does not keep up")
-            self._disconnect()
+            (self._route.restart if self._route else self._disconnect)()
 
     def is_open(self, connection: int) -> bool:
         """Any thread may ask. The kernel knows that the other end has closed before the loop has
@@ -109,6 +103,15 @@ class LeaderLink:
     async def run(self) -> None:
         """Until cancelled. Raises if the cluster refuses this node's token or release."""
         self.epoch = self._saved_epoch = epoch.read(self._epoch_file)
+        await (self._run_as_worker() if self._role == "worker" else self._run_direct())
+
+    async def _run_as_worker(self) -> None:
+        owner = Owner(lambda: self.epoch, self._begin, self._disconnect, self._receive, self.send)
+        async with http.session(self._site, self._role, mark=wire.WORKER_MARK) as session:
+            self._route = WorkerRoute(self._site, session, owner)
+            await self._route.run()
+
+    async def _run_direct(self) -> None:
         async with http.session(self._site, self._role) as session:
             search, url = Search(self._site, session, self.may_detour), None
             while True:
@@ -118,46 +121,21 @@ class LeaderLink:
                 if url is None:
                     await asyncio.sleep(jittered(RECONNECT_PAUSE_S))
 
-    async def _open(self, session: aiohttp.ClientSession, leader: str) -> Socket | None:
-        """A busy leader sends a worker on to a follower. If that fails, the worker asks to stay:
-        briefly at first, since a follower may only be swamped by everyone's handshakes. One whose
-        relay fell silent asks at once, since the leader may not have noticed yet.
-        """
-        abandoned = self._relayed and self._silent_ticks > SUSPECT_TICKS
-        query = f"?{wire.DIRECT}={self._stay_s}"
-        socket, via = await self._dial(session, leader + wire.PATH + (query if abandoned else ""))
-        if via:
-            socket, _ = await self._dial(session, via + wire.RELAY_PATH)
-        self._relayed = bool(via and socket)
-        if self._relayed:
-            self._stay_s = STAY.first_s
-        elif via:
-            self._stay_s = STAY.following(self._stay_s)
-            socket, _ = await self._dial(session, leader + wire.PATH + query)
-        return socket
+    def _begin(self, outbox: wire.Outbox, epoch: int) -> None:
+        self.epoch, self._outbox = epoch, outbox
+        self.connection += 1
+        outbox.put(self._hello(), first=True)
 
-    async def _dial(
-        self, session: aiohttp.ClientSession, url: str
-    ) -> tuple[Socket | None, str | None]:
-        socket = None
+    async def _open(self, session: aiohttp.ClientSession, url: str) -> Socket | None:
         try:
-            async with asyncio.timeout(OPEN_TIMEOUT_S):
-                socket = await session.ws_connect(url, max_msg_size=wire.MAX_FRAME_BYTES)
-                frame = await socket.receive()
-            text = frame.data if frame.type is WSMsgType.TEXT else ""
-            welcome = read_welcome(self._site, url, text, self.epoch)
+            socket, welcome = await dialling.dial(self._site, session, url, self.epoch)
         except (*http.UNREACHABLE, CarouselError) as error:
             log.info("cannot open a link", extra={"url": url, "cause": str(error) or "timed out"})
-            if socket:
-                await _close(socket)
-            return None, None
+            return None
         self.epoch = welcome.epoch
         if not await self._save_epoch():
             log.error("%s cannot be written, and is tried again", self._epoch_file)
-        if welcome.via:
-            await _close(socket)
-            return None, welcome.via
-        return socket, None
+        return socket
 
     async def _save_epoch(self) -> bool:
         """A node whose disk takes no write still has to serve what it has."""
@@ -177,19 +155,16 @@ class LeaderLink:
     async def _carry(self, socket: Socket, search: Search, url: str) -> str | None:
         """Until the connection ends. Returns the URL of a better way, if that is why."""
         log.info("connected", extra={"url": url, "epoch": self.epoch})
-        self.connection += 1
         descriptor = raw.fileno() if (raw := socket.get_extra_info("socket")) else -1
         self._socket_id = descriptor, _inode(descriptor)
-        self._outbox = outbox = wire.Outbox(socket)
+        outbox = wire.Outbox(socket)
         self._silent_ticks, self._heard_at = 0, time.monotonic()
         tasks: list[asyncio.Task[str | None]] = []
         successor = None
         try:
-            outbox.put(self._hello(), first=True)
+            self._begin(outbox, self.epoch)
             watch = self._watch(outbox, search, url)
-            warm = search.keep_warm(
-                url, WARM_PAUSE_S if self._relayed else WATCH_PAUSE_S, self._miss
-            )
+            warm = search.keep_warm(url, self._miss)
             parts = (outbox.run(), self._read(socket), watch, warm, search.way_home(url))
             tasks = [asyncio.create_task(part) for part in (*parts, self._save_epoch_later())]
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -198,12 +173,10 @@ class LeaderLink:
         finally:
             self._disconnect()
             log.info("disconnected", extra={"url": url})
-            # A request whose time runs out just as it is cancelled takes both for its timeout.
-            while running := [task for task in tasks if task.cancel()]:
-                await asyncio.wait(running, timeout=wire.TICK_S)
             # A close that finds the reader still waiting could time out with the socket open.
-            await asyncio.gather(*tasks, return_exceptions=True)
-            await _close(socket, 0 if successor else CLOSE_TIMEOUT_S)  # the old leader is silent
+            await dialling.stop(tasks)
+            # If it has a successor, the old leader is silent.
+            await dialling.hang_up(socket, 0 if successor else dialling.CLOSE_TIMEOUT_S)
 
     def _miss(self, coordinators: list[str]) -> None:
         if self.may_detour:  # the coordinators watch each other
@@ -211,31 +184,25 @@ class LeaderLink:
 
     def _disconnect(self) -> None:
         if self._outbox:
-            self._outbox.close()
+            self._outbox.clear()
             self._outbox = None
             self._lost()
 
     async def _read(self, socket: Socket) -> None:
-        async for frame in socket:
-            if frame.type is WSMsgType.TEXT:
-                refusal = http.decode_error(frame.data)
-                if isinstance(refusal, Forbidden):
-                    raise refusal
-                log.error("the leader refused a message", extra={"cause": str(refusal)})
-            if frame.type is not WSMsgType.BINARY:
-                return
-            if (now := time.monotonic()) > self._heard_at + LONG_SILENCE_S:
-                self._resumed_at = now
-            self._silent_ticks, self._heard_at = 0, now
-            for message in _DECODER.decode(frame.data):
-                if not self.connected:
-                    return
-                self._receive(message)
+        async with aclosing(dialling.frames(socket)) as frames:
+            async for messages in frames:
+                if (now := time.monotonic()) > self._heard_at + LONG_SILENCE_S:
+                    self._resumed_at = now
+                self._silent_ticks, self._heard_at = 0, now
+                for message in messages:
+                    if not self.connected:
+                        return
+                    self._receive(message)
 
     async def _watch(self, outbox: wire.Outbox, search: Search, url: str) -> str | None:
         """A silent leader keeps its connection until another shows a later epoch, so that one
         which merely stalls is not met by every node's hello when it wakes; or until a follower says
-        that it hears that leader well. A silent relay is left for any leader that answers.
+        that it hears that leader well.
         """
         successor: asyncio.Task[str] | None = None
         ticks = fair_clock.Ticks(wire.TICK_S)
@@ -249,8 +216,7 @@ class LeaderLink:
                 self._silent_ticks += ticks.counts()
                 suspect = self._silent_ticks > SUSPECT_TICKS
                 if suspect and successor is None:
-                    silent = None if self._relayed else url
-                    successor = asyncio.create_task(search.leader(self.epoch, silent))
+                    successor = asyncio.create_task(search.leader(self.epoch, url))
                 elif successor and not suspect:
                     successor.cancel()
                     successor = None
@@ -258,12 +224,6 @@ class LeaderLink:
         finally:
             if successor:
                 successor.cancel()
-
-
-async def _close(socket: Socket, timeout_s: float = CLOSE_TIMEOUT_S) -> None:
-    with suppress(TimeoutError):
-        async with asyncio.timeout(timeout_s):
-            await socket.close()
 
 
 def _inode(descriptor: int) -> int | None:

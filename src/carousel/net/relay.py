@@ -1,73 +1,83 @@
-"""Followers carry workers' links for a leader that has many.
+"""A relay carries workers' links to whichever coordinator leads, and keeps them through a failover.
 
-A frame costs the leader more than the commit in it. A follower pays that cost instead, and passes
-on the messages of hundreds of workers in one frame.
+A frame costs the leader more than the commit in it, and a handshake more than a hundred commits.
+The relay pays those costs instead, and passes on the messages of many workers in one frame. It
+invites its workers to greet a new leader only as fast as that leader answers them.
 """
 
 import asyncio
 import logging
+import math
 import time
-from collections.abc import Callable, Iterable
-from contextlib import suppress
-from dataclasses import dataclass, field
-from functools import partial
-from typing import Any, NoReturn, cast
+from collections import OrderedDict, deque
+from typing import NoReturn, cast, get_args
 
 import msgspec
-from aiohttp import web
 
+from carousel import protocol
 from carousel.config import Site
 from carousel.core.interface import Peer
-from carousel.errors import Forbidden, Unavailable, VersionMismatch
-from carousel.net import http, wire
-from carousel.net.hub import Hub, new_peer
+from carousel.errors import BadInput, Forbidden, VersionMismatch
+from carousel.net import wire
 from carousel.net.link import LeaderLink
+from carousel.net.link_server import Connection, LinkServer
 from carousel.net.parts import in_parts
+from carousel.protocol import relay as m
 from carousel.protocol.base import Message
-from carousel.protocol.relay import Batches, Detour, FromWorkers, Headcount, RelayHello, ToWorkers
 from carousel.protocol.worker import WorkerHello
 
 log = logging.getLogger(__name__)
 
 REFUSED_PAUSE_S = 10
-DIRECT_WORKERS = 32  # a small cluster is spared the second hop
-MOVED_PER_TICK = 20  # of workers that came while the cluster was small, or had no relay
-UNEVEN = 1.05  # a follower with more than this times its share gives up workers
-FIRST_PATIENCE_TICKS = 20  # for those that were moved to arrive; it doubles whenever they do not
-FRESH_TICKS = 4  # a relay that has been silent for longer is given no more workers
-LEASE_TICKS = 8  # a relay that hears no leader lets its workers go
-RELAY_WAIT_S = 1.5  # half of what a worker waits for its welcome
+HEARTBEAT_TICKS = 2  # to the leader
 HEADCOUNT_KEPT_S = 5  # an election takes less; after longer, another leader may have come and gone
+MAX_GREETING = 256  # workers that have been invited, and that the leader has yet to answer
+INVITE_S = 1  # after which a worker that has not said hello no longer counts among those
 MAX_BATCHES = 64  # in one message, so that the leader can judge them within its cache
-PART_BYTES = wire.FULL_FRAME_BYTES  # of one message, unless a single worker's is larger
-GATHER_S = 0.02  # for which a follower collects workers' messages into one frame
+GATHER_S = 0.02  # for which workers' messages are collected into one frame
+FEW_WORKERS = 32  # on one relay: their messages are passed on at once
 
 _encode = msgspec.msgpack.Encoder().encode
-_decode_batches = msgspec.msgpack.Decoder(Batches).decode
+_FROM_WORKER = wire.decoder(get_args(m.FromWorker))
 
 
-class Relay:
-    """The follower's end."""
+class Relay(LinkServer):
+    """Each worker is queued, then invited, then joined. It is queued again if the leader is lost.
 
-    def __init__(self, site: Site, url: str) -> None:
-        self._site, self._url = site, url
+    The relay gives up a leader that is silent for `patience_s`, or for the lease of any link.
+    """
+
+    def __init__(self, site: Site, patience_s: float = math.inf) -> None:
+        super().__init__(site, _FROM_WORKER)
         self._link = LeaderLink(site, "node", self._hello, self._receive, lost=self._lost)
-        self._link.may_detour = False  # its link shows that this follower is a way to the leader
-        self._hub: Hub | None = None
+        self._link.may_detour = False  # its link shows that this coordinator is a way to the leader
+        self._link.heartbeat_ticks = HEARTBEAT_TICKS
+        self._link.lease_ticks = min(self._link.lease_ticks, patience_s / wire.TICK_S)
         self._unlinked = asyncio.Event()
         self._unlinked.set()
+        self._queued: OrderedDict[Peer, None] = OrderedDict()
+        self._invited: set[Peer] = set()
+        self._joined: set[Peer] = set()
+        self._expected: dict[Peer, float] = {}  # those lately invited, and when
+        self._unanswered: set[Peer] = set()  # those whose hellos the leader has yet to answer
+        self._beats: deque[list[Peer]] = deque()  # who is due in each of the next ticks
         self._unsent: list[msgspec.Raw] = []  # of `Batches`
+        self._shared = m.THE_SHARED
+        self._workers = 0  # in the cluster, as any leader last said
         self._headcount, self._lost_at = 0, 0.0
 
     async def run(self) -> NoReturn:
-        self._link.heartbeat_ticks = FRESH_TICKS / 2
-        self._link.lease_ticks = min(self._link.lease_ticks, LEASE_TICKS)
-        while True:
-            try:
-                await self._link.run()
-            except (Forbidden, VersionMismatch) as refusal:  # as in the middle of an upgrade
-                log.warning("cannot relay", extra={"cause": str(refusal)})
-                await asyncio.sleep(REFUSED_PAUSE_S)
+        """When this is cancelled, the relay lets its workers go."""
+        self._closed = False
+        try:
+            while True:
+                try:
+                    await self._link.run()
+                except (Forbidden, VersionMismatch) as refusal:  # as in the middle of an upgrade
+                    log.warning("cannot relay", extra={"cause": str(refusal)})
+                    await asyncio.sleep(REFUSED_PAUSE_S)
+        finally:
+            await self.close()
 
     @property
     def hears(self) -> int | None:
@@ -82,229 +92,104 @@ class Relay:
     async def unlinked(self) -> None:
         await self._unlinked.wait()
 
-    async def handle(self, request: web.Request) -> web.StreamResponse:
-        if self._hub is None:
-            raise Unavailable("this coordinator has no link to a leader")
-        return await self._hub.handle(request)
+    def _welcome(self) -> wire.Welcome:
+        return wire.Welcome(protocol.VERSION, self._site.cluster.id, self._link.epoch, relayed=True)
 
-    def _hello(self) -> RelayHello:
-        self._hub = Hub(self._site, self._link.epoch, self._heard, lambda p: self._heard(p, []))
+    def _opened(self, peer: Peer) -> None:
+        self._beat([peer])
+        self._queued[peer] = None
+        self._invite()
+
+    def _heard(self, peer: Peer, connection: Connection, messages: list[Message]) -> None:
+        if connection.role != "worker":
+            raise Forbidden(f"the {connection.role} token may not open a link to a relay")
+        if not messages:
+            return
+        greets = type(messages[0]) is WorkerHello and peer in self._invited
+        if WorkerHello in map(type, messages[greets:]):
+            raise BadInput("a hello came that was not asked for")
+        if greets:
+            self._invited.remove(peer)
+            self._expected.pop(peer, None)
+            if not self._link.connected:
+                self._queue_again(peer)
+                return
+            self._joined.add(peer)
+            self._unanswered.add(peer)
+        if peer in self._joined:  # or else they were meant for a leader that has been lost
+            self._pass_on(peer, messages)
+
+    def _ended(self, peer: Peer) -> None:
+        self._queued.pop(peer, None)
+        self._invited.discard(peer)
+        self._unanswered.discard(peer)
+        if peer in self._joined:
+            self._joined.remove(peer)
+            self._pass_on(peer, [])
+
+    def _ticked(self, counts: bool) -> None:
+        if self._beats:
+            self._beat([peer for peer in self._beats.popleft() if peer in self._connections])
+        since = time.monotonic() - INVITE_S
+        self._expected = {peer: at for peer, at in self._expected.items() if at > since}
+        self._invite()
+
+    def _beat(self, peers: list[Peer]) -> None:
+        beat = m.Beat(max(self._workers, self.peers), self._link.hears)
+        for peer in peers:
+            self._put(peer, beat)
+        ticks = max(int(wire.beat_s(self._site, beat.workers) / wire.TICK_S), 1)
+        self._beats.extend([] for _ in range(ticks - len(self._beats)))
+        self._beats[ticks - 1] += peers
+
+    def _invite(self) -> None:
+        room = MAX_GREETING - len(self._expected) - len(self._unanswered)
+        for _ in range(min(room, len(self._queued)) if self._link.hears else 0):
+            peer, _ = self._queued.popitem(last=False)
+            self._invited.add(peer)
+            self._expected[peer] = time.monotonic()
+            self._put(peer, m.Invite(self._link.epoch))
+
+    def _queue_again(self, peer: Peer) -> None:
+        self._queued[peer] = None
+        self._put(peer, m.LeaderLost())
+
+    def _hello(self) -> m.RelayHello:
         self._unlinked.clear()
         self._headcount = 0
-        return RelayHello(self._url)
+        self._invite()
+        return m.RelayHello()
 
     def _lost(self) -> None:
-        if self._hub:
-            self._hub.end()
-        self._hub, self._unsent, self._lost_at = None, [], time.monotonic()
+        for peer in sorted(self._joined):
+            self._queue_again(peer)
+        self._joined, self._unanswered = set(), set()
+        self._unsent, self._lost_at = [], time.monotonic()
         self._unlinked.set()
 
-    def _heard(self, peer: Peer, messages: list[Any]) -> None:
+    def _pass_on(self, peer: Peer, messages: list[Message]) -> None:
         if not self._unsent:
-            asyncio.get_running_loop().call_later(GATHER_S, self._flush)
+            gather_s = GATHER_S * (self.peers > FEW_WORKERS)
+            asyncio.get_running_loop().call_later(gather_s, self._flush)
         self._unsent.append(msgspec.Raw(_encode((peer, messages))))
 
     def _flush(self) -> None:
         unsent, self._unsent = self._unsent, []
-        links = 1 + (self._hub.peers if self._hub else 0)
         for first in range(0, len(unsent), MAX_BATCHES):
-            for part in in_parts(unsent[first : first + MAX_BATCHES], len, PART_BYTES):
-                self._link.send(FromWorkers(msgspec.Raw(_encode(part))), links)
+            for part in in_parts(unsent[first : first + MAX_BATCHES], len, wire.FULL_FRAME_BYTES):
+                self._link.send(m.FromWorkers(msgspec.Raw(_encode(part))), 1 + self.peers)
 
     def _receive(self, orders: Message) -> None:
-        if isinstance(orders, Headcount):
-            self._headcount = orders.workers
-        elif self._hub and isinstance(orders, ToWorkers):
-            for peer, message in orders.messages:
-                self._hub.send(peer, cast(Message, message))  # it is encoded already
+        if isinstance(orders, m.Headcount):
+            self._headcount, self._workers = orders.workers, orders.workers or self._workers
+        elif isinstance(orders, m.ToWorkers):
+            for peer, data in orders.messages:
+                if peer == m.SHARED:
+                    self._shared = data.copy()
+                    continue
+                self._unanswered.discard(peer)
+                # It is encoded already.
+                self._put(peer, cast(Message, self._shared if data == m.THE_SHARED else data))
             for peer in orders.drops:
-                self._hub.drop(peer)
-
-
-@dataclass(slots=True, eq=False)
-class _Follower:
-    peer: Peer
-    url: str
-    peers: dict[int, Peer] = field(default_factory=dict)  # by the follower's numbers
-    offered: int = 0  # workers sent its way in this tick
-    unsent: ToWorkers | None = None
-    headcount: int = 0  # as it was last told
-    broken: bool = False  # it has sent what cannot be read, so the rest has a gap before it
-    # No more are moved for its sake until it has this many, or the wait is over.
-    awaited: int = 0
-    wait_ticks: int = 0
-    patience_ticks: int = FIRST_PATIENCE_TICKS
-
-
-class RelayingHub(Hub):
-    """The leader's end. To its callbacks, a relayed worker is a peer like any other.
-
-    `in_turn` gets the calls that lead to those callbacks, and makes them in order, now or later.
-    """
-
-    def __init__(
-        self,
-        site: Site,
-        epoch: int,
-        received: Callable[[Peer, list[Message]], None],
-        gone: Callable[[Peer], None],
-        in_turn: Callable[[Callable[[], None]], None] = lambda call: call(),
-    ) -> None:
-        super().__init__(site, epoch, self._sort, lambda peer: in_turn(partial(self._left, peer)))
-        self._deliver, self._report_gone, self._in_turn = received, gone, in_turn
-        self._followers: dict[Peer, _Follower] = {}
-        self._relayed: dict[Peer, tuple[_Follower, int]] = {}
-        self._direct: dict[Peer, None] = {}  # workers
-        self._worker_links = 0  # with those that have yet to say hello
-        self._has_followers = len(site.cluster.coordinator) > 1
-        self._relay_heard = asyncio.Event()
-
-    def send(self, peer: Peer, message: Message) -> None:
-        if route := self._relayed.get(peer):
-            follower, number = route
-            data = msgspec.Raw(_encode(message))  # the follower never decodes it
-            (follower.unsent or self._begin(follower)).messages.append((number, data))
-        else:
-            super().send(peer, message)
-
-    def drop(self, peer: Peer) -> None:
-        if route := self._relayed.pop(peer, None):
-            follower, number = route
-            (follower.unsent or self._begin(follower)).drops.append(number)
-        else:
-            super().drop(peer)
-
-    def tell_headcount(self, workers: int) -> None:
-        for follower in self._followers.values():
-            if follower.headcount != workers:
-                follower.headcount = workers
-                super().send(follower.peer, Headcount(workers))
-
-    async def handle(self, request: web.Request) -> web.StreamResponse:
-        """A new leader's workers often come before its followers. Hundreds of links of its own
-        would make each turn of its loop so slow that no append could end, so they wait.
-        """
-        if request[http.ROLE] != "worker" or "Upgrade" not in request.headers:
-            return await super().handle(request)
-        crowd = self._has_followers and self._worker_links >= DIRECT_WORKERS
-        if crowd and wire.DIRECT not in request.query and not self._fresh_followers():
-            self._relay_heard.clear()
-            with suppress(TimeoutError):
-                await asyncio.wait_for(self._relay_heard.wait(), RELAY_WAIT_S)
-        self._worker_links += 1
-        try:
-            return await super().handle(request)
-        finally:
-            self._worker_links -= 1
-
-    def _via(self, request: web.Request) -> str | None:
-        if request[http.ROLE] != "worker" or wire.DIRECT in request.query:
-            return None
-        fresh = self._fresh_followers()
-        if not fresh or self._worker_links + len(self._relayed) <= DIRECT_WORKERS:
-            return None
-        follower = min(fresh, key=lambda follower: len(follower.peers) + follower.offered)
-        follower.offered += 1
-        return follower.url
-
-    def _on_tick(self) -> None:
-        for follower in self._followers.values():
-            follower.offered = 0
-            follower.wait_ticks -= 1
-            link = self._connections.get(follower.peer)
-            if link and link.silent_ticks == FRESH_TICKS + 1:
-                self._in_turn(partial(self._excuse, follower.peers.values()))
-        workers, fresh = len(self._direct) + len(self._relayed), self._fresh_followers()
-        if fresh and workers > 2 * DIRECT_WORKERS:
-            here = (peer for peer in self._direct if peer in self._connections)
-            due = [peer for peer in here if self._connections[peer].stay_ticks <= 0]
-            moved = due[:MOVED_PER_TICK] or self._surplus(fresh)
-            if moved:
-                self._in_turn(partial(self._excuse, moved))
-            for peer in moved:
-                self.drop(peer)
-
-    def _excuse(self, workers: Iterable[Peer]) -> None:
-        for peer in workers:
-            self._deliver(peer, [Detour()])
-
-    def _surplus(self, fresh: list[_Follower]) -> list[Peer]:
-        """Some of the busiest follower's workers. They will be sent to the idlest as they return.
-
-        No more go until these arrive, since workers may be unable to reach a follower that the
-        leader hears well.
-        """
-        by_load = sorted(fresh, key=lambda follower: len(follower.peers))
-        idlest, busiest = by_load[0], by_load[-1]
-        share = sum(len(follower.peers) for follower in fresh) / len(fresh)
-        spare = min(MOVED_PER_TICK, (len(busiest.peers) - len(idlest.peers)) // 2)
-        if not spare or len(busiest.peers) <= UNEVEN * share:
-            return []
-        if len(idlest.peers) >= idlest.awaited:
-            idlest.patience_ticks = FIRST_PATIENCE_TICKS
-        elif idlest.wait_ticks > 0:
-            return []
-        else:
-            idlest.patience_ticks *= 2
-        idlest.awaited = len(idlest.peers) + (spare + 1) // 2
-        idlest.wait_ticks = idlest.patience_ticks
-        return [peer for peer in busiest.peers.values() if peer in self._relayed][:spare]
-
-    def _fresh_followers(self) -> list[_Follower]:
-        links = ((self._connections.get(peer), each) for peer, each in self._followers.items())
-        return [each for link, each in links if link and link.silent_ticks <= FRESH_TICKS]
-
-    def _begin(self, follower: _Follower) -> ToWorkers:
-        follower.unsent = ToWorkers()
-        asyncio.get_running_loop().call_soon(self._flush, follower)
-        return follower.unsent
-
-    def _flush(self, follower: _Follower) -> None:
-        unsent, follower.unsent = follower.unsent, None
-        if unsent:
-            parts = in_parts(unsent.messages, lambda item: len(item[1]), PART_BYTES)
-            orders = [ToWorkers(part) for part in parts] or [ToWorkers()]
-            orders[-1].drops = unsent.drops
-            for order in orders:
-                self._put(follower.peer, order, 1 + len(follower.peers))
-
-    def _sort(self, peer: Peer, messages: list[Message]) -> None:
-        first = messages[0]
-        if isinstance(first, RelayHello):
-            self._followers[peer] = _Follower(peer, first.url)
-        elif isinstance(first, WorkerHello):
-            self._direct[peer] = None
-        if peer not in self._followers:
-            self._in_turn(partial(self._deliver, peer, messages))
-            return
-        self._relay_heard.set()
-        for message in messages:
-            if isinstance(message, FromWorkers):
-                self._in_turn(partial(self._unpack, self._followers[peer], message))
-
-    def _unpack(self, follower: _Follower, relayed: FromWorkers) -> None:
-        try:
-            batches = [] if follower.broken else _decode_batches(relayed.batches)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            log.warning("refused a link", extra={"from": follower.url, "cause": str(error)})
-            follower.broken = True
-            self.drop(follower.peer)
-            return
-        for number, messages in batches:
-            peer = follower.peers.get(number)
-            if peer is None:
-                peer = follower.peers[number] = new_peer()
-                self._relayed[peer] = follower, number
-            if not messages:
-                self._relayed.pop(follower.peers.pop(number), None)
-                self._report_gone(peer)
-            elif peer in self._relayed:
-                self._deliver(peer, cast(Any, messages))
-
-    def _left(self, peer: Peer) -> None:
-        self._direct.pop(peer, None)
-        if follower := self._followers.pop(peer, None):
-            self._excuse(follower.peers.values())
-        for gone in follower.peers.values() if follower else (peer,):
-            self._relayed.pop(gone, None)
-            self._report_gone(gone)
+                self._hang_up(peer)
+            self._invite()

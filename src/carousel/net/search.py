@@ -22,8 +22,7 @@ PROBE_TIMEOUT = aiohttp.ClientTimeout(total=3)
 QUICK_PAUSE_S = 0.3
 QUICK_PROBES = 30
 SLOW_PAUSE_S = 1.0
-WARM_PAUSE_S = http.KEEP_ALIVE_S / 3
-WATCH_PAUSE_S = 3.0  # in its place where nodes are few, so that a cut is soon known
+WATCH_PAUSE_S = 3.0  # between probes of a follower, so that a cut is soon known
 MISSES = 2  # of those probes in a row, and a coordinator is out of reach
 MAX_ADDRESSES = 16
 # For so long a follower must hear a leader that does not answer here, before it is the way there.
@@ -68,8 +67,9 @@ class Search:
 
     def __init__(self, site: Site, session: aiohttp.ClientSession, may_detour: bool) -> None:
         self._site, self._session, self._may_detour = site, session, may_detour
-        self._urls = [site.url(node) for node in site.cluster.coordinator]
+        self.urls = [site.url(node) for node in site.cluster.coordinator]
         self._said: dict[str, str] = {}
+        self._refusing: set[str] = set()
 
     async def leader(self, least_epoch: int, silent: str | None = None) -> str:
         """The URL of a leader, or of a detour to one. `silent` is a URL that has stopped working.
@@ -78,7 +78,7 @@ class Search:
         """
         found: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         direct_epoch = least_epoch + bool(silent and not silent.endswith(wire.THROUGH))
-        refusing: set[str] = set()
+        self._refusing.clear()
         pollers: dict[str, asyncio.Task[None]] = {}
 
         def ask(url: str | None) -> None:
@@ -101,17 +101,16 @@ class Search:
                 due_s = SILENT_DETOUR_AFTER_S if hint == silent else DETOUR_AFTER_S
                 if heard_since and time.monotonic() - heard_since >= due_s:
                     return found.set_result(url + wire.THROUGH)
-                self._note(url, error)
-                lasting = isinstance(error, Forbidden | VersionMismatch)
-                (refusing.add if lasting else refusing.discard)(url)
-                if 2 * len(refusing) > len(self._urls):
+                try:
+                    self.note(url, error)
+                except CarouselError:
                     return found.set_exception(error)
                 ask(hint)  # a coordinator may have moved since cluster.toml was copied here
                 probes += 1
                 pause_s = jittered(QUICK_PAUSE_S if probes < QUICK_PROBES else SLOW_PAUSE_S)
                 await asyncio.sleep(max(0, began + pause_s - time.monotonic()))
 
-        for url in self._urls:
+        for url in self.urls:
             ask(url)
         try:
             return await found
@@ -119,26 +118,24 @@ class Search:
             for poller in pollers.values():
                 poller.cancel()
 
-    async def keep_warm(
-        self, besides: str, pause_s: float, tell: Callable[[list[str]], None]
-    ) -> None:
+    async def keep_warm(self, besides: str, tell: Callable[[list[str]], None]) -> None:
         """Keep a connection open to each follower. Otherwise the next leader would spend its
         first seconds on every node's TLS handshake. `tell` hears which ones do not answer.
         """
         missed: set[str] = set()
 
         async def watch(name: str, url: str) -> None:
-            misses, due_at = 0, time.monotonic() + random.uniform(0, pause_s)
+            misses, due_at = 0, time.monotonic() + random.uniform(0, WATCH_PAUSE_S)
             while True:
                 await asyncio.sleep(max(due_at - time.monotonic(), 0))
                 began = time.monotonic()
                 misses = 0 if await self._reaches(url) else misses + 1
-                due_at = began + jittered(WATCH_PAUSE_S if misses else pause_s)
+                due_at = began + jittered(WATCH_PAUSE_S)
                 if (misses >= MISSES) != (name in missed):
                     missed.symmetric_difference_update([name])
                     tell(sorted(missed))
 
-        members = zip(self._site.cluster.coordinator, self._urls, strict=True)
+        members = zip(self._site.cluster.coordinator, self.urls, strict=True)
         await waits.together(watch(node.name, url) for node, url in members if url != besides)
         await asyncio.Future()  # there is no other
 
@@ -185,7 +182,16 @@ class Search:
             return _Answer(http.explain(url, error))
         return _Answer(None)
 
-    def _note(self, url: str, error: CarouselError) -> None:
-        if self._said.get(url) != str(error):
+    async def refusal(self, url: str) -> CarouselError | None:
+        """Ask the coordinator why it takes no link from this node."""
+        return (await self._probe(url, 0)).error
+
+    def note(self, url: str, error: CarouselError | None) -> None:
+        """Log how a call went. Raise its error if most coordinators refuse this node for good."""
+        if error and self._said.get(url) != str(error):
             self._said[url] = str(error)
             log.info("no leader here", extra={"url": url, "cause": str(error)})
+        lasting = isinstance(error, Forbidden | VersionMismatch)
+        (self._refusing.add if lasting else self._refusing.discard)(url)
+        if error and 2 * len(self._refusing) > len(self.urls):
+            raise error

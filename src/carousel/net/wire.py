@@ -1,6 +1,6 @@
 """What both ends of a link share: who may say what, frames, and the queue of unsent messages.
 
-A link is a WebSocket. The leader opens with a Welcome in JSON, which any release can read. Every
+A link is a WebSocket. The server opens with a Welcome in JSON, which any release can read. Every
 later binary frame is a msgpack list of messages, and an empty list is a heartbeat. A later text
 frame is a refusal, and the last.
 """
@@ -15,15 +15,15 @@ from collections.abc import Iterable
 import msgspec
 from aiohttp import ClientWebSocketResponse, web
 
-from carousel.config import Role
+from carousel.config import Role, Site
 from carousel.protocol import relay, room, storage, tape, worker
 from carousel.protocol.base import Message
 
 log = logging.getLogger(__name__)
 
 PATH = "/v1/link"
-RELAY_PATH = "/v1/relay"  # the same, on a follower, for a worker that the leader sent there
-DIRECT = "direct"  # in the query of a worker that could not use its relay: seconds to let it be
+# In the first bytes of a worker's connection: as an ALPN name with TLS, and in a header without.
+WORKER_MARK = "carousel-worker"
 WAIT = "wait"  # in the query of a probe that would rather be answered once there is news
 LEADER_HEADER = "Carousel-Leader"  # on a 503: the URL of the coordinator thought to lead
 # A follower's URL with this after it stands for the leader's: it passes each request on.
@@ -37,6 +37,7 @@ MAX_QUEUED_BYTES = 128 * 2**20
 # Silence is counted in ticks, not read from a clock, so that a process which was itself paused
 # does not blame the other end.
 TICK_S = 0.25
+HEARTBEATS_PER_LEASE = 5  # at least, each way
 
 # For each hello: the token it needs, and what may follow it.
 SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
@@ -76,7 +77,12 @@ class Welcome(msgspec.Struct):
     protocol: int
     cluster: str
     epoch: int
-    via: str | None = None  # the follower at which to open this link instead
+    relayed: bool = False  # from a relay: the worker says hello once it gets an Invite
+
+
+def beat_s(site: Site, workers: int) -> float:
+    """Return the time between a relay's heartbeats, which a short lease may cut."""
+    return min(relay.beat_s(workers), site.cluster.timers.link_lease_s / HEARTBEATS_PER_LEASE)
 
 
 def decoder(kinds: Iterable[type[Message]]) -> msgspec.msgpack.Decoder[list[Message]]:
@@ -150,8 +156,9 @@ class Outbox:
         except OSError as error:
             log.debug("cannot send", extra={"cause": repr(error)})
 
-    def close(self) -> None:
+    def clear(self) -> None:
         self._queue.clear()
+        self._queued_bytes = 0
         self._empty.set()
 
     def _next_frame(self) -> bytes:

@@ -27,8 +27,9 @@ def no_fencing():
     """
     from carousel.consensus.leadership import ReplicatedTerm
     from carousel.consensus.store import Store
+    from carousel.coordinator import node
     from carousel.errors import Unavailable
-    from carousel.net import link
+    from carousel.net import link, worker_route
 
     beat = Store.beat
 
@@ -43,7 +44,7 @@ def no_fencing():
 
     ReplicatedTerm._store_link, Store.beat = store_link, slow_beat
     ReplicatedTerm._watch_rivals = lambda _: asyncio.Event().wait()
-    link.SUSPECT_TICKS = float("inf")
+    link.SUSPECT_TICKS = worker_route.MISSED_BEATS = node.FOLLOWER_PATIENCE_S = float("inf")
 
 
 def no_gate():

@@ -50,7 +50,6 @@ class Presence:
     silent: bool = False  # it keeps its connection, and does not answer the leader
     unheard_since: float = math.inf  # with no connection, or silent
     complaints: frozenset[str] = frozenset()  # its own, of storage nodes
-    misses: frozenset[str] = frozenset()  # the coordinators that it cannot reach
     disk_hangs: bool = False  # by its own word
     complaining_since: float = math.inf
     cut_off: bool = False  # it complains of most of them, or of its own disk
@@ -91,6 +90,7 @@ class Presences:
         self.due_at = dict.fromkeys(Kind, math.inf)
         self._excused: Collection[str] = ()
         self._complainers: dict[Presence, None] = {}
+        self._misses: dict[Peer, frozenset[str]] = {}
 
     def expect(self, kind: Kind, name: str, now: float, absent_s: float = 0) -> Presence:
         """A peer that has yet to say hello. Earlier leaders missed it for `absent_s`."""
@@ -187,7 +187,14 @@ class Presences:
             self.reconsider(caller.kind)
 
     def miss(self, peer: Peer, coordinators: Collection[str]) -> None:
-        self.at[peer].misses = frozenset(coordinators)
+        """Note which coordinators the peer cannot reach."""
+        self._misses.pop(peer, None)
+        if coordinators:
+            self._misses[peer] = frozenset(coordinators)
+
+    def missing(self, coordinator: str) -> list[Presence]:
+        """Return the peers that cannot reach the coordinator."""
+        return [self.at[peer] for peer, names in self._misses.items() if coordinator in names]
 
     def reconsider(self, kind: Kind) -> None:
         self.due_at[kind] = -math.inf

@@ -80,7 +80,7 @@ def alarms(context: Context, workers: Iterable[Presence]) -> Iterator[Alarm]:
 
 
 def of_follower(context: Context, name: str) -> Iterator[Alarm]:
-    if callers := [each for each in context.presences.at.values() if name in each.misses]:
+    if callers := context.presences.missing(name):
         yield unreached(name, _named(callers))
 
 

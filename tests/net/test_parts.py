@@ -10,14 +10,17 @@ from carousel.protocol.storage import Copy, StorageHello
 from carousel.protocol.worker import Assign, Input, OutputFile, Report, Verdicts
 from carousel.storage.client import Stored
 from carousel.worker.job import Output
-from tests.net.test_relay import follower, relayed, site, workers
+from tests.support.links import cut_off, relay, relaying_leader, workers
 from tests.support.payloads import attempt
-from tests.support.sites import fake_leader, running, until
+from tests.support.sites import fake_leader, make_site, running, until
 from tests.worker.test_node import Puppet, assign, make_worker, told
 
-__all__ = ["site"]
-
 FILES = [OutputFile(f"{n:05}" * 100, 1, bytes(32)) for n in range(2_000)]  # a megabyte of names
+
+
+@pytest.fixture
+def trio(tmp_path):
+    return make_site(tmp_path / "trio", coordinators=3)
 
 
 class Prolific(Puppet):
@@ -47,13 +50,14 @@ async def test_a_worker_hands_in_all_that_it_kept_through_an_outage(site):
     assert offered == list(numbers)
 
 
-async def test_a_relay_carries_as_much_as_its_workers_own_links_would(site, monkeypatch):
+async def test_a_relay_carries_as_much_as_its_workers_own_links_would(trio, tmp_path, monkeypatch):
     monkeypatch.setattr(wire, "MAX_FRAME_BYTES", 3 * 2**20)
     monkeypatch.setattr(wire, "MAX_QUEUED_BYTES", 2 * 2**20)
     monkeypatch.setattr("carousel.net.relay.GATHER_S", 0.5)
-    large = [2**41] * 100_000
-    async with fake_leader(site) as leader, workers(site, 6) as team, follower(site):
-        await until(lambda: len(leader.peers) == 6 and len(relayed(leader)) == 6)
+    monkeypatch.setattr("carousel.net.relay.FEW_WORKERS", 0)
+    large, far = [2**41] * 100_000, cut_off(trio, tmp_path / "far", "c1")
+    async with relaying_leader(trio) as leader, workers(far, 6) as team, relay(trio):
+        await until(lambda: len(leader.peers) == 6)
         await until(lambda: all(worker.link.connected for worker in team))
         peers = set(leader.peers)
         leader.broadcast(Verdicts(large))
@@ -65,17 +69,17 @@ async def test_a_relay_carries_as_much_as_its_workers_own_links_would(site, monk
 
 @pytest.mark.parametrize("by_relay", [False, True], ids=["direct", "relayed"])
 async def test_a_worker_may_be_given_more_names_at_once_than_its_link_may_lag(
-    site, monkeypatch, by_relay
+    trio, tmp_path, monkeypatch, by_relay
 ):
     monkeypatch.setattr(wire, "MAX_QUEUED_BYTES", 2**20)
     wide = Assign([attempt(1, *[Input(0, 0, "s1", 1, path="x" * 4_096)] * 100)])
+    view = cut_off(trio, tmp_path / "far", "c1" if by_relay else "c2")
     async with (
-        fake_leader(site) as leader,
-        workers(site, 6 if by_relay else 1) as team,
-        follower(site),
+        relaying_leader(trio) as leader,
+        workers(view, 6 if by_relay else 1) as team,
+        relay(trio),
     ):
         await until(lambda: len(leader.peers) == len(team))
-        await until(lambda: not by_relay or len(relayed(leader)) == len(team))
         await until(lambda: all(worker.link.connected for worker in team))
         peers = set(leader.peers)
         for _ in range(10):
