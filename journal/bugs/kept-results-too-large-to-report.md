@@ -8,7 +8,7 @@ A model tester found it on real processes. 64 results with 1 MB of names each we
 Of the siblings, an `Assign` is cut by its inputs, and a relay's messages by their bytes. A relay's link may have as
 much waiting as its workers' own links together.
 
-**Test.** `tests/net/test_large.py`, all three tests. It fails on e457525. The tester's script now holds, with its
+**Test.** `tests/net/test_parts.py`, all three tests. It fails on e457525. The tester's script now holds, with its
 trigger and without.
 
 **Cost.** A backlog takes a round trip for each 4 MiB. The leader encodes each relayed message on its own.

@@ -7,7 +7,7 @@
 **Fix.** A worker's tasks no longer count as lag, on its own link or a relay's: its slots limit them. Settings of over 6 MiB, with which Linux starts no program, are not sent.
 Their attempts fail as `bad command`, and say what to amend.
 
-**Test.** `tests/net/test_large.py`, `test_a_worker_may_be_given_more_names_at_once_than_its_link_may_lag`, on real links, and `tests/worker/test_stored_settings.py`. Both fail without the fix.
+**Test.** `tests/net/test_parts.py`, `test_a_worker_may_be_given_more_names_at_once_than_its_link_may_lag`, on real links, and `tests/worker/test_stored_settings.py`. Both fail without the fix.
 They replace two tests that were expected to fail, which weighed the messages before the places where the fixes went.
 
 **Rerun.** e457525 stored a campaign with 70 MB of `env`. After the upgrade its attempts failed with that message, and a campaign beside it finished.

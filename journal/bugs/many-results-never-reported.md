@@ -6,7 +6,7 @@ A model tester found it on real processes. It took no other work either.
 
 **Fix.** The same.
 
-**Test.** `tests/net/test_large.py`, `test_a_worker_hands_in_all_that_it_kept_through_an_outage`. It fails on e457525.
+**Test.** `tests/net/test_parts.py`, `test_a_worker_hands_in_all_that_it_kept_through_an_outage`. It fails on e457525.
 The tester's script now holds, with its trigger and without.
 
 **Cost.** The same.

@@ -7,7 +7,7 @@ apart, and exited with 4.
 
 **Fix.** A failure after a leader has had the request for 5 s begins a new outage.
 
-**Test.** `tests/net/test_patience.py`. It fails on e457525. The tester's script now holds, with its trigger and
+**Test.** `tests/client/test_transport_patience.py`. It fails on e457525. The tester's script now holds, with its trigger and
 without.
 
 **Cost.** A call that always fails slowly is tried for longer.
