@@ -29,9 +29,12 @@ from carousel.protocol.storage import OutOfReach
 log = logging.getLogger(__name__)
 
 MISSED_BEATS = 2  # and the link is in doubt
-NEXT_DIAL_S = 0.3  # after which one more coordinator is tried, beside the spread
-RETRY = Backoff(0.05, 1)  # beside the spread
-TURNED_AWAY = Backoff(0.05, 8)  # in its place, for a coordinator that is up and has no room
+# After so long with no leader at one coordinator, the next is called too. A new worker is in no
+# hurry, and may be one of thousands.
+NEXT_CALL_S, FIRST_NEXT_CALL_S = 0.3, 1.5
+RETRY = Backoff(0.05, 1)
+OVERLOADED = Backoff(1, 8)  # in its place, after a call that may have failed for the crowd
+FEW_WORKERS = 1_000  # overload no coordinator
 WATCHERS = 256  # about so many workers probe the other coordinators, for the alarms
 
 
@@ -95,11 +98,10 @@ class WorkerRoute:
         """Call the coordinators that are not being called, one after another."""
         urls = [url for url in self._search.urls if url not in self._callers]
         urls.sort(key=lambda url: (url == last, random.random()))
-        spread = spread_s(self._workers)
-        for turn, url in enumerate(urls):
-            wait_s = random.uniform(0, spread) + turn * (NEXT_DIAL_S + spread)
-            wait_s += RETRY.first_s * (url == last)
-            self._callers[url] = self._track(asyncio.create_task(self._call(url, wait_s)))
+        turn = None
+        for url in urls:
+            before, turn = turn, asyncio.Event()
+            self._callers[url] = self._track(asyncio.create_task(self._call(url, before, turn)))
 
     def _settle(self, line: _Line) -> None:
         """Hang up everywhere else."""
@@ -116,8 +118,14 @@ class WorkerRoute:
         self._owner.end()
         self._watch_others(None)
 
-    async def _call(self, url: str, wait_s: float) -> None:
-        await asyncio.sleep(wait_s)
+    async def _call(self, url: str, before: asyncio.Event | None, after: asyncio.Event) -> None:
+        """Wait for `before`, and set `after` once it is the next coordinator's turn."""
+        spread = spread_s(self._workers)
+        await (
+            before.wait() if before else asyncio.sleep(random.uniform(0, spread + RETRY.first_s))
+        )
+        next_s = NEXT_CALL_S if self._owner.epoch() else FIRST_NEXT_CALL_S
+        asyncio.get_running_loop().call_later(next_s + spread, after.set)
         pause_s = 0.0
         while self._callers.get(url) is asyncio.current_task():
             backoff = RETRY
@@ -125,10 +133,12 @@ class WorkerRoute:
                 socket, welcome = await dialling.dial(self._site, self._session, url, 0)
             except (*http.UNREACHABLE, CarouselError) as error:
                 self._search.note(url, await self._explain(url, error))
-                backoff = TURNED_AWAY if _is_turned_away(error) else RETRY
+                few = self._owner.epoch() and self._workers < FEW_WORKERS
+                backoff = OVERLOADED if _may_be_overload(error) and not few else RETRY
             else:
                 self._search.note(url, None)
                 await self._carry(url, socket, welcome)
+            after.set()
             pause_s = backoff.following(pause_s)
             await asyncio.sleep(jittered(pause_s + spread_s(self._workers)))
 
@@ -224,6 +234,7 @@ async def _close(socket: dialling.Socket, parts: list["asyncio.Task[None]"]) -> 
         await dialling.hang_up(socket)
 
 
-def _is_turned_away(error: Exception) -> bool:
-    reset = isinstance(error, OSError) and error.errno == errno.ECONNRESET
-    return reset or isinstance(error, aiohttp.ServerDisconnectedError)
+def _may_be_overload(error: Exception) -> bool:
+    """Whether the call timed out or was cut short. One that nobody listens to costs nothing."""
+    refused = isinstance(error, OSError) and error.errno == errno.ECONNREFUSED
+    return not refused and not isinstance(error, CarouselError | aiohttp.ClientResponseError)
