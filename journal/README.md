@@ -65,6 +65,8 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [large-transfers](large-transfers.md) | a thread for each large transfer. **Replaced**, in its decrypting processes, by [real-bytes](real-bytes.md) |
 | [tiny-outputs](tiny-outputs.md) | batches and rows for tiny files |
 | [custody](custody.md) | keeping two copies of 60 million outputs |
+| [failure-domains](failure-domains.md) | an output's copies in two racks, and what a commit needs while one is out |
+| [lost-on-evidence](lost-on-evidence.md) | when an output may be called lost |
 | [delivery](delivery.md) | delivering outputs to a folder or an object store |
 
 ## Tape

@@ -52,13 +52,10 @@ Names that begin with `r` and a number were known from earlier entries.
 | [retest-gets-no-room](retest-gets-no-room.md) | A refused file outlives an outage if its pin leaves no room for a test |
 | [roll-back-without-listing](roll-back-without-listing.md) | A late replacement overwrote a roll-back if the key could not list uploads |
 | [roster-there-and-back](roster-there-and-back.md) | With the first `cluster.toml` put back, two old logs outvoted the current one |
-| [rotted-copy-counts-as-good](rotted-copy-counts-as-good.md) | A copy of an output that has rotted counts as good until something reads it |
 | [sick-hold-half](sick-hold-half.md) | Sick campaigns that held half of a small buffer stopped a healthy one that shared nothing with them |
 | [sizes-that-remain](sizes-that-remain.md) | A cluster's life, a storage node's hello and an upload's cells have limits |
 | [slow-node-is-noticed-late](slow-node-is-noticed-late.md) | A node that is only slow is noticed late, and a `submit` waits for that |
 | [sound-tasks-flake](sound-tasks-flake.md) | Identical sound tasks committed or failed by chance |
-| [spares-called-lost](spares-called-lost.md) | After a restore, `wait` gave up on outputs that had two good copies |
-| [step-keeps-old-input-sizes](step-keeps-old-input-sizes.md) | After a redo, a step's `input_bytes` keeps the old inputs' sizes |
 | [storage-node-runs-twice](storage-node-runs-twice.md) | A storage node that ran twice swapped its link with its twin, and the buffer passed its cap |
 | [twin-keeps-restarted-node-out](twin-keeps-restarted-node-out.md) | A refused twin kept the real node out after its restart |
 | [two-mounts-pass-for-one](two-mounts-pass-for-one.md) | Two file systems of one kind passed for one |
@@ -296,6 +293,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [overdue-order-removes-rolled-back-file](overdue-order-removes-rolled-back-file.md) | An overdue order could remove a file that a later redo had delivered |
 | [overwrite-removes-valid-file](overwrite-removes-valid-file.md) | `--fetch --overwrite` under a redo's name removed a file that a later redo had made again |
 | [owner-replaces-operators-hook](owner-replaces-operators-hook.md) | An owner could replace, remove or run an operator's hook |
+| [page-figures](page-figures.md) | Nine figures on the live page were wrong. Samples now carry their counts and gaps, and the tape service its tally |
 | [page-link-holds-own-token](page-link-holds-own-token.md) | `carousel page` printed a person's own token as one that can only read |
 | [parquet-trailing-space](parquet-trailing-space.md) | One space at the end of a Parquet cell split a task, or a dataset, in two |
 | [passing-read-error-deletes-last-copy](passing-read-error-deletes-last-copy.md) | A read error that passed made storage nodes delete whole outputs, even their last copies |
@@ -420,6 +418,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [retried-task-leaves-step-done](retried-task-leaves-step-done.md) | A step passed for complete while a retried task of its parent waited for room |
 | [reused-pid-hides-outside-signal](reused-pid-hides-outside-signal.md) | A stranger's TERM passed for the command's own, if its sender had the id of an ended process |
 | [revoked-token-finishes-request](revoked-token-finishes-request.md) | A request whose body came after its token was revoked was carried out |
+| [rotted-copy-counts-as-good](rotted-copy-counts-as-good.md) | A rotted copy counts as good until something reads it. No fix is possible, so it is a stated assumption |
 | [rotten-ledger-is-believed](rotten-ledger-is-believed.md) | A rotten segment of the ledger made the manifest name files that were never made |
 | [rotten-ledger-kills-leader](rotten-ledger-kills-leader.md) | A damaged block of the ledger ended the leader at a delivery |
 | [rotten-skipped-list-is-served](rotten-skipped-list-is-served.md) | A rotten list of skipped inputs was served unchecked |
@@ -456,10 +455,12 @@ Names that begin with `r` and a number were known from earlier entries.
 | [sought-outputs-take-room](sought-outputs-take-room.md) | Outputs that were only looked for took room, and broke up a step's groups |
 | [sound-idioms-now-fail](sound-idioms-now-fail.md) | Loops that end on a false test failed, though no program in them had |
 | [sound-scripts-fail](sound-scripts-fail.md) | More sound scripts failed in a pipeline |
+| [spares-called-lost](spares-called-lost.md) | Outputs with good spares were called lost. Now only a recorded search says that |
 | [stale-word-of-no-room](stale-word-of-no-room.md) | An upload that had found room could lose its slot, and a campaign its one trial |
 | [stall-passes-for-a-slow-disk](stall-passes-for-a-slow-disk.md) | A leader that stood still for 2 s during a trial of its disk gave up the lead |
 | [starved-leader-holds-on](starved-leader-holds-on.md) | A starved leader that had been replaced kept its nodes for up to 44 s |
 | [step-gets-log-for-shared-file](step-gets-log-for-shared-file.md) | A step's tasks read an empty log in place of their calibration |
+| [step-keeps-old-input-sizes](step-keeps-old-input-sizes.md) | After a redo, a step's `input_bytes` kept the old sizes. The new ones are recorded |
 | [step-mixes-datasets](step-mixes-datasets.md) | A step mixed datasets that files had been given after they were first listed |
 | [step-never-delivers-to-rclone](step-never-delivers-to-rclone.md) | No step could deliver with the default path to a store that ignores conditions |
 | [step-never-runs-after-outage](step-never-runs-after-outage.md) | A large step never ran again after its storage nodes had been away |

@@ -1,6 +1,6 @@
 # A copy of an output that has rotted counts as good until something reads it
 
-**Open.**
+**Now a [stated assumption](../../docs/promises.md#what-they-assume).**
 
 Known from the design.
 
@@ -12,4 +12,5 @@ pass, since the test writes to the file, and would find no real rot. So it was n
 
 What can be done is: the scrub bounds the time, and each delivery, fetch and repair checks the bytes that it uses.
 
-**Test.** `tests/core/outputs/test_doubts.py`, expected to fail.
+**Test.** `a_copy_that_has_just_rotted_counts_as_degraded` was expected to fail, and no sound system could pass it. Its successor in
+`tests/core/outputs/test_doubts.py` checks that the first read finds the rot, and that the copy is made again.

@@ -24,6 +24,5 @@ under way, as was possible before any of this. So a node that joins while output
 
 **Cost.** After a true loss, `wait` ends one listing of the nodes later.
 
-**Open.** `outputs_lost` and the manifest count them meanwhile, so the script still objects. To count them as degraded instead would
-turn each true loss back into "not lost" at every failover and every further loss, since a need does not say whether it has been
-searched for. That errs on the unsafe side, so it was not built.
+**Replaced** by [lost-on-evidence](../lost-on-evidence.md). `outputs_lost` and the manifest still counted such outputs during the search, and its
+time-outs were guesses. The verdict is now a record, made only once every node has been searched.

@@ -100,6 +100,14 @@ def a_single_copy(rows):
     final(rows)["rows"][0]["nodes"].pop()
 
 
+def an_output_called_lost(rows):
+    of(rows, "status")[0]["lost"] = 1
+
+
+def both_copies_in_one_rack(rows):
+    of(rows, "status")[-1]["racks"] = {"s1": "a", "s2": "a", "s3": "b"}
+
+
 def a_stale_answer(rows):
     statuses = of(rows, "status")
     statuses[-1]["campaigns"]["single0"][1] -= 1
@@ -421,6 +429,7 @@ DOCTORED = {
     "one_winner": [a_second_winner, a_lost_commit, a_commit_that_blinks],
     "right_outputs": [an_output_of_other_inputs, a_failed_winner],
     "readable": [an_unreadable_output, a_single_copy],
+    "outlives_a_rack": [an_output_called_lost, both_copies_in_one_rack],
     "never_backwards": [a_stale_answer, a_forgotten_campaign],
     "decisions_hold": [a_commit_after_a_cancel],
     "cap": [a_byte_over_the_cap],

@@ -4,7 +4,12 @@ import asyncio
 import itertools
 from unittest.mock import AsyncMock, Mock
 
-from carousel.coordinator.watch import Watch
+import pytest
+
+from carousel.coordinator.watch import Watch, _unspread_witnesses
+from carousel.protocol.status import CoordinatorStatus
+from tests.support import views
+from tests.support.leaders import playing
 
 
 async def test_those_who_ask_together_share_an_answer_and_nobody_gets_an_older_one():
@@ -15,3 +20,35 @@ async def test_those_who_ask_together_share_an_answer_and_nobody_gets_an_older_o
     assert await asyncio.gather(*(watch.status(leader) for _ in range(50))) == [0] * 50
     assert await watch.status(leader) == 1
     assert await asyncio.gather(watch.status(leader), watch.status(Mock())) == [2, 3]
+
+
+async def test_the_last_leader_is_not_shown_as_well_until_it_has_been_heard(tmp_path, monkeypatch):
+    async def last_polled_before_the_failover(watch):
+        watch._others = {"c9": CoordinatorStatus(name="c9", role="leader", sequence=1)}
+        await asyncio.Future()
+
+    monkeypatch.setattr(Watch, "poll_others", last_polled_before_the_failover)
+    async with playing(tmp_path) as (rig, client), rig.coordinator():
+        status = await client.status()
+    assert [row.role for row in status.coordinators] == [
+        "leader",
+        "unreachable",
+    ] and status.settling
+
+
+@pytest.mark.parametrize(
+    ("racks", "witnesses", "better"),
+    [
+        ("aaabbc", "012", "0, 1, 3, 4, 5"),
+        ("aaabbc", "035", ""),
+        ("aaa", "012", ""),
+        ("aab", "012", ""),
+    ],
+)
+def test_witnesses_in_one_rack_raise_an_alarm_if_others_would_do_better(racks, witnesses, better):
+    status = views.status()
+    del status.storage[len(racks) :]
+    for number, (node, rack) in enumerate(zip(status.storage, racks, strict=True)):
+        node.name, node.rack = str(number), rack
+    alarms = _unspread_witnesses(status, list(witnesses))
+    assert [alarm.message.split(": ")[-1] for alarm in alarms] == [better] * bool(better)

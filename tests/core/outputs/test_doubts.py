@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from carousel import streams
-from carousel.errors import CarouselError
+from carousel.errors import CarouselError, Corrupt
 from carousel.protocol.commands import ChangeNode
 from carousel.storage import outputs
 from carousel.storage.output_index import PAGE_BYTES, Layout, OutputIndex
@@ -193,11 +193,13 @@ async def test_a_database_that_is_damaged_twice_is_set_aside_twice(cluster):
     assert kept == [b"1" * 5_000, b"2" * 5_000]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="rot is known only once something reads the copy"
-)
-async def test_a_copy_that_has_just_rotted_counts_as_degraded(cluster):
+async def test_the_first_read_of_a_rotted_copy_has_it_made_again(cluster):
     await cluster.commit([0])
     await cluster.settled()
     spoil_output(cluster.site, "s1", cluster.key(0).attempt)
-    assert cluster.outputs.degraded(0) == 1
+    with pytest.raises(Corrupt):
+        [chunk async for chunk in cluster.operator.read_output(cluster.key(0), "s1")]
+    await until(
+        lambda: cluster.on_disk("s3") or cluster.on_disk("s4") or cluster.outputs.degraded(0)
+    )
+    await cluster.healthy([0])

@@ -148,3 +148,14 @@ def test_why_tells_when_the_drives_deliver_far_less_than_they_could(could_be_fas
         assert why.limit == "drives"
         told.append("waiting for the storage nodes or the leader" in why.message)
     assert any(told) == told[-1] == (could_be_faster > 1)
+
+
+def test_no_forecast_comes_before_the_retry_that_a_task_waits_for():
+    site = Site(tidy(20))
+    site.submit("all", each(range(20)), seconds=2, fails={19: 3})
+    site.until(lambda: site.status("all").failures == 3)
+    forecast_at = site.status("all").forecast_at
+    failed_at = site.now
+    site.finish()
+    finished_at = site.status("all").finished_at
+    assert finished_at > failed_at + 10 and forecast_at == pytest.approx(finished_at, abs=2)
