@@ -2,7 +2,7 @@
 
 from carousel.core.catalog.records import RestoredFromBackup
 from carousel.protocol.base import first_id
-from carousel.protocol.storage import StorageHello
+from carousel.protocol.storage import SetShare, StorageHello
 from tests.support.scheduler import Site, tidy
 
 
@@ -21,3 +21,19 @@ def restore(site: Site) -> None:
         if isinstance(hello, StorageHello):
             hello.last_share_bytes = hello.share_bytes
     site.wait(1_000)
+
+
+def last_orders(site: Site) -> dict[str, SetShare]:
+    """What each node has on its disk, from now on."""
+    orders = {}
+    for name, node in site.nodes.storage.items():
+
+        def receive(message, now, name=name, then=node.receive):
+            if isinstance(message, SetShare):
+                orders[name] = message
+            then(message, now)
+
+        node.receive = receive
+    site.fail_over()
+    site.wait(100)
+    return orders

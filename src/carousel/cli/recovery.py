@@ -106,7 +106,8 @@ def _losses(report: "Report") -> str:
     return (
         f"{held} {count}.\n"
         "Tasks that were committed since will run again, and their first outputs stay on the "
-        "storage nodes.\nThe files in the buffer are deleted, and read from tape again.\n"
+        "storage nodes.\nStaged files stay, unless the inventory has been corrected or the catalog "
+        "restored since.\n"
         "Campaigns, inventories and decisions since must be given again."
     ) + _forgotten(report)
 

@@ -74,6 +74,7 @@ class Sharing(msgspec.Struct, array_like=True, frozen=True):
     total_bytes: int = 0  # the most that all may hold: the cap, or more after it was lowered
     nodes: tuple[str, ...] = ()  # all that may hold a part
     edition: int = 0  # it rises before room that a node has had goes to another
+    files_edition: int | None = None  # rises when a file's id may come to mean other bytes
 
 
 class StorageHello(Message):

@@ -1,4 +1,7 @@
-"""The share of the cap that a node was last given. A restored catalog knows only an older one."""
+"""Keeps the share of the cap that a node was last given, and what its copies' file ids mean.
+
+A restored catalog knows neither, so it asks the nodes.
+"""
 
 import asyncio
 import contextlib
@@ -50,6 +53,9 @@ class LastShare:
                 self._saved_sharing = sharing
         except OSError as error:
             log.error("%s cannot be written: %s", self._sharing_path, error)
+            if sharing.files_edition != self._saved_sharing.files_edition:
+                with contextlib.suppress(OSError):  # or a restore would take new copies for old
+                    self._sharing_path.unlink()
         try:
             files.write_in_place(self._path, b"%20d\n" % share_bytes)
         except OSError as error:  # the node still has to serve what it has

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from carousel.core.catalog.state import Node
+from carousel.core.catalog.node import Node
 from carousel.core.outputs import repair
 from carousel.core.outputs.room import capacity_bytes
 from carousel.core.peers import domains

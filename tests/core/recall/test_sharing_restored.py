@@ -11,27 +11,10 @@ from carousel.core.catalog.records import RestoredFromBackup
 from carousel.protocol.base import first_id
 from carousel.protocol.commands import ChangeNode
 from carousel.protocol.storage import SetShare, StorageHello
-from tests.support.expected_failures import known, need
 from tests.support.node_faults import bring_back
-from tests.support.restores import roomy_site
-from tests.support.scheduler import FILE_BYTES, Site, each, tidy
+from tests.support.restores import last_orders, roomy_site
+from tests.support.scheduler import FILE_BYTES, Site
 from tests.support.tight_sites import shares
-
-
-def last_orders(site: Site) -> dict[str, SetShare]:
-    """What each node has on its disk, from now on."""
-    orders = {}
-    for name, node in site.nodes.storage.items():
-
-        def receive(message, now, name=name, then=node.receive):
-            if isinstance(message, SetShare):
-                orders[name] = message
-            then(message, now)
-
-        node.receive = receive
-    site.fail_over()
-    site.wait(100)
-    return orders
 
 
 def restore(site: Site, orders: dict[str, SetShare], epoch: int = 9) -> None:
@@ -148,15 +131,33 @@ def test_the_disk_of_a_node_that_was_declared_destroyed_does_not_bring_its_share
     assert 26 < sum(shares(site)[:3]) < 27
 
 
-@known("journal/bugs/restore-believes-rolled-back-share.md")
-def test_shares_that_every_node_in_reach_remembers_wrongly_are_not_given():
+@pytest.mark.parametrize("ending", ["returns", "destroyed"])
+def test_an_old_disk_that_agrees_with_a_node_that_was_away_lends_no_absent_nodes_share(ending):
     site = roomy_site()
-    orders = last_orders(site)
-    old = remembered_during_a_drain(site, orders, "s4")
-    away_and_drained(site, "s4")
-    need(orders["s4"].share_bytes == 10 * FILE_BYTES)
+    orders, nodes = last_orders(site), site.nodes.storage
+    for name in "s3", "s4":
+        site.command(ChangeNode(node=name, verb="drain"))
+    site.wait(100)
+    old = dict(orders)
+    nodes["s2"].kill(site.now)
+    for name in "s3", "s4":
+        site.command(ChangeNode(node=name, verb="undrain"))
+    site.wait(100)
+    assert [old[name].share_bytes for name in ("s1", "s2")] == [20 * FILE_BYTES] * 2
+    absent_bytes = orders["s3"].share_bytes + orders["s4"].share_bytes
+    away_and_drained(site, "s3", "s4")
+    for name in "s1", "s2":
+        nodes[name].kill(site.now)
+        nodes[name].restart(site.now)
     restore(site, old)
-    assert sum(shares(site)[:3]) <= 30
+    assert absent_bytes and 0 < sum(shares(site)[:2]) * FILE_BYTES <= site.cap_bytes - absent_bytes
+    for name in "s3", "s4":
+        if ending == "returns":
+            bring_back(site, nodes[name])
+        else:
+            site.command(ChangeNode(node=name, verb="destroyed"))
+    site.wait(100)
+    assert shares(site)[:2] == [20, 20]
 
 
 async def test_a_restore_that_an_earlier_release_made_leaves_the_shares_as_they_were():
@@ -177,31 +178,3 @@ async def test_a_restore_that_an_earlier_release_made_leaves_the_shares_as_they_
     site.fail_over()
     site.wait(100)
     assert shares(site)[:3] == [13.333] * 3
-
-
-@pytest.mark.parametrize(
-    "lossless",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="the lost entries may have changed a file",
-            ),
-        ),
-    ],
-)
-def test_claimed_files_outlast_a_restore(lossless):
-    site = Site(tidy(20), shares=(10, 10, 10), pools={"grid": (1, 50)})
-    site.submit("reco", each(range(20)), seconds=5_000)
-    site.wait(2_000)
-    staged = lambda: {copy for n in site.nodes.storage.values() for copy in n.staged}  # noqa: E731
-    before = staged()
-    site.catalog.apply(RestoredFromBackup(site.now, first_id(3), lossless=lossless))
-    site.engine.context.epoch = 2
-    site.fail_over()
-    site.wait(1_000)
-    assert len(before) == 20 and staged() == before
-    site.until(lambda: site.catalog.campaigns[0].ended)

@@ -105,10 +105,12 @@ class Files:
         grown._prepared, self._prepared = None, (batch, grown)
         return grown
 
-    def add(self, batch: FileBatch) -> None:
+    def add(self, batch: FileBatch, floor: int = 0) -> None:
         ready = self._prepared
         grown = ready[1] if ready and ready[0] is batch else self.prepare(batch)
         vars(self).update(vars(grown))
+        if floor:  # or the column's pages stay untouched
+            self.floor[len(self) - len(batch.size) :] = floor
         self.claims = extended(self.claims, len(self))
         self.claims_at = self.claims.data
         self.names.extend(batch.names)

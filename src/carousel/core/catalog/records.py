@@ -88,6 +88,7 @@ class Record(msgspec.Struct, array_like=True, tag=True, gc=False):
 
 class FilesAdded(Record):
     blob: str
+    floor: int = 0  # in a checkpoint: copies below this are from before a restore, of other files
 
 
 class FilesMoved(Record):
@@ -300,6 +301,8 @@ class ShareChanged(Record):
     share_bytes: int
     total_bytes: int = 0  # if the node has told it after a restore: what it was a part of
     sharing_edition: int = 0  # of that `Sharing`; or, if a known share is lowered, the new one
+    files_edition: int | None = None  # likewise of that `Sharing`
+    restarted: bool = False  # since it was given that share, so its disk may be an old one
 
 
 class SharesKnown(Record):

@@ -3,10 +3,11 @@
 import heapq
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from typing import Any, Literal, get_args
+from typing import Any, get_args
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from carousel import units
@@ -25,6 +26,7 @@ from carousel.core.catalog.campaign import (
 )
 from carousel.core.catalog.files import PART_ROWS, Files, count_into, parts_of
 from carousel.core.catalog.hooks import HookRecord, Hooks
+from carousel.core.catalog.node import Node
 from carousel.core.catalog.people import People, PeopleRecord
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.steps import Ints
@@ -41,28 +43,6 @@ MAX_DECISIONS = 200
 COMMITTED = int(TaskState.COMMITTED)
 
 Unclaimed = Sequence[int] | NDArray[np.int32]
-
-
-class Node(msgspec.Struct):
-    """A storage node, as the catalog knows it."""
-
-    id: int
-    name: str
-    incarnation: int = 0
-    url: str = ""
-    most_bytes: int = 0
-    share_bytes: int = 0  # the most that it may be holding; these sum to at most the cap
-    copy_floor: int = 0  # copies numbered below this are never used
-    standing: Literal["good", "written_off", "destroyed"] = "good"
-    draining: bool = False
-    write_off_floor: int = 0  # copies below this were counted as gone, and may be in the way
-    vouched: tuple[int, int] | None = None  # as in the latest OutputsVouched
-    absent_s: float = 0
-    deletes_written_off_at: float | None = None
-    tidied_floor: int = 0  # its outputs below this are collected, but for those that have won
-    share_known: bool = True  # not after a restore, until it has said what share it last had
-    rack: str = ""  # these two as in the latest NodeJoined
-    takes_outputs: bool = True
 
 
 class SiteFacts(msgspec.Struct):
@@ -89,6 +69,14 @@ class SiteFacts(msgspec.Struct):
     learned_total_bytes: int = 0  # meanwhile: the most that any of those was a part of
     learned_edition: int = 0  # and the latest edition told. Shares of earlier ones do not count
     sharing_edition: int = 0  # as in `Sharing`
+    learned_doubt_bytes: int = 0  # the largest of the shares that count, among restarted nodes'
+    corrected_floor: int = 0  # of the latest FilesCorrected
+    backup_files_edition: int = 0  # `files_edition` just before the latest restore
+
+    @property
+    def files_edition(self) -> int:
+        """A number that rises whenever a file's id may come to mean other bytes."""
+        return max(self.restored_floor, self.corrected_floor)
 
 
 class Catalog:
@@ -231,7 +219,11 @@ class Catalog:
         batch = self._attached.pop(record.blob)
         if not isinstance(batch, FileBatch):
             raise TypeError(f"blob {record.blob} is not an inventory")
-        (self.files.add if isinstance(record, r.FilesAdded) else self.files.move)(batch)
+        if isinstance(record, r.FilesAdded):
+            record = replace(record, floor=max(record.floor, self.site.restored_floor))
+            self.files.add(batch, record.floor)
+        else:
+            self.files.move(batch)
         self.site.inventory.append(record)
 
     def _files_corrected(self, record: r.FilesCorrected) -> None:
@@ -239,6 +231,7 @@ class Catalog:
         if not isinstance(batch, FileBatch):
             raise TypeError(f"blob {record.blob} is not an inventory")
         self.files.correct(batch, record.floor)
+        self.site.corrected_floor = record.floor
         resized = self.files.size != before
         for campaign in self.campaigns:
             chosen = resized[campaign.tasks.inputs]
@@ -563,6 +556,7 @@ class Catalog:
             floor = self.site.restored_floor  # it may have joined in the part that a backup lacks
             self.site.nodes.append(Node(len(self.site.nodes), record.name, copy_floor=floor))
             self.site.nodes[-1].share_known = self.site.learned_bytes is None
+            self.site.nodes[-1].backup_copy_floor = self.site.backup_files_edition
         node = self.site.nodes[self.node_ids[record.name]]
         node.incarnation, node.url = record.incarnation, record.url
         node.most_bytes, node.standing = record.most_bytes, "good"
@@ -575,9 +569,13 @@ class Catalog:
             site.sharing_edition = max(site.sharing_edition, edition)
         else:
             if edition > site.learned_edition:
-                site.learned_bytes, site.learned_edition = 0, edition
-            site.learned_bytes += record.share_bytes * (edition == site.learned_edition)
+                site.learned_bytes, site.learned_doubt_bytes, site.learned_edition = 0, 0, edition
+            counted_bytes = record.share_bytes * (edition == site.learned_edition)
+            site.learned_bytes += counted_bytes
+            if record.restarted:
+                site.learned_doubt_bytes = max(site.learned_doubt_bytes, counted_bytes)
             site.learned_total_bytes = max(site.learned_total_bytes, record.total_bytes)
+            node.keep_copies(record.files_edition, site.backup_files_edition)
         node.share_bytes, node.share_known = record.share_bytes, True
 
     def _shares_known(self, _: r.SharesKnown) -> None:
@@ -723,14 +721,16 @@ class Catalog:
         self.site.nodes[record.node].vouched = record.incarnation, record.restored_floor
 
     def _restored(self, record: r.RestoredFromBackup) -> None:
-        self.site.restored_floor = record.floor
+        self.site.backup_files_edition = self.site.files_edition
+        self.site.restored_floor, self.site.learned_doubt_bytes = record.floor, 0
         self.site.learned_bytes = None if record.keeps_shares else 0
         self.site.learned_edition, self.site.sharing_edition = 0, record.floor
         self.site.people.restored()
         for campaign in self.campaigns:
             campaign.facts.floor = record.floor
         for node in self.site.nodes:
-            if not record.lossless:  # the file ids of its copies may now mean other files
+            node.backup_copy_floor = node.copy_floor
+            if not record.lossless:  # until it shows that its copies' file ids mean the same files
                 node.copy_floor = record.floor
             node.share_known = record.keeps_shares  # also if it was destroyed then
         for number in record.redone:

@@ -10,7 +10,8 @@ from numpy.typing import NDArray
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import NO_NODE, Campaign
-from carousel.core.catalog.state import COMMITTED, Catalog, Node
+from carousel.core.catalog.node import Node
+from carousel.core.catalog.state import COMMITTED, Catalog
 from carousel.core.context import Context
 from carousel.protocol.storage import OutputKey
 

@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterable, Sequence
 from typing import Literal
 from urllib.parse import urlsplit
 
-from carousel.core.catalog.state import Node
+from carousel.core.catalog.node import Node
 from carousel.core.peers.node import LiveNode
 from carousel.protocol.storage import OUTPUT_COPIES
 

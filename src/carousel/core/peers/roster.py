@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Iterable
 
 from carousel.core.catalog import records as r
-from carousel.core.catalog.state import Node
+from carousel.core.catalog.node import Node
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers import domains, shares
@@ -92,8 +92,9 @@ class Roster:
         self._enrol(sharing.nodes)
         held_bytes = sum([copy.size for copy in hello.staged + hello.arriving])
         share_bytes = max(hello.last_share_bytes or 0, held_bytes)
-        total_bytes, edition = sharing.total_bytes, sharing.edition
-        context.record(r.ShareChanged(context.now, facts.id, share_bytes, total_bytes, edition))
+        told = sharing.total_bytes, sharing.edition, sharing.files_edition
+        restarted = not hello.share_bytes
+        context.record(r.ShareChanged(context.now, facts.id, share_bytes, *told, restarted))
 
     def _enrol(self, names: Iterable[str]) -> None:
         """Nodes that a backup lacks count as written off, so that they are waited for, shown and

@@ -43,19 +43,21 @@ def sharing(settings: Settings, catalog: Catalog) -> Sharing:
     held_bytes = sum([node.share_bytes for node in site.nodes if node.share_known])
     names = sorted(settings.storage_nodes.keys() | catalog.node_ids.keys())
     total_bytes = max(settings.cap_bytes, site.learned_total_bytes, held_bytes)
-    return Sharing(total_bytes, tuple(names), site.sharing_edition)
+    return Sharing(total_bytes, tuple(names), site.sharing_edition, site.files_edition)
 
 
 def unheard_bytes(settings: Settings, catalog: Catalog) -> int:
     """After a restore: the most that the nodes which have yet to tell their shares may hold.
-    One node's word is not enough, since its disk may be an old one.
+
+    One node's word is not enough. Of those that have restarted, any one may be on an old disk that
+    agrees with nodes which were away for the last change. So their largest share does not count.
     """
     site = catalog.site
     if site.learned_bytes is None:
         return 0
     told = sum([node.share_known and node.standing != "destroyed" for node in site.nodes])
     total_bytes = max(settings.cap_bytes, site.learned_total_bytes)
-    return max(total_bytes - site.learned_bytes * (told > 1), 0)
+    return max(total_bytes - (site.learned_bytes - site.learned_doubt_bytes) * (told > 1), 0)
 
 
 def outage(settings: Settings, catalog: Catalog, nodes: list[LiveNode]) -> Outage | None:

@@ -1,0 +1,122 @@
+"""A restore keeps the staged files whose ids still mean the same bytes, and no others."""
+
+import random
+
+import pytest
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog import snapshot
+from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.protocol.base import first_id
+from carousel.protocol.storage import StorageHello
+from tests.support.restores import last_orders
+from tests.support.scheduler import Site, each, inventory, task_table, tidy
+
+
+class Backups(Site):
+    """A site that goes back to real snapshots, and whose nodes remember their last shares."""
+
+    def __init__(self, table, **options):
+        super().__init__(table, **options)
+        self.blobs = {"inventory": FileBatch(table)}
+        self.orders = last_orders(self)
+
+    def submit(self, name, tasks, **spec):
+        self.blobs[name] = TaskBatch(task_table(tasks))
+        return super().submit(name, tasks, **spec)
+
+    def back_up(self):
+        return snapshot.take(self.catalog, whole=True)
+
+    def restore(self, backup, lossless=False):
+        self.catalog = snapshot.restore(backup[0], backup[1].items(), self.blobs.__getitem__)
+        floor = first_id(self.engine.context.epoch + 1)
+        self.catalog.apply(r.RestoredFromBackup(self.now, floor, lossless=lossless))
+        self.fail_over()
+        for _, hello in self.nodes.wire.sent:
+            if isinstance(hello, StorageHello):
+                order = self.orders[hello.name]
+                hello.last_share_bytes, hello.last_sharing = order.share_bytes, order.sharing
+
+    def staged(self):
+        return {
+            n: row.file for node in self.nodes.storage.values() for n, row in node.staged.items()
+        }
+
+
+def staging(files=20):
+    """Returns a site that has staged 20 claimed files, and its backup from before it read any."""
+    site = Backups(tidy(files), shares=(10, 10, 10), pools={"grid": (1, 50)})
+    site.submit("reco", each(range(20)), seconds=50_000)
+    backup = site.back_up()
+    site.wait(2_000)
+    assert len(site.staged()) == 20
+    return site, backup
+
+
+@pytest.mark.parametrize("lossless", [True, False])
+def test_claimed_files_outlast_a_restore(lossless):
+    site, backup = staging()
+    before = site.staged()
+    site.restore(site.back_up() if lossless else backup, lossless)
+    site.wait(1_000)
+    assert site.staged() == before
+    site.restore(site.back_up())  # of the restored catalog
+    site.finish()
+    assert max(site.reads.values()) == 1
+
+
+@pytest.mark.parametrize("since", ["a restore", "a correction", "nothing that the nodes remember"])
+def test_they_are_read_again_if_their_ids_may_have_meant_other_bytes(since):
+    site, backup = staging()
+    if since == "a restore":
+        site.restore(backup)
+    elif since == "a correction":
+        site.catalog.site.corrected_floor = site.engine.context.next_id
+        site.fail_over()
+    site.wait(1_000)
+    before = site.staged()
+    site.restore(backup)
+    for _, hello in site.nodes.wire.sent:
+        if isinstance(hello, StorageHello) and since.startswith("nothing"):
+            hello.last_sharing = type(hello.last_sharing)()
+    site.wait(2_000)
+    assert len(before) == len(site.staged()) == 20 and not before.keys() & site.staged().keys()
+
+
+@pytest.mark.parametrize("checkpoint", [False, True])
+def test_an_id_that_is_given_anew_does_not_take_the_copy_of_the_forgotten_file(checkpoint):
+    site, _ = staging()
+    before = site.staged()
+    site.blobs |= {
+        "inventory": FileBatch(tidy(20).slice(0, 10)),
+        "again": FileBatch(tidy(20).slice(10)),
+    }
+    early = Backups(tidy(20).slice(0, 10), shares=(10, 10, 10)).back_up()
+    site.restore(early)
+    site.engine.add_files(site.now, 0, ("again", site.blobs["again"]))
+    if checkpoint:
+        facts, pages = site.back_up()
+        assert snapshot.restore(facts, pages.items(), site.blobs.__getitem__).files.floor[10:].all()
+    site.offer("other", each(range(20)), seconds=50_000)
+    site.wait(2_000)
+    kept = sorted(file for copy, file in site.staged().items() if copy in before)
+    assert len(site.staged()) == 20 and all(file < 10 for file in kept)
+    assert site.catalog.files.floor[10:].all() and not site.catalog.files.floor[:10].any()
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_kept_files_from_far_along_the_sweep_never_trap_the_buffer(seed):
+    draw = random.Random(seed)
+    site = Backups(inventory([draw.randrange(6) for _ in range(90)]), shares=(7, 7, 7))
+    files = draw.sample(range(90), 90)
+    site.submit("joined", [files[at : at + 3] for at in range(0, 90, 3)], seconds=200)
+    site.submit("single", each(draw.sample(range(90), 40)), seconds=100)
+    site.wait(draw.randrange(300))
+    backup = site.back_up()
+    site.wait(draw.randrange(300, 1_500))
+    site.restore(backup)
+    site.until(
+        lambda: site.used_bytes > site.cap_bytes or all(c.ended for c in site.catalog.campaigns)
+    )
+    assert site.used_bytes <= site.cap_bytes
