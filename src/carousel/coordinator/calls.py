@@ -18,6 +18,7 @@ from carousel.protocol import commands as c
 from carousel.protocol.people import CALL_HEADER
 
 _CALL = re.compile(r"([\w-]{16,64})\.([1-9]\d{0,8})", re.ASCII)
+_ON_SOME_TASKS = ("retry", "abandon", "defer")
 LATE_S = 1  # from the opening of a connection to the end of its request
 
 
@@ -36,6 +37,8 @@ async def begin(
         token = tokens.get(security.digest(http.token_of(request)))
         if token and token.revoked_at is not None:
             raise Forbidden(f"the token of {token.name} has been revoked")
+        if _is_plain(request):  # it has no other way to take a request back
+            Caller(request).require_present()
         check()
 
     if (header := request.headers.get(CALL_HEADER)) is not None:
@@ -79,11 +82,27 @@ def _refuse_if_overtaken(
     recent = takewhile(lambda x: now - age_s < x.at <= now, decisions)
     later = [x for x in recent if not x.continued]
     repeated = any(x.what == signature.what for x in later) and later[0].what != signature.what
-    if later and (age_s > LATE_S or repeated):
+    if age_s <= LATE_S and not repeated:  # it may only be one of several that run side by side
+        later = [x for x in later if _may_undo(signature.what, x.what)]
+    if later:
         raise Unavailable(
             f"this request took {age_s:.1f} s to arrive, and `{later[0].what}` has overtaken it. "
             "It has changed nothing: send it again if it is still wanted"
         )
+
+
+def _may_undo(what: str, other: str) -> bool:
+    """Says whether the order of two changes can matter, by their words, as in `pause reco`."""
+    (verb, subject), (other_verb, other_subject) = _gist(what), _gist(other)
+    if what == other or (verb == other_verb and verb in _ON_SOME_TASKS):
+        return False
+    return subject == other_subject
+
+
+def _gist(what: str) -> tuple[str, str]:
+    """Returns a change's verb, and the name of what it changes."""
+    words = [*takewhile(lambda word: "=" not in word, what.split())]
+    return words[0], words[0] if words[0] == "inventory" else words[-1]
 
 
 async def answer_repeat(leading: LeaderContext, command: c.Command | None) -> c.Outcome | None:
