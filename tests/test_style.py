@@ -1,6 +1,7 @@
 """Limits that keep the code readable, and the core pure."""
 
 import ast
+from graphlib import TopologicalSorter
 
 from tests.support.source_tree import ROOT, SOURCE, imported, modules, source_of
 
@@ -57,6 +58,13 @@ def test_no_package_imports_from_a_later_layer():
             if LAYERS.index(name) > LAYERS.index(mine)
         ]
     assert upwards == []
+
+
+def test_the_coordinator_and_consensus_have_no_import_cycle():
+    """Imports under TYPE_CHECKING, and those inside functions, count too."""
+    trees = modules("src/carousel/coordinator", "src/carousel/consensus")
+    graph = {path: {*map(source_of, imported(tree))} - {path} for path, tree in trees.items()}
+    TopologicalSorter(graph).prepare()
 
 
 def test_no_invariant_rests_on_assert():

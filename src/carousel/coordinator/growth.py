@@ -5,26 +5,32 @@ What is due follows from the inventory and the task list alone, so a new leader 
 
 import asyncio
 import logging
+from collections.abc import Callable
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TYPE_CHECKING, NoReturn
+from typing import NoReturn, Protocol, TypeVar
 
 import pyarrow as pa
 
+from carousel.consensus.interface import Blobs
 from carousel.coordinator import tables
+from carousel.coordinator.leader import Leader
+from carousel.coordinator.offload import Offload
 from carousel.core.campaigns.growth import is_open
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Patterns
+from carousel.core.catalog.state import Catalog
+from carousel.core.engine import Engine
+from carousel.core.scheduler import Scheduler
 from carousel.errors import BadInput, Conflict, Internal, TooLarge, Unavailable
 from carousel.inputs import inventory, resolve
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.commands import ChangeCampaign, Outcome
 from carousel.units import count, duration
 
-if TYPE_CHECKING:
-    from carousel.coordinator.context import LeaderContext
-
 log = logging.getLogger(__name__)
+B = TypeVar("B")
 
 LOOK_EVERY_S = 1
 # Growing rewrites the task list and makes a new plan, so a long list rests longer in between: half
@@ -43,8 +49,25 @@ class _Look:
     left_out: str = ""  # which matching files it could not take in, and why
 
 
+class Leading(Protocol):
+    """What `Growth` needs of the `LeaderContext` that holds it."""
+
+    leader: Leader
+    catalog: Catalog
+    engine: Engine[Scheduler]
+    blobs: Blobs
+    offload: Offload
+    inventory_lock: asyncio.Lock
+
+    def scratch(self) -> AbstractContextManager[Path]: ...
+
+    def inventory_paths(self) -> list[Path]: ...
+
+    async def publish(self, path: Path, load: Callable[[Path], B]) -> tuple[str, B]: ...
+
+
 class Growth:
-    def __init__(self, leading: "LeaderContext") -> None:
+    def __init__(self, leading: Leading) -> None:
         self._leading, self._lock = leading, asyncio.Lock()
         self._looks: dict[int, _Look] = {}
 
