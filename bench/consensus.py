@@ -16,11 +16,10 @@ import uvloop
 
 from carousel.consensus import member
 from carousel.consensus.interface import Checkpoint
-from tests.consensus import faults
-from tests.consensus.farm import farm
-from tests.consensus.model import Model
-from tests.consensus.rig import Keeper, started
-from tests.consensus.test_gate import lose_entries
+from tests.support import log_faults as faults
+from tests.support.gate_model import Model
+from tests.support.log_farm import farm
+from tests.support.logs import Keeper, lose_entries, started
 
 HOGS = 30
 SNAPSHOT_ENTRIES = 7_000  # so many that a joining member is sent the database, not the log

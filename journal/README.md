@@ -37,6 +37,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | --- | --- |
 | [consensus](consensus.md) | etcd for the log, and little else |
 | [start-gate](start-gate.md) | why etcd is never restarted on its old disk; witnesses |
+| [restores-and-rosters](restores-and-rosters.md) | a change of witnesses is handed over; one rule for a single coordinator; what a restore keeps |
 | [link](link.md) | how nodes leave a silent leader |
 | [presence](presence.md) | judging a peer by its work, and carrying on without it |
 | [slow-nodes](slow-nodes.md) | telling a slow node from a busy one; a slow leader; a follower that callers cannot reach |

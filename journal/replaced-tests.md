@@ -19,7 +19,7 @@ They pass, so the looser forms had hidden no bug.
 
 | test | change | verdict |
 |---|---|---|
-| `consensus/test_stored.py` | A longer log beats a later epoch | The old assertion was the bug. Its scene, two refused entries, cannot arise: `BaseTerm.append` has one in flight, and ends the term if it fails |
+| `consensus/test_history.py` | A longer log beats a later epoch | The old assertion was the bug. Its scene, two refused entries, cannot arise: `BaseTerm.append` has one in flight, and ends the term if it fails |
 | `consensus/test_local.py`, `coordinator/test_replica_old_disk.py` | Witnesses run. The old folder must refuse, where it used to serve | Stricter. The torn append's test clears the marks, which such an append never gets |
 | `coordinator/test_leader.py`, `test_finding.py`, `site/test_credentials.py` | The site has no witnesses | None ever ran in these tests. That a single coordinator now needs them to start is a cost of the fix |
 | `core/outputs/test_keeper.py`, `core/peers/test_presence_absent.py` | A drain is over when the catalog counts no output on the node, not when its disk is empty | A drain now removes nothing, on purpose, and that is asserted. The long `repair_order_s` is the old behaviour, in which no order lapsed |
@@ -55,11 +55,11 @@ A third model, which wrote none of them, read every change to an existing test. 
 | `test_remainders.py`, a redo that cannot read its file | It asked that the old output stand. `cli/test_steering_redo_unreplaced.py` asks that it can be fetched | A lesser demand, which promise 2 allows. But it retired the file. `cli/test_steering_redo_unreadable.py` has the unreadable one again, and passes |
 | `cli/test_steering_redo_leftovers.py` | It counted commits where it had read `why`, and a wait went from 60 s to 120 s | The count is a gain. The reason and the 60 s are back beside it, and passed five times of five |
 | `worker/test_pipelines.py` | `grep -q END f \|\| exit 1` in an earlier stage became an expected failure | **Weaker.** It was given up so that sound idioms pass, and is a known issue |
-| `consensus/test_recovery.py`, `storage/test_last_share.py`, `worker/test_lost_writes.py` | More is asserted | Stricter |
+| `consensus/test_backup.py`, `storage/test_last_share.py`, `worker/test_lost_writes.py` | More is asserted | Stricter |
 | `test_remainders.py`, the rest, and `core/test_scheduler_known_issues.py` | Expected failures moved, and became plain tests | As strict or stricter: all 70 commits, any lost node, no second read. A late delete is obeyed only on its own connection, as on real nodes |
 | `core/outputs/test_room.py` | The bound on running attempts moved to `cli/test_settings_dead_destination.py` | As strict, on real bytes, and another campaign must finish too |
 | `core/outputs/test_replacing_in_steps.py`, `test_step_books.py`, `test_steps.py`, `test_suppliers.py`, `test_redo_review.py` | Refusals and holds became redos that work | The old assertions were the bugs. The new compare the files' contents, and the cascade is still checked for a copy that is there |
-| `consensus/test_lone.py`, `test_known_limits.py` | 200 writes with one witness up, not none | Stricter: a roll-back must then be noticed. With none, nothing is acknowledged, which is a cost of the fix |
+| `consensus/test_lone_marks.py`, `test_known_limits.py` | 200 writes with one witness up, not none | Stricter: a roll-back must then be noticed. With none, nothing is acknowledged, which is a cost of the fix |
 | `storage/export/test_s3.py` | It kills the output's two holders, not all three nodes | As strict: the sender is one of them |
 | `storage/export/test_export.py`, `test_export_races.py` | Google gets no upload in parts | As strict: none may be begun, and the objects are still compared whole |
 | `core/plan/test_guard.py`, `test_sick_sites.py`, `cli/test_plan.py` | One read fewer; six seeds; `urgent` within 5% | Stricter. Another seed of `urgent` is an expected failure |
@@ -83,7 +83,7 @@ The model above wrote these changes itself, or came before them. A fourth read t
 | `cli/test_steering_redo_unreplaced.py`, `test_ownership.py` | A delete before the fetch; one more field with a named owner | As strict. `test_unreadable_redo.py` fetches with no delete |
 | `worker/test_lost_writes.py`, `test_pipelines.py` | The expected failure became a test that passes; a stand-in follows renamed functions | Stricter, but for the one weaker case above |
 | `open_bugs/` | Nine scripts went | Six bugs are fixed, with tests. The rewritten file, the hot file with no room and the node lost with its leader each keep a quick expected failure |
-| `support/workloads.py`, `support/s3_bucket.py`, `cli/test_inventory_corrections.py`, `test_removal_orders.py`, `storage/export/test_folder.py`, `tape/test_blame.py`, `net/test_large.py`, `consensus/test_sick.py` | New tests, and options with the old defaults | Nothing that was there has changed |
+| `support/workloads.py`, `support/s3_bucket.py`, `cli/test_inventory_corrections.py`, `test_removal_orders.py`, `storage/export/test_folder.py`, `tape/test_blame.py`, `net/test_large.py`, `consensus/test_membership_sick.py` | New tests, and options with the old defaults | Nothing that was there has changed |
 
 ## After the lab, and fresh seeds
 
@@ -105,7 +105,7 @@ A model that had not [changed them](fixing-bugs.md#tests-that-failed-now-and-the
 |---|---|---|
 | `storage/test_buffer.py`, the slow unlink | It waits until the unlink has begun | the barrier does not wait; the room is freed early; the hello omits the copy; an old connection's barrier is answered |
 | `worker/test_slow_flush.py` | It waits until the process has stopped | the cancel waits for the flush |
-| `rehearsal/test_run.py`, no fencing | The planted bug also switches the rivals' guard off | the leader's write is fenced after all: with the rest still planted, nothing is reported. So the verdict comes from the missing fence. That guard has its own test, in `consensus/test_sick.py` |
+| `rehearsal/test_run.py`, no fencing | The planted bug also switches the rivals' guard off | the leader's write is fenced after all: with the rest still planted, nothing is reported. So the verdict comes from the missing fence. That guard has its own test, in `consensus/test_membership_sick.py` |
 
 `Machine.confined` now asserts that it found a thread. Its first run in the lab then failed for another reason: `Path.glob` raises if a process ends during the scan of `/proc`. It uses `glob.glob`, and the next run got through.
 

@@ -72,7 +72,7 @@ built: marks already stored were made on two, and reading them by the new rule w
 
 ## The model
 
-`tests/consensus/model.py` explores every state, calling the real rules and the real witness. Its
+`tests/support/gate_model.py` explores every state, calling the real rules and the real witness. Its
 first version recorded every past disk, and did not finish the smallest case in 100 s. The second
 took 167,259 states for it. Choosing what is on a disk only when it is read, and checking each
 generation as it opens, brought that to 375, and let us reach two new generations, and five

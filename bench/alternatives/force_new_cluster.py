@@ -19,7 +19,7 @@ from carousel.consensus.gateway import Gateway, connect
 from carousel.consensus.store import Store
 from carousel.errors import Unavailable
 from carousel.net import security
-from tests.consensus.rig import Keeper, started
+from tests.support.logs import Keeper, started
 
 RUNS = 10
 

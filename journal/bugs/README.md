@@ -17,13 +17,10 @@ Names that begin with `r` and a number were known from earlier entries.
 | [drain-waits-with-no-alarm](drain-waits-with-no-alarm.md) | A drain waits with no alarm while no other node can fsync a hot file |
 | [dropped-and-replaced-counts](dropped-and-replaced-counts.md) | Dropped outputs that a forgotten redo had replaced count as delivered after `resume` |
 | [first-delivery-passes-for-roll-back](first-delivery-passes-for-roll-back.md) | A first delivery waits for a right that only a roll-back needs |
-| [former-witnesses-not-asked](former-witnesses-not-asked.md) | An old log served though former witnesses that were up had later marks |
 | [gateways-swap-duty-for-ever](gateways-swap-duty-for-ever.md) | Two gateways whose disks stalled in turn swapped duty for ever |
-| [late-plain-request](late-plain-request.md) | An HTTP request with no `Carousel-Call` can arrive late, and undo a later one |
 | [late-removal](late-removal.md) | At an object store, a paused node's removal can take a later file |
 | [lift-offered-for-task-above-the-cap](lift-offered-for-task-above-the-cap.md) | `limit --lift` was offered for a task that the whole cap could not hold |
 | [lone-needs-more-than-16-mb](lone-needs-more-than-16-mb.md) | A single coordinator needed more free room than it said |
-| [lone-rollback-during-outage](lone-rollback-during-outage.md) | A single coordinator's roll-back of what it recorded while its witnesses were down could pass for good |
 | [long-outage-holds](long-outage-holds.md) | A long outage of a tape site holds tasks, if the inventory has few cartridges |
 | [lost-temporary-writes](lost-temporary-writes.md) | A command that read zeros back from its temporary file committed a wrong result |
 | [lowered-cap-stops-all-work](lowered-cap-stops-all-work.md) | A cap that is lowered below what half-read tasks hold stops all work |
@@ -46,8 +43,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [r36-pins-stay-at-the-site](r36-pins-stay-at-the-site.md) | Files stay pinned at a tape site after a lost reply, or the loss of the gateway's folder |
 | [redo-removes-file-behind-a-link](redo-removes-file-behind-a-link.md) | A redo removed a file that another campaign had delivered through a link |
 | [refused-file-outlives-the-outage](refused-file-outlives-the-outage.md) | A refused file was never held after an outage of the tape site |
-| [restore-believes-rolled-back-share](restore-believes-rolled-back-share.md) | After a restore, a rolled-back disk's old share let the buffer pass its cap |
-| [restore-deletes-claimed-files](restore-deletes-claimed-files.md) | A restore deletes the staged files, though they are claimed |
 | [restore-misses-old-redo](restore-misses-old-redo.md) | A restore holds nothing for a redo that was given before the upgrade |
 | [retest-gets-no-room](retest-gets-no-room.md) | A refused file outlives an outage if its pin leaves no room for a test |
 | [roll-back-without-listing](roll-back-without-listing.md) | A late replacement overwrote a roll-back if the key could not list uploads |
@@ -181,6 +176,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [flipped-schema-bit-crashes-node](flipped-schema-bit-crashes-node.md) | A flipped top bit in the schema of the outputs' database crashed the node at every start |
 | [follower-dies-of-dropped-entry](follower-dies-of-dropped-entry.md) | A follower ended when the log dropped an entry that it had applied |
 | [forbidden-sample-holds-sound-files](forbidden-sample-holds-sound-files.md) | Sound files were held in an outage, if the site forbade the file that it was tested with |
+| [former-witnesses-not-asked](former-witnesses-not-asked.md) | An old log served though former witnesses that were up had later marks |
 | [found-output-loses-copies](found-output-loses-copies.md) | An output that was found at its destination lost its good copies |
 | [from-disk-too-many-files](from-disk-too-many-files.md) | `backup --from-disk` failed with over 1,020 bulk files |
 | [frozen-behind-hung-task](frozen-behind-hung-task.md) | A queued campaign that waited for one hung task stopped all reads |
@@ -229,6 +225,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [late-commit-crashes-leader](late-commit-crashes-leader.md) | A commit from a worker that had been given up ended the leader |
 | [late-failure-commits](late-failure-commits.md) | A process that failed just after the command went unseen, and its cut-off output committed |
 | [late-fork-event](late-fork-event.md) | Identical sound tasks failed at random on a busy machine |
+| [late-plain-request](late-plain-request.md) | An HTTP request with no `Carousel-Call` can arrive late, and undo a later one |
 | [late-step-deposes-every-leader](late-step-deposes-every-leader.md) | A step that found a backlog of outputs with many files deposed every leader |
 | [late-upload-overwrites](late-upload-overwrites.md) | On Google, Azure and stores that ignore conditions, a paused node's upload could overwrite a later file |
 | [late-witness-behind-a-checkpoint](late-witness-behind-a-checkpoint.md) | A single coordinator's roll-back passed for good if it checkpointed and restarted before the witness that knew came back |
@@ -244,6 +241,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [lone-disk-lacks-one-blob](lone-disk-lacks-one-blob.md) | `backup --from-disk` gave nothing if the last disk lacked one bulk file |
 | [lone-folder-from-before-restore](lone-folder-from-before-restore.md) | A single coordinator served a folder from before a restore |
 | [lone-old-folder-passes-after-restart](lone-old-folder-passes-after-restart.md) | A single coordinator's old folder was refused once, and accepted after a restart |
+| [lone-rollback-during-outage](lone-rollback-during-outage.md) | A single coordinator's roll-back of what it recorded while its witnesses were down could pass for good |
 | [long-command-stalls-leader](long-command-stalls-leader.md) | A plan with a command of 28 MB cost the leader its term |
 | [long-estimate-freezes-failures](long-estimate-freezes-failures.md) | A task with no retry left stayed open for hours after a campaign with a long estimate |
 | [long-estimate-stops-rounds](long-estimate-stops-rounds.md) | One campaign's long estimate stopped the probes and verdicts of all others for hours |
@@ -396,8 +394,10 @@ Names that begin with `r` and a number were known from earlier entries.
 | [replace-superseded-spares-wrong-files](replace-superseded-spares-wrong-files.md) | A bad file was spared because another task had the same name and bytes at another path |
 | [replans-for-ever](replans-for-ever.md) | The leader planned without end once the one node that a campaign fitted was written off |
 | [respelt-destination-keeps-bad-files](respelt-destination-keeps-bad-files.md) | Another spelling of a destination left superseded files in place |
+| [restore-believes-rolled-back-share](restore-believes-rolled-back-share.md) | After a restore, a rolled-back disk's old share let the buffer pass its cap |
 | [restore-by-wrong-clock-ruins-ids](restore-by-wrong-clock-ruins-ids.md) | A backup from a clock that was years behind restored into a cluster that could never work |
 | [restore-cannot-destroy-added-node](restore-cannot-destroy-added-node.md) | After a restore, a node that was added since the backup could not be declared destroyed |
+| [restore-deletes-claimed-files](restore-deletes-claimed-files.md) | A restore deletes the staged files, though they are claimed |
 | [restore-exceeds-cap-with-added-node](restore-exceeds-cap-with-added-node.md) | After a restore the buffer passed its cap if the absent node had been added since the backup |
 | [restore-exceeds-the-cap](restore-exceeds-the-cap.md) | After a restore, the room of a node that was away was lent to the others |
 | [restore-freezes-shares-for-retired-node](restore-freezes-shares-for-retired-node.md) | After a restore a retired node let shares shrink, but never grow |

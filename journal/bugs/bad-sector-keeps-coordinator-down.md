@@ -12,7 +12,7 @@ Two siblings are mended. etcd's files were mapped, so a bad sector there was a S
 and bad sectors are skipped. And the gate erased them after one reading, even if it had seen a later head than it could
 trace: they are now kept in `damaged/`, and read again, until the coordinator serves.
 
-**Tests.** `tests/consensus/test_sick.py`.
+**Tests.** `tests/consensus/test_membership_sick.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

@@ -12,7 +12,7 @@ at most. That also frees a seat that a late message took for one that has joined
 **What was tried.** A joiner that fails cannot just free the seat: its old member is gone, and a second removal would
 shrink etcd's quorum below a majority of all.
 
-**Tests.** `tests/consensus/test_sick.py`.
+**Tests.** `tests/consensus/test_membership_sick.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

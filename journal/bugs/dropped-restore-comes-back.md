@@ -19,7 +19,7 @@ A single coordinator's restore now seals the witnesses too, so a restored folder
 **What was tried.** Refusing a restore without witnesses would block recovery from a real disaster. Always dropping
 would have undone an honest restore onto an empty disk in silence.
 
-**Tests.** `tests/consensus/test_restores.py`, and `test_lone.py`.
+**Tests.** `tests/consensus/test_restore.py`, and `test_lone.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

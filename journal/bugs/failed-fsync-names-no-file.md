@@ -6,6 +6,6 @@
 
 **Fix.** `files.naming` adds it, for every fsync in `files.py`, for a single coordinator's log, and for a witness's mark.
 
-**Test.** `tests/consensus/test_disk_errors.py`. It was not shown again on real processes.
+**Test.** `tests/consensus/test_witness_disk_errors.py`. It was not shown again on real processes.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ Found by a model tester.
 **Fix.** The store keeps them while a backup runs, and they are opened in turn. A higher limit would only have moved the
 failure.
 
-**Tests.** `tests/consensus/test_restores.py`.
+**Tests.** `tests/consensus/test_restore.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

@@ -1,6 +1,8 @@
 # An HTTP request with no `Carousel-Call` can arrive late, and undo a later one
 
-**Open.** Only if a proxy holds it back, or it is under a second late and was not repeated.
+**Fixed since.** However young its connection, a request is refused if the same thing has been changed since that opened. The proxy's case cannot be detected, and is an assumption. What follows is the earlier state.
+
+**Was open.** Only if a proxy holds it back, or it is under a second late and was not repeated.
 
 Left by [the fix for our own clients](late-command-undoes-later-one.md), and shown by a model with a raw socket.
 
@@ -25,3 +27,15 @@ timing, what a caller sends who wants to pause again. To refuse one is to refuse
 
 **Cost.** A handshake for each plain request of an operator or an owner. On a busy cluster, a plain change that takes over a second to
 send has to be repeated, or to carry the header.
+
+## The second attempt
+
+| option | verdict |
+| --- | --- |
+| Require `Carousel-Call` | It breaks every `curl` line of the manual, and a first try with the header is no safer. Not built |
+| Refuse after any later change, at any age | Parallel `curl`s refuse each other. Not built |
+| Prove that the caller still waits, by an interim response and its acknowledgement | A proxy acknowledges for the caller, and some clients fail on a 1xx. Not built |
+| Refuse after a later change to the same thing | Chosen. Equal changes, and one verb on different tasks, still pass each other |
+
+A plain change is now also dropped if its caller has hung up by the time that it is ready, not only as it arrives. The proxy's
+expected failure is gone, since it asked to refuse the very bytes that a second `pause` sends.

@@ -9,4 +9,4 @@ Epochs would not do: a term that only the absent witness knew can have its numbe
 
 **Cost.** A small file for each absent witness, and an fsync for each witness at a start.
 
-**Tests.** `tests/consensus/test_late_witness.py`. The first fails without the fix, and the second checks that a sound log is not refused. [What remains](lone-rollback-during-outage.md) is as before.
+**Tests.** `tests/consensus/test_lone_marks_late.py`. The first fails without the fix, and the second checks that a sound log is not refused. [What remains](lone-rollback-during-outage.md) is as before.

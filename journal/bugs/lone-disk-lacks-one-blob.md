@@ -9,7 +9,7 @@ Found by a model tester.
 **Fix.** It ends before the first entry whose file is missing, and says so. A batch that is cut there is forgotten, as
 after a leader's death.
 
-**Tests.** `tests/consensus/test_restores.py`.
+**Tests.** `tests/consensus/test_restore.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

@@ -8,7 +8,7 @@ Found by a model tester.
 
 **Fix.** It always does.
 
-**Tests.** `tests/consensus/test_lone.py`.
+**Tests.** `tests/consensus/test_lone_marks.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

@@ -10,7 +10,7 @@
 
 **Not tried.** Beginning a term on the old files would need no copy. But the copy is what cuts off a torn end and joins the files into one, on the only disk that has the catalog, and a mistake there loses entries where this costs 34 MB.
 
-**Tests.** `tests/consensus/test_lone.py`. In `tests/consensus/test_known_limits.py`, `a_single_coordinator_returns_at_16_mb_whatever_its_log` is expected to fail.
+**Tests.** `tests/consensus/test_lone_marks.py`. In `tests/consensus/test_gate_known_limits.py`, `a_single_coordinator_returns_at_16_mb_whatever_its_log` is expected to fail.
 
 **Rerun.** The tester's script holds, with its trigger and without. That was with this fix alone: the script
 lengthens the log with long reasons, which another fix now refuses. [An adapted copy](../fixing-bugs.md#scripts-that-no-longer-reach-their-fault) holds.

@@ -9,7 +9,7 @@ Found by a model tester.
 **Fix.** The log must have the mark's digest, unless a checkpoint lies past it. And the old log [no longer
 grows](r09-lone-old-folder-deletes-outputs.md).
 
-**Tests.** `tests/consensus/test_lone.py`.
+**Tests.** `tests/consensus/test_lone_marks.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

@@ -1,6 +1,8 @@
 # A single coordinator's roll-back of what it recorded while its witnesses were down could pass for good
 
-**Open.** It is now always noticed, but only once a witness that was up answers.
+**Fixed since.** Each entry waits for half of the witnesses, and a start hears over half. [The design](../restores-and-rosters.md) has the options. What follows is the earlier state.
+
+**Was open.** It is now always noticed, but only once a witness that was up answers.
 
 Left by [an earlier fix](r09-lone-short-rollback-unseen.md), and shown by a model in a test.
 
@@ -18,7 +20,7 @@ would take `status`, the alarms, `node destroyed` and `outputs --fetch` away whe
 [another fix](degraded-is-zero-with-most-nodes-gone.md). An ordinary fault would pay for one that needs an outage, a stop during it, a
 roll-back, and the absence of just the node that had been up.
 
-**Tests.** `tests/consensus/test_lone.py`, `test_it_acknowledges_nothing_that_no_witness_has`, which fails without the fix. What remains is in
+**Tests.** `tests/consensus/test_lone_marks.py`, `test_it_acknowledges_nothing_that_no_witness_has`, which fails without the fix. What remains is in
 `test_known_limits.py`, expected to fail. The scripts of the single coordinator's earlier roll-backs still hold.
 
 **Cost.** With every witness down, a single coordinator answers nothing but that.

@@ -24,7 +24,7 @@ heads that a longer log of an earlier epoch refutes fails when exactly one entry
 case and looks just like a bid that won. Lifting the chosen head to the greatest epoch fails too: on a lagging disk it
 could make a refused entry tie with a real one.
 
-**Tests.** `tests/consensus/test_refused.py`, on real etcd and on the earlier release's frames, and
+**Tests.** `tests/consensus/test_history_refused.py`, on real etcd and on the earlier release's frames, and
 `tests/coordinator/test_leader_first_entry.py`. `test_stored.py` asserted that a log which is longer by any amount loses to a
 later epoch. No generation can hold that; it now asserts it of the one refused entry, and of a later generation.
 

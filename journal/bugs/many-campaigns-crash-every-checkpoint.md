@@ -13,7 +13,7 @@ checkpoint that fails raises an alarm. Small bulk files are read and not mapped,
 
 **Test.** `tests/coordinator/test_bounds.py`, `test_a_catalog_with_its_limit_of_bulk_files_takes_no_more_and_goes_on`;
 `tests/coordinator/test_troubles.py`, `test_a_chore_that_fails_raises_an_alarm_until_it_works`;
-`tests/consensus/test_many_blobs.py`, on etcd. It fails on e457525. The tester's script now holds, and so does its
+`tests/consensus/test_term_many_blobs.py`, on etcd. It fails on e457525. The tester's script now holds, and so does its
 control. With its 6,800 campaigns, the first checkpoint took 93 s on a busy machine, and the next 0.7 s.
 
 **Cost.** A limit remains, and is now stated: ten weeks of an `inventory add` every five minutes use about 20,000.

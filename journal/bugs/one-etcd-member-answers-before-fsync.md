@@ -9,7 +9,7 @@ gone, and the start waited for it.
 
 **Fix.** A single coordinator keeps its log in files, whatever `consensus` says. Both kinds read the same folder.
 
-**Tests.** `tests/consensus/test_lone.py`.
+**Tests.** `tests/consensus/test_lone_marks.py`.
 
 **Rerun.** The tester's script holds, with etcd 3.4.16 and with 3.4.23.
 

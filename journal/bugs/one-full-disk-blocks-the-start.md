@@ -13,7 +13,7 @@ goes last. One that is invited gives up its own try.
 **What was tried.** Passing over any fresher log would have dropped a restore whose coordinator was merely slow to
 spread its bulk files. So a log that has been restored since is never passed over.
 
-**Tests.** `tests/consensus/test_sick.py`, with four faults, and `test_restores.py`.
+**Tests.** `tests/consensus/test_membership_sick.py`, with four faults, and `test_restores.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

@@ -12,7 +12,7 @@ refusing. A joiner waits until 11 s after the last such silence.
 
 **What was tried.** Waiting after every start would have added 11 s to each step of a rolling restart.
 
-**Tests.** `tests/consensus/test_sick.py`.
+**Tests.** `tests/consensus/test_membership_sick.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without. The stall showed in about half of the returns, and
 the script makes four.

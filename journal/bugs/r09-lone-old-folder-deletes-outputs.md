@@ -13,7 +13,7 @@ ones are still checked.
 **What was tried.** Exempting the first start would have spared the tests that run a coordinator alone, but an old copy
 of `init`'s folder is just such a start. Those tests now have no witnesses in their `cluster.toml`.
 
-**Tests.** `tests/consensus/test_lone.py`. `tests/coordinator/test_replica_old_disk.py` waited for the old folder to serve, and
+**Tests.** `tests/consensus/test_lone_marks.py`. `tests/coordinator/test_replica_old_disk.py` waited for the old folder to serve, and
 now waits for its refusal.
 
 **Rerun.** The tester's script holds, with its trigger and without.

@@ -11,7 +11,7 @@ s it goes on, and later ones do not wait until the witnesses have caught up.
 
 **What remains.** [A roll-back of only what was appended while most witnesses were down](lone-rollback-during-outage.md).
 
-**Tests.** `tests/consensus/test_lone.py`. The test of a torn append tore one that had been marked, which cannot happen,
+**Tests.** `tests/consensus/test_lone_marks.py`. The test of a torn append tore one that had been marked, which cannot happen,
 so it now clears the marks.
 
 **Rerun.** The tester's script holds, with its trigger and without.

@@ -21,4 +21,4 @@ Three other defaults were weighed, and not built:
   node stays away: with every process killed and the folders of c3 and s3 removed, a plain `carousel up` brought back all six commits, on real
   processes. Five would make the script hold, help no site that has three hosts, and break each program that adds an `s4`.
 
-**Tests.** `tests/consensus/test_known_limits.py`, expected to fail.
+**Tests.** `tests/consensus/test_gate_known_limits.py`, expected to fail.

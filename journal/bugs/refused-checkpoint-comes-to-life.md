@@ -15,7 +15,7 @@ can be had.
 **What was tried.** Naming the base in the head would have needed a second write, and would not have helped disks that
 exist.
 
-**Tests.** `tests/consensus/test_refused.py`.
+**Tests.** `tests/consensus/test_history_refused.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without. That was with this fix alone: the script
 lengthens the log with long reasons, which another fix now refuses. [An adapted copy](../fixing-bugs.md#scripts-that-no-longer-reach-their-fault) holds.

@@ -1,6 +1,8 @@
 # After a restore, a rolled-back disk's old share let the buffer pass its cap
 
-**Open.** Only if the nodes in reach, two or more, all remember the shares from before a change: each was rolled back, or away for it. The rest is fixed.
+**Fixed since.** The largest share among restarted nodes does not count while a node is awaited. Several old disks at once are past the assumptions. [The design](../restores-and-rosters.md) has the options. What follows is the earlier state.
+
+**Was open.** Only if the nodes in reach, two or more, all remember the shares from before a change: each was rolled back, or away for it. The rest is fixed.
 
 **Found** by reading [an earlier fix](restore-lends-share-of-node-added-by-the-manual.md), and then shown on real processes. A node's disk was put back to when it had half of the cap, and another was away for the
 restore. The disks held 44 kB under a cap of 40.

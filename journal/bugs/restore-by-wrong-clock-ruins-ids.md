@@ -10,7 +10,7 @@ Found by a model tester.
 
 **What was tried.** A fixed bound would only have taken several restores to reach the same end.
 
-**Tests.** `tests/consensus/test_restores.py`.
+**Tests.** `tests/consensus/test_restore.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

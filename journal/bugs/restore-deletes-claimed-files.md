@@ -1,6 +1,8 @@
 # A restore deletes the staged files, though they are claimed
 
-**Open.** It is fixed only for a restore that loses nothing.
+**Fixed since.** Nodes remember the last restore or correction that they knew of, and keep their copies if the backup knows it too. Otherwise the copies still go, which is a known issue. [The design](../restores-and-rosters.md) has the options. What follows is the earlier state.
+
+**Was open.** It is fixed only for a restore that loses nothing.
 
 Found by a model tester, on real processes: 37 of 37 files went, after `restore` had said that nothing was lost.
 
@@ -21,7 +23,7 @@ at a failover. That is the usual case with `backup --from-disk` of the last disk
 A second read costs at most one buffer of tape, and a wrong input is a wrong answer.
 
 **Test.** `tests/core/recall/test_sharing_restored.py`, `test_claimed_files_outlast_a_restore`. Its first case failed without the fix, and
-the second is expected to fail. `tests/consensus/test_recovery.py` checks the entry.
+the second is expected to fail. `tests/consensus/test_backup.py` checks the entry.
 
 **Rerun.** The script, whose backup lacks nothing, holds with its trigger and without.
 

@@ -13,7 +13,7 @@ from that span. The seed of a restore that was never started no longer counts as
 **What was tried.** Looking for the backup's digest in the local log fails in the usual disaster, where that disk is
 gone.
 
-**Tests.** `tests/consensus/test_restores.py`.
+**Tests.** `tests/consensus/test_restore.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

@@ -10,7 +10,7 @@ entries, and used an epoch again.
 **Fix.** `restore` asks every storage node. A change of witnesses also seals the other storage nodes, so a former
 witness shows that it is behind even if the file does not name the new ones.
 
-**Tests.** `tests/consensus/test_restores.py`.
+**Tests.** `tests/consensus/test_restore.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without.
 

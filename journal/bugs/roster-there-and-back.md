@@ -21,7 +21,7 @@ A seal would not have done: one past the mark is also left by any forming that f
 would one mark at the start of the term, which a former coordinator's lost bid for the lead can equal. The first
 version did not note a former witness as heard, and so could later take its own parting mark for a fork; the fifth test shows that.
 
-**Tests.** `tests/consensus/test_rosters.py`. The first four fail without the fix. The tester's script holds, with its trigger and without.
+**Tests.** `tests/consensus/test_rules_rosters.py`. The first four fail without the fix. The tester's script holds, with its trigger and without.
 
 **Cost.** No start needs a further node. Those named above take up to 2 s longer if a storage node that is no witness hangs.
 A start of all coordinators from the freshest log, with the same roster, asks nobody new.

@@ -2,7 +2,7 @@
 
 Found by the project's own tests.
 
-**How it showed.** The test of a stalled loop in `tests/consensus/test_failover.py` failed now and then. With stalls at
+**How it showed.** The test of a stalled loop in `tests/consensus/test_leadership_failover.py` failed now and then. With stalls at
 random moments, 7 of 72 ended the term, all with "its network or disk is slow".
 
 **Cause.** A trial of the disk runs every 3 s, and has 1.75 s by the loop's clock. A stall that fell into one used that

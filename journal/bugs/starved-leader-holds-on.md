@@ -12,6 +12,6 @@ This may be what R23 saw: "a coordinator stopped answering for 6 to 18 s", alway
 
 **What failed.** The first version asked only after a missed beat. A beat's own timeout is by the same slow clock, and it still held on for 6 to 8 s.
 
-**Test.** `test_a_starved_leader_that_has_been_replaced_lets_go` in `tests/consensus/test_sick.py`. On real processes it now lets go 0.5 s after the election.
+**Test.** `test_a_starved_leader_that_has_been_replaced_lets_go` in `tests/consensus/test_membership_sick.py`. On real processes it now lets go 0.5 s after the election.
 
 **Cost.** None while beats are answered. One new route between coordinators.

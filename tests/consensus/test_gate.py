@@ -13,31 +13,10 @@ from carousel.consensus.blobs import BlobStore
 from carousel.errors import Unavailable
 from carousel.net import ports
 from carousel.site import credentials, init
-from tests.consensus.rig import Rig, needs_etcd, rig, started
+from tests.support.logs import lose_entries, needs_etcd, rig, started
 
 pytestmark = needs_etcd
 PORTS = ("port", "etcd_client_port", "etcd_peer_port")
-
-
-def cast(cluster: Rig) -> tuple[list[str], list[str], list[str]]:
-    """Those that keep the entries, those that lose them, and those that never have them."""
-    first, *rest = cluster.coordinators
-    half = len(rest) // 2
-    return [first], rest[:half], rest[half:]
-
-
-async def lose_entries(cluster: Rig, how: str) -> tuple[list[str], list[str]]:
-    """Leaves every coordinator down. Returns the one that has all entries, and the others."""
-    keeps, loses, misses = cast(cluster)
-    await cluster.kill(*cluster.coordinators)
-    for name in loses:
-        cluster.copy_disk(name)
-    cluster.start(*keeps, *loses)
-    await cluster.write(20)
-    await cluster.kill(*keeps, *loses)
-    for name in loses:
-        {"rolled back": cluster.roll_back, "wiped": cluster.wipe}[how](name)
-    return keeps, loses + misses
 
 
 @pytest.mark.parametrize("size", [3, 5])

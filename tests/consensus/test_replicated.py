@@ -19,7 +19,7 @@ from carousel.consensus.peers import Peers
 from carousel.consensus.store import Store, Tenure
 from carousel.errors import BadInput, NotFound, Unavailable
 from carousel.net import security
-from tests.consensus.rig import Keeper, Rig, needs_etcd, rig, started
+from tests.support.logs import Keeper, Rig, needs_etcd, rig, started
 
 pytestmark = needs_etcd
 

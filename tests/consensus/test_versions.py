@@ -13,7 +13,7 @@ from carousel.consensus.gateway import Gateway
 from carousel.consensus.open import open_log
 from carousel.errors import VersionMismatch
 from carousel.site import credentials
-from tests.consensus.rig import Rig, needs_etcd, rig, started
+from tests.support.logs import Rig, needs_etcd, rig, started
 
 pytestmark = needs_etcd
 

@@ -12,7 +12,7 @@ from carousel.coordinator import calls
 from carousel.coordinator import node as coordinator
 from carousel.net import security
 from carousel.protocol import commands as c
-from tests.consensus.rig import needs_etcd, serve_witness
+from tests.support.logs import needs_etcd, serve_witness
 from tests.support.requests import PAUSE, RESUME, head, post, small
 from tests.support.sites import PATIENCE_S, make_site, running
 
@@ -124,16 +124,6 @@ async def test_a_script_that_keeps_its_connections_is_never_taken_for_late(tmp_p
             await client.command(RESUME)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-plain-request.md")
-async def test_a_copy_that_a_proxy_held_back_does_not_undo_a_later_call(tmp_path):
-    async with small(tmp_path) as (rig, client):
-        await post(rig, BODY, {})
-        await client.command(RESUME)
-        await arrive(rig, await connect(rig))
-        assert (await client.campaign("reco")).state != "paused"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-plain-request.md")
 async def test_a_call_that_is_only_just_late_does_not_undo_a_later_call(tmp_path, monkeypatch):
     monkeypatch.setattr(calls, "LATE_S", PATIENCE_S)  # however slow the machine is
     async with small(tmp_path) as (rig, client):
@@ -143,3 +133,30 @@ async def test_a_call_that_is_only_just_late_does_not_undo_a_later_call(tmp_path
         await client.command(RESUME)
         await arrive(rig, late)
         assert (await client.campaign("reco")).state != "paused"
+
+
+async def test_calls_that_run_side_by_side_pass_each_other(tmp_path, monkeypatch):
+    monkeypatch.setattr(calls, "LATE_S", PATIENCE_S)
+    async with small(tmp_path) as (rig, client):
+        slower = await connect(rig)
+        await client.status()
+        await client.command(c.Limit(drives=1))
+        assert b" 200 " in await arrive(rig, slower)
+
+
+@pytest.mark.parametrize(
+    ("late", "later", "undoes"),
+    [
+        ("amend reco priority=1", "amend reco priority=2", True),
+        ("limit drives=1", "limit drives=2", True),
+        ("drain s1", "undrain s1", True),
+        ("set hook pager url=x", "remove hook pager", True),
+        ("inventory add", "inventory retire", True),
+        ('defer reco tasks=["a"]', 'retry reco tasks=["a"]', True),
+        ('retry reco tasks=["a"]', 'retry reco tasks=["b"]', False),
+        ("submit one", "submit two", False),
+        ("pause reco", "pause reco", False),
+    ],
+)
+def test_only_changes_to_one_thing_can_undo_each_other(late, later, undoes):
+    assert calls._may_undo(late, later) == undoes

@@ -4,8 +4,8 @@ from pathlib import Path
 
 from carousel.consensus import backup, checked
 from carousel.coordinator import inquiries
-from tests.consensus.rig import started
 from tests.support.leaders import playing
+from tests.support.logs import started
 
 
 async def test_a_manifest_outlasts_the_end_of_a_term(tmp_path: Path, monkeypatch) -> None:

@@ -15,7 +15,7 @@ from carousel.coordinator import node
 from carousel.errors import Unavailable
 from carousel.net import http, ports, wire
 from carousel.protocol.status import CoordinatorStatus
-from tests.consensus.rig import needs_etcd, serve_witness
+from tests.support.logs import needs_etcd, serve_witness
 from tests.support.sites import PATIENCE_S, make_site, running, until, without_witnesses
 
 

@@ -38,7 +38,7 @@ def test_it_serves_nothing_until_its_owner_restores_it(tmp_path, witnesses_come_
         shutil.copytree(tmp_path / "old", data)
         local.start("c1")
         if witnesses_come_late:
-            eventually(lambda: "1 of the witnesses" in refusal(carousel))
+            eventually(lambda: "2 of the witnesses" in refusal(carousel))
             local.start()
         eventually(lambda: "its current data folder" in refusal(carousel))
         local.stop("c1")

@@ -25,11 +25,10 @@ from carousel.protocol.commands import (
     DestinationChange,
     Redo,
 )
-from tests.consensus.rig import Rig, needs_etcd, started
-from tests.consensus.test_recovery import carousel
 from tests.support.clusters import Shell, write_files
 from tests.support.exports import tree
 from tests.support.leaders import FILES, playing
+from tests.support.logs import Rig, carousel, needs_etcd, started
 from tests.support.productions import Works
 from tests.support.sites import PATIENCE_S, until
 

@@ -14,8 +14,8 @@ from carousel.errors import Unavailable
 from carousel.inputs import inventory, selection
 from carousel.net import http
 from carousel.protocol.commands import CampaignSpec
-from tests.consensus.rig import needs_etcd, started
 from tests.support.leaders import playing
+from tests.support.logs import needs_etcd, started
 
 ROWS = 20_000  # enough for a file that is mapped
 

@@ -83,6 +83,7 @@ class Head(msgspec.Struct, array_like=True, frozen=True):
     # The last few, each with its entry. So the witnesses have them too.
     redos: tuple[tuple[int, str], ...] = ()
     redone: tuple[Redone, ...] = ()  # a restore keeps these, since another may follow
+    witnesses: tuple[str, ...] | None = None  # of `roster`; releases up to 0.3.0 did not say
 
     @property
     def rank(self) -> tuple[int, int, int]:

@@ -82,7 +82,6 @@ class Gate:
         self._histories: list[History] = []
         self._invited = asyncio.Event()
         self._objections: list[str] = []
-        self._former: dict[str, Testimony] = {}  # an objection stands if its witness falls silent
         self._company: set[str] = set()  # who was last seen at the gate, and since when
         self._company_at = 0.0
         self._turns_at: float | None = None  # since when this company has lacked nothing
@@ -163,17 +162,18 @@ class Gate:
             raise Unavailable(f"another version of etcd: {clash}")
         roster = self._peers.roster
         disks = rules.without_overtaken({name: one.disk for name, one in present.items()})
-        heard = await self._peers.testimonies() if len(disks) >= roster.majority else {}
+        best = disks[rules.freshest(disks)].head
+        heard = await self._peers.testimonies(best) if len(disks) >= roster.majority else {}
+        if heard and best is None:  # no log names the former witnesses, if there are any
+            heard |= await self._peers.bystanders()
         self._await_turn(present, disks, heard)
-        history = await first(self._prepare(disks), self._unless_invited())
+        history = await first(self._secure(), self._unless_invited())
 
         if self.standing.generation:
             raise Unavailable(INVITED)
         # After the seal, no earlier leader can acknowledge an entry past the mark that is read.
         number = rules.next_generation(disks.values(), heard.values())
         heard = await self._seal(number, disks, heard)
-        if history.head.roster not in ("", roster.digest):
-            await self._peers.bystanders(seal=number)  # or a former witness would vouch for ever
         generation = Generation(number, secrets.token_hex(8))
 
         async def invite(name: str) -> None:
@@ -187,7 +187,7 @@ class Gate:
         old = history.head
         epoch = rules.last_epoch(disks.values(), heard.values())
         origin = old.origin or old.generation
-        head = replace(old, generation=number, epoch=epoch, roster=roster.digest, origin=origin)
+        head = roster.stamp(replace(old, generation=number, epoch=epoch, origin=origin))
         log.info("forming the cluster", extra={"generation": number, "sequence": head.sequence})
         return Ticket(generation, history=History(history.base, history.links, head))
 
@@ -199,7 +199,7 @@ class Gate:
         """
         roster, ends_at = self._peers.roster, time.monotonic() + marks.PATIENCE.last_s
         while not self.standing.generation:
-            answers = await self._peers.testimonies(seal=number)
+            answers = await self._peers.testimonies(disks[self._name].head, number)
             sealed = {name: said for name, said in answers.items() if name in heard}
             if self._name in rules.founders(roster, disks, sealed):
                 return sealed
@@ -227,26 +227,6 @@ class Gate:
             raise Unavailable(f"{queue[0]} to form the cluster")
         if len(disks) < len(roster.coordinators) and now - self._company_at < SETTLE_S:
             raise Unavailable("any others that are starting")
-
-    async def _prepare(self, disks: dict[str, Disk]) -> History:
-        """A cluster.toml that was put back hides the witnesses of the time in between. So the other
-        storage nodes may always object. None is needed.
-        """
-        history, roster = await self._secure(), self._peers.roster
-        head = history.head
-        answers = await self._peers.bystanders()
-        self._former |= {name: said for name, said in answers.items() if said.mark}
-        for name, said in sorted(rules.with_a_say(head, self._former).items()):
-            if said.mark and head < said.mark:
-                fresher = [one for one, disk in disks.items() if disk.head and head < disk.head]
-                others = ", ".join(n for n in roster.coordinators if n not in disks or n in fresher)
-                raise Unavailable(
-                    f"a coordinator whose log reaches entry {said.mark.sequence} of epoch "
-                    f"{said.mark.epoch}, which the former witness {name} has marked (this one "
-                    f"ends at {head.sequence}): start {others or 'the one that has it'}, "
-                    "or use `carousel restore`"
-                )
-        return history
 
     async def _secure(self) -> History:
         """This disk's log, from the newest checkpoint whose blobs are still to be had."""

@@ -54,7 +54,11 @@ class LocalLog:
             try:
                 async with self._peers:
                     self._running.set()
-                    await first(self._mark_terms(), self.blobs.maintain())
+                    await first(
+                        self._mark_terms(),
+                        self._peers.keep_bystanders_told(),
+                        self.blobs.maintain(),
+                    )
             finally:
                 self._running.clear()
                 if self._term:
@@ -89,16 +93,18 @@ class LocalLog:
             self._condemn(error)
             await asyncio.Future()
 
-    async def _hear_witnesses(self, history: History) -> dict[str, Testimony]:
-        """No term begins before half of them have found no fault with this log."""
+    async def _hear_witnesses(self, history: History, seal: int = 0) -> dict[str, Testimony]:
+        """Waits until enough witnesses have answered, and have found no fault with this log."""
         roster, usual = self._peers.roster, self._obstacle
+        head = None if history.head == EMPTY else history.head
         while True:
-            heard = await self._peers.testimonies()
+            heard = await self._peers.testimonies(head, seal)
+            if head is None:  # no log names the former witnesses, if there are any
+                heard |= await self._peers.bystanders()
             await self._check(history, heard)
-            if len(heard) >= roster.marks_needed:
+            if not (obstacle := rules.witnesses_obstacle(roster, head, heard)):
                 self._obstacle = usual
                 return heard
-            obstacle = rules.too_few_witnesses(roster, heard)
             if obstacle != self._obstacle:
                 log.info("waiting for %s", obstacle)
             self._obstacle = obstacle
@@ -119,9 +125,11 @@ class LocalLog:
             await self._term.resign()
         found = await in_thread(self._segments.read)
         heard = await self._hear_witnesses(found)
-        former = await lone_marks.former_witnesses(self._peers)
-        await self._check(found, rules.with_a_say(found.head, former))
-        history = await self._open(heard | former)
+        if found.head.sequence and found.head != self._peers.roster.stamp(found.head):
+            # The log passes to another roster in a new generation, as it does with etcd.
+            seal = rules.next_generation([rules.Disk(found.head)], heard.values())
+            heard = await self._hear_witnesses(found, seal)
+        history = await self._open(heard)
         if history.base and history.base_sequence > after:
             await self.blobs.secure(history.base.checkpoint.blobs, history.base_sequence)
             yield history.base.checkpoint
@@ -130,7 +138,7 @@ class LocalLog:
             if link.item.sequence > after:
                 yield link.item
         await self._running.wait()  # a late witness may have condemned the disk meanwhile
-        marks = lone_marks.LoneMarks(self._peers, self._folder, history.head, former)
+        marks = lone_marks.LoneMarks(self._peers, self._folder, history.head)
         self._term = _LocalTerm(history, self.blobs, self._segments, self._folder.path, marks)
         witnesses = self._peers.roster.witnesses
         self._terms.put_nowait((self._term, {n: None if n in heard else found for n in witnesses}))
@@ -153,7 +161,7 @@ class LocalLog:
             self._obstacle = usual
 
     def _begin(self, heard: dict[str, Testimony]) -> History:
-        history = self._segments.open([*heard.values()])
+        history = self._segments.open(self._peers.roster, [*heard.values()])
         for name in heard:
             self._folder.record_heard(name)
         for name in {*self._peers.roster.witnesses} - {*heard}:
@@ -210,7 +218,7 @@ class _Segments:
         self._path = folder.seed
         self._closed: dict[Path, int] = {}  # with the last sequence number in each
 
-    def open(self, heard: list[Testimony]) -> History:
+    def open(self, roster: rules.Roster, heard: list[Testimony]) -> History:
         """Begin a term, whose epoch is on the disk before anyone hears of it."""
         with self._trimming, self._writing:
             found = self._read()
@@ -218,9 +226,11 @@ class _Segments:
             # A seal with no mark is that of a restore which was never started, and so is dropped.
             generation = history.head.generation
             sealed = max((said.sealed for said in heard), default=0)
-            generation = sealed + 1 if sealed > generation else generation
+            changed = history.head.sequence and history.head != roster.stamp(history.head)
+            if sealed > generation or changed:
+                generation = max(sealed, generation) + 1
             epoch = max(found.epoch, rules.last_epoch((), heard)) + 1
-            head = replace(history.head, generation=generation, epoch=epoch)
+            head = roster.stamp(replace(history.head, generation=generation, epoch=epoch))
             seed = [*found.frames(), frames.encode_head(head)]
             # The log is written anew before the old files go.
             room.require(self._folder.path, ROOM_BYTES + sum(map(len, seed)))

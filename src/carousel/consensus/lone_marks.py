@@ -1,27 +1,21 @@
 """A single coordinator's marks on the witnesses, by which an old copy of its disk is told.
 
-Its one disk is the catalog, so appends go on while most witnesses are down. One must have the mark,
-or nothing could ever show that the entry had been made.
+As with several coordinators, an entry counts once half of the witnesses have its mark. A start
+hears so many that one of them must have it.
 """
 
 import asyncio
 import time
-from contextlib import suppress
 from functools import partial
 
 from carousel.consensus.folder import Folder
 from carousel.consensus.frames import Head
 from carousel.consensus.history import History
 from carousel.consensus.marks import RETRY_S, Marks
-from carousel.consensus.peers import Peers, poll
+from carousel.consensus.peers import Peers
 from carousel.consensus.witness import Ask, Testimony
 from carousel.errors import CarouselError
 from carousel.waits import in_thread
-
-PATIENCE_S = 1  # of an append, for witnesses that had kept up until then
-# Former witnesses get the marks of so many entries, and then vouch for no former coordinator's
-# log. That may be one entry ahead, with a request that was refused.
-PARTING_ENTRIES = 2
 
 
 class OldDisk(Exception):
@@ -55,41 +49,24 @@ def _is_foreign(mark: Head, history: History, unheard_since: Head | None) -> boo
     return unheard_since is not None and mark.sequence > unheard_since.sequence
 
 
-async def former_witnesses(peers: Peers) -> dict[str, Testimony]:
-    """Those that answer. No log shows that the witnesses have not changed since it ended."""
-    return {name: said for name, said in (await peers.bystanders()).items() if said.mark}
-
-
 class LoneMarks:
-    def __init__(
-        self, peers: Peers, folder: Folder, head: Head, former: dict[str, Testimony]
-    ) -> None:
+    def __init__(self, peers: Peers, folder: Folder, head: Head) -> None:
         self._peers, self._folder = peers, folder
-        self._former, self._parted_at = former, head.sequence + PARTING_ENTRIES
         self._marks = Marks(peers, head, lambda: asyncio.sleep(0))  # it has no rival to ask about
-        self._keeping_up = True
         self._moved_at = time.monotonic()
 
     def obstacle(self) -> str | None:
-        """Once an entry has waited for as long as a replicated leader's would."""
+        """Names the witnesses that an entry has waited for as long as a replicated leader's may."""
         lease_s = self._peers.site.cluster.timers.leader_lease_s
-        if self._marks.some.is_set() or time.monotonic() - self._moved_at < lease_s:
+        if self._marks.enough.is_set() or time.monotonic() - self._moved_at < lease_s:
             return None
-        return f"a witness, without which nothing commits: start {' or '.join(self._marks.lacking)}"
+        lacking = ", ".join(self._marks.lacking)
+        return f"its witnesses, without which nothing commits: start {lacking}"
 
     async def move(self, head: Head) -> None:
-        if head.sequence <= self._parted_at:
-            asks = {name: Ask(0, head, said.incarnation) for name, said in self._former.items()}
-            await poll(asks, lambda name: self._peers.ask(name, asks[name]))
-        patient = self._keeping_up or self._marks.enough.is_set()
         self._marks.move(head)
         self._moved_at = time.monotonic()
-        if patient:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(PATIENCE_S):
-                    await self._marks.enough.wait()
-        await self._marks.some.wait()
-        self._keeping_up = self._marks.enough.is_set()
+        await self._marks.enough.wait()
 
     async def keep(self, name: str, unchecked: History | None) -> None:
         """Raises OldDisk if a witness that starts late knows more than the log that was found."""

@@ -36,7 +36,7 @@ class Marks:
         self._marked: set[str] = set()  # the witnesses that have `_head`
         self._wakes = {name: asyncio.Event() for name in peers.roster.witnesses}
         self._took_s = dict.fromkeys(self._wakes, 0.0)
-        self.enough, self.some = asyncio.Event(), asyncio.Event()
+        self.enough = asyncio.Event()
         self._count()
 
     @property
@@ -44,11 +44,10 @@ class Marks:
         return [name for name in self._wakes if name not in self._marked]
 
     def move(self, head: Head) -> None:
-        """Clears `enough` and `some`, until so many witnesses have fsynced this head."""
+        """Clears `enough`, until so many witnesses have fsynced this head."""
         self._head = head
         self._marked.clear()
         self.enough.clear()
-        self.some.clear()
         self._count()
         for wake in self._wakes.values():
             wake.set()
@@ -90,7 +89,6 @@ class Marks:
             self._took_s[name] = time.monotonic() - began
 
     def _count(self) -> None:
-        if self._marked or not self._wakes:
-            self.some.set()
         if len(self._marked) >= self._peers.roster.marks_needed:
             self.enough.set()
+            self._peers.marked_generation = self._head.generation

@@ -13,11 +13,11 @@ from msgspec.structs import replace
 
 from carousel import config
 from carousel.config import Site
-from carousel.consensus import witness
-from carousel.consensus.frames import FORMAT
+from carousel.consensus import rules, witness
+from carousel.consensus.frames import FORMAT, Head
 from carousel.consensus.interface import ROUTES_PREFIX
 from carousel.consensus.rules import Disk, Roster
-from carousel.consensus.witness import Ask, Testimony
+from carousel.consensus.witness import Ask, Handover, Testimony
 from carousel.errors import CarouselError, Unavailable, VersionMismatch
 from carousel.net import fair_clock, http
 
@@ -69,7 +69,8 @@ class Peers:
     def __init__(self, site: Site) -> None:
         self.site = site
         names = [node.name for node in site.cluster.coordinator]
-        self.roster = Roster(names, site.cluster.witnesses)
+        self.roster = Roster(names, site.cluster.witnesses, site.cluster.gone_witnesses)
+        self.marked_generation = 0  # the last in which this coordinator has had enough marks
         self.incarnations: dict[str, str] = {}  # of the witnesses, as each last answered
         self.unreached: list[str] = []  # the witnesses that it lacks for a mark, if it lacks any
         self._changed_ns = self._config_changed_ns()
@@ -137,15 +138,40 @@ class Peers:
             self.unreached = silent * (len(answers) < self.roster.marks_needed)
             await asyncio.sleep(RETOUCH_S if self.unreached else TOUCH_S)
 
-    async def testimonies(self, seal: int = 0) -> dict[str, Testimony]:
-        answers, _ = await poll(self.roster.witnesses, lambda name: self.ask(name, Ask(seal)))
+    async def testimonies(self, head: Head | None = None, seal: int = 0) -> dict[str, Testimony]:
+        """Asks the witnesses, and those that the log with this head had if they were others. With
+        a seal, the latter also learn that the log is leaving them.
+        """
+        former = rules.former_witnesses(self.roster, head)
+        handover = rules.handover(self.roster, head, seal) if head and seal else None
+        parting = Ask(seal, handover=handover)
+        asks = dict.fromkeys(self.roster.witnesses, Ask(seal)) | dict.fromkeys(former, parting)
+        answers, _ = await poll(asks, lambda name: self.ask(name, asks[name]))
         return answers
 
-    async def bystanders(self, seal: int = 0) -> dict[str, Testimony]:
-        """The storage nodes that are no witnesses, but may have been, or be so in another file."""
-        names = {node.name for node in self.site.cluster.storage} - {*self.roster.witnesses}
-        answers, _ = await poll(names, lambda name: self.ask(name, Ask(seal)))
+    async def bystanders(self) -> dict[str, Testimony]:
+        """Asks the storage nodes that are no witnesses, but may be so in another file."""
+        answers, _ = await poll(self._bystanders(), lambda name: self.ask(name, Ask()))
         return answers
+
+    async def keep_bystanders_told(self) -> None:
+        """Tells the other storage nodes that earlier generations are over, whenever they answer.
+        One of them may be a former witness that missed the change, and would vouch for an old log.
+        """
+        told: dict[str, int] = {}
+
+        async def tell(name: str) -> None:
+            generation = self.marked_generation
+            if told.get(name, 0) < generation:
+                await self.ask(name, Ask(generation, handover=Handover(generation - 1)))
+                told[name] = generation
+
+        while True:
+            await poll(self._bystanders(), tell)
+            await asyncio.sleep(RETOUCH_S)
+
+    def _bystanders(self) -> set[str]:
+        return {node.name for node in self.site.cluster.storage} - {*self.roster.witnesses}
 
     async def call(self, url: str, body: object, answer: type[T], timeout_s: float | None) -> T:
         limits = self.session.timeout if timeout_s is None else NO_LIMITS

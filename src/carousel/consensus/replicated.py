@@ -101,7 +101,10 @@ class ReplicatedLog:
             async with self._peers:
                 try:
                     await first(
-                        self.membership.run(), self._peers.keep_in_touch(), self.blobs.maintain()
+                        self.membership.run(),
+                        self._peers.keep_in_touch(),
+                        self._peers.keep_bystanders_told(),
+                        self.blobs.maintain(),
                     )
                 finally:
                     await self._end_term()

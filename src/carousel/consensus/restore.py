@@ -84,6 +84,8 @@ async def restore(
             if dry_run:
                 return report
             generation = max(known.floor, history.head.generation) + 1 + skip
+            # The clock puts it after the earlier restores that nobody in reach knows of.
+            generation = max(generation, int(time.time() * 1_000))
             sequence, roster = manifest.sequence + 1, peers.roster
             lossless = exact and not lost_entries
             restored = Restored(
@@ -93,7 +95,7 @@ async def restore(
             link = frames.encode_link(history.head.digest, restored)
             digest = frames.digest_of(link)
             head = Head(generation, epoch, sequence, digest, roster.digest, generation)
-            head = replace(head, redos=history.head.redos, redone=redone)
+            head = roster.stamp(replace(head, redos=history.head.redos, redone=redone))
             seed = History(history.base, [*history.links, link], head)
             note = Unsealed(generation, max(known.knew, max(heads).generation), time.time())
             await in_thread(lambda: _plant(site, folder, path, seed, note))
@@ -133,8 +135,8 @@ async def _evidence(peers: Peers, folder: Folder) -> _Evidence:
     # of an earlier restore here.
     planted = max((disk.head.origin for disk in disks if disk.head), default=0)
     vouched = (
-        several
-        and mark is not None
+        mark is not None
+        and (several or mark.witnesses is not None)  # up to 0.3.0, one alone needed a single mark
         and mark.roster == peers.roster.digest
         and rules.vouch(peers.roster, heard)
         and all(said.sealed <= max(mark.generation, planted) for said in testimonies)

@@ -2,7 +2,8 @@
 
 An acknowledged entry is on a majority of the coordinators, and its head is on `marks_needed`
 witnesses. Any minority of the coordinators, and any one witness, may since have lost its disk
-or gone back to an old one without knowing.
+or gone back to an old one without knowing. A log passes to other coordinators or witnesses only
+once so many of its own witnesses know of it that every later start under the old names meets one.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -11,9 +12,10 @@ from functools import cached_property
 from hashlib import sha256
 
 import msgspec
+from msgspec.structs import replace
 
 from carousel.consensus.frames import Head
-from carousel.consensus.witness import Testimony
+from carousel.consensus.witness import Handover, Testimony
 
 
 class Unsealed(msgspec.Struct, frozen=True):
@@ -40,6 +42,7 @@ class Disk(msgspec.Struct, frozen=True):
 class Roster:
     coordinators: Sequence[str]
     witnesses: Sequence[str]
+    gone: Sequence[str] = ()  # former witnesses that the operator says are not to be waited for
 
     @cached_property
     def digest(self) -> str:
@@ -54,6 +57,19 @@ class Roster:
     def marks_needed(self) -> int:
         """Half, so that one of two witnesses is enough. Reading the mark then takes both."""
         return (len(self.witnesses) + 1) // 2
+
+    @property
+    def answers_needed(self) -> int:
+        """How many witnesses a start must hear. A single coordinator has no other to show that its
+        disk is old, so it must hear one of those that have its last mark.
+        """
+        if len(self.coordinators) > 1 or not self.witnesses:
+            return self.marks_needed
+        return len(self.witnesses) - self.marks_needed + 1
+
+    def stamp(self, head: Head) -> Head:
+        """Returns the head as that of a log which these coordinators and witnesses keep."""
+        return replace(head, roster=self.digest, witnesses=tuple(sorted(self.witnesses)))
 
 
 def freshest(disks: Mapping[str, Disk]) -> str:
@@ -142,7 +158,10 @@ def last_epoch(disks: Iterable[Disk], testimonies: Iterable[Testimony]) -> int:
 def obstacle(
     roster: Roster, disks: Mapping[str, Disk], testimonies: Mapping[str, Testimony]
 ) -> str | None:
-    """What those at the gate must wait for. None if the freshest log is sure to be whole."""
+    """What those at the gate must wait for. None if the freshest log is sure to be whole.
+
+    The testimonies are those of the roster's witnesses, and of the `former_witnesses` of that log.
+    """
     absent = _names(name for name in roster.coordinators if name not in disks)
     silent = _names(name for name in roster.witnesses if name not in testimonies)
     if len(disks) < roster.majority:
@@ -158,8 +177,9 @@ def obstacle(
         )
     if doubt := _doubted_restore(disks, mark, absent):
         return doubt
-    if len(testimonies) < roster.marks_needed:
-        return too_few_witnesses(roster, testimonies)
+    if lack := witnesses_obstacle(roster, best.head, testimonies):
+        return lack
+    testimonies = {name: said for name, said in testimonies.items() if name in roster.witnesses}
     if best.head is None:
         return _first_start(roster, best, absent, silent, len(testimonies))
     if not absent:
@@ -175,14 +195,45 @@ def obstacle(
     return None
 
 
-def with_a_say(head: Head, former: Mapping[str, Testimony]) -> dict[str, Testimony]:
-    """A former witness may have been down during a restore, which its mark must not undo."""
-    return {n: said for n, said in former.items() if said.mark and said.mark.origin >= head.origin}
+def former_witnesses(roster: Roster, head: Head | None) -> tuple[str, ...]:
+    """Returns the log's own witnesses, if it is to pass to another roster."""
+    return (head.witnesses or ()) if head and head.roster != roster.digest else ()
 
 
-def too_few_witnesses(roster: Roster, testimonies: Mapping[str, Testimony]) -> str:
-    silent = _names(name for name in roster.witnesses if name not in testimonies)
-    return f"{roster.marks_needed} of the witnesses ({silent} not answering)"
+def handover(roster: Roster, head: Head, generation: int) -> Handover:
+    """Returns what the `former_witnesses` are told before this roster forms that generation."""
+    return Handover(generation - 1, (head.roster, roster.digest))
+
+
+def witnesses_obstacle(
+    roster: Roster, head: Head | None, testimonies: Mapping[str, Testimony]
+) -> str | None:
+    """Says what to wait for if too few witnesses answer, or if one says that the log has passed to
+    another roster. The answers must also allow the log to leave its own witnesses.
+    """
+    change = (head.roster if head else "", roster.digest)
+    for name, said in sorted(testimonies.items()):
+        told = said.handover
+        if told and told.generation >= (head.generation if head else 0) and told.rosters != change:
+            return (
+                f"the current cluster.toml and data folders: the witness {name} says that the "
+                "coordinators or witnesses were changed after this log. Start with the file of "
+                "that change, or use `carousel restore`"
+            )
+    silent = [name for name in roster.witnesses if name not in testimonies]
+    if len(roster.witnesses) - len(silent) < roster.answers_needed:
+        return f"{roster.answers_needed} of the witnesses ({_names(silent)} not answering)"
+    if head and (former := former_witnesses(roster, head)):
+        old = Roster(roster.coordinators, former)
+        # Coordinators that are left out keep their old logs, and may even be running.
+        needed = old.answers_needed if old.digest == head.roster else len(former)
+        silent = [name for name in former if name not in testimonies and name not in roster.gone]
+        if len(former) - len(silent) < needed:
+            return (
+                f"{needed} of the former witnesses to hear of the change ({_names(silent)} not "
+                "answering): start them, or name those that are lost in `gone_witnesses`"
+            )
+    return None
 
 
 def vouch(roster: Roster, testimonies: Mapping[str, Testimony]) -> bool:

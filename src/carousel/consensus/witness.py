@@ -22,6 +22,16 @@ SLOT_BYTES = 4_096
 _SLOT_HEADER = struct.Struct("<II")  # the body's size and its CRC-32
 
 
+class Handover(msgspec.Struct, array_like=True, frozen=True):
+    """Says that the logs up to `generation` have passed to other coordinators or witnesses.
+
+    Such a log may start only to finish that change, which `rosters` names by its two digests.
+    """
+
+    generation: int
+    rosters: tuple[str, str] | None = None  # None once the change is known to be finished
+
+
 class Ask(msgspec.Struct, array_like=True):
     """With no fields set, it only reads."""
 
@@ -30,6 +40,7 @@ class Ask(msgspec.Struct, array_like=True):
     # The answer's `incarnation`, as the leader knew it before it last heard from a majority.
     # This keeps a late message from passing for news with a witness that has lost its disk.
     incarnation: str = ""
+    handover: Handover | None = None
 
 
 class Testimony(msgspec.Struct, array_like=True, frozen=True):
@@ -37,19 +48,25 @@ class Testimony(msgspec.Struct, array_like=True, frozen=True):
     current: bool  # it has taken a mark since it started, so its disk cannot be an old one
     sealed: int
     mark: Head | None
+    handover: Handover | None = None
 
 
 class _Slot(msgspec.Struct, array_like=True):
     writes: int = 0
     sealed: int = 0
     mark: Head | None = None
+    handover: Handover | None = None
 
 
 def hear(known: Testimony, ask: Ask) -> Testimony:
     """What a witness knows after a request. It answers with that, once it is on its disk."""
     sealed, mark = max(known.sealed, ask.seal), ask.mark
+    new, old = ask.handover, known.handover
+    if new and (old is None or new.generation > old.generation):
+        known = replace(known, handover=new)
     if mark and ask.incarnation == known.incarnation and mark.generation >= sealed:
-        return Testimony(known.incarnation, True, mark.generation, max(mark, known.mark or mark))
+        latest = max(mark, known.mark or mark)
+        return replace(known, current=True, sealed=mark.generation, mark=latest)
     return replace(known, sealed=sealed)
 
 
@@ -62,26 +79,30 @@ class Witness:
         files.sync(self._path)  # its last process may have died between a write and the fsync
         slot = _read(self._path.read_bytes())
         self._writes = slot.writes
-        self._known = Testimony(secrets.token_hex(8), False, slot.sealed, slot.mark)
+        self._known = Testimony(secrets.token_hex(8), False, slot.sealed, slot.mark, slot.handover)
         self._lock = asyncio.Lock()
         self._scribe = Scribe()
 
     async def answer(self, ask: Ask) -> Testimony:
         async with self._lock:
             known = hear(self._known, ask)
-            if (known.sealed, known.mark) != (self._known.sealed, self._known.mark):
+            if _stored(known) != _stored(self._known):
                 await self._scribe.do(lambda: self._write(known))
             self._known = known
             return known
 
     def _write(self, known: Testimony) -> None:
         writes = self._writes + 1
-        body = msgspec.msgpack.encode(_Slot(writes, known.sealed, known.mark))
+        body = msgspec.msgpack.encode(_Slot(writes, *_stored(known)))
         with files.naming(self._path), self._path.open("r+b", buffering=0) as file:
             file.seek(writes % 2 * SLOT_BYTES)
             file.write(_SLOT_HEADER.pack(len(body), zlib.crc32(body)) + body)
             os.fdatasync(file)
         self._writes = writes
+
+
+def _stored(known: Testimony) -> tuple[int, Head | None, Handover | None]:
+    return known.sealed, known.mark, known.handover
 
 
 def _read(data: bytes) -> _Slot:

@@ -128,6 +128,15 @@ class Coordinator:
             self._replica = Replica(self.log.blobs)
             gc.collect()  # the old catalog goes before the new one is read
 
+    async def watch_certificates(self) -> None:
+        """Followers watch too, so that a failover does not clear the alarms."""
+
+        def storage_urls() -> dict[str, str]:
+            nodes = self._replica.catalog.site.nodes
+            return {node.name: node.url for node in nodes if node.standing != "destroyed"}
+
+        await self.watch.certificates.watch(storage_urls)
+
     async def _lead(self, term: Term) -> None:
         log.info("leading", extra={"epoch": term.epoch, "sequence": self._replica.sequence})
         try:
@@ -172,4 +181,9 @@ async def _serve(site: Site, name: str, data: Path) -> None:
         ):
             chores = coordinator.watch.poll_others(), memory.collect_garbage()
             # The log stops last, since a leader needs it to resign.
-            await first(coordinator.take_part(), *chores, coordinator.log.run())
+            await first(
+                coordinator.take_part(),
+                coordinator.watch_certificates(),
+                *chores,
+                coordinator.log.run(),
+            )

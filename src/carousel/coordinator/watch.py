@@ -15,6 +15,7 @@ from carousel.config import CoordinatorConfig, Site
 from carousel.consensus.placement import crowded_rack, spread_witnesses
 from carousel.consensus.rules import Roster
 from carousel.coordinator import access, detours, history
+from carousel.coordinator.certificates import Certificates
 from carousel.coordinator.leader import Leader
 from carousel.core.catalog import account
 from carousel.core.interface import Job
@@ -44,6 +45,7 @@ class Watch:
         self._forecasting: asyncio.Task[None] | None = None
         # Empty until it is worked out. It must not keep a deposed leader's catalog alive.
         self._answers: WeakKeyDictionary[Leader, list[Status]] = WeakKeyDictionary()
+        self.certificates = Certificates(site, name)
         self.history: list[Sample] = []
         self._led_at = -math.inf  # when some coordinator was last known to lead
         self.client_detoured_at = -math.inf  # on the monotonic clock
@@ -97,6 +99,7 @@ class Watch:
         ]
         status.coordinators = sorted([me, *others], key=lambda row: row.name)
         status.settling |= bool(deposed)
+        status.add_alarms(self.certificates.alarms())
         status.add_alarms(engine.outputs.alarms())
         if alarm := detours.alarm(self._name, leader, self.client_detoured_at):
             status.add_alarms([alarm])

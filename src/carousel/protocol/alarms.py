@@ -35,6 +35,7 @@ AlarmKind = Literal[
     "witness_needed",
     "outputs_forgotten",
     "coordinator_missing",
+    "certificate_expiring",  # or the file of an authority
     "leader_out_of_reach",
     "node_out_of_reach",
     # The subject is a hook.

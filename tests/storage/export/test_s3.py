@@ -10,7 +10,7 @@ from carousel.client import Client
 from tests.support import s3_servers
 from tests.support.clusters import Shell
 from tests.support.s3_servers import Server, Valve
-from tests.support.sites import eventually
+from tests.support.sites import eventually, without_witnesses
 
 PATIENCE_S = 120
 COPY = ["cp", "{input}", "{output}/{input_name}"]
@@ -28,6 +28,7 @@ def cluster(tmp_path, monkeypatch, port: int, contents: dict[str, bytes]) -> Ite
         (tmp_path / "raw" / name).write_bytes(data)
     shell = Shell(tmp_path)
     shell.init("--time-scale", 5_000, "--coordinators", 1, "--cap", "300MB")
+    without_witnesses(shell.site)  # commands must be answered while two of three nodes are dead
     with shell.cluster() as shell.local, Client(shell.site) as shell.client:
         shell.client.add_inventory(tmp_path / shell.json("library", "ingest", "raw")["inventory"])
         yield shell

@@ -12,20 +12,24 @@ from carousel.consensus.peers import Peers, poll
 from carousel.consensus.restore import restore
 from carousel.consensus.witness import Ask
 from carousel.site import init
-from tests.consensus.rig import PATIENCE_S, Rig, needs_etcd, rig
-from tests.consensus.test_known_limits import known
+from tests.support.logs import PATIENCE_S, Rig, needs_etcd, rig
 
 pytestmark = needs_etcd
 FIRST, SECOND = ["s1", "s2", "s3"], ["s4", "s5"]
+CHANGED = "were changed after this log"
 
 
 class Changes:
     def __init__(self, cluster: Rig) -> None:
         self.cluster, self._whole = cluster, cluster.site.cluster
+        self.gone: list[str] = []
 
     def save(self, size: int, witnesses: list[str]) -> None:
         coordinators = self._whole.coordinator[:size]
-        changed = replace(self._whole, coordinator=coordinators, witnesses=witnesses)
+        gone = [name for name in self.gone if name not in witnesses]
+        changed = replace(
+            self._whole, coordinator=coordinators, witnesses=witnesses, gone_witnesses=gone
+        )
         self.cluster.site = init.save(self.cluster.site.folder, changed)
 
     async def to(self, size: int, witnesses: list[str], *only: str) -> None:
@@ -54,33 +58,47 @@ async def refuse(cluster: Rig, words: str) -> None:
     assert not served()
 
 
-@pytest.mark.parametrize("told", [True, False], ids=["the first witnesses", "the second"])
-async def test_old_logs_wait_for_the_one_that_went_on_alone(change: Changes, told: bool) -> None:
-    """Either set of witnesses tells them, if the other was down when it mattered."""
+@pytest.mark.parametrize("size", [1, 3])
+async def test_a_change_waits_until_the_former_witnesses_hear_of_it(change: Changes, size) -> None:
     cluster = change.cluster
-    await cluster.stop(*cluster.keepers, *([] if told else FIRST))
-    await change.to(1, SECOND)
-    await cluster.write(2)
-    if told:
-        await cluster.stop("c1", *SECOND)
-    else:
-        cluster.start(*FIRST)
-    await change.to(3, FIRST, "c2", "c3")
-    await refuse(cluster, "a coordinator whose log reaches")
-    cluster.start("c1")
+    await change.to(size, FIRST)
+    await cluster.stop(*cluster.keepers, "s2", "s3")
+    await change.to(size, SECOND, *cluster.coordinators[:size])
+    await refuse(cluster, "2 of the former witnesses to hear of the change (s2, s3 not")
+    cluster.start("s2")
     await cluster.settled()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node that is up was told")
-async def test_old_logs_wait_though_neither_set_of_witnesses_can_tell(change: Changes) -> None:
+async def test_a_change_of_coordinators_waits_for_every_former_witness(change: Changes) -> None:
+    await change.cluster.stop("s3")
+    await change.to(1, FIRST, "c1")
+    await refuse(change.cluster, "3 of the former witnesses")
+    change.cluster.start("s3")
+    await change.cluster.settled()
+
+
+async def test_old_logs_wait_for_the_one_that_went_on_alone(change: Changes) -> None:
     cluster = change.cluster
-    await cluster.stop(*cluster.keepers, *FIRST)
     await change.to(1, SECOND)
     await cluster.write(2)
     await cluster.stop("c1", *SECOND)
-    cluster.start(*FIRST)
     await change.to(3, FIRST, "c2", "c3")
-    await refuse(cluster, "a coordinator whose log reaches")
+    await refuse(cluster, CHANGED)
+    cluster.start("c1", *SECOND)
+    await cluster.settled()
+
+
+async def test_witnesses_that_were_called_gone_are_told_when_they_return(change: Changes) -> None:
+    cluster, change.gone = change.cluster, FIRST
+    await cluster.stop(*cluster.keepers, *FIRST)
+    await change.to(1, SECOND)
+    cluster.start(*FIRST)
+    async with Peers(cluster.site) as peers, asyncio.timeout(PATIENCE_S):
+        while sum(bool(said.handover) for said in (await peers.bystanders()).values()) < 3:
+            await asyncio.sleep(0.05)
+    await cluster.stop("c1", *SECOND)
+    await change.to(3, FIRST, "c2", "c3")
+    await refuse(cluster, CHANGED)
 
 
 async def test_one_that_is_behind_does_not_go_on_alone_with_new_witnesses(change: Changes) -> None:
@@ -97,13 +115,14 @@ async def test_old_logs_do_not_start_with_yet_other_witnesses(change: Changes) -
     await change.cluster.stop("c1")
     change.cluster.wipe("c1")
     await change.to(3, ["s5"], "c1", "c2", "c3")
-    await refuse(change.cluster, "the former witness")
+    await refuse(change.cluster, CHANGED)
 
 
-async def test_a_parting_mark_is_not_held_against_the_log_that_made_it(change: Changes) -> None:
+async def test_a_former_witness_can_become_one_again(change: Changes) -> None:
     cluster = change.cluster
-    await cluster.stop(*cluster.keepers, "s3")
     await change.to(1, FIRST)
+    await cluster.stop("s3")
+    await cluster.write(1)
     await cluster.stop("c1")
     cluster.start("s3")
     await change.to(1, SECOND)
@@ -121,20 +140,19 @@ async def test_one_that_is_behind_does_not_go_on_with_a_witness_as_stale(change:
     await change.to(3, FIRST)
 
 
-@pytest.mark.parametrize(("size", "words"), [(1, "its current data"), (3, "the former witness")])
-async def test_old_folders_are_refused_with_their_file(change: Changes, size, words) -> None:
+@pytest.mark.parametrize("size", [1, 3])
+async def test_old_folders_are_refused_with_their_file(change: Changes, size) -> None:
     cluster, names = change.cluster, change.cluster.coordinators[:size]
     await change.to(size, FIRST)
-    await cluster.stop(*names, *FIRST)
+    await cluster.stop(*names)
     for name in names:
         cluster.copy_disk(name)
     await change.to(size, SECOND)
-    await cluster.stop(*names)
+    await cluster.stop(*names, *SECOND)
     for name in names:
         cluster.roll_back(name)
-    cluster.start(*FIRST)
     await change.to(size, FIRST, *names)
-    await refuse(cluster, words)
+    await refuse(cluster, CHANGED)
 
 
 async def answering(cluster: Rig, names: list[str]) -> None:
@@ -144,9 +162,9 @@ async def answering(cluster: Rig, names: list[str]) -> None:
 
 
 async def lose_the_current_log(change: Changes, restarts: int = 0) -> None:
-    """The first witnesses hear nothing of the time in between."""
+    """If they are called gone, the first witnesses hear nothing of the time in between."""
     cluster = change.cluster
-    await cluster.stop(*cluster.keepers, *FIRST)
+    await cluster.stop(*cluster.keepers, *change.gone)
     for name in ("c2", "c3"):
         cluster.copy_disk(name)
     for _ in range(restarts):
@@ -156,17 +174,18 @@ async def lose_the_current_log(change: Changes, restarts: int = 0) -> None:
     cluster.wipe("c1")
     for name in ("c2", "c3"):
         cluster.roll_back(name)
-    cluster.start(*FIRST)
+    cluster.start(*change.gone)
 
 
 async def test_an_empty_disk_does_not_make_old_logs_current(change: Changes) -> None:
     await lose_the_current_log(change)
     await change.to(3, FIRST, "c1", "c2", "c3")
-    await refuse(change.cluster, "the former witness")
+    await refuse(change.cluster, CHANGED)
 
 
 async def test_a_former_witness_that_missed_a_restore_has_no_say(change: Changes) -> None:
     cluster, saved = change.cluster, change.cluster.site.folder / "backup.tar"
+    change.gone = FIRST
     await lose_the_current_log(change, restarts=4)
     await cluster.stop(*SECOND)
     change.save(3, FIRST)
@@ -179,18 +198,17 @@ async def test_a_former_witness_that_missed_a_restore_has_no_say(change: Changes
     await answering(cluster, SECOND)
     await change.to(3, FIRST)
     await change.to(1, FIRST)
+    await change.to(1, SECOND)
 
 
-@known
-async def test_an_old_log_waits_for_former_witnesses_that_are_down(change: Changes) -> None:
+async def test_an_old_log_is_refused_while_the_later_witnesses_are_down(change: Changes) -> None:
     await lose_the_current_log(change)
     cluster = change.cluster
     await cluster.stop(*SECOND)
     await change.to(3, FIRST, "c1", "c2", "c3")
-    await refuse(cluster, "the former witness")
+    await refuse(cluster, CHANGED)
 
 
-@known
 async def test_a_restore_stands_against_earlier_ones_that_it_missed(change: Changes) -> None:
     cluster, saved = change.cluster, change.cluster.site.folder / "backup.tar"
     data = cluster.site.data("c1")

@@ -6,13 +6,10 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from carousel.consensus import lone_marks, room
+from carousel.consensus import room
 from carousel.consensus.witness import Ask, Witness
 from carousel.site import init
-from tests.consensus.rig import Rig, rig, started
-from tests.consensus.test_recovery import carousel
-
-OLD = "its current data folder"
+from tests.support.logs import OLD, Rig, carousel, rig, started
 
 
 async def leave_old_copy(cluster: Rig) -> None:
@@ -37,15 +34,17 @@ async def test_it_begins_no_term_until_half_of_the_witnesses_have_answered(tmp_p
 
 async def test_a_fork_that_has_grown_longer_is_still_an_old_copy(tmp_path: Path) -> None:
     async with started(tmp_path, 1) as cluster:
-        await leave_old_copy(cluster)
-        folder, whole = cluster.site.folder, cluster.site.cluster
-        await cluster.stop(*cluster.witnesses)
-        init.save(folder, replace(whole, witnesses=[]))
-        cluster.start("c1")
+        await cluster.stop("s1")
+        for name in "c1", "s2":  # as when they share a machine
+            cluster.copy_disk(name)
+        await cluster.write(5)
+        await cluster.stop("c1", "s2", "s3")
+        for name in "c1", "s2":
+            cluster.roll_back(name)
+        cluster.start("c1", "s1", "s2")
         await cluster.write(20)
         await cluster.stop("c1")
-        init.save(folder, whole)
-        cluster.start("c1", *cluster.witnesses)
+        cluster.start("c1", "s3")
         await cluster.all_wait_for("has seen another entry 6")
 
 
@@ -80,8 +79,7 @@ async def test_a_restore_that_is_left_aside_is_dropped(tmp_path: Path) -> None:
         await cluster.all_wait_for(OLD)
 
 
-async def test_an_entry_is_marked_before_it_is_acknowledged(tmp_path: Path, monkeypatch) -> None:
-    monkeypatch.setattr(lone_marks, "PATIENCE_S", 60, raising=False)
+async def test_an_entry_is_marked_before_it_is_acknowledged(tmp_path: Path) -> None:
     async with started(tmp_path, 1) as cluster:
         for _ in range(5):
             head = (await cluster.write(1)).term.head
@@ -90,31 +88,33 @@ async def test_an_entry_is_marked_before_it_is_acknowledged(tmp_path: Path, monk
             assert [(await one.answer(Ask())).mark for one in witnesses].count(head) >= 2
 
 
-async def test_it_goes_on_with_one_witness_which_then_tells_an_old_copy(tmp_path: Path) -> None:
+async def test_it_acknowledges_nothing_that_a_start_could_miss(tmp_path: Path) -> None:
     async with started(tmp_path, 1) as cluster:
         await cluster.stop("s1", "s2")
         cluster.copy_disk("c1")
-        await cluster.write(200)
-        await cluster.settled()
-        await cluster.stop("c1")
+        writing = asyncio.create_task(cluster.write(1))
+        await cluster.until(lambda: writing.done() or cluster.waiting()["c1"])
+        assert not writing.done() and "start s1, s2" in cluster.waiting()["c1"]
+        await carousel(cluster.site, "backup", tmp_path / "backup.tar")
+        cluster.start("s2")
+        await writing
+        await cluster.stop("c1", "s3")
         cluster.roll_back("c1")
-        cluster.start("c1", "s1", "s2")
+        cluster.start("c1", "s1")
         await cluster.all_wait_for(OLD)
 
 
-async def test_it_acknowledges_nothing_that_no_witness_has(tmp_path: Path) -> None:
-    async with started(tmp_path, 1) as cluster:
-        await cluster.stop(*cluster.witnesses)
+async def test_it_starts_only_with_both_of_two_witnesses(tmp_path: Path) -> None:
+    async with started(tmp_path, 1, storage=2) as cluster:
+        await cluster.stop("s1")
         cluster.copy_disk("c1")
-        writing = asyncio.create_task(cluster.write(1))
-        await cluster.until(lambda: writing.done() or cluster.waiting()["c1"])
-        assert not writing.done() and "start s1 or s2 or s3" in cluster.waiting()["c1"]
-        await carousel(cluster.site, "backup", tmp_path / "backup.tar")
-        cluster.start("s3")
-        await writing
+        await cluster.write(1)
         await cluster.stop("c1")
         cluster.roll_back("c1")
-        cluster.start("c1", "s1", "s2")
+        await cluster.stop("s2")
+        cluster.start("c1", "s1")
+        await cluster.all_wait_for("2 of the witnesses (s2 not answering)")
+        cluster.start("s2")
         await cluster.all_wait_for(OLD)
 
 

@@ -6,9 +6,9 @@ from pathlib import Path
 
 import pytest
 
-from tests.consensus import faults
-from tests.consensus.farm import farm
-from tests.consensus.rig import needs_etcd
+from tests.support import log_faults as faults
+from tests.support.log_farm import farm
+from tests.support.logs import needs_etcd
 
 pytestmark = needs_etcd
 

@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
-from tests.consensus.farm import Farm
+from tests.support.log_farm import Farm
 
 Undo = Callable[[], Awaitable[None]]
 Fault = Callable[[Farm, str], Awaitable[Undo]]

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from carousel.consensus import blobs, gate, membership
 from carousel.consensus.peers import Peers
 from carousel.errors import Unavailable
-from tests.consensus.rig import needs_etcd, started
+from tests.support.logs import needs_etcd, started
 
 pytestmark = needs_etcd
 

@@ -9,25 +9,9 @@ from hypothesis import strategies as st
 from carousel.consensus import frames
 from carousel.consensus.frames import GENESIS, Head
 from carousel.consensus.history import piece_together
-from carousel.consensus.interface import Entry
 from carousel.consensus.witness import SLOT_BYTES, Ask, Witness
 from carousel.errors import Conflict, VersionMismatch
-
-
-def chain(datas: list[bytes], epoch: int = 1, generation: int = 1) -> list[bytes]:
-    """For each entry, its link and then its head."""
-    found, digest = [], GENESIS
-    for sequence, data in enumerate(datas, 1):
-        link = frames.encode_link(digest, Entry(sequence, data))
-        digest = frames.digest_of(link)
-        found += [link, frames.encode_head(Head(generation, epoch, sequence, digest, ""))]
-    return found
-
-
-def datas_in(*contents: bytes) -> list[bytes]:
-    history = piece_together(contents).history
-    return [frames.decode_link(link).item.data for link in history.links] if history else []
-
+from tests.support.logs import chain, datas_in
 
 PIECES = st.sampled_from([frames._PREFIX, b"\x00", b"\x01", b"text"])
 

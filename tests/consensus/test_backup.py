@@ -1,31 +1,16 @@
 """`carousel backup`, `restore` and `replace-coordinator`."""
 
-import asyncio
-import json
 import tarfile
 from pathlib import Path
 
 import pytest
-import typer
-from typer.testing import CliRunner
 
-from carousel.cli import recovery
-from carousel.config import Site
 from carousel.consensus import backup
 from carousel.consensus.interface import BACKUP_PATH, Restored
 from carousel.errors import BadInput, Conflict, Corrupt, Forbidden, VersionMismatch
 from carousel.net import http, ports
-from tests.consensus.rig import Rig, needs_etcd, started
+from tests.support.logs import Rig, carousel, needs_etcd, started
 from tests.support.sites import make_site
-
-
-async def carousel(site: Site, *words: object) -> dict:
-    app = typer.Typer()
-    recovery.register(app)
-    arguments = [*map(str, words), "--cluster", str(site.folder), "--json"]
-    result = await asyncio.to_thread(CliRunner().invoke, app, arguments, catch_exceptions=False)
-    assert result.exit_code == 0, result.output
-    return json.loads(result.stdout)
 
 
 async def back_up(cluster: Rig, path: Path) -> str:
@@ -59,7 +44,7 @@ async def test_a_restore_goes_back_and_says_what_it_lost(tmp_path, size: int, wi
 
         report = await carousel(cluster.site, "restore", path, "--yes")
         assert report["lost_entries"] == (0 if wiped else 7)
-        assert report["exact"] == (size > 1 and not wiped)
+        assert report["exact"] == (not wiped)
         del cluster.acknowledged[-7:]
         cluster.start(*cluster.coordinators)
         await cluster.settled()

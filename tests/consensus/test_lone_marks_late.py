@@ -2,8 +2,7 @@
 
 from pathlib import Path
 
-from tests.consensus.rig import Rig, started
-from tests.consensus.test_lone import OLD
+from tests.support.logs import OLD, Rig, started
 
 
 async def checkpoint_and_restart(cluster: Rig) -> None:
@@ -15,11 +14,13 @@ async def checkpoint_and_restart(cluster: Rig) -> None:
 
 async def test_it_still_tells_an_old_copy(tmp_path: Path) -> None:
     async with started(tmp_path, 1) as cluster:
-        await cluster.stop("s1", "s2")
-        cluster.copy_disk("c1")
+        await cluster.stop("s1")
+        for name in "c1", "s2":  # as when they share a machine
+            cluster.copy_disk(name)
         await cluster.write(1)
-        await cluster.stop("c1", "s3")
-        cluster.roll_back("c1")
+        await cluster.stop("c1", "s2", "s3")
+        for name in "c1", "s2":
+            cluster.roll_back(name)
         cluster.start("c1", "s1", "s2")
         await checkpoint_and_restart(cluster)
         cluster.start("s3")
@@ -35,9 +36,9 @@ async def test_it_finds_no_fault_with_a_sound_log(tmp_path: Path) -> None:
             await cluster.stop("c1", "s3")
             cluster.start("c1")
             await checkpoint_and_restart(cluster)
-            await cluster.stop("s1", "s2")
+            await cluster.stop("s1")
             cluster.start("s3")
             await cluster.write(1)
-            cluster.start("s1", "s2")
+            cluster.start("s1")
         await checkpoint_and_restart(cluster)
         await cluster.settled()

@@ -1,6 +1,7 @@
 """Coordinators that do nothing but keep a log, and witnesses, inside the test's own process."""
 
 import asyncio
+import json
 import os
 import shutil
 import signal
@@ -10,10 +11,15 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+import typer
+from typer.testing import CliRunner
 
+from carousel.cli import recovery
 from carousel.config import Site
-from carousel.consensus import witness
+from carousel.consensus import frames, witness
 from carousel.consensus.binary import find_etcd
+from carousel.consensus.frames import GENESIS, Head
+from carousel.consensus.history import piece_together
 from carousel.consensus.interface import BACKUP_PATH, Checkpoint, Entry, Lost, Restored, Term
 from carousel.consensus.open import bootstrap, open_log
 from carousel.net import http
@@ -22,6 +28,7 @@ from tests.support.sites import make_site, until
 
 needs_etcd = pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed")
 PATIENCE_S = 60
+OLD = "its current data folder"
 ZEROS = bytes(2**20)
 
 
@@ -231,3 +238,48 @@ async def started(folder: Path, coordinators: int = 3, **options: Any) -> AsyncI
         made.start(*made.witnesses, *made.coordinators)
         await made.settled()
         yield made
+
+
+async def carousel(site: Site, *words: object) -> dict:
+    app = typer.Typer()
+    recovery.register(app)
+    arguments = [*map(str, words), "--cluster", str(site.folder), "--json"]
+    result = await asyncio.to_thread(CliRunner().invoke, app, arguments, catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return json.loads(result.stdout)
+
+
+def cast(cluster: Rig) -> tuple[list[str], list[str], list[str]]:
+    """Those that keep the entries, those that lose them, and those that never have them."""
+    first, *rest = cluster.coordinators
+    half = len(rest) // 2
+    return [first], rest[:half], rest[half:]
+
+
+async def lose_entries(cluster: Rig, how: str) -> tuple[list[str], list[str]]:
+    """Leaves every coordinator down. Returns the one that has all entries, and the others."""
+    keeps, loses, misses = cast(cluster)
+    await cluster.kill(*cluster.coordinators)
+    for name in loses:
+        cluster.copy_disk(name)
+    cluster.start(*keeps, *loses)
+    await cluster.write(20)
+    await cluster.kill(*keeps, *loses)
+    for name in loses:
+        {"rolled back": cluster.roll_back, "wiped": cluster.wipe}[how](name)
+    return keeps, loses + misses
+
+
+def chain(datas: list[bytes], epoch: int = 1, generation: int = 1) -> list[bytes]:
+    """For each entry, its link and then its head."""
+    found, digest = [], GENESIS
+    for sequence, data in enumerate(datas, 1):
+        link = frames.encode_link(digest, Entry(sequence, data))
+        digest = frames.digest_of(link)
+        found += [link, frames.encode_head(Head(generation, epoch, sequence, digest, ""))]
+    return found
+
+
+def datas_in(*contents: bytes) -> list[bytes]:
+    history = piece_together(contents).history
+    return [frames.decode_link(link).item.data for link in history.links] if history else []

@@ -16,7 +16,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from carousel.site import init
-from tests.consensus.rig import Rig, rig
+from tests.support.logs import Rig, rig
 
 BEHIND = "127.0.0.2"  # where nodes really listen, while the switchboard has their public address
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
@@ -39,7 +39,13 @@ class Farm:
             self.waiting[name] = "its start"
             with (self.site.folder / f"{name}.log").open("ab") as log:
                 self.processes[name] = process = await asyncio.create_subprocess_exec(
-                    *(sys.executable, "-m", "tests.consensus.writer", str(self.site.folder), name),
+                    *(
+                        sys.executable,
+                        "-m",
+                        "tests.support.log_writer",
+                        str(self.site.folder),
+                        name,
+                    ),
                     cwd=Path(__file__).parents[2],
                     stdout=asyncio.subprocess.PIPE,
                     stderr=log,

@@ -1,4 +1,4 @@
-"""`python -m tests.consensus.writer CLUSTER NAME`: a coordinator that appends whenever it leads.
+"""`python -m tests.support.log_writer CLUSTER NAME`: a coordinator that appends whenever it leads.
 
 It prints what it learns as JSON lines. SIGUSR1 stalls its event loop.
 """
@@ -14,7 +14,7 @@ from carousel.config import Site
 from carousel.consensus.interface import Lost, Term
 from carousel.errors import Unavailable
 from carousel.net import process
-from tests.consensus.rig import Keeper
+from tests.support.logs import Keeper
 
 STALL_S = 2
 PAUSE_S = 0.02

@@ -2,7 +2,7 @@
 
 from carousel.consensus.term import MAX_NAMED_BLOBS
 from carousel.coordinator import checkpoints
-from tests.consensus.rig import needs_etcd, started
+from tests.support.logs import needs_etcd, started
 
 pytestmark = needs_etcd
 

@@ -17,7 +17,7 @@ from carousel.consensus.gateway import Gateway, put
 from carousel.consensus.interface import MAX_ENTRY_BYTES, Lost
 from carousel.consensus.open import bootstrap
 from carousel.errors import Unavailable
-from tests.consensus.rig import Keeper, Rig, needs_etcd, rig, started
+from tests.support.logs import Keeper, Rig, needs_etcd, rig, started
 
 SMALL_QUOTA_BYTES = 8 * 2**20
 

@@ -6,22 +6,9 @@ from pathlib import Path
 import pytest
 
 from carousel.consensus import room
-from tests.consensus.rig import needs_etcd, started
+from tests.support.logs import needs_etcd, started
 
 known = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-
-
-@known
-async def test_a_single_coordinator_waits_for_the_witness_that_knows_more(tmp_path: Path) -> None:
-    async with started(tmp_path, 1) as cluster:
-        await cluster.stop("s1", "s2")
-        cluster.copy_disk("c1")
-        await cluster.write(1)
-        await cluster.stop("c1", "s3")
-        cluster.roll_back("c1")
-        cluster.start("c1", "s1", "s2")
-        await cluster.until(lambda: cluster.keepers["c1"].term or "s3" in str(cluster.waiting()))
-        assert not cluster.keepers["c1"].term
 
 
 @known

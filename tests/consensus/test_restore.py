@@ -12,8 +12,7 @@ from carousel.consensus import backup, gate
 from carousel.errors import Unavailable
 from carousel.protocol.base import first_id
 from carousel.site import init
-from tests.consensus.rig import Rig, needs_etcd, started
-from tests.consensus.test_recovery import carousel
+from tests.support.logs import Rig, carousel, needs_etcd, started
 
 
 async def restart(cluster: Rig) -> None:
@@ -179,7 +178,7 @@ async def test_a_wrong_clock_does_not_use_up_the_epochs(tmp_path: Path, monkeypa
         with monkeypatch.context() as patch:
             patch.setattr(backup, "time", SimpleNamespace(time=lambda: 0.0))
             await carousel(cluster.site, "backup", path)
-        await cluster.stop("c1")
+        await cluster.stop("c1", *cluster.witnesses)
         epochs = [
             (await carousel(cluster.site, "restore", path, "--yes"))["epoch"] for _ in range(20)
         ]

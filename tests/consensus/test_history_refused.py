@@ -10,9 +10,7 @@ from carousel.consensus.frames import Base, Kind
 from carousel.consensus.history import piece_together
 from carousel.consensus.interface import Checkpoint
 from carousel.consensus.store import Tenure
-from tests.consensus.rig import needs_etcd, started
-from tests.consensus.test_recovery import carousel
-from tests.consensus.test_stored import chain, datas_in
+from tests.support.logs import carousel, chain, datas_in, needs_etcd, started
 
 TIMEOUT_S = 30
 

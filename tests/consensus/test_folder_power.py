@@ -5,9 +5,8 @@ from pathlib import Path
 
 from carousel.consensus import witness
 from carousel.consensus.peers import Phase
-from tests.consensus.rig import Rig, needs_etcd, started
-from tests.consensus.test_gate import lose_entries
 from tests.support.disks import Disks
+from tests.support.logs import Rig, lose_entries, needs_etcd, started
 
 
 def cut(disks: Disks, cluster: Rig, *names: str) -> None:

@@ -6,16 +6,19 @@ entry that an earlier one acknowledges at any time, and that the gate opens when
 etcd is trusted within one generation: it has one log, whose tip commits once a majority has stored
 it. Nothing stops an old leader, so it may mark and acknowledge at any later time. The first
 minority of the coordinators, and the first witness, may come back any number of times with an
-empty disk or with any earlier head at all.
+empty disk or with any earlier head at all. A single coordinator may do so in place of that witness.
+
+A model may have other rosters. Each meeting at the gate then has any one of them in its
+cluster.toml, so a change can be made, cut short, or taken back at any time.
 
 To keep the states few, a fault is chosen only when it can be seen. Coordinators crash as they meet
 at the gate, and what is on a disk is chosen as it is read. The survey and the seal are one step,
 since a mark needs no live coordinator and so might as well have come before both.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from functools import cache, cached_property
+from functools import cache, cached_property, partial
 from itertools import chain, combinations, product
 from typing import NamedTuple
 
@@ -65,23 +68,38 @@ class Model:
     witnesses: int = 3
     generations: int = 2  # formed after the first; the last takes no steps of its own
     entries: int = 1
+    changes: tuple[tuple[str, str], ...] = ()  # the coordinators and witnesses of other rosters
     # Parts to leave out, to show that each is needed and that the explorer would notice.
     gate: bool = True
     seal: bool = True
     doubt_restarts: bool = True
     confirm: bool = True
+    hand_over: bool = True
 
     @cached_property
     def roster(self) -> Roster:
         return Roster([*map(str, range(self.coordinators))], [*map(str, range(self.witnesses))])
 
+    @cached_property
+    def rosters(self) -> dict[str, Roster]:
+        others = (Roster([*ones], [*witnesses]) for ones, witnesses in self.changes)
+        return {roster.digest: roster for roster in (self.roster, *others)}
+
+    @cached_property
+    def single(self) -> bool:
+        return any(len(roster.coordinators) == 1 for roster in self.rosters.values())
+
     def explore(self) -> int:
         """Returns the number of states, or raises Violation with a shortest way to it."""
-        head = Head(1, 0, 0, b"", self.roster.digest)
+        head = self.roster.stamp(Head(1, 0, 0, b"", ""))
+        more_disks = max(max(_numbers(r.coordinators)) for r in self.rosters.values()) + 1
+        more_disks -= self.coordinators
+        last = max(max(_numbers(r.witnesses), default=-1) for r in self.rosters.values())
         start = State(
-            (Disk(head, generation=1),) * self.coordinators,
-            (0,) * self.coordinators,
-            (Testimony("", True, 1, head),) * self.witnesses,
+            (Disk(head, generation=1),) * self.coordinators + (WIPED,) * more_disks,
+            (0,) * self.coordinators + (-1,) * more_disks,
+            (Testimony("", True, 1, head),) * self.witnesses
+            + (BLANK,) * (last + 1 - self.witnesses),
             (Generation((head,), None, None, True),),
         )
         came_from: dict[State, tuple[State, str] | None] = {start: None}
@@ -107,7 +125,7 @@ class Model:
             marks = self._mark(state, place)
             for step, after in marks if last else chain(marks, self._store(state, place)):
                 yield f"generation {it.heads[0].generation} {step}", after
-        if self.witnesses:
+        if self.witnesses and not self.single:
             yield "w0 is wiped", _restart_first_witness(state, BLANK)
         if not last:
             self._check_liveness(state)
@@ -115,16 +133,17 @@ class Model:
 
     def _store(self, state: State, place: int) -> Iterator[tuple[str, State]]:
         it = state.generations[place]
+        roster = self.rosters[it.heads[0].roster]
         voters = [who for who, where in enumerate(state.votes_in) if where == place]
         if it.proposed:
-            for quorum in combinations(voters, self.roster.majority):
+            for quorum in combinations(voters, roster.majority):
                 after = _update(state, place, committed=it.heads, proposed=None, marked=frozenset())
                 for who in quorum:
                     after = _write(after, who, replace(state.disks[who], head=it.proposed), place)
                 yield f"commits {_show(it.proposed)} on {quorum}", after
-        elif len(voters) >= self.roster.majority:
+        elif len(voters) >= roster.majority:
             tip = it.committed[-1]
-            for who in {*range(self.coordinators)} - {*voters}:
+            for who in {*_numbers(roster.coordinators)} - {*voters}:
                 yield (
                     f"takes c{who} in",
                     _write(state, who, replace(state.disks[who], head=tip), place),
@@ -139,12 +158,15 @@ class Model:
         if not it.committed:
             return
         tip = it.committed[-1]
-        if it.marked is not None and len(it.marked) >= self.roster.marks_needed:
+        roster = self.rosters[tip.roster]
+        if it.marked is not None and len(it.marked) >= roster.marks_needed:
             yield f"acknowledges {_show(tip)}", _update(state, place, marked=None)
             return
-        if state.votes_in.count(place) >= self.roster.majority or not self.confirm:
+        if state.votes_in.count(place) >= roster.majority or not self.confirm:
             yield "confirms itself to w0", _update(state, place, knows_first_witness=True)
-        for who in range(0 if it.knows_first_witness else 1, self.witnesses):
+        for who in _numbers(roster.witnesses):
+            if not (who or it.knows_first_witness):
+                continue
             said = hear(state.witnesses[who], Ask(mark=tip))
             if said.sealed == tip.generation:
                 marked = None if it.marked is None else it.marked | {who}
@@ -152,21 +174,47 @@ class Model:
                 yield f"marks {_show(tip)} on w{who}", after
 
     def _meet(self, state: State) -> Iterator[tuple[str, State]]:
-        askings = _subsets(self.witnesses, self.roster.marks_needed)
-        hearings = [heard for asked in askings for heard in _possible_testimonies(state, asked)]
-        for present in _subsets(self.coordinators, self.roster.majority):
-            for disks, heard in product(self._possible_disks(state, present), hearings):
-                if not _obstacle(self, disks, heard):
-                    yield f"{present} form, with {_told(heard)}", self._form(state, disks, heard)
+        hearings = cache(partial(self._possible_hearings, state))
+        last, seen = len(state.generations) == self.generations, set()
+        for digest, roster in self.rosters.items():
+            for present in _subsets(roster.coordinators, roster.majority):
+                for disks in self._possible_disks(state, present):
+                    # Nothing reads the disks after the last meeting.
+                    gist = (_freshest(disks), max(disk.generation for _, disk in disks))
+                    for heard in hearings(_to_ask(roster, disks), roster.marks_needed):
+                        key = digest, heard, gist if last else disks
+                        if key not in seen and not _obstacle(self, digest, disks, heard):
+                            seen.add(key)
+                            yield from self._begin(state, roster, disks, heard)
 
-    def _form(self, state: State, disks: Disks, heard: Heard) -> State:
+    def _possible_hearings(self, state: State, names: frozenset[str], least: int) -> list[Heard]:
+        askings = _subsets(names, least)
+        return [heard for asked in askings for heard in self._possible_testimonies(state, asked)]
+
+    def _begin(
+        self, state: State, roster: Roster, disks: Disks, heard: Heard
+    ) -> Iterator[tuple[str, State]]:
+        """Forms a generation, or begins a change of roster that reaches one witness only."""
         number = rules.next_generation(dict(disks).values(), dict(heard).values())
+        best = _freshest(disks) or Head(0, 0, 0, b"", "")
+        who_meet = f"{[*dict(disks)]} meet under the witnesses {[*roster.witnesses]}"
+        former = _numbers(rules.former_witnesses(roster, best)) * self.hand_over
+        ask, before = Ask(seal=number * self.seal), state
         for who, said in heard:
             if said != state.witnesses[who]:
-                state = _restart_first_witness(state, said)
-            state = _testify(state, who, hear(said, Ask(seal=number * self.seal)))
-        named = {str(who): disk for who, disk in disks}
-        best = named[rules.freshest(named)].head or Head(0, 0, 0, b"", self.roster.digest)
+                before = state = _restart_first_witness(state, said)
+            if who in former:
+                handover = rules.handover(roster, best, number)
+                said = hear(said, Ask(handover=handover))
+                if best.generation == 1:
+                    yield f"{who_meet}, and tell w{who}", _testify(before, who, said)
+            state = _testify(state, who, hear(said, ask))
+        yield (
+            f"{who_meet}, with {_told(heard)}",
+            self._form(state, disks, roster.stamp(best), number),
+        )
+
+    def _form(self, state: State, disks: Disks, best: Head, number: int) -> State:
         place = len(state.generations)
         for who, disk in disks:
             state = _write(state, who, replace(disk, generation=number), place)
@@ -179,27 +227,49 @@ class Model:
         """Everyone together always resumes, also without the witness that may lose its disk.
         With three witnesses, so do the sound coordinators alone; with five, also without that one.
         """
+        if self.single or self.changes:
+            return self._check_some_roster_opens(state)
         everyone, witnesses = tuple(range(self.coordinators)), tuple(range(self.witnesses))
         sound = everyone[self.coordinators // 2 :]
         cases = [(everyone, witnesses), (everyone, witnesses[1:])]
         cases += [(sound, witnesses)] * (self.witnesses >= 3)
         cases += [(sound, witnesses[1:])] * (self.witnesses >= 5)
         for present, asked in cases:
-            hearings = list(_possible_testimonies(state, asked))
+            hearings = list(self._possible_testimonies(state, asked))
             for disks, heard in product(self._possible_disks(state, present), hearings):
-                if obstacle := _obstacle(self, disks, heard):
+                if obstacle := _obstacle(self, self.roster.digest, disks, heard):
                     raise Violation(f"{present} wait for {obstacle}")
 
+    def _check_some_roster_opens(self, state: State) -> None:
+        """With everyone up and on the current disk, some cluster.toml lets the cluster resume."""
+        for digest, roster in self.rosters.items():
+            everyone = _numbers(roster.coordinators)
+            current = [tuple((who, state.disks[who]) for who in everyone)]
+            for disks in self._possible_disks(state, everyone) if self.single else current:
+                heard = tuple((w, state.witnesses[w]) for w in _numbers(_to_ask(roster, disks)))
+                if not _obstacle(self, digest, disks, heard):
+                    return
+        raise Violation("all wait, whichever cluster.toml they have")
+
+    def _possible_testimonies(self, state: State, asked: tuple[int, ...]) -> Iterator[Heard]:
+        olds = {BLANK, *(Testimony("", False, head.generation, head) for head in state.committed())}
+        choices = [{state.witnesses[who], *(() if who or self.single else olds)} for who in asked]
+        return (tuple(zip(asked, heard, strict=True)) for heard in product(*choices))
+
     def _possible_disks(self, state: State, present: tuple[int, ...]) -> Iterator[Disks]:
+        faulty = max(self.coordinators // 2, self.single)
         olds = {WIPED, AS_INIT_MADE_IT, *(Disk(h, 0, h.generation) for h in state.committed())}
+        if self.single and self.changes:  # with new witnesses as well, that is a new cluster
+            olds.remove(AS_INIT_MADE_IT)
         choices = []
         for who in present:
             least, heads = state.disks[who], state.generations[state.votes_in[who]].heads
+            heads = heads if state.votes_in[who] >= 0 else ()
             disks = {
                 least,
                 *(replace(least, head=h) for h in heads if not least.head or h > least.head),
             }
-            disks |= olds if who < self.coordinators // 2 else set()
+            disks |= olds if who < faulty else set()
             choices.append([(who, disk) for disk in disks])
         return product(*choices)
 
@@ -214,21 +284,29 @@ def _check_safety(state: State) -> None:
             raise Violation(f"{_show(acknowledged[-1])} is lost in {_show(opening)}")
 
 
-def _possible_testimonies(state: State, asked: tuple[int, ...]) -> Iterator[Heard]:
-    olds = {BLANK, *(Testimony("", False, head.generation, head) for head in state.committed())}
-    choices = [{state.witnesses[who], *(() if who else olds)} for who in asked]
-    return (tuple(zip(asked, heard, strict=True)) for heard in product(*choices))
-
-
 @cache
-def _obstacle(model: Model, disks: Disks, heard: Heard) -> str | None:
+def _obstacle(model: Model, digest: str, disks: Disks, heard: Heard) -> str | None:
     if not model.gate:
         return None
     testimonies = {
         str(who): said if model.doubt_restarts else replace(said, current=True)
         for who, said in heard
     }
-    return rules.obstacle(model.roster, {str(who): disk for who, disk in disks}, testimonies)
+    return rules.obstacle(model.rosters[digest], _named(disks), testimonies)
+
+
+def _named(disks: Disks) -> dict[str, Disk]:
+    return {str(who): disk for who, disk in disks}
+
+
+@cache
+def _freshest(disks: Disks) -> Head | None:
+    named = _named(disks)
+    return named[rules.freshest(named)].head
+
+
+def _to_ask(roster: Roster, disks: Disks) -> frozenset[str]:
+    return frozenset([*roster.witnesses, *rules.former_witnesses(roster, _freshest(disks))])
 
 
 def _update(state: State, place: int, **changes: object) -> State:
@@ -254,9 +332,14 @@ def _put(items: tuple, place: int, item: object) -> tuple:
     return (*items[:place], item, *items[place + 1 :])
 
 
-def _subsets(count: int, least: int) -> Iterator[tuple[int, ...]]:
-    for size in range(least, count + 1):
-        yield from combinations(range(count), size)
+def _numbers(names: Iterable[str]) -> tuple[int, ...]:
+    return tuple(sorted(map(int, names)))
+
+
+def _subsets(names: Iterable[str], least: int) -> Iterator[tuple[int, ...]]:
+    numbers = _numbers(names)
+    for size in range(least, len(numbers) + 1):
+        yield from combinations(numbers, size)
 
 
 def _show(head: Head | None) -> str:

@@ -1,0 +1,39 @@
+"""The gate's rules hold in every state of the model, and each of its parts is needed."""
+
+from dataclasses import replace
+
+import pytest
+
+from tests.support.gate_model import Model, Violation
+
+
+@pytest.mark.parametrize(
+    "model",
+    [Model(3, 3, 1), Model(3, 2, 1), Model(3, 5, 1), Model(3, 0, 2), Model(5, 0, 1)],
+    ids=repr,
+)
+def test_no_acknowledged_entry_is_lost_and_the_gate_opens(model: Model) -> None:
+    assert model.explore() > 20
+
+
+@pytest.mark.parametrize("part", ["gate", "seal", "doubt_restarts", "confirm"])
+def test_entries_are_lost_without(part: str) -> None:
+    with pytest.raises(Violation, match="is lost in"):
+        Model(3, 3, 1, **{part: False}).explore()
+
+
+TO_OTHER_WITNESSES = Model(1, 2, 2, changes=(("0", "2"),))
+THERE_AND_ON = Model(1, 1, 3, changes=(("0", "1"), ("0", "2")))
+TO_ONE_COORDINATOR = Model(3, 2, 2, changes=(("0", "2"),))
+
+
+@pytest.mark.parametrize("witnesses", [2, 3, 4])
+def test_a_single_coordinator_loses_nothing_by_a_roll_back(witnesses: int) -> None:
+    assert Model(1, witnesses, 2).explore() > 20
+
+
+@pytest.mark.parametrize("model", [TO_OTHER_WITNESSES, THERE_AND_ON, TO_ONE_COORDINATOR], ids=repr)
+def test_nothing_is_lost_by_a_change_of_roster_so_long_as_it_is_handed_over(model: Model) -> None:
+    assert model.explore() > 20
+    with pytest.raises(Violation, match=r"is lost in|is not the greatest"):
+        replace(model, hand_over=False).explore()

@@ -1,0 +1,65 @@
+"""An alarm names a certificate two weeks before its end, and for as long as it is shown."""
+
+import asyncio
+from datetime import timedelta
+
+import pytest
+from aiohttp import web
+
+from carousel.coordinator import certificates
+from carousel.net import http
+from carousel.site import credentials
+from tests.support.logs import needs_etcd, rig
+from tests.support.sites import make_site, running, until
+
+
+def issue(site, node, days: float) -> None:
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(credentials, "LIFETIME", timedelta(days=days))
+        credentials.issue(site, node)
+
+
+def said(watch: certificates.Certificates) -> dict[str, str]:
+    return {alarm.subject: alarm.message for alarm in watch.alarms()}
+
+
+@pytest.fixture(autouse=True)
+def _look_often(monkeypatch):
+    monkeypatch.setattr(certificates, "LOOK_AGAIN_S", 0.02)
+
+
+@pytest.mark.parametrize(("days", "words"), [(13, "expires at"), (-1, "expired at")])
+async def test_it_goes_by_what_the_server_shows(tmp_path, days, words):
+    site = make_site(tmp_path / "cluster", tls=True)
+    sound, ending = site.storage("s1"), site.storage("s2")
+    issue(site, sound, 15)
+    issue(site, ending, days)
+    watch = certificates.Certificates(site, "c1")
+    urls = {node.name: site.url(node) for node in site.cluster.storage}
+    async with http.serve(web.Application(), site, sound), running(watch.watch(lambda: urls)):
+        async with http.serve(web.Application(), site, ending):
+            assert [*await until(lambda: said(watch))] == ["s2"]
+            issue(site, ending, 365)
+            await asyncio.sleep(0.1)
+            assert f"the certificate of s2 {words}" in said(watch)["s2"]
+        async with http.serve(web.Application(), site, ending):
+            await until(lambda: not said(watch))
+
+
+async def test_an_authority_that_ends_is_named_once(tmp_path, monkeypatch):
+    monkeypatch.setattr(credentials, "LIFETIME", timedelta(days=3))
+    site = make_site(tmp_path / "cluster", tls=True)
+    issue(site, node := site.coordinator("c1"), 365)
+    watch = certificates.Certificates(site, "c1")
+    async with http.serve(web.Application(), site, node), running(watch.watch(dict)):
+        assert [*await until(lambda: said(watch))] == ["ca.pem"]
+
+
+@needs_etcd
+async def test_the_certificates_of_etcd_are_watched_too(tmp_path):
+    async with rig(tmp_path) as cluster:
+        issue(cluster.site, cluster.site.coordinator("c2"), 5)
+        cluster.start(*cluster.witnesses, *cluster.coordinators)
+        watch = certificates.Certificates(cluster.site, "c1")
+        async with running(watch.watch(dict)):
+            assert "secrets/c2/etcd.pem" in (await cluster.until(lambda: said(watch)))["c2"]
