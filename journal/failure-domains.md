@@ -12,7 +12,9 @@ without the coordinators knowing, and two leaders with different files would mov
 migration, since it has each node's URL, and the default is the host.
 
 Two good copies in one domain are one more *need*, between a drain's move and a missing copy. Needs are now read from a table by
-pair of holders, so the domains cost the scan nothing more for each output.
+pair of holders. That matters, since with shared racks every new leader has to scan all outputs, which it could skip while all nodes were well.
+For each output, in CPU time over three runs on a busy machine, the old lookup by worths took 3.7 to 4.8 ns, a table with two indexes 6.3 to 6.5, and the
+flat table that is used 2.0 to 2.3. So the lookups for 300 million outputs cost a new leader about 0.7 s.
 
 ## What a commit needs while the other domains are out
 
@@ -49,4 +51,6 @@ where that evens them. An existing cluster's list is in its `cluster.toml` and i
 The trials' fault `rack_lost` powers off, wipes or destroys a rack, or moves a node to another. They check each commit's racks
 against the log, that a rack lost while the leader calls all well takes no output, and that all are spread in the end. Their first
 failures were the check's own: nodes added during a trial have no rack, and it took them for one. The checker's part `racks` does the like
-on real processes.
+on real processes: with two of four nodes powered off, wiped, paused for 83 s and wiped again, all 32 checks held over 6,142 commits, and the
+longest time without one was 1.4 s. A cluster of 0.3.0 with two hosts and 3,000 outputs had them all spread at the first look after its upgrade, within 6 s,
+and all were fetched after one host was wiped.

@@ -227,7 +227,7 @@ def _unspread_witnesses(status: Status, witnesses: list[str]) -> list[Alarm]:
         return []
     message = (
         f"over half of the witnesses are in {rack}, so all work would stop without it. "
-        f"These would be spread: {', '.join(better)}"
+        f"Make `witnesses` in cluster.toml these: {', '.join(better)}"
     )
     return [Alarm("witnesses_unspread", "", message)]
 

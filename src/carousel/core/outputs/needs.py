@@ -151,7 +151,7 @@ class Needs:
         self._unscanned: list[tuple[Campaign, slice]] = []
         self.worth: NDArray[np.uint8] = np.zeros(1, np.uint8)  # by node id; the last is NO_NODE's
         self.domain: NDArray[np.int16] = np.zeros(1, np.int16)  # likewise: a number for each
-        self._by_pair: NDArray[np.uint8] = np.full((1, 1), Need.LOST, np.uint8)  # of holders
+        self._by_pair: NDArray[np.uint8] = np.full(1, Need.LOST, np.uint8)  # see `of_pairs`
         self._harmless = True  # any two nodes would do as an output's holders
         self.changes = 0  # rises whenever a need arises or changes
         self.shortfalls = 0  # rises whenever an output is left with one good copy
@@ -173,7 +173,11 @@ class Needs:
             self.worth = np.array([*worth, Worth.GONE], np.uint8)
             self.domain = np.array([*domain, NO_NODE], np.int16)
             together = (self.domain[:, None] == self.domain).astype(np.uint8)
-            self._by_pair = _NEEDS[self.worth[:, None], self.worth, together]
+            ids = np.array([*range(len(worth)), NO_NODE])
+            self._by_pair = np.zeros(len(ids) ** 2, np.uint8)
+            self._by_pair[ids[:, None] * len(ids) + ids] = _NEEDS[
+                self.worth[:, None], self.worth, together
+            ]
             self._harmless = min(worth) == Worth.SAFE and len(numbers) == len(domain)
             self._unscanned = [(c, page) for c in catalog.campaigns for page in pages(c)]
 
@@ -220,7 +224,8 @@ class Needs:
 
     def of_pairs(self, holders: NDArray[np.int16]) -> NDArray[np.uint8]:
         """Return what outputs would need if they had these holders."""
-        needs: NDArray[np.uint8] = self._by_pair[holders[:, 0], holders[:, 1]]
+        pairs = holders[:, 0].astype(np.intp) * len(self.worth) + holders[:, 1]  # NO_NODE wraps
+        needs: NDArray[np.uint8] = self._by_pair.take(pairs)
         return needs
 
     def count(self, campaign: int, *needs: Need) -> int:
