@@ -25,4 +25,5 @@ failover. A copy that turns up takes the verdict back.
 asked for the time-outs. They guarded against a `wait` that hangs with no way out, so their successors in
 `tests/core/outputs/test_keeper.py` check that the alarm names the node, and that `node destroyed` ends the wait. Three others counted
 unreachable outputs under `lost`, and now count them under `out_of_reach`. The trials check at every audit that no disk has an output
-that is called lost, and in the end that the count is exact.
+that is called lost, and in the end that the count is exact. That catches a planted bug which takes a write-off for evidence. It did not catch, in 150 seeds,
+one that only skips the search of absent nodes, since that needs both holders lost while a spare is away. The keeper's tests have that case.

@@ -14,6 +14,8 @@ Found by a model tester, in a browser.
 | the buffer's tile differed from `status` | it added the bytes on their way | they are named apart |
 | "no alarms" beside a dead leader | the last poll's leader was shown as a follower | it is unreachable, and the status `settling`, until it is polled again |
 
-**Limit.** The history is in the coordinators' memory, so it begins again if all of them stop together.
+On a real cluster whose leader was killed three times, once with no majority for 33 s, the history kept its start and added up to exactly the 60 MB read.
+
+**Limits.** A failover loses up to 10 s of samples, which are drawn as a straight line. The history is in the coordinators' memory, so it begins again if all of them stop together.
 
 **Tests.** `tests/web/test_page_figures.py`, `tests/coordinator/test_history.py`, `tests/coordinator/test_watch.py` and `tests/core/views/test_figures.py`.

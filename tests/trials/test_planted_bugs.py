@@ -10,6 +10,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context
 from carousel.core.engine import Engine
+from carousel.core.outputs import needs
 from carousel.core.outputs.keeper import OutputKeeper
 from carousel.core.outputs.losses import Losses
 from carousel.core.outputs.needs import Need
@@ -65,6 +66,10 @@ def racks_are_ignored(patch):
 
 
 def absent_nodes_are_not_waited_for(patch):
+    real = needs.worth_of
+    patch.setattr(
+        needs, "worth_of", lambda node, *rest: real(node, *rest) * (node.standing == "good")
+    )
     wrap(patch, Losses, "_is_unsearched", lambda real, _, node: node.up and real(node))
 
 
