@@ -17,7 +17,7 @@ async def test_a_stall_during_a_trial_is_not_blamed_on_the_disk(tmp_path: Path, 
         return False
 
     peers = Peers(make_site(tmp_path / "cluster"))
-    monkeypatch.setattr(fitness, "_is_busy", never_busy)
+    monkeypatch.setattr(fitness, "is_busy", never_busy)
     monkeypatch.setattr(fitness.fair_clock, "now", time.monotonic)
     write_s = fitness.SLOW_WRITES_S / 2 * (slow == "disk")
     monkeypatch.setattr(fitness.files, "write_atomic", lambda *_: time.sleep(write_s))

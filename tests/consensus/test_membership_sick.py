@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from carousel.consensus import blobs, gate, membership
 from carousel.consensus.peers import Peers
+from carousel.consensus.store import Store
 from carousel.errors import Unavailable
 from tests.support.logs import needs_etcd, started
 
@@ -172,8 +173,13 @@ async def test_a_starved_leader_that_has_been_replaced_lets_go(tmp_path: Path, m
     """Its member is cut off. By its own clock, which leaves out waits, the lease never ends."""
     async with started(tmp_path) as cluster:
         old = (await cluster.leader()).term
-        monkeypatch.setattr(old, "_lease_s", math.inf)
-        monkeypatch.setattr(old.store, "beat", refuse)
+        beat = Store.beat
+
+        def cut_off(store, tenure, *rest):
+            return refuse() if tenure.epoch == old.epoch else beat(store, tenure, *rest)
+
+        monkeypatch.setattr(old._lease, "_lease_s", math.inf)
+        monkeypatch.setattr(Store, "beat", cut_off)
         await cluster.until(lambda: old.over)
         assert "has been elected" in str(old.end(""))
         assert (await cluster.write(1)).term.epoch > old.epoch

@@ -78,13 +78,13 @@ class Fitness:
 
     async def _is_slow(self) -> bool:
         found = await asyncio.gather(self._network_is_slow(), self._disk_is_slow())
-        return any(found) and not await _is_busy()
+        return any(found) and not await is_busy()
 
     async def _network_is_slow(self) -> bool:
         """A link that is limited lets a burst through, so at first one slow echo is enough."""
         for number in range(ECHOES):
             slow = len(self._others) - await self._echoes(self._others, SLOW_ECHO_S)
-            if not (is_most(slow, len(self._others)) if number else slow) or await _is_busy():
+            if not (is_most(slow, len(self._others)) if number else slow) or await is_busy():
                 return False
         return True
 
@@ -137,7 +137,7 @@ async def _stalled() -> bool:
             return True
 
 
-async def _is_busy() -> bool:
+async def is_busy() -> bool:
     """A loop that waits for its disk is not."""
     began = fair_clock.spent_s()
     for _ in range(TURNS):

@@ -2,7 +2,8 @@
 
 import io
 import ssl
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
 from typing import Any, TypeVar
 
 import aiohttp
@@ -98,7 +99,7 @@ def changed_at(key: bytes, revision: int) -> Json:
     return {"key": key, "target": "MOD", "mod_revision": str(revision)}
 
 
-def connect(context: ssl.SSLContext) -> aiohttp.ClientSession:
+def connect(context: ssl.SSLContext | bool) -> aiohttp.ClientSession:
     # Given an Accept header, etcd logs on every call that it ignores the certificate's name.
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(ssl=context),
@@ -111,8 +112,17 @@ def connect(context: ssl.SSLContext) -> aiohttp.ClientSession:
 class Gateway:
     """Every failure is Unavailable, after which a write may or may not have happened."""
 
-    def __init__(self, session: aiohttp.ClientSession, url: str) -> None:
-        self._session, self._url = session, url
+    def __init__(
+        self, session: aiohttp.ClientSession, url: str, context: ssl.SSLContext | bool = True
+    ) -> None:
+        """`context` is the session's, for `twin`."""
+        self._session, self._url, self._context = session, url, context
+
+    @asynccontextmanager
+    async def twin(self) -> AsyncIterator["Gateway"]:
+        """Yield a gateway to the same member, for another thread's loop."""
+        async with connect(self._context) as session:
+            yield Gateway(session, self._url, self._context)
 
     async def txn(
         self,

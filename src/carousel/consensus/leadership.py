@@ -13,9 +13,10 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from carousel.consensus.fitness import Fitness
+from carousel.consensus.fitness import Fitness, is_busy
 from carousel.consensus.frames import Base, Head
 from carousel.consensus.interface import MAX_ENTRY_BYTES, ROUTES_PREFIX, Entry
+from carousel.consensus.lease import BEAT_S, FIRST_TIMEOUT_S, RETRY_S, Lease
 from carousel.consensus.marks import Marks, Sealed
 from carousel.consensus.peers import ANSWER_TIMEOUT_S, Peers, poll
 from carousel.consensus.spread import ReplicatedBlobs
@@ -28,12 +29,8 @@ from carousel.waits import first
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
-BEAT_S = 0.2
-RETRY_S = 0.02
-# A write that was forwarded to a dead etcd leader gets no answer, so first attempts are short.
-FIRST_TIMEOUT_S, LAST_TIMEOUT_S = 0.4, 10.0
+LAST_TIMEOUT_S = 10.0
 SLOWEST_BYTES_PER_S = 2e6
-MISSED_BEATS = 3  # at least, so that one long stall of this process is not taken for a partition
 REACH_PATH, EPOCH_PATH = ROUTES_PREFIX + "reach", ROUTES_PREFIX + "epoch"
 
 
@@ -59,7 +56,7 @@ class ReplicatedTerm(BaseTerm):
         self._marks = Marks(peers, self.head, self._confirm)
         self._task: asyncio.Task[None] | None = None
         self._others = [name for name in peers.roster.coordinators if name != tenure.name]
-        self._beaten_at = time.monotonic()  # when a beat was last answered
+        self._lease = Lease(store, tenure, self._lease_s, fitness.wrote)
 
     @property
     def won(self) -> bool:
@@ -155,23 +152,7 @@ class ReplicatedTerm(BaseTerm):
             await self.store.resign(self._tenure, FIRST_TIMEOUT_S)
 
     async def _beat(self, last: int) -> None:
-        heard_at, missed = fair_clock.now(), 0
-        while missed < MISSED_BEATS or fair_clock.now() - heard_at < self._lease_s:
-            await asyncio.sleep(RETRY_S if missed else BEAT_S)
-            try:
-                # The later ones are patient, for a machine that is only slow.
-                timeout_s = FIRST_TIMEOUT_S * min(1 + missed, MISSED_BEATS)
-                revision = await self.store.beat(self._tenure, last, timeout_s)
-            except Unavailable:
-                self._fitness.wrote(timeout_s)
-                missed += 1
-                continue
-            if revision is None:
-                self.end("another coordinator leads")
-                return
-            last, heard_at, missed = revision, fair_clock.now(), 0
-            self._beaten_at = time.monotonic()
-        self.end(f"no majority has answered for {self._lease_s} s")
+        self.end(await self._lease.hold(last))
 
     async def _watch_rivals(self) -> None:
         """On a starved machine the lease lasts longer than the others wait. The nodes stay with
@@ -184,7 +165,7 @@ class ReplicatedTerm(BaseTerm):
 
         while True:
             await asyncio.sleep(BEAT_S)
-            if time.monotonic() < self._beaten_at + self._peers.site.cluster.timers.leader_lease_s:
+            if time.monotonic() < self._lease.beaten_at + self._lease_s:
                 continue
             for name, epoch in (await poll(self._others, epoch_of))[0].items():
                 if epoch > self.epoch:
@@ -209,7 +190,8 @@ class ReplicatedTerm(BaseTerm):
             stalled = head is self.head and not self._marks.enough.is_set()
             head, stalled_beats = self.head, stalled_beats + 1 if stalled else 0
             self.stuck = stalled_beats * BEAT_S >= self._lease_s
-            if stalled_beats * BEAT_S < self._lease_s / 2:
+            # On a busy loop the marks are late whatever the network does.
+            if stalled_beats * BEAT_S < self._lease_s / 2 or await is_busy():
                 rivals = 0
                 continue
             # Several times over, since the witnesses may only just have come back.

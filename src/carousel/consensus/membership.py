@@ -96,7 +96,8 @@ class Membership:
         """One member's life. It ends only by raising, with the reason to go back to the gate."""
         await in_thread(self.process.find_again)
         ticket = await self.gate.enter()
-        local = Store(Gateway(etcd, member.client_url(self.process.node)), ticket.generation)
+        gateway = Gateway(etcd, member.client_url(self.process.node), self._ssl)
+        local = Store(gateway, ticket.generation)
         work = self._take_part(ticket, local, etcd)
         del ticket  # it may hold the whole log
 

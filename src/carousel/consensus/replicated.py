@@ -19,7 +19,8 @@ from carousel.consensus.folder import Folder
 from carousel.consensus.frames import GENESIS
 from carousel.consensus.history import History
 from carousel.consensus.interface import Checkpoint, Entry, Lost, Restored, Term
-from carousel.consensus.leadership import BEAT_S, EPOCH_PATH, REACH_PATH, ReplicatedTerm
+from carousel.consensus.leadership import EPOCH_PATH, REACH_PATH, ReplicatedTerm
+from carousel.consensus.lease import BEAT_S
 from carousel.consensus.membership import Membership
 from carousel.consensus.peers import Peers, Phase, Refused, poll
 from carousel.consensus.spread import ReplicatedBlobs
