@@ -12,8 +12,8 @@ from carousel.storage.client import Stored
 from carousel.worker.job import Output
 from tests.support.links import cut_off, relay, relaying_leader, workers
 from tests.support.payloads import attempt
+from tests.support.puppets import Puppet, assign, make_worker, told
 from tests.support.sites import fake_leader, make_site, running, until
-from tests.worker.test_node import Puppet, assign, make_worker, told
 
 FILES = [OutputFile(f"{n:05}" * 100, 1, bytes(32)) for n in range(2_000)]  # a megabyte of names
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from collections import defaultdict
 from contextlib import asynccontextmanager
 from unittest.mock import AsyncMock
 
@@ -26,45 +25,12 @@ from carousel.protocol.worker import (
 from carousel.storage.client import Stored
 from carousel.worker import node
 from carousel.worker.inputs import fetch_each
-from carousel.worker.job import NoResult, Output
-from carousel.worker.node import Offer, Worker
+from carousel.worker.job import NoResult
+from carousel.worker.node import Worker
 from carousel.worker.pilot import serve
-from tests.support.payloads import MemoryStorage, attempt, payload
+from tests.support.payloads import attempt
+from tests.support.puppets import Puppet, assign, make_worker, told
 from tests.support.sites import fake_leader, running, until
-
-
-class Puppet:
-    """Attempts run until the test ends them."""
-
-    def __init__(self):
-        self.endings = defaultdict(asyncio.Future)
-        self.started, self.discarded, self.cached = [], [], set()
-        self.again = Stored(1, b"sum", [], [Receipt("s3", 1)])
-
-    async def run(self, job, storage):
-        number = job.attempt.attempt
-        self.started.append(number)
-        await self.endings[number]
-        stored = Stored(1, b"sum", [], [Receipt("s1", 1)])
-        return Output(stored, self._store_again, lambda: self.discarded.append(number))
-
-    def has_cached(self, wanted):
-        return wanted.file in self.cached
-
-    async def _store_again(self, earlier):
-        assert earlier == [Receipt("s1", 1)]
-        if isinstance(self.again, Exception):
-            raise self.again
-        return self.again
-
-    def finish(self, *numbers):
-        for number in numbers:
-            self.endings[number].set_result(None)
-
-
-def make_worker(site, puppet, journal=None, **offer):
-    offer = Offer("host", "default", **{"slots": 2} | offer)
-    return Worker(site, offer, puppet, MemoryStorage(), eventlog.EventLog(journal, "w"))
 
 
 @asynccontextmanager
@@ -74,16 +40,6 @@ async def working(site, *numbers, needs=None, main=Worker.run, **offer):
     async with fake_leader(site) as leader, running(main(worker)) as task:
         await assign(leader, *numbers, needs=needs)
         yield leader, puppet, worker, task
-
-
-async def assign(leader, *numbers, needs=None):
-    await until(lambda: leader.peers)
-    leader.broadcast(payload("x", resources=needs or Resources()))
-    leader.broadcast(Assign([attempt(number) for number in numbers]))
-
-
-def told(leader, part):
-    return [item for report in leader.of(Report) for item in getattr(report, part)]
 
 
 def endings(leader):

@@ -28,6 +28,11 @@ class Durations:
     first_retry_s: float = 1.5  # at least, from a failed attempt's start to the next one's
     probe_pause_s: float = 15  # a failing campaign's probes thin out to at least this
 
+    # For each thousand workers.
+    crowd_return_s: float = 1  # more, for workers to come back when many have lost their links
+    crowd_poll_s: float = 1  # at least, between two polls of a quiet worker
+    crowd_look_s: float = 0.05  # at least, between two passes over all workers
+
     # Storage nodes.
     down_s: float = 11  # at least; a node that only hiccups is back by then, so its copies can wait
     first_hello_s: float = 1.5  # at least, after most nodes have found a new leader, for the rest

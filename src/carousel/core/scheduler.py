@@ -199,7 +199,10 @@ class Scheduler(Observed):
 
     def workers_to_await(self) -> int:
         """For the next leader: how many may hold attempts, or 0 if that is not known yet."""
-        return 0 if self.awaits_workers else self.workforce.count
+        workforce, earlier = self.workforce, self._context.settings.earlier_workers
+        if not self.awaits_workers:
+            return workforce.count
+        return earlier and workforce.count + max(earlier - workforce.returned, 0)
 
     def hosts(self) -> list[str]:
         """Those that have a worker connected."""
@@ -276,12 +279,7 @@ class Scheduler(Observed):
 
     def _await_workers(self) -> None:
         context = self._context
-        until = context.started_at + context.durations.worker_grace_s
-        if self.workforce.last_hello_at >= context.started_at:
-            all_back = 0 < context.settings.earlier_workers <= self.workforce.returned
-            quiet_s = context.durations.all_back_s if all_back else context.durations.workers_back_s
-            until = min(until, self.workforce.last_hello_at + quiet_s)
-        if context.now < until:
+        if context.now < (until := self.workforce.awaited_until()):
             context.wake(until)
         elif self.queues.readers:
             self.awaits_workers, self._preemption_due = False, True
@@ -430,7 +428,7 @@ class Scheduler(Observed):
         due_at = self.blame.due_at(tape_idle=not self.visits.reading)
         self._round_at = min(
             self._round_at,
-            self._round_from + self._round_s(),
+            self._round_from + max(self._round_s(), self.workforce.look_s),
             max(due_at, self._round_from + context.durations.due_round_s),
         )
         context.wake(max(self._round_at, context.now))

@@ -1,7 +1,12 @@
 """A new leader holds back staged tasks until the workers that may be running them have come."""
 
+from dataclasses import replace
+
 import pytest
 
+from carousel.core.tasks import workforce
+from carousel.protocol.relay import Detour
+from carousel.protocol.worker import Assign, Resources, WorkerHello
 from tests.support.scheduler import Site, each, tidy
 
 
@@ -15,6 +20,66 @@ def test_it_waits_only_briefly_once_as_many_are_back_as_the_last_leader_had(earl
     site.wait(2)
     assert site.engine.scheduler.awaits_workers == waits
     # A count of those that have come so far would let the next leader go on too soon.
-    assert site.engine.scheduler.workers_to_await() == (0 if waits else 3)
+    assert site.engine.scheduler.workers_to_await() == (earlier if waits else 3)
     site.finish()
     assert len(site.runs) == 300
+
+
+@pytest.fixture
+def crowd(monkeypatch):
+    """Thirty busy workers, each of whom counts for a thousand."""
+    monkeypatch.setattr(workforce, "CROWD", 1)
+    site = Site(tidy(120, 30), shares=(40, 40, 40), pools={"grid": (30, 1)})
+    site.submit("all", each(range(120)), seconds=500)
+    site.wait(400)
+    return site
+
+
+def test_a_new_leader_waits_for_a_crowd_that_returns_after_a_gap_and_slowly(crowd):
+    late = crowd.nodes.workers[:10]
+    for worker in late:
+        worker.alive = False
+    crowd.fail_over(earlier_workers=30)
+    crowd.wait(6)
+    for worker in late:
+        crowd.wait(2)
+        worker.alive = True
+        crowd.dial()
+    crowd.finish()
+    assert len(crowd.runs) == 120
+
+
+def test_a_crowd_that_has_lost_its_relay_has_longer_to_return(crowd):
+    for worker in crowd.nodes.workers[:10]:
+        worker.send(Detour())
+        worker.disconnect()
+    crowd.wait(crowd.engine.context.durations.worker_grace_s + 25)
+    assert crowd.engine.scheduler.workforce.count == 30
+    crowd.wait(10)
+    assert crowd.engine.scheduler.workforce.count == 20
+
+
+def test_new_pilots_do_not_keep_a_new_leader_waiting(crowd):
+    crowd.fail_over(earlier_workers=31)
+    for number in range(6):
+        hello = WorkerHello(f"new{number}", "h", "grid", 0, Resources(), [], connection=1)
+        crowd.engine.receive(crowd.now, 10**6 + number, [hello])
+        crowd.wait(1)
+    assert not crowd.engine.scheduler.awaits_workers
+
+
+def test_a_crowd_is_polled_and_counted_no_faster_than_a_few(crowd, monkeypatch):
+    context, force = crowd.engine.context, crowd.engine.scheduler.workforce
+    context.durations = replace(context.durations, crowd_poll_s=10, crowd_look_s=1)
+    counts, polls, count, send = [], [], force.count_slots, context.send_eager
+    monkeypatch.setattr(force, "count_slots", lambda: counts.append(count()))
+    monkeypatch.setattr(
+        type(context), "send_eager", lambda _, to, it: polls.append(it) or send(to, it)
+    )
+    for worker in crowd.nodes.workers[:20]:
+        worker.disconnect()
+        crowd.wait(0.5)
+        crowd.dial()
+    crowd.wait(590)
+    assert len(counts) <= 2
+    assert polls.count(Assign([])) <= 2 * 30

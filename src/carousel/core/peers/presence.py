@@ -8,6 +8,7 @@ the observer instead.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from enum import Enum, IntEnum, auto
@@ -60,6 +61,7 @@ class Presence:
     # The next two stand still, at infinity, while the leader is itself in doubt.
     absent_from: float = math.inf
     expires_at: float = math.inf
+    extra_grace_s: float = 0  # for a worker that has lost its link together with a crowd
     earlier_s: float = 0  # of an absence that counts towards the next, if that comes at once
     # A peer that is slow only under load passes its probes as soon as it has no work.
     strikes: int = 0  # how often it has been dropped for complaints, each time soon after the last
@@ -90,6 +92,8 @@ class Presences:
         self.due_at = dict.fromkeys(Kind, math.inf)
         self._excused: Collection[str] = ()
         self._complainers: dict[Presence, None] = {}
+        # The workers that something is, or lately was, against. A review leaves the rest alone.
+        self._in_question: dict[Presence, None] = {}
         self._misses: dict[Peer, frozenset[str]] = {}
 
     def expect(self, kind: Kind, name: str, now: float, absent_s: float = 0) -> Presence:
@@ -123,6 +127,10 @@ class Presences:
         self.at[peer].restarting = True
         self.reconsider(Kind.STORAGE)
 
+    def extend_grace(self, presence: Presence, seconds: float) -> None:
+        """Give a worker longer to come back, until its next hello."""
+        presence.extra_grace_s = seconds
+
     def expire(self, presence: Presence) -> None:
         presence.state, presence.expires_at = EXPIRED, math.inf
         self.reconsider(presence.kind)
@@ -140,7 +148,7 @@ class Presences:
         presence = self.of[kind].setdefault(name, Presence(kind, name, host, now))
         presence.peer = presence.last_peer = peer
         presence.connection, presence.silent, presence.unheard_since = connection, False, math.inf
-        presence.state = min(presence.state, DOWN)
+        presence.state, presence.extra_grace_s = min(presence.state, DOWN), 0
         if presence.restarting:  # the time that it took is not held against it
             presence.restarting, presence.absent_from, presence.earlier_s = False, math.inf, 0
             presence.strikes, presence.probation_s = 0, 0
@@ -158,7 +166,7 @@ class Presences:
             self.miss(peer, ())
             presence.peer, presence.unheard_since = None, min(presence.unheard_since, now)
             del self.at[peer]
-            self.reconsider(presence.kind)
+            self._question(presence)
 
     def set_silent(self, presence: Presence, silent: bool, now: float) -> None:
         if presence.silent != silent:
@@ -166,7 +174,7 @@ class Presences:
             presence.unheard_since = (
                 math.inf if presence.answers else min(presence.unheard_since, now)
             )
-            self.reconsider(presence.kind)
+            self._question(presence)
 
     def complain(
         self, peer: Peer, nodes: Collection[str], now: float, own_disk: bool = False
@@ -184,7 +192,7 @@ class Presences:
                 caller.complaining_since = math.inf
                 del self._complainers[caller]
             self.reconsider(Kind.STORAGE)
-            self.reconsider(caller.kind)
+            self._question(caller)
 
     def miss(self, peer: Peer, coordinators: Collection[str]) -> None:
         """Note which coordinators the peer cannot reach."""
@@ -201,15 +209,25 @@ class Presences:
         if self._complainers:  # so that the verdicts on each kind depend on the others
             self.due_at = dict.fromkeys(Kind, -math.inf)
 
+    def _question(self, presence: Presence) -> None:
+        if presence.kind is Kind.WORKER:
+            self._in_question[presence] = None
+        self.reconsider(presence.kind)
+
+    def _members(self, kind: Kind) -> tuple[list[Presence], int]:
+        """Return those that a review has to look at, and the number of the rest, who are well."""
+        members = list(self._in_question if kind is Kind.WORKER else self.of[kind].values())
+        return members, len(self.of[kind]) - len(members)
+
     def review(
         self, now: float, durations: Durations, kinds: Iterable[Kind] = Kind
     ) -> list[tuple[Presence, State]]:
         """Return the peers whose state has changed, each with its earlier one."""
         changes: list[tuple[Presence, State]] = []
         for kind in [kind for kind in kinds if self.due_at[kind] <= now]:
-            members = list(self.of[kind].values())
+            members, well = self._members(kind)
             self.due_at[kind] = math.inf
-            unheard, faulted, leader_in_doubt = self._diagnose(kind, members, now)
+            unheard, faulted, leader_in_doubt = self._diagnose(kind, members, well, now)
             for presence in members:
                 before = presence.state
                 if presence in unheard or presence in faulted:
@@ -221,12 +239,16 @@ class Presences:
                     _recover(presence, now)
                 if presence.state is not before:
                     changes.append((presence, before))
-                if presence.state is EXPIRED and kind is Kind.WORKER:
-                    del self.of[kind][presence.name]
+                if kind is not Kind.WORKER or presence in self._complainers:
+                    continue
+                if presence.state is EXPIRED:
+                    del self.of[kind][presence.name], self._in_question[presence]
+                elif presence.state is UP and presence.answers:
+                    del self._in_question[presence]
         return changes
 
     def _diagnose(
-        self, kind: Kind, members: list[Presence], now: float
+        self, kind: Kind, members: list[Presence], well: int, now: float
     ) -> tuple[set[Presence], set[Presence], bool]:
         """Those that the leader finds against, those that callers do, and whether the leader
         misses most.
@@ -239,7 +261,7 @@ class Presences:
             and (each.peer is not None or not (each.standby or each.name in self._excused))
         ]
         unheard = {each for each in serving if not each.answers}
-        leader_in_doubt = is_most(len(unheard), len(serving))
+        leader_in_doubt = is_most(len(unheard), total := well + len(serving))
         sick |= {each for each in unheard if not leader_in_doubt or each.state is not UP}
         if kind is Kind.STORAGE:
             faulted, least = self._weigh_complaints(members), OUTPUT_COPIES
@@ -250,7 +272,7 @@ class Presences:
             )
         for found in (faulted | self._on_probation(kind, members, faulted, now), faulted):
             lost = len(unheard | found)
-            if not is_most(lost, len(serving)) and len(serving) - lost >= least:
+            if not is_most(lost, total) and total - lost >= least:
                 return sick, found, leader_in_doubt
         return sick, set(), leader_in_doubt
 
@@ -273,11 +295,16 @@ class Presences:
             failing = len(caller.complaints & answering)
             caller.cut_off = caller.disk_hangs or is_most(failing, len(answering))
         believed = list(filter(_is_witness, self._complainers))
+        accusers: defaultdict[str, list[Presence]] = defaultdict(list)
+        for caller in believed:
+            for name in caller.complaints:
+                accusers[name].append(caller)
         for node in nodes:
-            node.faulted_by = [caller for caller in believed if node.name in caller.complaints]
+            node.faulted_by = accusers[node.name]
         faulted = set()
         for kind in {caller.kind for caller in believed}:
-            callers = sum(map(_is_witness, self.of[kind].values()))
+            members, well = self._members(kind)
+            callers = well + sum(map(_is_witness, members))
             for node in nodes:
                 if is_most(sum(caller.kind is kind for caller in node.faulted_by), callers):
                     faulted.add(node)
@@ -298,6 +325,7 @@ class Presences:
             presence.expires_at = math.inf
         elif presence.expires_at == math.inf:
             grace_s = durations.worker_grace_s if is_worker else durations.storage_grace_s
+            grace_s += presence.extra_grace_s
             presence.expires_at = (now if presence.heard else presence.absent_from) + grace_s
         down_at = presence.absent_from + self._patience_s(presence, durations)
         if now >= presence.expires_at:

@@ -304,8 +304,12 @@ class Worker:
 
     def lasts(self, seconds: float, now: float) -> bool:
         """Whether it should be given a task that takes so long, or somewhat longer."""
-        fresh_s = FRESH_FRACTION * (self.deadline - self.joined_at)
-        return self.deadline - now >= max(seconds, min(DEADLINE_MARGIN * seconds, fresh_s))
+        return seconds <= self.longest_task_s(now)
+
+    def longest_task_s(self, now: float) -> float:
+        left_s = self.deadline - now
+        is_fresh = left_s >= FRESH_FRACTION * (self.deadline - self.joined_at)
+        return left_s if is_fresh else left_s / DEADLINE_MARGIN
 
     def fitting(self, needs: Resources) -> int:
         """How many such tasks it can run at once."""

@@ -22,11 +22,12 @@ MAX_DUPLICATES = 10_000
 def review(context: Context, queues: TaskQueues, workforce: Workforce, patience_s: float) -> None:
     """`patience_s` is how long an answer may take."""
     now, allowance = context.now, MAX_DUPLICATES
+    quiet_s = max(QUIET_FRACTION * patience_s, workforce.crowds * context.durations.crowd_poll_s)
     for worker in (worker for pool in workforce.pools.values() for worker in pool.workers.values()):
         presence = worker.presence
         if worker.polled_at > worker.heard_at:
             context.presences.set_silent(presence, now - worker.polled_at > patience_s, now)
-        elif worker.load and now - worker.heard_at > QUIET_FRACTION * patience_s:
+        elif worker.load and now - worker.heard_at > quiet_s:
             worker.polled_at = now
             if presence.peer is not None:
                 context.send_eager(presence.peer, Assign([]))

@@ -7,7 +7,6 @@ from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import EXPIRED, UP, Presence
 from carousel.core.tasks.attempts import (
-    DEADLINE_MARGIN,
     NOT_STARTED,
     Host,
     Pool,
@@ -15,9 +14,12 @@ from carousel.core.tasks.attempts import (
     TaskQueue,
     Worker,
 )
+from carousel.core.tasks.capacity import Census
 from carousel.core.tasks.queues import TaskQueues
 from carousel.locality import prefetch
 from carousel.protocol.worker import Cancel, Ended, Report, Result, WorkerHello
+
+CROWD = 1_000  # workers: the waits in `Durations` that grow with their number do so by this unit
 
 
 class Workforce:
@@ -33,8 +35,10 @@ class Workforce:
         self.pools = {name: Pool(name) for name in context.settings.pools}
         self.hosts: dict[str, Host] = {}
         self.last_hello_at = -math.inf
+        self._quiet_since: float | None = None  # the first hello, or the last that `returned`
         self.returned = 0  # workers that came with a link to an earlier leader behind them
         self.changed = True  # since the queues' slots were counted
+        self._counted_at, self._recount_due = -math.inf, False
         self.has_deadlines = False  # so that what a worker suits changes with time alone
         self._offers: list[tuple[Worker, list[Result]]] = []  # yet to be judged
         self._by_name: dict[str, Worker] = {}
@@ -44,6 +48,30 @@ class Workforce:
     def count(self) -> int:
         """With those that have lost their links, and have not expired."""
         return len(self._by_name)
+
+    @property
+    def crowds(self) -> int:
+        return self.count // CROWD
+
+    @property
+    def look_s(self) -> float:
+        """The least time between two passes over all workers, so that those take little of it."""
+        return self.crowds * self._context.durations.crowd_look_s
+
+    def awaited_until(self) -> float:
+        """Return when a new leader has all the workers that may be running its staged tasks."""
+        context, durations = self._context, self._context.durations
+        earlier = context.settings.earlier_workers
+        most_s = max(earlier, self.count) // CROWD * durations.crowd_return_s
+        until = context.started_at + durations.worker_grace_s + most_s
+        if self._quiet_since is None:
+            return until
+        if 0 < earlier <= self.returned:
+            return min(until, self._quiet_since + durations.all_back_s)
+        # Those that were lost with a coordinator come later than the rest, after a gap.
+        missing = earlier - self.returned if earlier else self.count
+        quiet_s = durations.workers_back_s + missing // CROWD * durations.crowd_return_s
+        return min(until, self._quiet_since + quiet_s)
 
     def hello(self, peer: Peer, hello: WorkerHello) -> None:
         context, worker = self._context, self._by_name.get(hello.worker)
@@ -58,6 +86,8 @@ class Workforce:
             self.last_hello_at = context.now  # one that merely changes its link brings no news
             host.workers += 1
             self.returned += hello.connection > 1
+            if hello.connection != 1 or self._quiet_since is None:  # new pilots never stop coming
+                self._quiet_since = context.now
         self._by_peer[peer] = worker
         worker.leaving, worker.payloads = hello.draining, {}
         if hello.seconds_left is not None:
@@ -78,9 +108,10 @@ class Workforce:
 
     def detour(self, peer: Peer) -> None:
         worker, context = self._by_peer.get(peer), self._context
+        crowd_s = self.crowds * context.durations.crowd_return_s
         if worker and not worker.presence.silent:
-            patience_s = context.durations.detour_s
-            worker.detour = context.now, context.now + patience_s
+            worker.detour = context.now, context.now + context.durations.detour_s + crowd_s
+            context.presences.extend_grace(worker.presence, crowd_s)
 
     def expect(self, reports: list[tuple[Peer, Report]]) -> None:
         prefetch.entries(self._by_peer, [peer for peer, _ in reports])
@@ -209,12 +240,21 @@ class Workforce:
     def review(self, worker: Worker) -> None:
         drained = worker.host.name in self._context.catalog.site.drained_hosts
         worker.usable = worker.presence.state is UP and not (worker.leaving or drained)
-        self.changed = True
+        self._recount_soon()
         self.file(worker)
 
     def recount(self) -> None:
         """Have the slots counted again in this step."""
         self.changed = True
+
+    def _recount_soon(self) -> None:
+        if self._recount_due:
+            return
+        if (due_at := self._counted_at + self.look_s) <= self._context.now:
+            self.changed = True
+        else:
+            self._recount_due = True
+            self._context.timers.set(due_at, self.recount)
 
     def review_host(self, host: str) -> None:
         for worker in self._by_name.values():
@@ -254,31 +294,20 @@ class Workforce:
 
     def count_slots(self) -> None:
         """Work out what each unfinished campaign can run on."""
-        self.changed = False
+        self.changed, self._recount_due = False, False
+        self._counted_at = self._context.now
+        self._context.timers.cancel(self.recount)
         now, drained = self._context.now, self._context.catalog.site.drained_hosts
         staying = [
             w for w in self._by_name.values() if not w.leaving and w.host.name not in drained
         ]
-        # Most campaigns suit the same workers, and there may be a hundred of them.
-        barred = {campaign for host in self.hosts.values() for campaign in host.barred}
-        soonest = min([worker.deadline for worker in staying], default=math.inf)
-        self.has_deadlines = soonest < math.inf
-        counted: dict[object, tuple[int, int, int]] = {}
+        self.has_deadlines = any(worker.deadline < math.inf for worker in staying)
+        census = Census(staying, self.hosts.values(), now)
         for queue in [queue for queue in self._queues.all if not queue.campaign.ended]:
-            special = queue.id in barred or soonest - now < _least_time_s(queue)
-            kind = queue.id if special else (queue.pools, queue.needs)
-            if kind not in counted:
-                able = [w for w in staying if w.pool.name in queue.pools and w.suits(queue, now)]
-                memories = [w.resources.memory_bytes for w in able]
-                most_bytes = max(memories, default=0) * all(memories)
-                counted[kind] = (
-                    sum([w.slots for w in able]),
-                    len({w.host for w in able}),
-                    most_bytes,
-                )
-            if bool(counted[kind][0]) != bool(queue.slots):
+            capacity = census.capacity(queue)
+            if bool(capacity.slots) != bool(queue.slots):
                 self._queues.upset()
-            queue.slots, queue.hosts, queue.most_memory_bytes = counted[kind]
+            queue.slots, queue.hosts, queue.most_memory_bytes = capacity
         for pool in self.pools.values():
             self.recall_passed(pool)
 
@@ -320,7 +349,7 @@ class Workforce:
         worker.host.workers -= 1
         if not worker.host.workers and not worker.host.breaker.tripped:
             del self.hosts[worker.host.name]
-        self.changed = True
+        self._recount_soon()
 
     def run_again(self, run: Run, avoid: str = "", *, first: bool = True) -> None:
         if run.task not in run.queue.runs:
@@ -353,7 +382,3 @@ class Workforce:
             runs[task] = others
         else:
             runs.pop(task, None)
-
-
-def _least_time_s(queue: TaskQueue) -> float:
-    return DEADLINE_MARGIN * (queue.times.typical_s or 0)
