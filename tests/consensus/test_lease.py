@@ -6,7 +6,7 @@ import time
 import pytest
 
 from carousel.consensus import lease
-from tests.consensus.rig import needs_etcd, started
+from tests.support.logs import needs_etcd, started
 
 pytestmark = needs_etcd
 
