@@ -12,7 +12,6 @@ from tests.support.live_steps import RUNS, parent, start, writing
 from tests.support.productions import Works
 from tests.support.requests import campaign, small
 from tests.support.scheduler import FILE_BYTES, Site, each, tidy
-from tests.tape.test_site_trouble import downloads, scene
 
 
 @known("an absent node's old share counts against a cap that has been lowered")
@@ -56,15 +55,6 @@ async def test_ended_campaigns_do_not_use_up_a_cluster(tmp_path, monkeypatch):
             refusal = await asyncio.gather(client.submit((spec, tasks)), return_exceptions=True)
             assert not isinstance(refusal[0], TooLarge)
             await client.command(c.ChangeCampaign(campaign=spec.name, verb="cancel"))
-
-
-@known("the gateway has no sound file to try until it has copied one")
-async def test_an_outage_before_the_first_read_holds_no_file(tmp_path, monkeypatch):
-    async with scene(tmp_path, monkeypatch, sizes=[10**9], cartridges=1) as it:
-        it.refuse = downloads(403)
-        await it.submit()
-        row = await it.when(lambda row, alarms: row.unreadable or "fails every file" in alarms)
-        assert not row.unreadable
 
 
 @known("a restore names the redos that it loses, and cannot replay them")

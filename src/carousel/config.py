@@ -108,12 +108,15 @@ class RestConfig(TapeConfig, frozen=True, kw_only=True, tag="rest"):
     url: str  # of the WebDAV host; a path in it goes before each file's name
     staged_bytes: Positive  # the most that we keep requested at the site and not yet released
     token_file: str | None = None  # a bearer token, read again for each call
+    token_command: Annotated[list[str], Meta(min_length=1)] | None = None  # or one that prints it
+    token_hosts: list[str] = []  # patterns: where else a redirect may take the token
     certificate_file: str | None = None  # PEM: an X.509 client certificate or proxy
     key_file: str | None = None  # if the key is not in `certificate_file`
     authorities: str | None = None  # a PEM file or a hashed folder; default: the system's
     activity: str | None = None  # passed to the site as `targetedMetadata`
     mount_age_s: Wait | None = SITE_MOUNT_AGE_S
     request_files: Positive = 200
+    open_requests: Positive | None = None  # unfinished at the site; the default is the adapter's
     poll_s: Seconds = 60  # at full scale
     disk_lifetime_s: Positive = 14_400  # a copy waits minutes; a pin that we lost stays this long
 

@@ -16,6 +16,7 @@ from carousel.errors import Conflict, Corrupt, VersionMismatch
 LOCK_FILE = "lock"
 MARKER_FILE = "format.json"
 OWNER_ONLY = 0o600
+_MFD_CLOEXEC = 1
 
 
 class _Marker(msgspec.Struct):
@@ -134,3 +135,11 @@ def check_format(folder: Path, kind: str, version: int, owner: str = "") -> None
         )
     if found.version != version:
         raise VersionMismatch(f"{folder} has format {found.version}; this release reads {version}")
+
+
+def in_memory(name: str) -> int:
+    """Open a file that is on no disk. conda-forge's Python has no `os.memfd_create`."""
+    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(number := ctypes.get_errno(), os.strerror(number))
+    return descriptor

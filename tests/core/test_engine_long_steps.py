@@ -7,7 +7,7 @@ import pytest
 
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import TasksChanged, TaskState
-from carousel.core.recall import media
+from carousel.core.recall import holding, media
 from carousel.core.tasks import queues
 from carousel.core.tasks.readers import Readers
 from carousel.protocol.commands import Limit
@@ -61,6 +61,7 @@ def test_a_search_of_many_steps_finds_each_task_once(monkeypatch, fail_over):
 
 def test_many_missing_files_are_held_with_few_records_and_no_pass_over_the_held(monkeypatch):
     monkeypatch.setattr(queues, "FEW_HELD", 100, raising=False)
+    monkeypatch.setattr(media, "MAX_MOUNTS", 1)
     site = Site(tidy(6_000, 1_000))
     site.set_pool("grid", up=False)
     site.submit("old", each(range(6_000)))
@@ -78,11 +79,12 @@ def test_many_missing_files_are_held_with_few_records_and_no_pass_over_the_held(
     site._step()
     assert (site.catalog.campaigns[0].state[missing] == TaskState.UNREADABLE).all()
     assert most() < 5_000 and of.queues.all[0].held_bytes == 3 * FILE_BYTES
-    assert sum(isinstance(record, TasksChanged) for record in records) <= media.MAX_REASONS
+    assert sum(isinstance(record, TasksChanged) for record in records) <= holding.MAX_REASONS
 
 
 def test_the_readers_of_a_missing_shared_input_are_held_over_several_steps(monkeypatch):
-    monkeypatch.setattr(media, "MAX_TASKS_HELD", 100, raising=False)
+    monkeypatch.setattr(holding, "MAX_TASKS_HELD", 100)
+    monkeypatch.setattr(media, "MAX_MOUNTS", 1)
     site = Site(tidy(1_001))
     site.command(Limit(drives=0))
     site.submit("reco", [[1 + task, 0] for task in range(1_000)])

@@ -21,7 +21,7 @@ from carousel.tape import conditions, courier, library, server
 from carousel.tape.cartridge import CHUNK_BYTES, Shelf
 from tests.support.clusters import Shell
 from tests.support.sites import fake_leader, make_site, paused_node, running, until
-from tests.tape.rig import Rig, archive, rigged, storage, violations
+from tests.support.tape import Rig, archive, rigged, storage, violations
 
 SCALE = 10_000
 SMALL, LARGE = 2_000_000_123 // 100, 25_000_000_007  # 2 kB and 2.5 MB of real bytes

@@ -26,7 +26,7 @@ Fault = Literal[
     "rot", "outputs_full", "worker_kill", "worker_leaves", "worker_pause", "worker_faulty",
     "library_restart", "drive_dies", "bad_read", "unreadable", "repack", "commands", "cancel",
     "destination_down", "destination_slow", "in_the_way", "redirect", "releases",
-    "node_stop", "node_flaps", "worker_hung", "tape_lost", "rack_lost",
+    "node_stop", "node_flaps", "worker_hung", "tape_lost", "rack_lost", "bad_files", "tape_outage",
 ]  # fmt: skip
 FAULTS: tuple[Fault, ...] = get_args(Fault)
 FIXED_FAULTS = FAULTS.index("node_stop")  # the rest are drawn apart, so a seed keeps its site
@@ -100,6 +100,8 @@ class Nemesis:
             "drive_dies": self._kill_drive,
             "bad_read": self._spoil_read,
             "unreadable": self._spoil_cartridge,
+            "bad_files": self._spoil_files,
+            "tape_outage": self._spoil_every_cartridge,
             "repack": partial(owners.repack, council),
             "destination_down": lambda: self._repair_later(
                 object(), council.destinations.cut_off(list(self._nodes.storage))
@@ -330,6 +332,24 @@ class Nemesis:
             drive, read = self._rng.choice(list(tape.reading.items()))
             failure = ReadFailure(read.copy, "media", "the checksum is wrong")
             tape.drives.fail(self._clock.now, tape.drives.visit_in(drive), failure)
+
+    def _spoil_files(self) -> None:
+        """Some files fail for long enough to have their tasks held, and then heal."""
+        if leader := self._council.leader:
+            count, tape = len(leader.engine.context.catalog.files), self._nodes.tape
+            files = self._rng.sample(range(count), min(self._rng.choice([1, 3, 30]), count))
+            tape.bad_files.update(files)
+            self._repair_much_later(partial(tape.bad_files.difference_update, files))
+
+    def _spoil_every_cartridge(self) -> None:
+        if leader := self._council.leader:
+            drives = self._nodes.tape.drives
+            drives.unreadable.update(leader.engine.context.catalog.files.cartridge_names)
+            self._repair_much_later(drives.unreadable.clear)
+
+    def _repair_much_later(self, repair: Callable[[], None]) -> None:
+        self._repairs[thing := object()] = repair
+        self._clock.after(self._rng.uniform(100, 1_500), partial(self._repair, thing))
 
     def _spoil_cartridge(self) -> None:
         tape = self._nodes.tape

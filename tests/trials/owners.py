@@ -202,7 +202,9 @@ class Owners:
                 continue
             if campaign.facts.paused or account.phase == Phase.SUSPENDED:
                 order(c.ChangeCampaign(campaign=campaign.name, verb="resume"))
-            held = np.isin(campaign.state, (TaskState.HELD, TaskState.UNREADABLE))
+            held = campaign.state == int(TaskState.HELD)
+            if campaign.step:  # tape must free the others by itself
+                held |= campaign.state == int(TaskState.UNREADABLE)
             if states[campaign.name] == "held":  # its deferred tasks have had their later sweep
                 held |= campaign.state == int(TaskState.DEFERRED)
             doomed = account.declared.work.fails[: len(held)] == FOR_GOOD

@@ -126,3 +126,8 @@ def test_no_read_is_ordered_for_a_node_that_has_no_room_for_it():
 
 def test_a_file_whose_read_was_taken_back_from_a_node_that_shrank_is_read_after_all():
     assert ChangingTrial(95001433).run()["commits"]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_files_that_fail_and_heal_need_no_owner_in_a_full_buffer(seed):
+    assert reach([seed], ["joins", "tiny", "late"], ["bad_files", "tape_outage", "failover"])

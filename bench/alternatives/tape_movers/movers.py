@@ -18,6 +18,7 @@ from pathlib import Path
 from subprocess import PIPE
 
 import msgspec
+from carousel.tape.rest.client import SiteClient
 from carousel.tape.rest.download import SourceBroke
 
 from carousel.config import RestConfig, Site
@@ -29,7 +30,6 @@ from carousel.protocol.tape import Read, ReadFailure
 from carousel.storage.client import SMALL_BYTES, StorageClient
 from carousel.tape.courier import Courier
 from carousel.tape.logs import GATEWAY_LOG
-from carousel.tape.rest.client import SiteClient
 
 log = logging.getLogger(__name__)
 

@@ -124,12 +124,20 @@ def check(
 ) -> None:
     """Stage one file at the site, download it, check it and release it, as the gateway would."""
     import asyncio
+    import contextlib
 
-    from carousel.tape.rest.check import check as try_out
+    from carousel.tape.gateway import check as checking
+    from carousel.tape.rest.adapter import RestAdapter
 
     site = Site(cluster)
-    wait_s = units.parse_duration(wait)
-    found = asyncio.run(try_out(_rest(site), site.folder, file, wait_s, common.warn))
+    wait_s, tape = units.parse_duration(wait), _rest(site)
+
+    async def try_out() -> checking.Outcome:
+        async with contextlib.aclosing(RestAdapter(tape, site.folder)) as adapter:
+            poll_s = tape.poll_s / tape.time_scale
+            return await checking.check(adapter, file, poll_s, wait_s, common.warn)
+
+    found = asyncio.run(try_out())
     lines = [f"Site {found.site}, at {found.endpoint}"]
     lines += [f"{found.path}: {found.locality}"] * bool(found.locality)
     if found.bytes is not None:
@@ -144,7 +152,7 @@ def pins(
     cluster: ClusterOption = DEFAULT_CLUSTER, data: DataOption = None, as_json: JsonOption = False
 ) -> None:
     """List the files that the gateway holds at the site, or may have left pinned there."""
-    from carousel.tape.rest import record
+    from carousel.tape.gateway import record
 
     site = Site(cluster)
     _rest(site)

@@ -49,6 +49,7 @@ class Durations:
 
     # Tape services.
     relief: Backoff = Backoff(5, 160)  # a fault must last so long, once the duty keeps changing
+    failing_file_s: float = 86_400  # at most, between two tries of a file that keeps failing
 
     # Campaigns.
     start_wait_s: float = 60  # `submit` and `resume` wait so long for room, and then say "queued"

@@ -53,7 +53,6 @@ class Engine(Generic[S]):
         self._tapes = TapeServices(context)
         self._judge = Judge(context)
         context.observers.append(lambda record, _: self._roster.applied(record))
-        context.observers.append(lambda record, _: self._tapes.applied(record))
         self.scheduler = scheduler(context)
         self.outputs = OutputKeeper(context)
         self._intake = Intake(context, self.scheduler)

@@ -99,7 +99,13 @@ class Scheduler(Observed):
                 self.replanner.tasks_withdrawn()
         elif not isinstance(
             record,
-            r.Failed | r.Blamed | r.Absent | r.OutputsMoved | r.OutputsGone | r.OutputsFlagged,
+            r.Failed
+            | r.Blamed
+            | r.Absent
+            | r.OutputsMoved
+            | r.OutputsGone
+            | r.OutputsFlagged
+            | r.FilesFailing,
         ):
             self._decided(record)
         self.production.applied(record)
@@ -233,7 +239,7 @@ class Scheduler(Observed):
     def _settle_failures(self) -> None:
         self.blame.advance()
         self.production.advance(workers_known=not self.awaits_workers)
-        self.media.hold_tasks(self.buffer.by_file)
+        self.media.advance(self.buffer.by_file)
         if self.workforce.changed:
             self.workforce.count_slots()
             self._preemption_due = True
@@ -382,8 +388,10 @@ class Scheduler(Observed):
 
     def _reopened(self, record: r.TasksChanged) -> None:
         queue, tasks = self.queues.all[record.campaign], r.unpack(record.tasks)
-        self.blame.reset(queue)
-        self.media.forget()
+        if record.cause is not r.Cause.READABLE:
+            self.blame.reset(queue)
+            if not queue.campaign.step:
+                self.media.forget(queue.campaign.tasks.inputs_of(tasks))
         self.workforce.recount()
         self.queues.reopen(queue, tasks)
         if record.cause is r.Cause.LATER_SWEEP:

@@ -6,7 +6,11 @@ from carousel.protocol.base import Message, Row
 
 TAPE = "tape"  # the name of a cluster's first tape service
 MAX_NAMED = 5  # files, in an alarm
-ObstacleKind = Literal["unreachable", "credentials", "busy", "failing", "overdue", "download"]
+FAILURES_IN_A_ROW = 10  # with no file between them, after which all reads are slowed
+ObstacleKind = Literal[
+    "unreachable", "credentials", "busy", "failing", "expiring", "overdue", "download"
+]
+FailureCause = Literal["taken_back", "node", "drive", "media", "cartridge", "missing"]
 
 
 class Serpentine(Row):
@@ -34,6 +38,7 @@ class Timing(Row):
     locate_bytes_per_s: float
     serpentine: Serpentine | None = None  # then the two above are not used
     mount_rule: MountRule | None = None
+    time_scale: float = 1  # how many times faster than life it runs
 
 
 class Read(Row):
@@ -70,24 +75,6 @@ class TakeBack(Message):
     copies: list[int]
 
 
-class OnHold(Message):
-    """All the cartridges that an operator keeps out of the drives."""
-
-    cartridges: list[str]
-
-
-class Sample(Row):
-    path: str
-    size: int
-    cartridge: str
-
-
-class Samples(Message):
-    """A few files from all over the inventory, to test a site with. They replace the last."""
-
-    files: list[Sample]
-
-
 class Visit(Row):
     visit: int
     cartridge: str
@@ -110,6 +97,7 @@ class Obstacle(Row):
     `unreachable`, `credentials`, `busy` and `failing` concern the whole site: the last says that it
     answers, but serves no file. `overdue`: these files have long been queued there, and their
     visits have given up their drives. `download`: these are staged there, but cannot be fetched.
+    `expiring` is only a warning about our credentials.
     """
 
     kind: ObstacleKind
@@ -124,20 +112,24 @@ class TapeHello(Message):
     visits: list[Visit]
     obstacles: list[Obstacle] = []
     name: str = TAPE
-    reads_unasked: bool = False  # to test its site, so it is sent `OnHold` and `Samples`
 
 
 class ReadFailure(Row):
-    """`node`: the storage node was out of reach or refused. `drive`: a drive or the site
-    failed, and the file is not to blame. `media`: the read was short or corrupt. `cartridge`: it
+    """`node`: the storage node was out of reach or refused. `drive`: a drive failed, or the site
+    is overdue. `media`: the read was short or corrupt, or the site failed it. `cartridge`: it
     cannot be mounted. `missing`: the tape system has no file of this name and size.
 
     Partial bytes are the storage node's to remove.
     """
 
     copy: int
-    cause: Literal["taken_back", "node", "drive", "media", "cartridge", "missing"]
+    cause: FailureCause
     detail: str = ""
+
+    @property
+    def of_the_file(self) -> bool:
+        """Whether it counts against the file, whatever has really caused it."""
+        return self.cause in ("media", "cartridge", "missing")
 
 
 class Tally(Message):
@@ -152,9 +144,8 @@ class Tally(Message):
 class TapeReport(Message):
     """What happened since the last report. A read that worked is reported by its storage node.
 
-    A `media`, `drive` or `cartridge` failure ends its visit, and the visit's other reads come back
-    as `taken_back`, so a retry always gets another mount. Behind the gateway, the site has made
-    such retries already, and the visit goes on.
+    In the library, a `drive` or `cartridge` failure ends its visit, and the visit's other reads
+    come back as `taken_back`. Behind the gateway the visit goes on.
     """
 
     failed: list[ReadFailure] = []
@@ -162,4 +153,3 @@ class TapeReport(Message):
     ended: list[int] = []  # visits that will read no more
     drives: list[Drive] = []  # those that began or ended a visit, went down or came back
     obstacles: list[Obstacle] | None = None  # all that there are now, if that has changed
-    wants_samples: bool = False  # other than the last

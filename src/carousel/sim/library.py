@@ -26,6 +26,7 @@ class TapeService(Node):
         super().__init__(wire, observer)
         self.name, self._scenario, self._storage = name, scenario, storage
         self._positions = positions.data
+        self.bad_files: set[int] = set()  # whose reads come out corrupt
         self._failures: list[ReadFailure] = []
         self.drives = self._power_on(0)
 
@@ -78,7 +79,10 @@ class TapeService(Node):
         del self.reading[drive]
         self._observer.read(drive, read, start_s, end_s, aborted)
         node = self._storage[read.node]
-        if aborted or not (node.reachable and node.complete(read.copy)):
+        if not aborted and read.file in self.bad_files:
+            self._break_off(read, end_s)
+            self._failures.append(ReadFailure(read.copy, "media", "the checksum is wrong"))
+        elif aborted or not (node.reachable and node.complete(read.copy)):
             self._break_off(read, end_s)
             if not aborted:
                 self._failures.append(ReadFailure(read.copy, "node", "the transfer broke"))

@@ -84,6 +84,7 @@ class Source(NamedTuple):
     url: str
     headers: dict[str, str]
     trust: wire.Trust
+    token_hosts: Sequence[str] = ()
 
 
 class Survey(NamedTuple):
@@ -179,9 +180,9 @@ class StorageClient:
 
     async def pull(self, read: Read, source: Source, patience_s: float = 0) -> None:
         """As `deliver`, but the node fetches the bytes itself. Also raises SourceBroke."""
-        url, headers, trust = source
+        url, headers, trust, hosts = source
         order = wire.PullCopy(
-            read.copy, read.file, read.size, read.adler32, url, headers, trust.digest
+            read.copy, read.file, read.size, read.adler32, url, headers, trust.digest, list(hosts)
         )
 
         async def call() -> wire.Reply:

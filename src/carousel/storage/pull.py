@@ -6,11 +6,11 @@ redirect, which can carry a secret.
 
 import asyncio
 import contextlib
-import os
 import re
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from fnmatch import fnmatchcase
 from http.client import HTTPException, HTTPResponse
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -18,7 +18,7 @@ from urllib.parse import quote
 
 from yarl import URL
 
-from carousel import streams
+from carousel import files, streams
 from carousel.errors import BadInput, Corrupt, NotFound
 from carousel.net.line import RECORD_BYTES, Broken, Line, Tls, piece
 from carousel.protocol.base import NO_CHECKSUM
@@ -35,6 +35,7 @@ MAX_TRUSTS = 8
 MAX_DIALS = 256  # at once
 MAX_SKIPPED_BYTES = 1 << 16  # of a redirect's body, to keep its connection
 WANT_DIGEST = {"Want-Digest": "adler32"}
+NO_DIGESTS = 405  # is how an XRootD without checksums answers that header
 _REDIRECTS = (301, 302, 303, 307, 308)
 _ADLER32 = re.compile(r"(?:^|,)\s*adler32=([0-9a-f]{1,8})\s*(?:,|$)", re.IGNORECASE)
 _UNSENDABLE = re.compile(r"[^!-~]|%(?![0-9A-Fa-f]{2})")
@@ -64,6 +65,20 @@ def target_of(url: URL, encoding: str) -> str:
     return _UNSENDABLE.sub(
         lambda found: quote(found[0], encoding=encoding, errors="surrogateescape"), url.raw_path_qs
     )
+
+
+def may_see_token(first: URL, url: URL, token_hosts: Sequence[str]) -> bool:
+    """Whether a redirect may take the token there. To leave its origin, it needs TLS."""
+    host = (url.host or "").lower()
+    trusted = host == first.host or any(fnmatchcase(host, it.lower()) for it in token_hosts)
+    return url.origin() == first.origin() or (trusted and url.scheme == "https")
+
+
+def token_hint(first: URL, url: URL, status: int, token_hosts: Sequence[str]) -> str:
+    """What to add to the error of a download that ended at this address."""
+    if status not in (401, 403) or url.scheme != "https" or may_see_token(first, url, token_hosts):
+        return ""
+    return f" at {url.host}, which is sent the token only if [tape] token_hosts names it"
 
 
 class _Place(NamedTuple):
@@ -118,22 +133,27 @@ class Puller:
         self._put_away(place, pipe, answer)
 
     async def _open(self, order: wire.PullCopy, tls: Tls) -> tuple[_Place, Pipe, HTTPResponse]:
-        """The token is for the first host and port alone."""
-        headers = order.headers | WANT_DIGEST
+        digest = WANT_DIGEST if order.adler32 == NO_CHECKSUM else {}
         try:
             url = first = URL(order.url, encoded=True)
             for _ in range(MAX_REDIRECTS):
                 if url.scheme not in ("http", "https") or not (url.raw_host and url.port):
                     break
-                if url.origin() != first.origin():
+                headers = order.headers | digest
+                if not may_see_token(first, url, order.token_hosts):
                     headers.pop("Authorization", None)
                 place = _Place(url.raw_host, url.port, tls if url.scheme == "https" else None)
                 pipe, answer = await self._get(place, _request(url, headers))
                 if answer.status == 200:
                     return place, pipe, answer
                 self._put_away(place, pipe, answer)
-                if answer.status not in _REDIRECTS or "Location" not in answer.headers:
-                    raise SourceBroke(f"GET {order.url} answered {answer.status}", answer.status)
+                status = answer.status
+                if digest and status == NO_DIGESTS:
+                    digest = {}
+                    continue
+                if status not in _REDIRECTS or "Location" not in answer.headers:
+                    hint = token_hint(first, url, status, order.token_hosts)
+                    raise SourceBroke(f"GET {order.url} answered {status}{hint}", status)
                 url = url.join(URL(answer.headers["Location"], encoded=True))
         except (OSError, HTTPException, ValueError) as error:
             why = error.strerror or error if isinstance(error, OSError) else type(error).__name__
@@ -175,7 +195,7 @@ def _as_file(pem: bytes) -> Iterator[Path | None]:
     if not pem:
         yield None
         return
-    with open(os.memfd_create("pem"), "wb", buffering=0) as file:
+    with open(files.in_memory("pem"), "wb", buffering=0) as file:
         file.write(pem)
         yield Path(f"/proc/self/fd/{file.fileno()}")
 

@@ -48,6 +48,7 @@ class PullCopy(_Request):
     url: str
     headers: dict[str, str]
     trust: bytes  # the digest of a Trust that the node has been sent
+    token_hosts: list[str] = []  # patterns: where else a redirect may take the token
 
 
 class Trust(_Request):

@@ -15,7 +15,7 @@ from typing import Literal, Protocol
 from carousel.protocol.tape import Drive, Read, ReadFailure, Recall, TapeReport, Timing, Visit
 from carousel.protocol.travel import travel_s
 
-ENDS_VISIT = frozenset({"media", "drive", "cartridge"})
+ENDS_VISIT = frozenset({"drive", "cartridge"})
 ROUNDING_S = 1e-6
 _OUTAGE = -1  # in place of a drive's number in the agenda
 

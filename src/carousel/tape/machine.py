@@ -45,6 +45,7 @@ def timing_of(config: TapeConfig, time_scale: float = 1, size_scale: float = 1) 
         config.locate_bytes_per_s * time_scale / size_scale,
         serpentine,
         rule,
+        time_scale,
     )
 
 

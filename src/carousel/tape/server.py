@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import hmac
 import ipaddress
-import os
 import socket
 import tempfile
 import threading
@@ -23,6 +22,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from carousel import files
 from carousel.config import LibraryConfig, Listener, Site
 from carousel.errors import BadInput, CarouselError, NotFound, Unavailable
 from carousel.net import accept_queue, security
@@ -183,7 +183,7 @@ def _send(line: Line, extent: Extent, size_bytes: int) -> bool:
         with open(extent.path, "rb", buffering=0) as file:
             return line.send_file(file.fileno(), extent.offset, size_bytes) == size_bytes
     # From a file in memory, since sending from one hands the interpreter lock over less often.
-    with open(os.memfd_create("recipe"), "wb") as file:
+    with open(files.in_memory("recipe"), "wb") as file:
         file.writelines(recipe.pieces(extent.recipe, min(size_bytes, RECIPE_BYTES)))
         file.flush()
         for start in range(0, size_bytes, RECIPE_BYTES):

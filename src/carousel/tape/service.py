@@ -13,18 +13,18 @@ from carousel.eventlog import EventLog
 from carousel.net.link import LeaderLink
 from carousel.protocol.base import Message
 from carousel.protocol.storage import Complaints, Directory
-from carousel.protocol.tape import TAPE, OnHold, Recall, Samples, TakeBack, Tally, TapeReport
+from carousel.protocol.tape import TAPE, Recall, TakeBack, Tally, TapeReport
 from carousel.storage.client import StorageClient
 from carousel.storage.probe import OwnDisk
 from carousel.tape import server
 from carousel.tape.backend import Backend
 from carousel.tape.courier import Courier
+from carousel.tape.gateway.copying import Copier
+from carousel.tape.gateway.gateway import Gateway
+from carousel.tape.gateway.record import Record
 from carousel.tape.library import Library
 from carousel.tape.logs import GATEWAY_LOG, LIBRARY_LOG
-from carousel.tape.rest.client import SiteClient
-from carousel.tape.rest.copying import Copier
-from carousel.tape.rest.gateway import Gateway
-from carousel.tape.rest.record import Record
+from carousel.tape.rest.adapter import RestAdapter
 
 FORMAT = 1
 FLUSH_S = 1.0
@@ -81,7 +81,7 @@ class _Service:
             self._backend = Library(tape, folder, events, courier, servers, send, tasks)
         elif isinstance(tape, RestConfig):
             events.add("data", str(data.resolve()))
-            remote = SiteClient(tape, site.folder)
+            remote = RestAdapter(tape, site.folder)
             stack.push_async_callback(remote.aclose)
             record = stack.enter_context(contextlib.closing(Record(data)))
             disk = stack.enter_context(contextlib.closing(OwnDisk(data, durable=True)))
@@ -119,7 +119,7 @@ class _Service:
         if self._lookout.complaints != Complaints([]):
             self._link.send(self._lookout.complaints)
         hello = self._backend.hello()
-        hello.name, hello.reads_unasked = self._name, isinstance(self._backend, Gateway)
+        hello.name = self._name
         return hello
 
     def _complain(self) -> None:
@@ -133,9 +133,5 @@ class _Service:
                 self._courier.update(self._lookout.view())
             case Recall() if not self._stopping:
                 self._backend.recall(message)
-            case OnHold(cartridges) if isinstance(self._backend, Gateway):
-                self._backend.keep_off(cartridges)
-            case Samples(files) if isinstance(self._backend, Gateway):
-                self._backend.test_with(files)
             case TakeBack(copies):
                 self._backend.take_back(copies)

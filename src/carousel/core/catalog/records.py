@@ -59,6 +59,7 @@ class Cause(IntEnum):
     OWNER = 1
     LATER_SWEEP = 2
     DISSOLVED = 3  # ABANDONED for good: a step's tasks whose outputs form new ones
+    READABLE = 4  # OPEN again: none of their inputs is failing any more
 
 
 class TaskFlag(IntFlag):
@@ -441,6 +442,16 @@ class Limited(Record):
     buffer_bytes: int | None
 
 
+class FilesFailing(Record):
+    """All the files of a cartridge that tape keeps failing to give. It replaces the last."""
+
+    cartridge: int
+    files: bytes
+    reason: str
+    tries: int
+    due_at: float  # of the next try
+
+
 class CartridgeHeld(Record):
     cartridge: int
     reason: str | None  # None releases it
@@ -585,7 +596,7 @@ AnyRecord = (
     | TasksFormed | TasksRepeated | Growing | StepRedone | Reconfigured
     | TokenIssued | TokenRevoked | OwnerChanged | Signed | HookSet | HookRemoved | NoticesQueued
     | NoticeSent | CallRepeated | DeleteEnded
-    | Absent | DeletesWrittenOff | TapeRelieved
+    | Absent | DeletesWrittenOff | TapeRelieved | FilesFailing
     | CopiesListed | SplitChosen | OrdersProven | LaterSweep | OutputsVouched
     | OutputsGone | InputsResized
     | NodeTidied | AttemptsVoided | SupersededCounted | SharesKnown | OutputsAccepted

@@ -53,6 +53,7 @@ class SiteFacts(msgspec.Struct):
     drive_limit: int | None = None
     buffer_limit_bytes: int | None = None
     held_cartridges: dict[int, str] = {}
+    failing: dict[int, r.FilesFailing] = {}  # by cartridge
     drained_hosts: dict[str, str] = {}
     notes: dict[str, bytes] = {}  # only in a stored checkpoint, until it has been opened
     people: People = msgspec.field(default_factory=People)
@@ -133,6 +134,7 @@ class Catalog:
             r.FolderMarked: self._folder_marked,
             r.FolderNamed: self._folder_named,
             r.Limited: self._limited,
+            r.FilesFailing: self._files_failing,
             r.CartridgeHeld: self._cartridge_held,
             r.HostDrained: self._host_drained,
             r.CopiesListed: self._copies_listed,
@@ -690,6 +692,12 @@ class Catalog:
 
     def _limited(self, record: r.Limited) -> None:
         self.site.drive_limit, self.site.buffer_limit_bytes = record.drives, record.buffer_bytes
+
+    def _files_failing(self, record: r.FilesFailing) -> None:
+        if record.files:
+            self.site.failing[record.cartridge] = record
+        else:
+            self.site.failing.pop(record.cartridge, None)
 
     def _cartridge_held(self, record: r.CartridgeHeld) -> None:
         _set_or_clear(self.site.held_cartridges, record.cartridge, record.reason)

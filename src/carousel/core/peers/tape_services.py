@@ -6,16 +6,14 @@ that goes on reading after it was relieved can only waste a drive: the nodes ref
 
 import math
 
-import numpy as np
 from msgspec.structs import replace
 
 from carousel.core.catalog import records as r
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import DOWN, UP, Kind, Presence
-from carousel.protocol.tape import OnHold, Sample, Samples, TakeBack, Tally, TapeHello, TapeReport
+from carousel.protocol.tape import TakeBack, Tally, TapeHello, TapeReport
 
-SAMPLES = 64
 TURN_FACTOR = 30  # after a turn of duty so many times `_least_fault_s`, any fault will do
 
 
@@ -23,9 +21,7 @@ class TapeServices:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._standbys: dict[Peer, TapeHello] = {}  # what each would say in a hello now
-        self._testers: dict[Peer, None] = {}  # those that read files unasked
         self.tallies: dict[str, Tally] = {}  # the latest of each service
-        self._samples_sent = 0
         self._relieved_at = -math.inf
         self._least_fault_s = 0.0  # for which one that is still connected is relieved
         names, recorded = context.settings.tape_services, context.catalog.site.tape_service
@@ -38,10 +34,6 @@ class TapeServices:
         context = self._context
         context.presences.price_a_mount(hello.timing.mount_s + hello.timing.unmount_s)
         context.presences.put_on_duty(self.on_duty.name)
-        if hello.reads_unasked:
-            self._testers[peer] = None
-            self._tell_holds(peer)
-            self._tell_samples(peer)
         if hello.name == self.on_duty.name:
             return True
         self._standbys[peer] = replace(hello, visits=[])
@@ -51,8 +43,6 @@ class TapeServices:
 
     def report(self, peer: Peer, report: TapeReport) -> bool:
         """Whether it is on duty."""
-        if report.wants_samples:
-            self._tell_samples(peer)
         if hello := self._standbys.get(peer):
             hello.drives = list({d.drive: d for d in (*hello.drives, *report.drives)}.values())
             if report.obstacles is not None:
@@ -64,32 +54,6 @@ class TapeServices:
 
     def gone(self, peer: Peer) -> None:
         self._standbys.pop(peer, None)
-        self._testers.pop(peer, None)
-
-    def applied(self, record: r.Record) -> None:
-        for peer in self._testers:
-            if isinstance(record, r.CartridgeHeld):
-                self._tell_holds(peer)
-            elif isinstance(record, r.FilesAdded | r.FilesMoved | r.FilesCorrected):
-                self._tell_samples(peer)
-
-    def _tell_samples(self, peer: Peer) -> None:
-        """Evenly spread, and each time one further on, so that every file has its turn."""
-        files = self._context.catalog.files
-        stride = len(files) // SAMPLES + 1
-        ids = np.arange(self._samples_sent % stride, len(files), stride)
-        ids = ids[(files.size[ids] > 0) & ~np.isin(ids, files.retired)]
-        self._samples_sent += 1
-        samples = [
-            Sample(files.names[i], files.size.item(i), files.cartridge_names[files.cartridge[i]])
-            for i in ids.tolist()
-        ]
-        self._context.send(peer, Samples(samples))
-
-    def _tell_holds(self, peer: Peer) -> None:
-        catalog = self._context.catalog
-        names = [catalog.files.cartridge_names[held] for held in catalog.site.held_cartridges]
-        self._context.send(peer, OnHold(names))
 
     def relieve(self) -> tuple[Peer, TapeHello] | None:
         """If the one on duty is down, turn to a standby that is up, and return its hello."""

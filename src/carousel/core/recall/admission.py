@@ -20,9 +20,11 @@ from carousel.core.recall.course import Course
 from carousel.core.recall.media import Media
 from carousel.core.recall.orders import Lack, Orders
 from carousel.core.recall.outlook import Outlook
+from carousel.core.recall.retries import Retries
 from carousel.core.recall.routes import MAX_TRIES, Route
 from carousel.core.recall.scouts import Scouts
 from carousel.core.recall.visits import FEW_READS, Visit, Visits
+from carousel.core.tasks.backlog import GOLDEN_RATIO
 from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.tape import Read
 
@@ -46,6 +48,7 @@ class Admission:
         self._context, self._files = context, context.catalog.files
         self._buffer, self._queues, self._visits, self._media = buffer, queues, visits, media
         self._orders = Orders(context, buffer, queues, visits, media)
+        self._retries = Retries(context, buffer, visits, media, self._orders)
         self.outlook = Outlook(context, queues)
         self.budgets = Budgets(queues, buffer, self.outlook)
         self._scouts = Scouts(buffer, self.budgets)
@@ -170,8 +173,10 @@ class Admission:
     def enforce_limits(self) -> None:
         """End the visits that an operator's hold or limit forbids."""
         closed, limit = self.closed, self._context.catalog.site.drive_limit
+        held = self._context.catalog.site.held_cartridges
         for number, visit in enumerate(list(self._visits.open.values())):
-            if visit.cartridge in closed or (limit is not None and number >= limit):
+            barred = visit.cartridge in (held if visit.is_retry else closed)
+            if barred or (limit is not None and number >= limit):
                 self._visits.withdraw(visit)
         self.reconsider()
 
@@ -208,7 +213,8 @@ class Admission:
                 self._seen, visits.changed = (room, course.progress.changes), True
                 visits.hungry.update(self._stuck)
                 self._stuck = {}
-        if not (visits.hungry or visits.changed or self.lack is Lack.ROOM):
+        retries = not self.frozen and self._retries.are_due(self.drives)
+        if not (visits.hungry or visits.changed or self.lack is Lack.ROOM or retries):
             return
         only = (
             course.plan.kinds.readers @ course.progress.flags(self.exempt) if self.frozen else None
@@ -219,6 +225,8 @@ class Admission:
             if idle_bytes and (self.blockage() or self._first_is_kept_out(course)):
                 idle_bytes = 0
             self.guard.begin_step(idle_bytes, starts.gap_bytes if starts else 0)
+        if retries:
+            self._retries.order(course, self.drives)
         self._start_due(course)
         hungry, visits.hungry = sorted(visits.hungry.values(), key=lambda visit: visit.id), {}
         for visit in hungry:
@@ -341,7 +349,8 @@ class Admission:
         while self._orders.allowance and self._may_queue(drives):
             if len(visits.feeding) < drives:
                 bids = self._claims(course)
-                self.lack = self._open_visit(course, bids, bids.order)
+                if not (visits.obstacles.slowed and self._open_elsewhere(course, bids)):
+                    self.lack = self._open_visit(course, bids, bids.order)
                 if self.lack is not Lack.NOTHING:
                     break
             elif not self._replace_visit(course):
@@ -352,6 +361,8 @@ class Admission:
     def _may_queue(self, drives: int) -> bool:
         """The library chooses the drives, so only the number of visits can keep it to a limit."""
         visits, limit = self._visits, self._context.catalog.site.drive_limit
+        if not visits.obstacles.may_visit:
+            return False
         if limit is not None and limit < len(visits.drives):
             return len(visits.open) < drives
         waiting = visits.open.values()
@@ -363,9 +374,21 @@ class Admission:
         parts = self._buffer, self.outlook, self.budgets
         return Bids(course, parts, self._inflow(course, self._visits.feeding))
 
-    def _open_visit(self, course: Course, bids: Bids, campaigns: list[int]) -> Lack:
-        """Begin a visit for the first of these campaigns that has use for one."""
+    def _open_elsewhere(self, course: Course, bids: Bids) -> bool:
+        """While every read fails, visits are spread over the sweep, to find what can be read."""
+        left = np.flatnonzero(course.progress.left_bytes())
+        skipped = int(len(left) * (self._visits.obstacles.slow_visits * GOLDEN_RATIO % 1))
+        but = left[np.argsort(course.plan.rank[left])[:skipped]].tolist()
+        return bool(but) and self._open_visit(course, bids, bids.order, but) is Lack.NOTHING
+
+    def _open_visit(
+        self, course: Course, bids: Bids, campaigns: list[int], but: Iterable[int] = ()
+    ) -> Lack:
+        """Begin a visit for the first of these campaigns that has use for one, to any cartridge
+        `but` these.
+        """
         lack, busy, starter = Lack.FILES, self._busy(course), course.starter
+        busy[list(but)] = True
         stuck = self._stuck.keys() & self._visits.feeding.keys()
         cramped = {self._routes[number].campaign for number in stuck}  # what room comes is theirs
         able, blocked = list[int](), list[int]()  # campaigns with room; cartridges tried in vain

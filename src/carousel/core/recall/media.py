@@ -1,7 +1,9 @@
-"""Reads that fail: another mount, then the second copy, then the affected tasks are held."""
+"""Counts the reads that fail. A file gets three mounts, and so does its second copy. Then its tasks
+are held, and it is tried again at growing intervals until it comes.
+"""
 
-from collections import OrderedDict, deque
-from collections.abc import Iterable, Mapping
+from collections import OrderedDict
+from collections.abc import Iterable, Iterator, Mapping
 
 import numpy as np
 
@@ -9,31 +11,35 @@ from carousel.core.buffer.copies import ORDERED, Copy
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.plan.demand import Ints
+from carousel.core.recall.failing import FailingFiles
+from carousel.core.recall.holding import Holding
+from carousel.core.recall.obstacles import trouble
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
-from carousel.protocol.tape import ReadFailure
+from carousel.protocol.alarms import Alarm
+from carousel.protocol.tape import MAX_NAMED, ReadFailure
+from carousel.units import duration
 
-MAX_MOUNTS = 3  # on which a file, or a whole cartridge, may fail before it is given up
+MAX_MOUNTS = 3  # on which a file, or a whole cartridge, may fail before tasks are held
 MAX_NOTES = 4_096  # lost copies whose cause may still be on its way from the library
 MAX_CARTRIDGES_CHECKED = 8  # in one step: each takes a pass over the inventory
-MAX_TASKS_HELD = 2**19  # in one step: a shared input may have millions of readers
-MAX_REASONS = 100  # in one step, each with its own records; further dead files share one
 
 
 class Media:
     def __init__(self, context: Context, queues: TaskQueues) -> None:
         self._context, self._queues, self._files = context, queues, context.catalog.files
+        self.failing, self._holding = FailingFiles(context), Holding(context, queues)
         self.detours: dict[int, tuple[int, int]] = {}  # file: where its second copy is
-        self.unreadable: dict[int, str] = {}  # cartridge: why
+        self.unreadable: dict[int, str] = {}  # cartridges that only retries may mount: why
         self.rerouted = False  # since the planner last looked
-        self._recheck = True  # more tasks may now need an unreadable cartridge or a retired file
+        self.faults: dict[int, int] = {}  # by file: its failed reads, short of `MAX_MOUNTS`
+        self._recheck = True  # campaigns have started, or files have changed
         self._unchecked: set[int] = set()  # unreadable cartridges that open tasks may need
         self._notes: OrderedDict[int, tuple[int, int, int]] = OrderedDict()  # by copy
-        self._file_faults: dict[int, int] = {}
         self._cartridge_faults: dict[int, set[int]] = {}  # the visits that failed in a row
-        self._last_chance: dict[int, str] = {}  # given up, though a read may be on order: why
-        self._dead: list[tuple[list[int], str]] = []  # files with no copy left to try, and why
-        self._doomed: deque[tuple[TaskQueue, Ints, str]] = deque()  # their readers, yet to be held
+        self._spent: list[tuple[list[int], str]] = []  # files with no copy left to try, and why
+        self._let_through: set[int] = set()  # failing files whose tasks are open nonetheless
+        self._awaiting: tuple[int, set[int]] = -1, set()  # campaigns, as of a version of `failing`
 
     def cartridge(self, file: int) -> int:
         detour = self.detours.get(file)
@@ -50,28 +56,60 @@ class Media:
             self._notes.popitem(last=False)
 
     def failed(self, failure: ReadFailure) -> tuple[int, int] | None:
-        """Returns the file and its cartridge, unless the news is stale."""
+        """Count a failed read. Returns its file and cartridge, unless the news is stale or the
+        file is known to be failing.
+        """
         file, cartridge, visit = self._notes.pop(failure.copy, (-1, -1, -1))
-        if file < 0 or cartridge != self.cartridge(file):
+        if file < 0:
             return None
-        why = failure.detail or failure.cause
+        detail = failure.detail or failure.cause
+        why = f"{self._files.names[file]} cannot be read from {self._name(cartridge)}: {detail}"
+        if file in self.failing:
+            if failure.of_the_file:
+                self.failing.failed_again(file, why)
+                files = [file]  # it was let through, or a new campaign has asked for it
+                if failure.cause == "cartridge":
+                    files += sorted(f for f in self._let_through if self.cartridge(f) == cartridge)
+                self._spent.append((files, why))
+            return None
+        if cartridge != self.cartridge(file):
+            return None
         if failure.cause == "cartridge":
             self._cartridge_faults.setdefault(cartridge, set()).add(visit)
             if len(self._cartridge_faults[cartridge]) >= MAX_MOUNTS:
-                self.unreadable[cartridge] = why
-                self._unchecked.add(cartridge)
-                self.rerouted = True
-        elif failure.cause in ("media", "missing"):
-            faults = self._file_faults[file] = self._file_faults.get(file, 0) + 1
-            if faults >= MAX_MOUNTS or failure.cause == "missing":
-                del self._file_faults[file]
-                if self._reroute([file]):
-                    name, place = self._files.names[file], self._name(cartridge)
-                    self._last_chance[file] = f"{name} cannot be read from {place}: {why}"
+                self._close(cartridge, detail)
+        elif failure.of_the_file:
+            self.faults[file] = self.faults.get(file, 0) + 1
+            if self.faults[file] >= MAX_MOUNTS:
+                del self.faults[file]
+                self._spent += [([file], why)] * len(self._reroute([file]))
         return file, cartridge
 
     def worked(self, cartridge: int) -> None:
         self._cartridge_faults.pop(cartridge, None)
+        self._open(cartridge)
+
+    def arrived(self, copies: list[Copy]) -> None:
+        for copy in copies if self.faults else ():
+            self.faults.pop(copy.file, None)
+        if copies and self.failing.entries:
+            files = [copy.file for copy in copies]
+            if others := set(self.failing.arrived(files)).difference(files):
+                self.faults |= dict.fromkeys(others, MAX_MOUNTS - 1)
+                self._unchecked.update(self.unreadable)
+
+    def let_through(self, files: list[int], cartridge: int) -> None:
+        """Free these failing files' tasks until their next failure, to read them from here.
+
+        It is for a try that gets no room. The room may be kept for a task that waits for these.
+        """
+        for file in files:
+            self.detours.pop(file, None)
+            if (second := self._files.second_copy(file)) and second[0] == cartridge:
+                self.detours[file] = second
+        self._open(cartridge)
+        self._let_through.update(files)
+        self.rerouted = self.failing.shrunk = True
 
     def check_again(self) -> None:
         """A campaign has started, and may need files that cannot be read."""
@@ -81,59 +119,82 @@ class Media:
         """Copies of files on these unreadable cartridges have been lost."""
         self._unchecked.update(cartridges)
 
-    def forget(self) -> None:
-        """Something may have been mended, so every first copy gets another chance."""
+    def forget(self, files: Ints | None = None) -> None:
+        """Something may have been mended, so these files, or else all, begin anew."""
         self.rerouted |= bool(self.detours or self.unreadable)
-        for known in (self.detours, self.unreadable, self._file_faults, self._cartridge_faults):
+        for known in (self.detours, self.unreadable, self.faults, self._cartridge_faults):
             known.clear()
         self._unchecked.clear()
-        self._last_chance.clear()
-        self.rerouted |= bool(self._doomed)
-        self._doomed.clear()
+        self._spent.clear()
         self._recheck = True
+        if files is None:
+            self.failing.clear()
+        elif self.failing.entries:
+            self.failing.remove(np.intersect1d(files, self.failing.files()).tolist())
 
-    def hold_tasks(self, on_disk: Mapping[int, Copy]) -> None:
-        """Hold the open tasks that need a file which is neither on disk nor to be had."""
-        if not self._queues.readers:
-            return
+    def may_clear_soon(self, queue: TaskQueue) -> bool:
+        """Whether some of its tasks are held for files that have been failing only briefly."""
+        if not queue.campaign.facts.counts[TaskState.UNREADABLE]:
+            return False
+        readers, failing = self._queues.readers, self.failing
+        if readers is None or failing.shrunk or self._recheck or not queue.live:
+            return True
+        if self._awaiting[0] != failing.version:
+            found = readers.of(failing.files(only_recent=True))
+            states = ((c, self._queues.all[c].campaign.state[tasks]) for c, _, tasks in found)
+            self._awaiting = failing.version, {c for c, s in states if TaskState.UNREADABLE in s}
+        return queue.id in self._awaiting[1]
+
+    def advance(self, on_disk: Mapping[int, Copy]) -> None:
+        """Hold the open tasks that need a failing file, and free those that no longer do."""
+        if self._queues.readers:
+            self._hold_and_free(on_disk)
+        self.failing.record_changes()
+
+    def alarms(self) -> Iterator[Alarm]:
+        for name, why in ((self._name(c), why) for c, why in self.unreadable.items()):
+            yield Alarm("cartridge_unreadable", name, f"cartridge {name} is unreadable: {why}")
+        files = self.failing.files()
+        if len(files := files[self._files.claims[files] > 0]):
+            entry = self.failing.entries[self._files.cartridge.item(files[0])]
+            pause = duration(max(entry.due_at - self._context.now, 0))
+            wording = f"tape keeps failing to give {{files}}, and the next try is in {pause}"
+            names = [self._files.names[file] for file in files[:MAX_NAMED].tolist()]
+            yield trouble("files", wording, names, len(files), entry.why)
+
+    def _hold_and_free(self, on_disk: Mapping[int, Copy]) -> None:
+        failing, groups = self.failing, []
         if self._recheck:
-            self._recheck = False
-            self._doom_retired()
+            self._recheck, failing.shrunk = False, True
+            groups += self._claimed_though_retired(on_disk)
             self._unchecked.update(self.unreadable)
         if self._unchecked:
             self._check_some()
-        for file in list(self._last_chance):
-            if (copy := on_disk.get(file)) is None:
-                self._dead.append(([file], self._last_chance.pop(file)))
-            elif copy.state is not ORDERED:
-                del self._last_chance[file]
-        if len(self._dead) > MAX_REASONS:
-            rest = self._dead[MAX_REASONS - 1 :]
-            files = [file for its, _ in rest for file in its]
-            why = f"{len(files):,} files cannot be read, such as this: {rest[0][1]}"
-            self._dead[MAX_REASONS - 1 :] = [(files, why)]
-        while self._dead:
-            files, why = self._dead.pop()
-            missing = np.array([file for file in files if file not in on_disk], np.int32)
-            self._doomed += [(*readers, why) for readers in self._queues.open_readers(missing)]
-        if self._doomed:
-            self._hold_some()
+        for files, why in self._spent:
+            if lacking := [f for f in files if f not in on_disk or on_disk[f].state is ORDERED]:
+                failing.add(lacking, why)
+                self._let_through.difference_update(lacking)
+                groups.append((lacking, why))
+        self._spent.clear()
+        self._holding.add(groups)
+        if self._holding.hold_some():
+            self.rerouted, self._awaiting = True, (-1, set())
+        if failing.shrunk and not self._holding.busy:
+            failing.shrunk = False
+            retired = [file for file in self._claimed_retired() if file not in on_disk]
+            self._let_through = {file for file in self._let_through if file in failing}
+            barred = np.setdiff1d(failing.files(), list(self._let_through)).tolist()
+            self._holding.free(np.array(barred + retired, np.int32))
 
-    def _hold_some(self) -> None:
-        allowance = MAX_TASKS_HELD
-        while self._doomed and allowance:
-            queue, tasks, why = self._doomed.popleft()
-            if len(tasks) > allowance:
-                self._doomed.append((queue, tasks[allowance:], why))
-                tasks = tasks[:allowance]
-            allowance -= len(tasks)
-            if queue.live and len(tasks := tasks[queue.campaign.state[tasks] == TaskState.OPEN]):
-                self._context.set_tasks(queue.id, tasks, TaskState.UNREADABLE, why)
-                if queue.campaign.spec.out_of_retries == "defer":
-                    self._context.set_tasks(queue.id, tasks, TaskState.DEFERRED, why)
-                self.rerouted = True
-        if self._doomed:
-            self._context.wake(self._context.now)
+    def _close(self, cartridge: int, why: str) -> None:
+        self.unreadable[cartridge], self.rerouted = why, True
+        self._unchecked.add(cartridge)
+        until = self._context.now + self.failing.longest_pause_s
+        self._context.timers.set(until, self._open, cartridge)
+
+    def _open(self, cartridge: int) -> None:
+        self.rerouted |= self.unreadable.pop(cartridge, None) is not None
+        self._unchecked.discard(cartridge)
 
     def _check_some(self) -> None:
         for cartridge in sorted(self._unchecked)[:MAX_CARTRIDGES_CHECKED]:
@@ -141,31 +202,33 @@ class Media:
             here = np.flatnonzero(self._files.cartridge == cartridge).tolist()
             files = [file for file in here if file not in self.detours]
             files += [file for file, place in self.detours.items() if place[0] == cartridge]
-            why = self.unreadable[cartridge]
-            if dead := self._reroute(files):
-                self._dead.append((dead, f"cartridge {self._name(cartridge)} is unreadable: {why}"))
+            why = f"cartridge {self._name(cartridge)} is unreadable: {self.unreadable[cartridge]}"
+            self._spent.append(([f for f in self._reroute(files) if self._files.claims_at[f]], why))
         if self._unchecked:
             self._context.wake(self._context.now)
 
-    def _doom_retired(self) -> None:
-        """A `retry`, a `redo` or a submission that was on its way can claim a retired file."""
+    def _claimed_retired(self) -> list[int]:
         files = self._files
-        claimed = files.retired[files.claims[files.retired] > 0].tolist()
-        if claimed:
-            more = f" and {len(claimed) - 1:,} more" * (len(claimed) > 1)
-            why = f"retired from the inventory: {files.names[claimed[0]]}{more}"
-            self._dead.append((claimed, why))
+        return list(files.retired[files.claims[files.retired] > 0].tolist())
+
+    def _claimed_though_retired(self, on_disk: Mapping[int, Copy]) -> list[tuple[list[int], str]]:
+        """A `retry`, a `redo` or a submission that was on its way can claim a retired file."""
+        if not (claimed := self._claimed_retired()):
+            return []
+        more = f" and {len(claimed) - 1:,} more" * (len(claimed) > 1)
+        why = f"retired from the inventory: {self._files.names[claimed[0]]}{more}"
+        return [([file for file in claimed if file not in on_disk], why)]
 
     def _reroute(self, files: list[int]) -> list[int]:
-        """Returns those that have no second copy to turn to."""
-        dead = []
+        """Turn to these files' second copies, and return those that have none to turn to."""
+        spent = []
         for file in files:
             second = None if file in self.detours else self._files.second_copy(file)
             if second and second[0] not in self.unreadable and second[0] != self.cartridge(file):
                 self.detours[file], self.rerouted = second, True
             else:
-                dead.append(file)
-        return dead
+                spent.append(file)
+        return spent
 
     def _name(self, cartridge: int) -> str:
         return self._files.cartridge_names[cartridge]

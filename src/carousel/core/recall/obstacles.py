@@ -1,7 +1,7 @@
-"""Reads that tape does not deliver, though nothing says that the file is bad.
+"""Slows the reads down while tape has trouble, and raises an alarm until that has passed.
 
-No task is held for these. Their cartridge rests between tries, for longer each time, so that the
-drives go on with others, and each has an alarm until it has passed.
+A cartridge rests after a failure, for longer each time, so that the drives go on with others. While
+every read fails, cartridges are mounted one at a time.
 """
 
 import shlex
@@ -11,17 +11,19 @@ from typing import NamedTuple
 from carousel.backoff import Backoff
 from carousel.core.context import Context
 from carousel.protocol.alarms import Alarm
-from carousel.protocol.tape import MAX_NAMED, Obstacle, ReadFailure
+from carousel.protocol.tape import FAILURES_IN_A_ROW, MAX_NAMED, Obstacle, ReadFailure
 from carousel.units import count
 
 FREE_SETBACKS = 4  # drives and nodes fail now and then; a file that fails more often is no accident
+SLOW_MOUNTS = 2  # while reads are slowed, a visit begins only once in the time of so many mounts
 MAX_REST_FACTOR = 32  # times a cartridge's first rest
 
 _WORDING = {
     "unreachable": "the tape site does not answer, so reads wait",
     "credentials": "the tape site does not accept our credentials, so reads wait",
     "busy": "the tape site keeps saying that it is too busy, so reads wait",
-    "failing": "the tape site fails every file, so reads wait and one is tried now and then",
+    "failing": "the tape site fails every file, so requests are slowed",
+    "expiring": "our credentials for the tape site are about to expire",
     "overdue": "the tape site is long overdue with {files}, while the drives go on with others",
     "download": "the tape site has staged {files}, which cannot be downloaded",
 }
@@ -40,32 +42,65 @@ class Obstacles:
         self.resting: dict[int, float] = {}  # cartridge: until when
         self.setbacks: dict[int, _Setback] = {}  # by file
         self._rests: dict[int, int] = {}  # cartridge: how many, since it last gave a file
+        self.slow_visits = 0  # begun since the reads slowed down
+        self._in_a_row, self._latest = 0, (0, "")  # failures; the file and error of the last
+        self._next_visit_at = 0.0
 
     def report(self, obstacles: list[Obstacle]) -> None:
         """Once trouble with the whole site has passed, every cartridge gets another chance."""
-        site_wide = {old.kind for old in self.reported if not old.copies}
+        site_wide = {old.kind for old in self.reported if not old.copies} - {"failing"}
         if self.resting and site_wide - {new.kind for new in obstacles}:
             self.resting.clear()
             self._rested()
         self.reported = obstacles
         self.copies = {copy for obstacle in obstacles for copy in obstacle.copies}
 
-    def failed(self, failure: ReadFailure, file: int, cartridge: int, mount_s: float) -> None:
-        if failure.cause in ("drive", "node"):
+    @property
+    def slowed(self) -> bool:
+        return self._in_a_row >= FAILURES_IN_A_ROW
+
+    @property
+    def may_visit(self) -> bool:
+        return not self.slowed or self._context.now >= self._next_visit_at
+
+    def visit_begun(self, mount_s: float) -> None:
+        if self.slowed:
+            self.slow_visits += 1
+            self._next_visit_at = self._context.now + SLOW_MOUNTS * mount_s
+            self._context.timers.set(self._next_visit_at, self._rested)
+
+    def failed(
+        self, failure: ReadFailure, file: int, cartridge: int, mount_s: float, faults: int
+    ) -> None:
+        """`faults` is how many failures count against the file so far."""
+        if failure.of_the_file:
+            self._in_a_row += 1
+            self._latest = file, failure.detail or failure.cause
+            if failure.cause == "cartridge":
+                self.rest(cartridge, mount_s)
+            elif faults:
+                self._rest_until(cartridge, self._context.now + faults * mount_s)
+        elif failure.cause != "taken_back":
             failures = self.setbacks[file].failures + 1 if file in self.setbacks else 1
             self.setbacks[file] = _Setback(failures, failure.detail or failure.cause)
             if failures > FREE_SETBACKS:
                 self.rest(cartridge, mount_s)
 
     def arrived(self, files: Iterable[int]) -> None:
-        for file in files:
+        if self.slowed:
+            self._rested()
+        self._in_a_row = 0
+        for file in files if self.setbacks else ():
             self.setbacks.pop(file, None)
 
     def rest(self, cartridge: int, first_s: float) -> None:
         if cartridge in self.resting:
             return
         rests = self._rests[cartridge] = self._rests.get(cartridge, 0) + 1
-        until = self._context.now + Backoff(first_s, MAX_REST_FACTOR * first_s).after(rests - 1)
+        pause_s = Backoff(first_s, MAX_REST_FACTOR * first_s).after(rests - 1)
+        self._rest_until(cartridge, self._context.now + pause_s)
+
+    def _rest_until(self, cartridge: int, until: float) -> None:
         self.resting[cartridge] = until
         self._context.timers.set(until, self._wake, cartridge)
 
@@ -80,22 +115,27 @@ class Obstacles:
     @property
     def outage(self) -> Alarm | None:
         """Trouble with the whole site."""
-        return next((_reported(it) for it in self.reported if not it.copies), None)
+        site_wide = (it for it in self.reported if not it.copies and it.kind != "expiring")
+        return next(map(_reported, site_wide), None)
 
     def alarms(self) -> Iterator[Alarm]:
         yield from map(_reported, self.reported)
+        file, detail = self._latest
+        if self.slowed and self._files.claims[file] and not self.outage:
+            wording = f"the last {self._in_a_row:,} reads have failed, so all reads are slowed"
+            yield trouble("failing", wording, [self._files.names[file]], 1, detail)
         self.setbacks = {f: known for f, known in self.setbacks.items() if self._files.claims[f]}
         if files := [f for f, known in self.setbacks.items() if known.failures > FREE_SETBACKS]:
             wording = "the reads of {files} keep failing, and are tried ever less often"
             names = [self._files.names[file] for file in files[:MAX_NAMED]]
-            yield _alarm("reads", wording, names, len(files), self.setbacks[files[0]].detail)
+            yield trouble("reads", wording, names, len(files), self.setbacks[files[0]].detail)
 
 
 def _reported(it: Obstacle) -> Alarm:
-    return _alarm(it.kind, _WORDING[it.kind], it.names, len(it.copies), it.detail)
+    return trouble(it.kind, _WORDING[it.kind], it.names, len(it.copies), it.detail)
 
 
-def _alarm(subject: str, wording: str, names: list[str], total: int, detail: str) -> Alarm:
+def trouble(subject: str, wording: str, names: list[str], total: int, detail: str) -> Alarm:
     others = f" and {count(total - len(names), 'other file')}" * (total > len(names))
     message = f"{wording.format(files=', '.join(names) + others)}: {detail}"
     commands = tuple(shlex.join(["carousel", "library", "check", name]) for name in names[:1])

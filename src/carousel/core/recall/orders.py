@@ -22,6 +22,7 @@ UNMOUNTED_FRACTION = 1 / 4  # of that, for a visit that waits for a drive
 # A visit keeps a few reads on order in any case, and a new one needs room for a fair start, as
 # long as all drives together take no more than this much of the campaign's window for it.
 START_FRACTION = 1 / 4
+RETRY_FRACTION = 1 / 32  # of the free room, for one try of a cartridge's failing files
 FEW_MOUNTS = 2
 MAX_READS_AHEAD = 10_000  # of one visit: as many as CTA wants for a mount
 MAX_READS_ORDERED = 1_024  # in one step: a burst of orders, and then of arrivals, holds up commits
@@ -104,6 +105,20 @@ class Orders:
                 course.ordered(file)
         return reads
 
+    def admit_failing(self, course: Course, visit: Visit, files: list[int]) -> list[Read]:
+        """Order a try of the first of these files, past all budgets but not past the guard."""
+        reads, guard = list[Read](), course.guard
+        most_bytes = RETRY_FRACTION * self._buffer.free_bytes
+        for file in files:
+            size = self._files.size.item(file)
+            if not self.allowance or (reads and visit.pending_bytes + size > most_bytes):
+                break
+            planned = course.progress.has(file)
+            granted = planned and (not guard or guard.grant(file, size))
+            if granted and self._order(course, visit, file, size, reads):
+                course.ordered(file)
+        return reads
+
     def _waits_for_its_campaign(self, course: Course, route: Route) -> bool:
         """One that is over budget and catching up is worth waiting for, rather than remounting."""
         campaign, plan = route.campaign, course.plan
@@ -138,6 +153,8 @@ class Orders:
             file = shelf[place]
             size, kind, owed = sizes[file], kind_at[lot_at[file]], state[file] == OWED
             role = roles[kind]
+            if file in visit.failed:
+                continue
             if owed and not filters.debt[kind]:
                 continue
             if not (owed or taken[kind]) and not (

@@ -8,6 +8,7 @@ from carousel.core.buffer.copies import ORDERED, Buffer, Copy, Store
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.node import LiveNode
+from carousel.core.recall.failing import mount_cost_s
 from carousel.core.recall.media import Media
 from carousel.core.recall.obstacles import Obstacles
 from carousel.locality import prefetch
@@ -39,6 +40,8 @@ class Visit:
         self.last_file = -1
         self.mounted = False
         self.ended = False
+        self.failed: set[int] = set()  # files that it could not read, which get another mount
+        self.is_retry = False  # of files that keep failing
 
 
 class Visits:
@@ -66,6 +69,7 @@ class Visits:
 
     def hello(self, peer: Peer, hello: TapeHello) -> None:
         self.peer, self.timing, self.trusted = peer, hello.timing, False
+        self._media.failing.follow(hello.timing)
         self.obstacles.report(hello.obstacles)
         self.drives.clear()
         self._note_drives(hello.drives)
@@ -116,8 +120,9 @@ class Visits:
                 self._revive(self._draining[drive.visit])
 
     def arrived(self, copies: list[Copy]) -> None:
-        if self.obstacles.setbacks:
+        if copies:
             self.obstacles.arrived(copy.file for copy in copies)
+            self._media.arrived(copies)
         prefetch.entries(self.visit_of, copies)
         for copy in copies:
             visit = self.visit_of.get(copy)
@@ -127,6 +132,7 @@ class Visits:
                 if not visit.read_files:
                     self._media.worked(visit.cartridge)
                     self.obstacles.worked(visit.cartridge)
+                    self.changed |= visit.is_retry
                 visit.read_bytes += copy.size
                 visit.read_files += 1
                 self.settle(copy, visit)
@@ -156,6 +162,8 @@ class Visits:
         if self.peer is None or self.timing is None:
             return
         last = not visit.more
+        if visit.id not in self.open and not visit.is_retry:
+            self.obstacles.visit_begun(mount_cost_s(self.timing))
         self.open[visit.id] = self.feeding[visit.id] = visit
         if last:
             self._stop_feeding(visit)
@@ -276,7 +284,12 @@ class Visits:
         if copy and visit:
             self._media.note(copy.id, copy.file, visit.cartridge, visit.id)
         if (place := self._media.failed(failure)) and self.timing:
-            self.obstacles.failed(failure, *place, self.timing.mount_s + self.timing.unmount_s)
+            file, cartridge = place
+            faults = self._media.faults.get(file, 0)
+            self.obstacles.failed(failure, file, cartridge, mount_cost_s(self.timing), faults)
+            for other in self.feeding.values() if failure.of_the_file else ():
+                if other.cartridge == cartridge:
+                    other.failed.add(file)
 
     def _rested(self) -> None:
         self.changed = True

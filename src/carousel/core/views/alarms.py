@@ -60,7 +60,6 @@ def _of_work(context: Context, of: Observed, status: Status) -> Iterator[Alarm]:
     yield from context.alarms.values()
     yield from of.blame.retries.alarms()
     yield from room.alarms(context, of)
-    names = context.catalog.files.cartridge_names
     for queue in of.queues.running.values():
         if queue.failing and not (queue.outlasting and queue.outlasted):
             name = queue.campaign.name
@@ -73,8 +72,7 @@ def _of_work(context: Context, of: Observed, status: Status) -> Iterator[Alarm]:
         if row.why.limit == "outputs":
             helps = tuple(row.why.commands)
             yield Alarm("outputs_cramped", row.name, f"{row.name}: {row.why.message}", helps)
-    for name in [names[cartridge] for cartridge in of.media.unreadable]:
-        yield Alarm("cartridge_unreadable", name, f"cartridge {name} is unreadable")
+    yield from of.media.alarms()
 
 
 def _long_waits(context: Context) -> Iterator[Alarm]:

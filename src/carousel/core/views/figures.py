@@ -194,6 +194,10 @@ class Figures:
             return f"staged {when} on {copy.store.name}{away}; in the buffer for {age}"
         if not self._catalog.files.claims[file]:
             return f"on {name}, and claimed by no task"
+        if file in of.media.failing:
+            entry = of.media.failing.entries[self._catalog.files.cartridge.item(file)]
+            pause = duration(max(entry.due_at - now, 0))
+            return f"on {name}, where it keeps failing; the next try is in {pause}: {entry.why}"
         if cartridge in of.admission.closed:
             held = cartridge in self._catalog.site.held_cartridges
             return f"on {name}, which is {'held' if held else 'unreadable'}"
@@ -367,11 +371,16 @@ class Figures:
             feeder = self._of.production.readers[queue.id].feeder
             unsupplied = feeder.lacks_shared and not queue.campaign.step.supplier
             stuck = unsupplied or (feeder.shared and feeder.shared.needs_owner)
+            if stuck and feeder.shared and feeder.shared.held:
+                stuck = not self._of.media.may_clear_soon(
+                    self._of.queues.all[feeder.shared.supplier.id]
+                )
             if stuck and queue.open_tasks and not queue.runs:
                 return "held"
             return "running" if queue.open_tasks or forming else "held"
         sweep_due = facts.counts[TaskState.DEFERRED] and not self._of.preemption.swept(queue)
-        return "running" if queue.open_tasks or sweep_due else "held"
+        goes_on = queue.open_tasks or sweep_due or self._of.media.may_clear_soon(queue)
+        return "running" if goes_on else "held"
 
     def _no_forecast(self, queue: TaskQueue, reason: s.Why, stalled: bool) -> str:
         usual = reason.limit in s.ORDINARY_LIMITS and queue.live

@@ -114,7 +114,8 @@ def _by_owner(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
             message += f", {counts[TaskState.UNREADABLE]:,} with an input that cannot be read"
             if latest := queue.campaign.facts.unreadable:
                 message += f". The latest: {latest}"
-            return Why(limit="cartridge", message=message, commands=verbs, blocked=True)
+            soon = of.media.may_clear_soon(queue)
+            return Why(limit="cartridge", message=message, commands=verbs, blocked=not soon)
         commands = [f"carousel failures {name}", *verbs]
         return Why(limit="held", message=message, commands=commands, blocked=True)
     deferred = count(counts[TaskState.DEFERRED], "deferred task")

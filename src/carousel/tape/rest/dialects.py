@@ -16,6 +16,8 @@ class Dialect(msgspec.Struct, frozen=True):
     ticks_per_s: int = 1  # the unit of its timestamps
     request_files: int = NO_LIMIT
     open_requests: int = NO_LIMIT
+    running_requests: int = NO_LIMIT  # stages and releases, for all users; the others wait
+    starts_at_once: bool = False  # a file shows as STARTED long before a drive reads it
     strict_keys: bool = False  # a stage request may have no key but `files`
     firm_pins: bool = False  # they last for `diskLifetime`, even when the cache is full
     counts_holds: bool = False  # a release ignores its id, and takes away anybody's hold
@@ -35,6 +37,8 @@ DIALECTS = {
         ticks_per_s=1_000,
         request_files=500,
         open_requests=5_000,
+        running_requests=100,
+        starts_at_once=True,
         strict_keys=True,
         firm_pins=True,
     ),

@@ -12,8 +12,9 @@ from carousel import eventlog, files
 from carousel.config import LibraryConfig, RestConfig, TapeConfig
 from carousel.tape import journal as journals
 from carousel.tape.cartridge import Shelf
+from carousel.tape.gateway import record
 from carousel.tape.logs import GATEWAY_LOG, SITE_LOG
-from carousel.tape.rest import dialects, record
+from carousel.tape.rest import dialects
 from carousel.tape.rest.server import HOST
 
 TOKEN_FILE, LIBRARY_FILE = "site.token", "site.toml"

@@ -2,9 +2,11 @@
 
 import re
 from datetime import timedelta
-from typing import Any, Literal
+from typing import Any
 
 import msgspec
+
+from carousel.tape.gateway.adapter import News
 
 DISCOVERY_PATH = "/.well-known/wlcg-tape-rest-api"
 VERSION = "v1"
@@ -54,13 +56,6 @@ class FileStatus(Body):
     started_at: int | None = None
     finished_at: int | None = None
 
-    @property
-    def needs_release(self) -> bool:
-        """Where there are states, a release names our request and can do no harm, while a cancel
-        may have come too late. On EOS it would lower a count that we never raised.
-        """
-        return bool(self.on_disk) or self.state not in (None, "FAILED")
-
 
 class Status(Body):
     files: list[FileStatus] = []
@@ -75,11 +70,6 @@ class ArchiveInfo(Body):
     locality: str | None = None
     error: str | None = None
 
-    @property
-    def is_missing(self) -> bool:
-        """Beside a locality, an error is only about writing the file to tape."""
-        return self.locality == "LOST" or bool(self.error and not self.locality)
-
 
 class Problem(Body):
     """RFC 7807."""
@@ -89,16 +79,20 @@ class Problem(Body):
     detail: str | None = None
 
 
-def news(file: FileStatus | None) -> Literal["queued", "started", "on_disk", "gone", "failed"]:
-    if file is None or file.state in ("CANCELLED", "CANCELED"):
-        return "gone"
+def news(file: FileStatus) -> News:
+    """Where there are states, a release names our request and can do no harm, while a cancel may
+    have come too late. On EOS it would lower a count that we never raised.
+    """
+    named, error = file.state is not None, file.error or ""
+    pinned = bool(file.on_disk) or (named and file.state != "FAILED")
+    if file.state in ("CANCELLED", "CANCELED"):
+        return News("dropped", "", pinned, named)
     if file.on_disk or file.state == "COMPLETED":
-        return "on_disk"
-    if file.error and file.error.startswith(NOT_REQUESTED):
-        return "gone"
-    if file.state == "FAILED" or (file.error and file.state is None):
-        return "failed"
-    return "started" if file.state == "STARTED" else "queued"
+        return News("on_disk", "", pinned, named)
+    if error.startswith(NOT_REQUESTED):
+        return News("dropped", "", pinned, named)
+    failed = file.state == "FAILED" or (bool(error) and not named)
+    return News("failed" if failed else "waiting", error, pinned, named)
 
 
 def canonical(path: str) -> str:

@@ -19,10 +19,10 @@ from carousel.errors import BadInput, CarouselError, NotFound, TooFast
 from carousel.eventlog import EventLog
 from carousel.net import accept_queue, http
 from carousel.tape.cartridge import Extent
+from carousel.tape.gateway.credentials import read_token
 from carousel.tape.logs import SITE_LOG
 from carousel.tape.machine import chunks_of
 from carousel.tape.rest import schema
-from carousel.tape.rest.credentials import read_token
 from carousel.tape.rest.dialects import Dialect
 from carousel.tape.rest.site import NO_SUCH_FILE, TapeSite
 

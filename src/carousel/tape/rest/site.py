@@ -2,7 +2,7 @@
 mounts and read order.
 
 Beside the library's rows, its event log has `pin_left path` for each pin that expired or was still
-there at the end, and `released_twice path`.
+there at the end, and `released_twice path` where that can take another user's hold.
 """
 
 import itertools
@@ -10,8 +10,9 @@ import math
 import random
 import time
 import uuid
-from collections import defaultdict
-from collections.abc import Sequence
+from collections import defaultdict, deque
+from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Literal
 
@@ -25,7 +26,7 @@ from carousel.protocol.tape import Read, Recall, TapeReport
 from carousel.tape.cartridge import Extent, Shelf
 from carousel.tape.machine import Machine
 from carousel.tape.rest import schema
-from carousel.tape.rest.dialects import Dialect
+from carousel.tape.rest.dialects import NO_LIMIT, Dialect
 
 NO_SUCH_FILE = "No such file or directory"
 DEFAULT_LIFETIME_S = 172_800
@@ -116,6 +117,8 @@ class TapeSite(Machine):
         self.namespace = Namespace(self.shelf)
         self._free_bytes = cache_bytes
         self._requests: dict[str, _Request] = {}
+        self._running: list[_Request] = []  # some may have finished
+        self._queued: deque[Callable[[], None]] = deque()  # stages and releases that wait to run
         self._coming: dict[str, _File] = {}
         self._reads: dict[int, _File] = {}
         self._cache: dict[str, _File] = {}  # oldest first
@@ -134,7 +137,7 @@ class TapeSite(Machine):
         ):
             raise TooFast(f"{dialect.open_requests} requests are open already")
         self.settle()
-        name, request, wanted = str(uuid.uuid4()), _Request(time.time(), {}), []
+        name, request = str(uuid.uuid4()), _Request(time.time(), {})
         self._requests[name] = request
         for file in files:
             path = schema.canonical(file.path)
@@ -142,10 +145,28 @@ class TapeSite(Machine):
                 asked_s = file.disk_lifetime.total_seconds() if file.disk_lifetime else None
                 lifetime_s = (asked_s or DEFAULT_LIFETIME_S) if dialect.firm_pins else math.inf
                 request.entries[path] = _Entry(lifetime_s)
-                wanted += self._want(name, path, request.entries[path])
-        self._recall(wanted)
+        self._queued.append(partial(self._start, name, request))
+        self._run_queued()
         self.settle()
         return name
+
+    def _start(self, name: str, request: _Request) -> None:
+        wanted = []
+        for path, entry in request.entries.items():
+            if entry.finished_s is None:
+                if self.dialect.starts_at_once:
+                    entry.state, entry.started_s = "STARTED", time.time()
+                wanted += self._want(name, path, entry)
+        self._running += [request] * (self.dialect.running_requests < NO_LIMIT)
+        self._recall(wanted)
+
+    def _run_queued(self) -> None:
+        while self._queued:
+            if len(self._running) >= self.dialect.running_requests:
+                self._running = [request for request in self._running if request.is_open()]
+            if len(self._running) >= self.dialect.running_requests:
+                return
+            self._queued.popleft()()
 
     def status(self, name: str) -> schema.Status:
         self.settle()
@@ -178,9 +199,13 @@ class TapeSite(Machine):
         for path, entry in self._entries(name, paths).items():
             if entry.finished_s is None:
                 entry.finish("CANCELLED")
-                file = self._coming[path]
-                del file.waiting[name]
-                if not file.waiting and self.dialect.stops_recalls:
+                file = self._coming.get(path)
+                if (
+                    file
+                    and file.waiting.pop(name, None)
+                    and not file.waiting
+                    and self.dialect.stops_recalls
+                ):
                     unwanted.append(file.serial)
         self.drives.take_back(self.now(), unwanted)
         self.settle()
@@ -193,10 +218,14 @@ class TapeSite(Machine):
         self.settle()
         if self.dialect.checks_release:
             self._entries(name, paths)
+        self._queued.append(partial(self._unpin, name, paths))
+        self._run_queued()
+
+    def _unpin(self, name: str, paths: Sequence[str]) -> None:
         entries = self._requests[name].entries if name in self._requests else {}
         for path in map(schema.canonical, paths):
             if entry := entries.get(path):
-                if entry.released:
+                if entry.released and self.dialect.counts_holds:
                     self.events.add("released_twice", path)
                 entry.released = True
             if file := self._cache.get(path) or self._coming.get(path):
@@ -234,6 +263,7 @@ class TapeSite(Machine):
     def close(self) -> None:
         for name in list(self._requests):
             self.delete(name)
+        self._run_queued()
         for path in self.pinned():
             self.events.add("pin_left", path)
         self.drives.take_back(self.now(), self._reads)
@@ -241,6 +271,7 @@ class TapeSite(Machine):
 
     def apply_conditions(self) -> None:
         super().apply_conditions()
+        self._run_queued()
         now = self.now()
         if now > self._checked_s + EXPIRY_CHECK_S:
             self._checked_s = now

@@ -17,7 +17,7 @@ from carousel.tape.rest import server
 from carousel.tape.rest.dialects import DIALECTS
 from carousel.tape.rest.site import TapeSite
 from tests.support.sites import make_site
-from tests.tape.rig import site_tls
+from tests.support.tape import site_tls
 
 pytestmark = pytest.mark.skipif(
     not shutil.which("gfal-bringonline"),

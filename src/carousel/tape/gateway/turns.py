@@ -17,13 +17,15 @@ import msgspec
 from carousel.config import RestConfig
 from carousel.protocol.tape import Drive, MountRule, Read, TapeReport, Timing
 from carousel.tape.backend import Send
-from carousel.tape.rest.holds import Hold
+from carousel.tape.gateway.holds import Hold
 
 log = logging.getLogger(__name__)
 
 EARLY_FRACTION = 0.9  # of the estimated time to a file, after which polling for it starts
 QUEUED_POLLS = 4  # between two polls for a visit that waits its turn at the site
 STREAMING_FRACTION = 1 / 2  # of `staged_bytes`, while we queue ahead: for the visits being served
+SLOWED_FILES_PER_POLL = 25  # requested by all visits together, while the site fails every file
+LEAST_SLOWED_POLLS = 1 / 4  # between two such requests
 # These count from twice what a mount and the next file should take.
 PROMPT_POLLS = 3  # after which the site is keeping a visit waiting
 PATIENCE_POLLS = 10  # after which a visit is overdue
@@ -38,13 +40,11 @@ class Job(msgspec.Struct, eq=False):
     stages: int = 0
     unlisted_polls: int = 0
     unwanted: bool = False
-    started: bool = False  # the site says that its read has begun
-    overdue: bool = False
     crowded_out: bool = False  # overdue, and its request is to be cancelled for lack of room
 
 
 class Visit:
-    def __init__(self, number: int, cartridge: str) -> None:
+    def __init__(self, number: int, cartridge: str, request_files: int) -> None:
         self.id, self.cartridge = number, cartridge
         self.last, self.linger_s = False, 0.0
         self.waiting: deque[Job] = deque()
@@ -54,11 +54,18 @@ class Visit:
         self.begun = self.mounted = False  # it may make requests; it has had a drive
         self.since_s = self.progress_s = self.polled_s = time.monotonic()
         self.patient_from_s = self.since_s  # its last file, or a request while it had none open
+        self.request_files = request_files  # the most in its next request
+        self.paused_until_s = 0.0  # of its next request, while all are slowed
         self.polls = self.files = self.bytes = 0
 
     @property
     def requested_bytes(self) -> int:
         return sum([hold.size for hold in self.requested])
+
+    @property
+    def requests(self) -> int:
+        """How many of its requests the site has yet to finish."""
+        return len({hold.request for hold in self.requested})
 
 
 class Turns:
@@ -68,7 +75,10 @@ class Turns:
         self._timing, self._send, self._begin = timing, send, begin
         self._staged_bytes, self._poll_s = config.staged_bytes, config.poll_s / config.time_scale
         self.visits: dict[int, Visit] = {}  # that have not ended, oldest first
-        self.down = False
+        self.overdue: dict[Visit, None] = {}  # they have ended, and their requests are watched
+        self.down = self.slowed = False
+        self.open_requests: int | None = None  # the most for all visits together
+        self._request_files = config.request_files
         self.overdue_in_a_row = 0
         self._drives: list[Visit | None] = [None] * config.drives
         self._idle_since_s = [time.monotonic()] * config.drives
@@ -77,7 +87,7 @@ class Turns:
 
     def visit(self, number: int, cartridge: str) -> Visit:
         if number not in self.visits:
-            self.visits[number] = Visit(number, cartridge)
+            self.visits[number] = Visit(number, cartridge, self._request_files)
         return self.visits[number]
 
     def assign(self) -> None:
@@ -86,7 +96,8 @@ class Turns:
         loaded = {visit.cartridge for visit in self.visits.values() if visit.begun}
         for visit in self.visits.values():
             free = None in self._drives
-            if not visit.begun and (free or self._ahead) and visit.cartridge not in loaded:
+            ahead = self._ahead and 2 * len(loaded) < (self.open_requests or math.inf)
+            if not visit.begun and (free or ahead) and visit.cartridge not in loaded:
                 loaded.add(visit.cartridge)
                 visit.begun = True
                 visit.progress_s = visit.patient_from_s = time.monotonic()
@@ -134,6 +145,34 @@ class Turns:
     def renew_patience(self) -> None:
         for visit in self.visits.values():
             visit.patient_from_s = time.monotonic()
+
+    def slow_down(self, slowed: bool) -> None:
+        self.slowed = slowed
+        for visit in self.visits.values():
+            visit.paused_until_s = 0
+        self.renew_patience()
+        self.wake_starved()
+
+    @property
+    def overdue_requests(self) -> int:
+        return sum(visit.requests for visit in self.overdue)
+
+    def may_request(self, visit: Visit) -> bool:
+        """Whether its pause is over, and it has less than its share of the open requests."""
+        if time.monotonic() < visit.paused_until_s:
+            return False
+        if self.open_requests is None or not visit.requested:
+            return True
+        return visit.requests < (self.open_requests - self.overdue_requests) // self._sharers()
+
+    def requested(self, visit: Visit, files: int) -> None:
+        """Note a request. While all are slowed, the visit's next one waits."""
+        if self.slowed:
+            polls = max(files / SLOWED_FILES_PER_POLL, LEAST_SLOWED_POLLS) * self._sharers()
+            visit.paused_until_s = time.monotonic() + polls * self._poll_s
+
+    def _sharers(self) -> int:
+        return max(sum(visit.begun for visit in self.visits.values()), 1)
 
     def room(self, visit: Visit, free_bytes: int) -> tuple[float, float, float]:
         """More bytes for a visit to request: the least that is of use, its share, and the most."""

@@ -5,7 +5,8 @@ Each file of each request has a row, which is fsynced before the call that it an
     staging -> held -> releasing -> (no row)
 
 A row found in `staging` or `releasing` after a crash, like one whose reply never came, stands for
-a call that may or may not have happened. It is never made again: the row stays, to be reported.
+a call that may or may not have happened. It is made again only where that can do no harm (see
+`holds`). Otherwise the row stays, to be reported.
 """
 
 import asyncio

@@ -14,19 +14,14 @@ from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.tape import Read, ReadFailure
 from carousel.storage.client import SMALL_BYTES, SourceBroke
 from carousel.tape.courier import Courier
-from carousel.tape.rest.client import SiteClient
+from carousel.tape.gateway.adapter import Adapter
 
 SMALL_DOWNLOADS = 64  # at once
 
 
-def fetcher(read: Read) -> str | None:
-    """The storage node that downloads it, or None for the gateway."""
-    return read.node if read.size > SMALL_BYTES else None
-
-
 class Copier:
-    def __init__(self, client: SiteClient, courier: Courier, events: EventLog) -> None:
-        self._client, self._courier, self._events = client, courier, events
+    def __init__(self, site: Adapter, courier: Courier, events: EventLog) -> None:
+        self._site, self._courier, self._events = site, courier, events
         self._small = asyncio.Semaphore(SMALL_DOWNLOADS)
 
     async def copy(self, read: Read, path: str) -> ReadFailure | None:
@@ -36,15 +31,16 @@ class Copier:
         """
         if self._courier.is_down(read.node):
             return ReadFailure(read.copy, "node", f"storage node {read.node} is out of reach")
-        if not read.size and (size := (await self._client.head(path)).size):  # it was not staged
+        if not read.size and (size := await self._site.size(path)):  # it was not staged
             detail = f"{path} has {size:,} bytes at the site, and 0 in the inventory"
             return ReadFailure(read.copy, "missing", detail)
         self._events.add("copying", time.time(), read.copy, read.file, path)
         try:
-            if fetcher(read):
+            if read.size > SMALL_BYTES:
                 self._events.flush()  # the order leaves in a thread, and outlives this process
-                return await self._courier.deliver(read, self._client.source(path))
-            async with self._small, self._client.download(path) as (chunks, adler32):
+                return await self._courier.deliver(read, await self._site.source(path))
+            download = self._site.download(path, checksum=read.adler32 == NO_CHECKSUM)
+            async with self._small, download as (chunks, adler32):
                 data = await _head(chunks, read.size + 1)
         except SourceBroke:
             self._events.add("not_copied", read.copy)

@@ -15,7 +15,7 @@ from carousel.tape import cartridge, recipe, synthetic
 from carousel.tape.cartridge import Shelf
 from carousel.tape.ingest import ingest
 from tests.support.sites import make_site
-from tests.tape.rig import archive
+from tests.support.tape import archive
 
 NAMES = ["a.txt", "empty", 'deep/er/"quoted", too', "-rf", " é; $(x)", "big"]
 

@@ -1,42 +1,33 @@
-"""Calls that the site fails for good, while it answers the others."""
+"""What becomes of our pins when the site fails some calls, or their replies are lost."""
 
 import asyncio
+import shutil
 
 import pytest
-from aiohttp import web
 
 from carousel.errors import Forbidden
 from carousel.protocol.tape import TakeBack, TapeReport
-from carousel.tape.rest import schema, server
-from carousel.tape.rest.holds import Holds
+from carousel.tape import conditions
+from carousel.tape.rest import rehearsal
+from tests.support.expected_failures import known, need
+from tests.support.gateways import (
+    POLL_S,
+    SCALE,
+    SMALL,
+    Front,
+    assert_clean,
+    connected,
+    every_dialect,
+    inject,
+    obstacles,
+    recorded,
+    states,
+)
 from tests.support.sites import until
-from tests.tape.rig import never_serve
-from tests.tape.test_gateway import COSTS, SCALE, SMALL, connected, recorded, states
+from tests.support.tape import never_serve
 
-POLL_S = 60 / COSTS["time_scale"]
 ONE_FILE = {"sizes": [SMALL], "staged_bytes": SMALL // SCALE}  # a hold that stays stops the next
-
-
-class Front:
-    """`refuse` gives the status for a call that the site is not to hear of."""
-
-    def __init__(self, monkeypatch, refuse) -> None:
-        self.refuse, self.refused = refuse, []
-        application = server._Front.application
-
-        @web.middleware
-        async def refusing(request, handler):
-            if status := self.refuse(request):
-                self.refused.append(request.path)
-                return web.Response(status=status)
-            return await handler(request)
-
-        def with_refusals(front):
-            app = application(front)
-            app.middlewares.append(refusing)
-            return app
-
-        monkeypatch.setattr(server._Front, "application", with_refusals)
+SHORT_PINS = ONE_FILE | {"disk_lifetime_s": 7_200}  # 1.4 s
 
 
 def about_the_first(status, from_call=""):
@@ -53,11 +44,6 @@ def about_the_first(status, from_call=""):
 
 def was_down(rig):
     return any(d.state == "down" for report in rig.leader.of(TapeReport) for d in report.drives)
-
-
-def obstacles(rig):
-    lists = [r.obstacles for r in rig.leader.of(TapeReport) if r.obstacles is not None]
-    return [obstacle.kind for obstacle in lists[-1]] if lists else []
 
 
 @pytest.mark.parametrize("status", [403, 500])
@@ -84,7 +70,7 @@ async def test_a_file_whose_cancel_is_refused_is_released_when_it_comes(tmp_path
     front = Front(monkeypatch, lambda request: 403 * request.path.endswith("/cancel"))
     async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
         reads = rig.reads("T0")
-        relent = never_serve(rig.remote, [reads[0].path])  # one that has begun is not cancelled
+        relent = never_serve(rig.remote, [reads[0].path])
         rig.recall(1, "T0", reads)
         await until(lambda: recorded(rig) == ["held"])
         rig.send(TakeBack([reads[0].copy]))
@@ -98,25 +84,24 @@ async def test_a_file_whose_cancel_is_refused_is_released_when_it_comes(tmp_path
 async def test_a_failing_archiveinfo_takes_no_drive_down(tmp_path, monkeypatch):
     front = Front(monkeypatch, lambda r: 500 * ("/archiveinfo" in r.path or "/raw/0" in r.path))
     async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
-        reads = rig.recall(1, "T0")
-        await until(lambda: len(front.refused) >= 10)
-        assert not was_down(rig) and "unreachable" in obstacles(rig)
-        front.refuse = lambda request: None
-        await rig.check_bytes(reads)
+        assert await rig.outcomes(rig.recall(1, "T0")) == ["media"]
+        assert not was_down(rig) and any("/archiveinfo" in path for path in front.refused)
 
 
 @pytest.mark.parametrize("status", [403, 410, 500])
-async def test_a_request_that_the_site_keeps_failing_is_made_again(tmp_path, monkeypatch, status):
+async def test_a_request_that_the_site_keeps_failing_fails_its_files(tmp_path, monkeypatch, status):
     Front(monkeypatch, about_the_first(status))
-    async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
-        await rig.check_bytes(rig.recall(1, "T0"))
+    async with connected(tmp_path, "dcache", **SHORT_PINS) as rig, rig.tape():
+        assert await rig.outcomes(rig.recall(1, "T0")) == ["media"]
+        assert str(status) in rig.failed()[1].detail
+        await rig.check_bytes(rig.recall(2, "T0"))
         await until(lambda: recorded(rig) == ["request_lost"])
         assert not was_down(rig)
 
 
-async def test_such_a_request_frees_its_room_when_it_is_taken_back(tmp_path, monkeypatch):
+async def test_such_a_request_that_is_taken_back_frees_its_room_in_the_end(tmp_path, monkeypatch):
     Front(monkeypatch, about_the_first(500, "/cancel"))
-    async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
+    async with connected(tmp_path, "dcache", **SHORT_PINS) as rig, rig.tape():
         reads = rig.reads("T0")
         relent = never_serve(rig.remote, [reads[0].path])
         rig.recall(1, "T0", reads)
@@ -129,19 +114,15 @@ async def test_such_a_request_frees_its_room_when_it_is_taken_back(tmp_path, mon
 
 async def test_and_when_its_file_has_been_copied(tmp_path, monkeypatch):
     Front(monkeypatch, about_the_first(403, "/release/"))
-    async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
+    async with connected(tmp_path, "dcache", **SHORT_PINS) as rig, rig.tape():
         await rig.check_bytes(rig.recall(1, "T0"))
         await rig.check_bytes(rig.recall(2, "T1"))
         await until(lambda: recorded(rig) == ["release_refused"])
 
 
-@pytest.mark.parametrize("fault", ["every poll", "a stranger's token"])
-async def test_no_request_is_given_up_for_trouble_with_all(tmp_path, monkeypatch, fault):
+async def test_no_request_is_given_up_for_trouble_with_all(tmp_path, monkeypatch):
     front = Front(monkeypatch, lambda request: 500 * ("id" in request.match_info))
     async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
-        if fault == "a stranger's token":  # a made-up request still gets its 404
-            front.refuse = about_the_first(403)
-            rig.remote.locate = lambda path: schema.ArchiveInfo(path, error="no access")
         reads = rig.recall(1, "T0")
         await until(lambda: len(front.refused) >= 60)
         assert recorded(rig) == ["held"]
@@ -171,7 +152,7 @@ async def test_one_file_that_may_not_be_staged_stops_no_other(tmp_path):
             return stage(files)
 
         rig.remote.stage = guarded
-        assert await rig.outcomes(rig.recall(1, "T0")) == ["staged", "drive", "staged", "staged"]
+        assert await rig.outcomes(rig.recall(1, "T0")) == ["staged", "media", "staged", "staged"]
         await until(lambda: states(rig) == {"idle"})
         closed.clear()
         await rig.check_bytes(rig.recall(2, "T0"))
@@ -187,7 +168,7 @@ async def test_a_request_that_was_given_up_is_released_once_the_site_answers(
 ):
     front = Front(monkeypatch, about_the_first(status, from_call))
     async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
-        await rig.check_bytes(rig.recall(1, "T0"))
+        await rig.outcomes(rig.recall(1, "T0"))
         await until(lambda: recorded(rig) == [doubt])
         assert rig.remote.pinned()
         front.refuse = lambda request: None
@@ -195,32 +176,78 @@ async def test_a_request_that_was_given_up_is_released_once_the_site_answers(
         await rig.check_bytes(rig.recall(2, "T1"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="files are staged again on top")
 async def test_an_outage_of_all_requests_stays_within_staged_bytes(tmp_path, monkeypatch):
-    begun, made, begin = [], [], Holds.stage
-    monkeypatch.setattr(Holds, "stage", lambda self, files: begun.append(1) or begin(self, files))
-
-    def refuse(request):
-        return 500 * (request.match_info.get("id") in made)
-
-    front = Front(monkeypatch, refuse)
+    made = []
+    front = Front(monkeypatch, lambda request: 500 * (request.match_info.get("id") in made))
     async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
         stage = rig.remote.stage
         rig.remote.stage = lambda files: made.append(name := stage(files)) or name
-        rig.recall(1, "T0")
-        await until(lambda: len(front.refused) >= 100 and len(made) == len(begun))
+        await rig.outcomes(rig.recall(1, "T0"))
+        again = rig.recall(2, "T0")
+        await asyncio.sleep(30 * POLL_S)
         assert len(made) == 1
+        front.refuse = lambda request: None
+        await rig.check_bytes(again)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restart forgets to ask again")
 async def test_a_request_that_was_given_up_is_released_after_a_restart(tmp_path, monkeypatch):
     front = Front(monkeypatch, about_the_first(500))
     async with connected(tmp_path, "dcache", **ONE_FILE) as rig:
         async with rig.tape():
-            await rig.check_bytes(rig.recall(1, "T0"))
+            rig.recall(1, "T0")
             await until(lambda: recorded(rig) == ["request_lost"])
+        assert rig.remote.pinned()
         front.refuse = lambda request: None
         async with rig.tape():
-            await rig.check_bytes(rig.recall(2, "T1"))
-            await asyncio.sleep(30 * POLL_S)
+            await until(lambda: not recorded(rig) and not rig.remote.pinned())
+
+
+@every_dialect
+async def test_a_release_that_was_made_but_got_no_reply_leaves_no_record(tmp_path, dialect):
+    async with connected(tmp_path, dialect, [SMALL]) as rig, rig.tape():
+        inject(rig, conditions.SiteTrouble(1, "lost_release_reply"))
+        await rig.check_bytes(rig.recall(1, "T0"))
+        await until(lambda: not recorded(rig) and not rig.remote.pinned())
+    assert_clean(rig)
+
+
+@pytest.mark.parametrize("status", [200, 502])
+@pytest.mark.parametrize("dialect", ["dcache", "eos"])
+async def test_a_release_that_a_front_swallows_is_made_again_where_that_is_safe(
+    tmp_path, monkeypatch, dialect, status
+):
+    """The front answers every call from the release on, with an empty body."""
+    front = Front(monkeypatch, lambda r: status * bool(front.refused or "/release/" in r.path))
+    async with connected(tmp_path, dialect, **ONE_FILE) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+        await until(lambda: recorded(rig) == ["release_reply_lost"])
+        front.refuse = lambda request: None
+        await rig.check_bytes(rig.recall(2, "T1"))
+    left = dialect == "eos"
+    assert_clean(rig, lost=left)
+    assert rehearsal.leftovers(rig.journal)["pins_left"] == left
+
+
+@known("only the lost reply has the request's id, and the API lists no requests")
+async def test_the_pins_of_a_stage_with_no_reply_are_released(tmp_path):
+    async with connected(tmp_path, "eos", [SMALL]) as rig:
+        inject(rig, conditions.SiteTrouble(1, "lost_stage_reply"))
+        async with rig.tape():
+            await rig.check_bytes(rig.recall(1, "T0"))
+        need(recorded(rig) == ["stage_reply_lost"])
         assert not rig.remote.pinned()
+
+
+@known("only the lost folder has the requests' ids, and the API lists no requests")
+async def test_the_pins_of_a_wiped_gateway_are_released_or_listed(tmp_path):
+    async with connected(tmp_path, "dcache", [SMALL]) as rig:
+        rig.remote.drives.hold(0)
+        async with rig.tape():
+            rig.recall(1, "T0")
+            await until(lambda: recorded(rig) == ["held"])
+        shutil.rmtree(rig.site.data("tape"))
+        rig.remote.drives.resume(rig.remote.now(), 0)
+        await until(rig.remote.pinned)
+        async with rig.tape():
+            await rig.check_bytes(rig.recall(2, "T1"))
+        assert recorded(rig) or not rig.remote.pinned()

@@ -1,11 +1,9 @@
 import asyncio
 import contextlib
-import math
 import shutil
 import signal
 import sys
 import time
-from unittest import mock
 
 import msgspec
 import pytest
@@ -17,83 +15,30 @@ from carousel.errors import BadInput, Forbidden
 from carousel.net.ports import free_port
 from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello, TapeReport
 from carousel.storage.client import StorageClient
-from carousel.tape import backend, conditions, logs
-from carousel.tape.rest import gateway, record, rehearsal, schema, server, turns
+from carousel.tape import conditions, logs
+from carousel.tape.gateway import gateway, record, turns
+from carousel.tape.rest import rehearsal, schema, server
 from carousel.tape.rest.dialects import DIALECTS
-from carousel.tape.rest.site import TapeSite
-from tests.support.sites import PATIENCE_S, make_site, until
-from tests.tape.rig import archive, rigged, site_tls, violations
-
-SCALE = 100_000
-SMALL, LARGE = 2 * 10**9, 20 * 10**9  # 20 kB and 200 kB of real bytes
-SIZES = [SMALL, LARGE, SMALL, SMALL, LARGE, SMALL]
-COSTS = {"drives": 2, "time_scale": 5_000, "size_scale": SCALE}
-LIBRARY = LibraryConfig(**COSTS | {"drives": 4})
-PIN_S = rehearsal.PIN_WALL_S * COSTS["time_scale"]  # the default would run out in 3 s
-every_dialect = pytest.mark.parametrize("dialect", DIALECTS)
-
-
-@contextlib.asynccontextmanager
-async def connected(
-    tmp_path,
-    dialect,
-    sizes=SIZES,
-    cache_bytes=10**8,
-    quirks=None,
-    library=LIBRARY,
-    impatient=False,
-    **keys,
-):
-    """A rig whose `remote` is the site. The gateway is for the test to start, and its stop waits
-    for its calls. Unless it is `impatient`, no visit is overdue: that takes under a second here,
-    and the stand-in for the leader would not order the reads again.
-    """
-    port, token = free_port(), tmp_path / "token"
-    token.write_text("first\n")
-    keys = {"url": f"dav://127.0.0.1:{port}", "staged_bytes": 10**7} | COSTS | keys
-    tape = RestConfig(token_file=str(token), disk_lifetime_s=PIN_S, **keys)
-    site = make_site(tmp_path / "cluster", tape=tape)
-    files = archive(tmp_path / "tape", sizes, scale=SCALE)
-    (tmp_path / "expected").write_text("first")
-    async with rigged(site, files) as rig:
-        with (
-            contextlib.closing(eventlog.EventLog(rig.journal, logs.SITE_LOG)) as events,
-            mock.patch.object(backend, "STOP_GRACE_S", PATIENCE_S),
-            contextlib.nullcontext()
-            if impatient
-            else mock.patch.multiple(turns, PATIENCE_POLLS=math.inf, FIRST_PATIENCE_POLLS=math.inf),
-        ):
-            spoken = msgspec.structs.replace(DIALECTS[dialect], **quirks or {})
-            rig.remote = TapeSite(library, tmp_path / "tape", events, spoken, cache_bytes)
-            async with server.serve(rig.remote, port, tmp_path / "expected"):
-                yield rig
-
-
-def inject(rig, *troubles):
-    for trouble in troubles:
-        conditions.add(rig.remote.shelf.folder, trouble)
-    rig.remote.apply_conditions()
-    rig.remote.settle()
-
-
-def stop_drives(rig, for_s=3_600.0):
-    inject(rig, conditions.Outage([0, 1, 2, 3], 0, time.time() + for_s))
-
-
-def recorded(rig):
-    return [pin.state for pin in record.pins(rig.site.data("tape"))]
-
-
-def states(rig):
-    latest = {d.drive: d.state for report in rig.leader.of(TapeReport) for d in report.drives}
-    return set(latest.values())
-
-
-def assert_clean(rig, lost=0):
-    summary = rehearsal.leftovers(rig.journal)
-    assert summary["ok"], summary
-    assert summary["reported_as_reply_lost"] == lost
-    assert len(recorded(rig)) == lost
+from tests.support.gateways import (
+    COSTS,
+    LARGE,
+    LIBRARY,
+    PIN_S,
+    POLL_S,
+    SCALE,
+    SIZES,
+    SMALL,
+    Front,
+    assert_clean,
+    connected,
+    every_dialect,
+    inject,
+    recorded,
+    states,
+    stop_drives,
+)
+from tests.support.sites import make_site, until
+from tests.support.tape import site_tls, violations
 
 
 @every_dialect
@@ -175,15 +120,15 @@ async def test_requests_are_whole_again_once_a_403_proves_to_be_about_rights(tmp
 
         rig.remote.stage = guarded
         reads = rig.recall(1, "T0")
-        await until(lambda: states(rig) == {"down"})
+        assert set(await rig.outcomes(reads)) == {"media"}
+        assert "no right to stage" in rig.failed()[reads[0].copy].detail
         allowed = True
-        await rig.check_bytes(reads)
-    assert sizes == [1, len(SIZES) - 1]
+        await rig.check_bytes(rig.recall(2, "T0"))
+    assert sizes == [len(SIZES)]
 
 
 async def test_a_site_that_refuses_every_stage_is_not_asked_again_at_once(tmp_path):
-    """dCache answers 400 while its bulk service is down."""
-    async with connected(tmp_path, "dcache", [SMALL], poll_s=500) as rig, rig.tape():
+    async with connected(tmp_path, "dcache", [SMALL] * 20, poll_s=500) as rig, rig.tape():
         asked_s = []
 
         def refuse(files):
@@ -191,28 +136,28 @@ async def test_a_site_that_refuses_every_stage_is_not_asked_again_at_once(tmp_pa
             raise BadInput("no route to the bulk service")
 
         rig.remote.stage = refuse
-        assert await rig.outcomes(rig.recall(1, "T0")) == ["drive"]
+        assert set(await rig.outcomes(rig.recall(1, "T0"))) == {"media"}
     poll_s = 500 / COSTS["time_scale"]
-    assert asked_s[-1] - asked_s[0] > 0.9 * poll_s * (gateway.MAX_TRIES - 1)
+    assert asked_s[-1] - asked_s[0] > 0.9 * poll_s * turns.LEAST_SLOWED_POLLS * 10
 
 
 async def test_a_lost_file_does_not_condemn_its_cartridge(tmp_path):
     async with connected(tmp_path, "dcache", [SMALL]) as rig, rig.tape():
         inject(rig, conditions.Unreadable("T0", time.time() + 3_600))
         rig.remote.locate = lambda path: schema.ArchiveInfo(path, "LOST")
-        assert await rig.outcomes(rig.recall(1, "T0")) == ["missing"]
+        assert await rig.outcomes(rig.recall(1, "T0")) == ["media"]
+        assert "LOST" in rig.failed()[1].detail
 
 
 @pytest.mark.parametrize(
     ("locality", "error"), [("UNAVAILABLE", None), ("DISK", "it could not be written to tape")]
 )
-async def test_trouble_with_a_disk_server_gives_up_neither_file_nor_cartridge(
-    tmp_path, locality, error
-):
+async def test_trouble_with_a_disk_server_counts_against_no_cartridge(tmp_path, locality, error):
     async with connected(tmp_path, "dcache", [SMALL]) as rig, rig.tape():
         rig.remote.download = lambda path: False
         rig.remote.locate = lambda path: schema.ArchiveInfo(path, locality, error)
-        assert await rig.outcomes(rig.recall(1, "T0")) == ["drive"]
+        assert await rig.outcomes(rig.recall(1, "T0")) == ["media"]
+        assert "503" in rig.failed()[1].detail
     assert_clean(rig)
 
 
@@ -324,7 +269,8 @@ async def test_failures_are_told_apart(tmp_path, dialect):
         inject(rig, conditions.Unreadable("T0", time.time() + 3_600))
         assert await rig.outcomes(rig.recall(1, "T0")) == ["cartridge", "staged"]
         strangers = [Read(100, 0, 5, -1, "s1", "/nowhere"), Read(101, 0, 10**6, -1, "s1", "/big")]
-        assert await rig.outcomes(rig.recall(2, "T1", strangers)) == ["missing", "missing"]
+        assert await rig.outcomes(rig.recall(2, "T1", strangers)) == ["media", "missing"]
+        assert "No such file" in rig.failed()[100].detail
         assert "staged_bytes" in rig.failed()[101].detail
         inject(rig, conditions.BadReads(1, "corrupt"))
         unchecked = rig.reads("T2")[0]
@@ -333,7 +279,7 @@ async def test_failures_are_told_apart(tmp_path, dialect):
     assert_clean(rig)
 
 
-@pytest.mark.parametrize(("size", "outcome"), [(SMALL, "staged"), (LARGE, "drive")])
+@pytest.mark.parametrize(("size", "outcome"), [(SMALL, "staged"), (LARGE, "media")])
 async def test_a_download_that_breaks_off_stages_nothing_short(tmp_path, size, outcome):
     async with connected(tmp_path, "dcache", [size]) as rig, rig.tape():
         inject(rig, conditions.BadReads(1, "short"))
@@ -433,16 +379,12 @@ async def test_calls_cut_off_by_a_crash_are_reported_and_not_made_again(tmp_path
 
 
 @every_dialect
-@pytest.mark.parametrize(("spoilt", "outcome"), [(1, "node"), (2, "media")])
-async def test_a_node_checks_a_file_against_the_sites_own_checksum(
-    tmp_path, dialect, spoilt, outcome
-):
-    """The second download is the gateway's own. The file is blamed if that is wrong too."""
+async def test_a_node_checks_a_file_against_the_sites_own_checksum(tmp_path, dialect):
     async with connected(tmp_path, dialect, [LARGE]) as rig, rig.tape():
         await rig.check_bytes(rig.recall(1, "T0"))
-        inject(rig, conditions.BadReads(spoilt, "corrupt"))
+        inject(rig, conditions.BadReads(1, "corrupt"))
         unchecked = msgspec.structs.replace(rig.reads("T1")[0], adler32=-1)
-        assert await rig.outcomes(rig.recall(2, "T1", [unchecked])) == [outcome]
+        assert await rig.outcomes(rig.recall(2, "T1", [unchecked])) == ["media"]
     assert_clean(rig)
 
 
@@ -484,3 +426,73 @@ def test_a_stored_configuration_with_movers_still_opens(tmp_path):
     path = make_site(tmp_path, tape=tape).folder / "cluster.toml"
     path.write_text(path.read_text().replace("[tape]", '[tape]\nmovers = 16\nmover_hosts = ["a"]'))
     assert Site(tmp_path).cluster.tape == tape
+
+
+async def test_nodes_are_not_sent_an_authority_that_cannot_be_parsed(tmp_path):
+    tls, files = site_tls(make_site(tmp_path / "other"), ask_certificate=False)
+    (folder := tmp_path / "hashed").mkdir()
+    name = crypto.load_certificate(crypto.FILETYPE_PEM, files.authority.read_bytes())
+    shutil.copy(files.authority, folder / f"{name.subject_name_hash():08x}.0")
+    (folder / "00000000.0").write_bytes(files.authority.read_bytes()[:200])
+    port = free_port()
+    site = connected(
+        tmp_path, "dcache", [LARGE], authorities=str(folder), url=f"davs://localhost:{port}"
+    )
+    async with site as rig, server.serve(rig.remote, port, None, tls), rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+
+
+@pytest.mark.parametrize("size", [SMALL, LARGE])
+@pytest.mark.parametrize("status", [200, 403, 404, 503])
+async def test_a_download_that_fails_in_any_way_counts_against_its_file(
+    tmp_path, monkeypatch, size, status
+):
+    Front(monkeypatch, lambda r: status * (r.method == "GET" and r.path.startswith("/raw")))
+    async with connected(tmp_path, "dcache", [size] * 12) as rig, rig.tape():
+        assert set(await rig.outcomes(rig.recall(1, "T0"))) == {"media"}
+    assert_clean(rig)
+
+
+async def test_a_file_that_fails_under_a_damaged_name_gets_the_sites_error(tmp_path):
+    async with connected(tmp_path, "dcache", [SMALL]) as rig, rig.tape():
+        failed = schema.FileStatus("/w/0", "FAILED", error="no such entry")
+        rig.remote.status = lambda name: schema.Status([failed])
+        assert await rig.outcomes(rig.recall(1, "T0")) == ["media"]
+        assert "no such entry" in rig.failed()[1].detail
+
+
+async def test_open_requests_stay_within_their_limit(tmp_path):
+    site = connected(tmp_path, "dcache", [SMALL] * 20, request_files=2, open_requests=4)
+    async with site as rig, rig.tape():
+        stage, counts = rig.remote.stage, []
+
+        def counting(files):
+            counts.append(1 + sum(request.is_open() for request in rig.remote._requests.values()))
+            return stage(files)
+
+        rig.remote.stage = counting
+        stop_drives(rig, for_s=0.3)
+        rig.send(Recall(1, "T0", [], False, 3_600))
+        rig.send(Recall(2, "T1", [], False, 3_600))
+        await rig.check_bytes(rig.recall(1, "T0") + rig.recall(2, "T1"))
+    assert max(counts) == 4
+
+
+async def test_dcache_is_left_room_for_releases_and_other_users(tmp_path):
+    async with connected(tmp_path, "dcache", [SMALL] * 120, request_files=1) as rig, rig.tape():
+        stop_drives(rig)
+        rig.recall(1, "T0")
+        await until(lambda: recorded(rig).count("held") >= 50)
+        await asyncio.sleep(20 * POLL_S)
+        assert len(rig.remote._requests) == 50
+
+
+@pytest.mark.parametrize("size", [SMALL, LARGE])
+@pytest.mark.parametrize("listed", [False, True], ids=["no checksum", "in the inventory"])
+async def test_a_site_without_checksums_is_read(tmp_path, monkeypatch, size, listed):
+    front = Front(monkeypatch, lambda request: 405 * ("Want-Digest" in request.headers))
+    async with connected(tmp_path, "dcache", [size]) as rig, rig.tape():
+        (read,) = rig.reads("T0")
+        read.adler32 = read.adler32 if listed else -1
+        await rig.check_bytes(rig.recall(1, "T0", [read]))
+    assert len(front.refused) == (not listed)

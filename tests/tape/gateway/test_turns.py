@@ -6,7 +6,7 @@ import pytest
 
 from carousel.config import RestConfig
 from carousel.tape import backend
-from carousel.tape.rest import turns
+from carousel.tape.gateway import turns
 
 POLL_S, MOUNT_S = 60, 100
 

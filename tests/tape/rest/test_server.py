@@ -10,11 +10,18 @@ from carousel.config import LibraryConfig, RestConfig
 from carousel.errors import BadInput, Forbidden, Unavailable
 from carousel.eventlog import EventLog
 from carousel.net.ports import free_port
-from carousel.tape.rest import check, client, schema, server
+from carousel.tape.gateway import check
+from carousel.tape.rest import schema, server
+from carousel.tape.rest.adapter import RestAdapter
 from carousel.tape.rest.dialects import DIALECTS
 from carousel.tape.rest.site import TapeSite
 from tests.support.sites import make_site, until
-from tests.tape.rig import archive, site_tls
+from tests.support.tape import archive, site_tls
+
+
+async def checked(config, folder, name):
+    async with contextlib.aclosing(RestAdapter(config, folder)) as site:
+        return await check.check(site, name, config.poll_s, 30, print)
 
 
 @contextlib.asynccontextmanager
@@ -29,7 +36,14 @@ async def served(tmp_path, dialect, cache_bytes=10**6, tls=None, token_file=None
 @pytest.mark.parametrize(
     ("dialect", "good", "bad", "too_many", "odd_key", "odd_release"),
     [
-        ("dcache", {"state": "COMPLETED"}, {"state", "error", "finishedAt"}, 413, 400, 200),
+        (
+            "dcache",
+            {"state": "COMPLETED"},
+            {"state", "error", "startedAt", "finishedAt"},
+            413,
+            400,
+            200,
+        ),
         ("eos", {"onDisk": True}, {"onDisk", "error"}, 201, 201, 200),
         ("storm", {"state": "COMPLETED"}, {"state", "finishedAt"}, 201, 201, 404),
     ],
@@ -82,7 +96,7 @@ async def test_a_client_certificate_is_enough_and_the_server_is_checked(tmp_path
             config = RestConfig(
                 url=f"davs://127.0.0.1:{port}/raw", staged_bytes=1, poll_s=0.1, **keys
             )
-            return check.check(config, tmp_path, names[0].removeprefix("/raw"), 30, print)
+            return checked(config, tmp_path, names[0].removeprefix("/raw"))
 
         trust = {"authorities": str(files.authority)}
         found = await probe(certificate_file="proxy.pem", **trust)
@@ -102,7 +116,7 @@ async def test_a_wrong_token_is_named_as_the_cause(tmp_path):
     async with served(tmp_path, "storm", token_file=tmp_path / "right") as (_, port, names):
         config = RestConfig(url=f"http://127.0.0.1:{port}", staged_bytes=1, token_file="wrong")
         with pytest.raises(Forbidden, match="check the token"):
-            await check.check(config, tmp_path, names[0], 30, print)
+            await checked(config, tmp_path, names[0])
 
 
 @pytest.mark.parametrize(
@@ -121,5 +135,5 @@ async def test_bad_settings_are_refused_before_any_call(tmp_path, keys, cause):
     (tmp_path / "junk").write_text("two words")
     config = RestConfig(**{"url": "https://127.0.0.1", "staged_bytes": 1} | keys)
     with pytest.raises(BadInput, match=cause) as refusal:
-        client.SiteClient(config, tmp_path)
+        RestAdapter(config, tmp_path)
     assert "secret" not in str(refusal.value)

@@ -1,0 +1,88 @@
+"""What the gateway needs of a site's interface. An adapter only translates.
+
+Each call makes one try, and none writes or deletes a file. Queues, windows, retries, pins and
+slowing down are the gateway's.
+"""
+
+from collections.abc import AsyncIterator, Sequence
+from contextlib import AbstractAsyncContextManager
+from typing import Literal, NamedTuple, Protocol
+
+from carousel.errors import CarouselError
+from carousel.storage.client import Source
+
+Download = tuple[AsyncIterator[bytes], int]  # a file's bytes, and the site's adler32 or NO_CHECKSUM
+
+
+class NotDone(Exception):
+    """The site did not carry the call out, and may do so later."""
+
+    def __init__(self, cause: CarouselError, retry_after_s: float = 0) -> None:
+        super().__init__(str(cause))
+        self.cause, self.retry_after_s = cause, retry_after_s
+
+
+class ReplyLost(Exception):
+    """The site may or may not have carried the call out."""
+
+
+class Refused(Exception):
+    """The site did not carry the call out, and would not if it were asked again."""
+
+
+class News(NamedTuple):
+    """Where one file of a request stands. `dropped`: it was cancelled, or evicted since."""
+
+    state: Literal["waiting", "on_disk", "dropped", "failed", "unlisted"]
+    error: str = ""
+    pinned: bool = False  # a release may be needed
+    # The pin bears the request's name, so a second release is harmless. Otherwise it is a count,
+    # which an eviction wipes and any release lowers.
+    named: bool = False
+    bad_cartridge: bool = False  # it has failed, and the site says that its cartridge is at fault
+
+
+class Adapter(Protocol):
+    """Any call may raise `NotDone`, `ReplyLost` or `Refused`, unless it says otherwise."""
+
+    name: str  # of the site, once it is connected
+    endpoint: str
+    open_requests: int | None  # the most that the site should have unfinished for us, by default
+
+    def path_of(self, name: str) -> str:
+        """The site's path for a file of the inventory."""
+
+    def warning(self) -> str | None:
+        """What will soon stop the calls, such as credentials that are about to expire."""
+
+    async def connect(self) -> None: ...
+
+    async def aclose(self) -> None: ...
+
+    async def ping(self) -> None:
+        """Make a call that needs the site to work, and concerns no file."""
+
+    async def stage(self, paths: Sequence[str]) -> str:
+        """Return the new request's id. Raises `TooLarge` if the site wants fewer files at once."""
+
+    async def poll(self, request: str, paths: Sequence[str]) -> dict[str, News]:
+        """Return the news of each of these files."""
+
+    async def cancel(self, request: str, paths: Sequence[str]) -> None: ...
+
+    async def release(self, request: str, paths: Sequence[str]) -> None: ...
+
+    async def forget(self, request: str) -> None:
+        """Delete a request that holds nothing any more."""
+
+    async def locality(self, path: str) -> tuple[str | None, str | None]:
+        """Where the file is, in the words of WLCG, or else the site's error."""
+
+    async def size(self, path: str) -> int | None:
+        """The length of a file that need not be staged, if the site tells. It never raises."""
+
+    async def source(self, path: str) -> Source:
+        """Where and how a storage node fetches a staged file. It raises only `SourceBroke`."""
+
+    def download(self, path: str, *, checksum: bool) -> AbstractAsyncContextManager[Download]:
+        """Fetch a staged file in this process. Both steps raise only `SourceBroke`."""

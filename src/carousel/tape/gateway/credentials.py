@@ -1,0 +1,227 @@
+"""What the gateway shows a site. Tokens and proxies are short-lived, so both are read again."""
+
+import asyncio
+import base64
+import logging
+import math
+import ssl
+import time
+from pathlib import Path
+
+import msgspec
+from cryptography import x509
+
+from carousel.config import RestConfig
+from carousel.errors import BadInput
+from carousel.storage import wire
+from carousel.units import duration, moment
+
+log = logging.getLogger(__name__)
+
+COMMAND_TIMEOUT_S = 60
+RENEW_S = 600  # how long a command's token is used, if it does not say when it expires
+LEAST_RENEW_S = 1  # between two runs of the command, or a quarter of a poll if that is more
+MARGIN_S = 2  # a certificate must outlast the handshake
+WARN_FRACTION, WARN_S = 1 / 10, 7 * 86_400  # of its life, and at most: the warning before it ends
+
+
+class _Claims(msgspec.Struct):
+    exp: float
+
+
+def read_token(path: Path) -> str:
+    try:
+        return _token_in(path.read_bytes(), f"{path} should hold")
+    except OSError as error:
+        raise BadInput(f"{path}: {error.strerror}") from None
+
+
+def _token_in(text: bytes, should: str) -> str:
+    if not (token := text.strip()) or not all(ord("!") <= byte <= ord("~") for byte in token):
+        raise BadInput(f"{should} a bearer token and nothing else")
+    return token.decode()
+
+
+def _expiry_s(token: str) -> float | None:
+    """Of a JSON Web Token. Other tokens are opaque."""
+    try:
+        _, claims, _ = token.split(".")
+        return msgspec.json.decode(base64.urlsafe_b64decode(claims + "=="), type=_Claims).exp
+    except (ValueError, msgspec.DecodeError):
+        return None
+
+
+def _authorities_in(path: Path) -> bytes:
+    """A hashed folder has each under two hashes, beside revocation lists and policies. OpenSSL
+    passes over a damaged one there, but would refuse a whole file for it.
+    """
+    hashed = filter(_loads, sorted(path.glob("????????.[0-9]"))) if path.is_dir() else [path]
+    return b"\n".join(dict.fromkeys(file.read_bytes() for file in hashed if file.is_file()))
+
+
+def _loads(authority: Path) -> bool:
+    try:
+        ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(authority)
+    except OSError:
+        return False
+    return True
+
+
+class _TokenCommand:
+    """Runs `token_command` again when half of its last token's life has passed."""
+
+    def __init__(self, command: list[str], folder: Path, pause_s: float) -> None:
+        self._command, self._folder, self._pause_s = command, folder, pause_s
+        self._running = asyncio.Lock()
+        self._token, self._due_s, self._ran_s = "", -math.inf, -math.inf
+        self.error = ""  # of the last run
+
+    def refused(self) -> None:
+        self._due_s = -math.inf
+
+    async def token(self) -> str:
+        """If the command fails, its last token serves for as long as that is valid."""
+        async with self._running:
+            if time.time() >= max(self._due_s, self._ran_s + self._pause_s):
+                try:
+                    self._token, self.error = await self._run(), ""
+                    now_s, expiry_s = time.time(), _expiry_s(self._token)
+                    self._due_s = (now_s + expiry_s) / 2 if expiry_s else now_s + RENEW_S
+                except BadInput as error:
+                    log.warning("%s", error)
+                    self.error = str(error)
+                self._ran_s = time.time()
+        if self.error and (not self._token or (_expiry_s(self._token) or math.inf) <= time.time()):
+            raise BadInput(self.error)
+        return self._token
+
+    async def _run(self) -> str:
+        what, pipe = f"[tape] token_command {self._command[0]}", asyncio.subprocess.PIPE
+        try:
+            process = await asyncio.create_subprocess_exec(
+                *self._command,
+                stdin=asyncio.subprocess.DEVNULL,
+                stdout=pipe,
+                stderr=pipe,
+                cwd=self._folder,
+            )
+        except OSError as error:
+            raise BadInput(f"{what} cannot start: {error.strerror}") from None
+        try:
+            printed, said = await asyncio.wait_for(process.communicate(), COMMAND_TIMEOUT_S)
+        except TimeoutError:
+            raise BadInput(f"{what} has not ended in {duration(COMMAND_TIMEOUT_S)}") from None
+        finally:
+            if process.returncode is None:
+                process.kill()
+        if process.returncode:
+            last_line = said.decode(errors="replace").strip().rpartition("\n")[2][-200:]
+            raise BadInput(f"{what} ended with status {process.returncode}: {last_line}")
+        return _token_in(printed, f"{what} should print")
+
+
+class Credentials:
+    def __init__(self, config: RestConfig, folder: Path) -> None:
+        self._token, self._certificate, self._key, self._authorities = (
+            None if name is None else folder / Path(name).expanduser()
+            for name in (
+                config.token_file,
+                config.certificate_file,
+                config.key_file,
+                config.authorities,
+            )
+        )
+        if self._key and not self._certificate:
+            raise BadInput("[tape] has a key_file but no certificate_file")
+        if self._token and config.token_command:
+            raise BadInput("[tape] takes a token_file or a token_command, but not both")
+        pause_s = max(config.poll_s / config.time_scale / 4, LEAST_RENEW_S)
+        command = config.token_command
+        self._command = _TokenCommand(command, folder, pause_s) if command else None
+        self._valid_s = -math.inf, math.inf  # from and until when the certificate is
+        self._files = self._certificate, self._key, self._authorities
+        self._stamp: list[int] = []
+        self._context: ssl.SSLContext | None = None
+        self._trust: wire.Trust | None = None
+        if self._token:
+            read_token(self._token)
+        self._refresh()
+
+    async def headers(self) -> dict[str, str]:
+        """An expired token is never sent: EOS would not refuse it, but deny every file."""
+        if self._command:
+            token, whence = await self._command.token(), "from [tape] token_command"
+        elif self._token:
+            token, whence = read_token(self._token), f"in {self._token}"
+        else:
+            return {}
+        if (expiry_s := _expiry_s(token)) is not None and expiry_s <= time.time():
+            ago = duration(time.time() - expiry_s)
+            raise BadInput(f"the token {whence} expired {ago} ago: renew it")
+        return {"Authorization": f"Bearer {token}"}
+
+    def refused(self) -> None:
+        """Note that the site did not accept the token."""
+        if self._command:
+            self._command.refused()
+
+    def warning(self) -> str | None:
+        """What will make the credentials lapse soon, unless somebody acts."""
+        try:
+            self.context()
+        except BadInput:
+            return None  # the calls report that
+        from_s, until_s = self._valid_s
+        if until_s - time.time() < min(WARN_FRACTION * (until_s - from_s), WARN_S):
+            return f"the certificate in {self._certificate} expires at {moment(until_s)}"
+        return (self._command and self._command.error) or None
+
+    def context(self) -> ssl.SSLContext:
+        """An expired certificate is never shown. In TLS 1.3 its refusal comes after the call has
+        been sent, and looks like a lost reply.
+        """
+        context = self._refresh()
+        if (until_s := self._valid_s[1]) < time.time() + MARGIN_S:
+            when = moment(until_s)
+            raise BadInput(f"the certificate in {self._certificate} expired at {when}: renew it")
+        return context
+
+    def _refresh(self) -> ssl.SSLContext:
+        try:
+            stamp = [path.stat().st_mtime_ns for path in self._files if path]
+            if self._context is None or stamp != self._stamp:
+                self._context, self._stamp, self._trust = self._load(), stamp, None
+        except (OSError, ValueError) as error:
+            named = (str(p) for p in self._files if p)
+            raise BadInput(f"cannot load {', '.join(named)}: {error}") from None
+        return self._context
+
+    def trust(self) -> wire.Trust:
+        """The same for the storage nodes, which therefore need none of these files."""
+        self.context()
+        if self._trust is None:
+            usual = ssl.get_default_verify_paths()
+            found = self._authorities or usual.cafile or usual.capath
+            try:
+                authorities = _authorities_in(Path(found)) if found else b""
+                identity = [path.read_bytes() for path in (self._certificate, self._key) if path]
+            except OSError as error:
+                raise BadInput(f"{error.filename}: {error.strerror}") from None
+            self._trust = wire.trust(authorities, b"\n".join(identity))
+        return self._trust
+
+    def _load(self) -> ssl.SSLContext:
+        if self._authorities and self._authorities.is_dir():
+            context = ssl.create_default_context(capath=self._authorities)
+        else:
+            context = ssl.create_default_context(cafile=self._authorities)
+        if self._certificate:
+            # With no password given, OpenSSL would stop to ask for one on the terminal.
+            context.load_cert_chain(self._certificate, self._key, password="")
+            chain = x509.load_pem_x509_certificates(self._certificate.read_bytes())
+            first_to_end = min(chain, key=lambda certificate: certificate.not_valid_after_utc)
+            self._valid_s = (
+                first_to_end.not_valid_before_utc.timestamp(),
+                first_to_end.not_valid_after_utc.timestamp(),
+            )
+        return context

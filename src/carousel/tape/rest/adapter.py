@@ -1,0 +1,347 @@
+"""The WLCG Tape REST API, with WebDAV for the bytes, as the gateway's adapter."""
+
+import contextlib
+import uuid
+from collections.abc import AsyncIterator, Sequence
+from datetime import timedelta
+from pathlib import Path
+from typing import TypeVar
+from urllib.parse import quote
+
+import aiohttp
+import msgspec
+from yarl import URL
+
+from carousel.config import Listener, RestConfig
+from carousel.errors import BadInput, Forbidden, TooFast, TooLarge, Unavailable
+from carousel.net import http
+from carousel.storage import pull
+from carousel.storage.client import Source, SourceBroke
+from carousel.tape.gateway.adapter import Download, News, NotDone, Refused, ReplyLost
+from carousel.tape.gateway.credentials import Credentials
+from carousel.tape.rest import schema
+
+T = TypeVar("T")
+
+CALL_TIMEOUT = aiohttp.ClientTimeout(total=300, sock_connect=30)
+COPY_TIMEOUT = aiohttp.ClientTimeout(sock_connect=30, sock_read=pull.SILENCE_S)
+# Less than servers keep an idle connection: a POST on one that is closing is a lost reply.
+KEEPALIVE_S = 4
+LONGEST_RETRY_AFTER_S = 3_600
+# dCache runs 100 requests at once for all its users, oldest first, and releases are among them.
+DCACHE_BASE, DCACHE_OPEN_REQUESTS = "/api/v1/tape", 50
+_DENIED = (401, 403)
+_SCHEMES = {"https": "https", "davs": "https", "http": "http", "dav": "http"}
+
+
+class _Answered(Refused):
+    def __init__(self, status: int, detail: str) -> None:
+        super().__init__(detail)
+        self.status = status
+
+
+class RestAdapter:
+    """Create it inside the event loop."""
+
+    def __init__(self, config: RestConfig, folder: Path) -> None:
+        self._config = config
+        self._root = _checked_url(config.url, "[tape] url")
+        self._credentials = Credentials(config, folder)
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=KEEPALIVE_S),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            skip_auto_headers=("Accept-Encoding",),
+            auto_decompress=False,
+            requote_redirect_url=False,  # it may be signed
+            middlewares=[_made_sendable],
+        )
+        self._base = URL()
+        self.name = self.endpoint = ""
+        self.open_requests: int | None = None
+
+    async def aclose(self) -> None:
+        await self._session.close()
+
+    def path_of(self, name: str) -> str:
+        return schema.canonical(f"{self._root.path}/{name}")
+
+    def warning(self) -> str | None:
+        return self._credentials.warning()
+
+    async def connect(self) -> None:
+        url = self._root.with_path(schema.DISCOVERY_PATH)
+        try:
+            found = _decode(await self._try("GET", url), schema.Discovery, url)
+        except Refused as refusal:
+            raise Refused(f"{self._root} offers no Tape REST API: {refusal}") from None
+        uris = [entry.uri for entry in found.endpoints if entry.version == schema.VERSION]
+        if not uris:
+            raise BadInput(f"{url} lists no endpoint of version {schema.VERSION}")
+        self._base = _checked_url(uris[0], f"the endpoint in {url}")
+        self.name, self.endpoint = found.sitename, str(self._base)
+        if self._base.path.rstrip("/").endswith(DCACHE_BASE):
+            self.open_requests = DCACHE_OPEN_REQUESTS
+
+    async def ping(self) -> None:
+        """Poll a request that never was. While its bulk service is down, dCache answers 400."""
+        url = self._url("stage", str(uuid.uuid4()))
+        try:
+            _decode(await self._try("GET", url), schema.Status, url)
+        except _Answered as refusal:
+            if refusal.status == 400:
+                raise NotDone(Unavailable(str(refusal))) from None
+            if refusal.status != 404:
+                raise
+
+    async def stage(self, paths: Sequence[str]) -> str:
+        """A 403 may be about one file, or from an older dCache about their number."""
+        lifetime = timedelta(seconds=self._config.disk_lifetime_s)
+        activity = self._config.activity
+        metadata = {self.name: {"activity": activity}} if activity else None
+        body = schema.Stage([schema.StageFile(path, lifetime, metadata) for path in paths])
+        url = self._base / "stage"
+        try:
+            data = await self._call("POST", url, body, final=403)
+        except _Answered as refusal:
+            raise TooLarge(str(refusal)) if refusal.status == 413 else refusal from None
+        request = _decode(data, schema.Accepted, url).request_id
+        if not request.strip("."):
+            raise ReplyLost(f"the site gave {request!r} as a request's id")
+        return request
+
+    async def poll(self, request: str, paths: Sequence[str]) -> dict[str, News]:
+        files = await self._status(request)
+        found = {path: schema.news(files.pop(path)) for path in set(paths) & files.keys()}
+        if failed := [path for path in paths if path in found and found[path].state == "failed"]:
+            await self._explain(failed, found)
+            if not found[failed[0]].named:  # a refused token may have been renewed meanwhile
+                again = {p: schema.news(it) for p, it in (await self._status(request)).items()}
+                found |= {p: again[p] for p in failed if p in again and again[p].state != "failed"}
+        if unlisted := [path for path in paths if path not in found]:
+            # Some releases of dCache cut the names of failed files short.
+            others = (f for f in files.values() if schema.news(f).state == "failed" and f.error)
+            errors = (f"the site lists it nowhere, but says of {f.path}: {f.error}" for f in others)
+            found |= dict.fromkeys(unlisted, News("unlisted", next(errors, "")))
+        return found
+
+    async def cancel(self, request: str, paths: Sequence[str]) -> None:
+        url = self._url("stage", request).joinpath("cancel", encoded=True)
+        await self._call("POST", url, schema.Paths(list(paths)))
+
+    async def release(self, request: str, paths: Sequence[str]) -> None:
+        """A site answers with nothing, and so may a front that stands in for it. A ping tells."""
+        url = self._url("release", request)
+        if (data := await self._call("POST", url, schema.Paths(list(paths)))).strip():
+            _decode(data, object, url)
+            return
+        try:
+            with contextlib.suppress(Refused):
+                await self.ping()
+        except NotDone as failure:
+            raise ReplyLost(f"POST {url} may not have reached the site: {failure}") from None
+
+    async def forget(self, request: str) -> None:
+        await self._call("DELETE", self._url("stage", request))
+
+    async def locality(self, path: str) -> tuple[str | None, str | None]:
+        info = (await self._locate([path])).get(path) or schema.ArchiveInfo(path)
+        return info.locality, info.error
+
+    async def size(self, path: str) -> int | None:
+        return (await self._head(path))[1]
+
+    async def source(self, path: str) -> Source:
+        try:
+            headers, trust = await self._credentials.headers(), self._credentials.trust()
+        except BadInput as error:
+            raise SourceBroke(str(error)) from None
+        return Source(str(self._root.with_path(path)), headers, trust, self._config.token_hosts)
+
+    @contextlib.asynccontextmanager
+    async def download(self, path: str, *, checksum: bool) -> AsyncIterator[Download]:
+        url = self._root.with_path(path)
+        response = await self._read("GET", url, pull.WANT_DIGEST if checksum else {})
+        if checksum and response.status == pull.NO_DIGESTS:
+            response.release()
+            response = await self._read("GET", url, {})
+        async with response:
+            if response.status != 200:
+                hint = pull.token_hint(url, response.url, response.status, self._config.token_hosts)
+                detail = f"GET {url} answered {response.status} {response.reason}{hint}"
+                raise SourceBroke(detail, response.status)
+            yield _chunks(response, url), pull.adler32_in(response.headers.getall("Digest", []))
+
+    async def _status(self, request: str) -> dict[str, schema.FileStatus]:
+        """Its files by path, or none if the site does not know the request."""
+        url = self._url("stage", request)
+        try:
+            status = _decode(await self._call("GET", url), schema.Status, url)
+        except _Answered as refusal:
+            if refusal.status != 404:
+                raise
+            return {}
+        return {schema.canonical(file.path): file for file in status.files}
+
+    async def _explain(self, failed: list[str], news: dict[str, News]) -> None:
+        """Add what `archiveinfo` says of files that have failed.
+
+        To a token that it refuses, an older EOS shows every file as failed, even one that is
+        pinned. Such an answer is no news.
+        """
+        try:
+            infos = await self._locate(failed)
+        except (NotDone, ReplyLost, Refused):
+            infos = {}
+        unknown = not any(info.locality for info in infos.values())
+        all_alike = len(failed) == len(news) and not news[failed[0]].named
+        if unknown and all_alike and (await self._head(failed[0]))[0] in _DENIED:
+            raise Refused(
+                f"the site denies us {failed[0]} ({news[failed[0]].error}). "
+                "Check the token and the url in [tape]"
+            )
+        for path in infos.keys() & failed:
+            info, bad = infos[path], infos[path].locality in ("LOST", "UNAVAILABLE")
+            more = f"it is {info.locality}" if bad else None if info.locality else info.error
+            error = "; ".join(dict.fromkeys(filter(None, [news[path].error, more])))
+            unavailable = info.locality == "UNAVAILABLE"
+            news[path] = news[path]._replace(error=error, bad_cartridge=unavailable)
+
+    async def _locate(self, paths: list[str]) -> dict[str, schema.ArchiveInfo]:
+        url = self._base / "archiveinfo"
+        data = await self._call("POST", url, schema.Paths(list(dict.fromkeys(paths))))
+        return {schema.canonical(i.path): i for i in _decode(data, list[schema.ArchiveInfo], url)}
+
+    async def _head(self, path: str) -> tuple[int, int | None]:
+        """The status that the WebDAV door gives for a file, or 0, and the file's size."""
+        try:
+            async with await self._read("HEAD", self._root.with_path(path), {}) as response:
+                return response.status, response.content_length if response.ok else None
+        except SourceBroke:
+            return 0, None
+
+    async def _read(self, method: str, url: URL, headers: dict[str, str]) -> aiohttp.ClientResponse:
+        async def with_token(
+            request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
+        ) -> aiohttp.ClientResponse:
+            if pull.may_see_token(url, request.url, self._config.token_hosts):
+                request.headers.update(token)
+            return await send(request)
+
+        try:
+            token = await self._credentials.headers()
+            return await self._session.request(
+                method,
+                url,
+                headers=headers,
+                ssl=self._credentials.context(),
+                timeout=COPY_TIMEOUT,
+                middlewares=[with_token, _made_sendable],
+            )
+        except BadInput as error:
+            raise SourceBroke(str(error)) from None
+        except http.UNREACHABLE as error:
+            # The error may name the address of a redirect, which can carry a secret.
+            raise SourceBroke(f"{method} {url} failed: {type(error).__name__}") from None
+
+    def _url(self, resource: str, request: str) -> URL:
+        return (self._base / resource).joinpath(quote(request, safe=""), encoded=True)
+
+    async def _call(
+        self, method: str, url: URL, body: schema.Body | None = None, final: int = 0
+    ) -> bytes:
+        """A 400 stands only if it comes again after a ping has shown that the site works."""
+        try:
+            return await self._try(method, url, body, final)
+        except _Answered as refusal:
+            if refusal.status != 400:
+                raise
+            try:
+                with contextlib.suppress(Refused):
+                    await self.ping()
+            except (NotDone, ReplyLost):
+                raise NotDone(Unavailable(str(refusal))) from None
+        return await self._try(method, url, body, final)
+
+    async def _try(
+        self, method: str, url: URL, body: schema.Body | None = None, final: int = 0
+    ) -> bytes:
+        """The status `final` is a refusal, whatever it would mean for another call."""
+        try:
+            headers, context = await self._credentials.headers(), self._credentials.context()
+        except BadInput as error:  # perhaps in the middle of being renewed
+            raise NotDone(error) from None
+        try:
+            async with self._session.request(
+                method,
+                url,
+                data=None if body is None else msgspec.json.encode(body),
+                headers=headers | ({} if body is None else {"Content-Type": "application/json"}),
+                ssl=context,
+                timeout=CALL_TIMEOUT,
+                allow_redirects=method == "GET",
+            ) as response:
+                data = await response.read()
+        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
+            raise NotDone(http.explain(str(url.origin()), error)) from None
+        except http.UNREACHABLE as error:
+            raise ReplyLost(f"{method} {url} got no answer: {type(error).__name__}") from None
+        if response.status < 300:
+            return data
+        if response.status == 401:
+            self._credentials.refused()
+        detail = f"{method} {url} answered {response.status} {_why(data)}"
+        raise _Answered(final, detail) if response.status == final else _failure(response, detail)
+
+
+async def _made_sendable(
+    request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
+) -> aiohttp.ClientResponse:
+    target = pull.target_of(request.url, "utf-8")
+    request.url = URL(f"{request.url.origin()}{target}", encoded=True)
+    return await send(request)
+
+
+def _failure(response: aiohttp.ClientResponse, detail: str) -> Exception:
+    if response.status in _DENIED:
+        return NotDone(Forbidden(f"{detail}; check the token or the certificate in [tape]"))
+    if response.status == 429:
+        after = response.headers.get("Retry-After", "")
+        after_s = min(int(after), LONGEST_RETRY_AFTER_S) if after.isdecimal() else 0
+        return NotDone(TooFast(detail), after_s)
+    return ReplyLost(detail) if response.status >= 500 else _Answered(response.status, detail)
+
+
+def _why(data: bytes) -> str:
+    try:
+        problem = msgspec.json.decode(data, type=schema.Problem)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return "with no reason"
+    return f"{problem.title}: {problem.detail}" if problem.detail else problem.title
+
+
+def _decode(data: bytes, kind: type[T], url: URL) -> T:
+    try:
+        return msgspec.json.decode(data, type=kind, strict=False)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ReplyLost(f"the answer of {url} makes no sense: {error}") from None
+
+
+async def _chunks(response: aiohttp.ClientResponse, url: URL) -> AsyncIterator[bytes]:
+    try:
+        async for chunk, _ in response.content.iter_chunks():  # `iter_any` would copy them
+            yield chunk
+    except http.UNREACHABLE as error:
+        raise SourceBroke(f"GET {url} broke off: {type(error).__name__}") from None
+
+
+def _checked_url(text: str, what: str) -> URL:
+    try:
+        url = URL(text)
+    except ValueError as error:
+        raise BadInput(f"{what} is not a URL: {error}") from None
+    if url.scheme not in _SCHEMES or not url.host or url.user or url.password or url.query:
+        raise BadInput(f"{what} should look like https://host:port/path")
+    on_loopback = Listener(name="site", host=url.host, port=url.port or 1).on_loopback
+    if _SCHEMES[url.scheme] == "http" and not on_loopback:
+        raise BadInput(f"{what} is {url}: off loopback it must be https")
+    return url.with_scheme(_SCHEMES[url.scheme])
