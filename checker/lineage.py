@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import re
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -28,6 +29,9 @@ class Production:
 
     def spans_redo(self, start: float, end: float) -> bool:
         return start <= self.redo["at"] and self.redo["asked"] <= end
+
+
+OUTPUT_ID = re.compile(r"\d+-[0-9a-f]{12}/")
 
 
 def productions(h: History) -> Iterator[Production]:
@@ -122,12 +126,25 @@ def delivers(h: History) -> Found:
             }
             if due - places and not p.spans_redo(look["asked"], look["at"]):
                 yield f"{name}: at {look['at']}, the destination lacks {sorted(due - places)[:3]}"
-            if "rows" in look and len(there) > len(due):
-                yield f"{name}: at {look['at']}, the destination keeps {sorted(places - due)[:3]}"
+            if "rows" in look:
+                yield from _manifests_agree(name, look, due, there)
             # Only the node that began a draft knows of it.
             faults = h.during(p.plan["at"], p.closing[0]["at"] if p.closing else 0, "storage")
             if look["moment"] == "last" and not any(f.how in DISK_LOST for f in faults):
                 yield from (f"{name}: {d} is left" for d in look["there"][name] if is_draft(d))
+
+
+def _manifests_agree(name: str, look: dict, due: set, there: dict[str, str]) -> Found:
+    """Once all has ended, the manifests list the files that stand, and `collect` has taken every
+    other whose path has an output's id.
+    """
+    listed = look["listed"][name]
+    if odd := due ^ {(*PurePath(path).parts[-2:], sha) for path, sha in listed.items()}:
+        yield f"{name}: at {look['at']}, its manifests are wrong about {sorted(odd)[:3]}"
+    if wrong := listed.items() - there.items():
+        yield f"{name}: at {look['at']}, its manifests list what is not there: {sorted(wrong)[:3]}"
+    if left := [path for path in there if path not in listed and OUTPUT_ID.search(path)]:
+        yield f"{name}: at {look['at']}, the destination keeps {sorted(left)[:3]}"
 
 
 def frees_outputs(h: History) -> Found:
@@ -182,18 +199,17 @@ def restores_productions(h: History) -> Found:
             standing = {row["attempt"] for rows in found["rows"].values() for row in rows}
             if bad := [n for n in standing if n in made and made[n]["release"] == "bad"]:
                 yield f"{p.plan['make']}: {bad[:3]} stand after the redo was given again"
-            # Only a redo since the restore may replace what had been delivered.
-            replaced = set(found["first"]) - standing
-            may_go = {sha for n in replaced for sha in made[n]["files"].values()}
             for name, there in last["there"].items():
-                kept = {*found["there"][name].values(), *may_go}
-                if gone := [path for path in there if there[path] not in kept]:
+                if gone := [p for p in there if found["there"][name].get(p) != there[p]]:
                     yield f"{name}: after the restore, the destination has lost {gone[:3]}"
 
 
 def _misplaced(found: dict, ends: dict[int, dict]) -> Found:
     """Each output is where its manifest says, and only those are gone that had gone before."""
     for name, rows in found["rows"].items():
+        due = {file["sha256"] for row in rows if row["delivered"] for file in row["files"]}
+        if name in found["listed"] and (odd := due ^ set(found["listed"][name].values())):
+            yield f"{name}: after the restore, its manifests are wrong about {len(odd)} files"
         for row in rows:
             what, files = f"{name}/{row['task']}", {file["sha256"] for file in row["files"]}
             if row["output"] == "present" and not files <= set(found["got"][name]):

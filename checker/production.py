@@ -10,6 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Protocol
 
@@ -19,7 +20,14 @@ from obstore.store import S3Store
 
 from carousel.client import Client
 from carousel.errors import Unavailable
-from carousel.protocol.commands import Amend, DestinationChange, Redo, SetHook, SettingsChange
+from carousel.protocol.commands import (
+    Amend,
+    Collect,
+    DestinationChange,
+    Redo,
+    SetHook,
+    SettingsChange,
+)
 from checker import archive
 from checker.history import PRODUCED
 from checker.record import Recorder
@@ -31,26 +39,50 @@ LOOK_GAP_S = 1.0
 # some of its tasks; the step alone.
 REDOS = ["amended", "sent", "command", "tasks", "step"]
 PATHS = ["{campaign}/{task}/{file}", "{task}/{file}", "{attempt}/{task}/{file}"]
+PATHS += ["{output_id}/{task}/{file}"] * 2
+MANIFESTS = ".carousel-manifests/"
 ROOT = str(Path(__file__).parent.parent)
 COLUMNS = ["task", "state", "attempt", "committed_at", "files", "inputs", "output", "delivered"]
+
+
+def _readers(url: str) -> dict[str, tuple[object, Callable[[], bytes]]]:
+    """By path: what tells this version of a file from others, if anything, and its reader."""
+    if not url.startswith("s3://"):
+        return {
+            str(path.relative_to(url)): (None, path.read_bytes) for path in Path(url).rglob("*")
+        }
+    store = S3Store.from_url(url, client_options={"allow_http": True})
+
+    def read(path: str) -> bytes:
+        return bytes(store.get(path).bytes())
+
+    return {it["path"]: (it["e_tag"], partial(read, it["path"])) for it in store.list().collect()}
 
 
 def contents(url: str, known: dict) -> dict[str, str]:
     """The SHA-256 of each file at a destination. `known` saves reading an object twice."""
     found = {}
-    if not url.startswith("s3://"):
-        for path in Path(url).rglob("*"):
-            with suppress(FileNotFoundError, IsADirectoryError):
-                found[str(path.relative_to(url))] = hashlib.sha256(path.read_bytes()).hexdigest()
-        return found
-    store = S3Store.from_url(url, client_options={"allow_http": True})
-    for entry in store.list().collect():
-        key = url, entry["path"], entry["e_tag"]
-        with suppress(FileNotFoundError):
-            if key not in known:
-                known[key] = hashlib.sha256(store.get(entry["path"]).bytes()).hexdigest()
-            found[entry["path"]] = known[key]
+    for path, (tag, read) in _readers(url).items():
+        with suppress(FileNotFoundError, IsADirectoryError):
+            if not path.startswith(MANIFESTS):
+                if tag is None or (url, path, tag) not in known:
+                    known[url, path, tag] = hashlib.sha256(read()).hexdigest()
+                found[path] = known[url, path, tag]
     return found
+
+
+def standing(url: str) -> dict[str, str]:
+    """The SHA-256 of each file that stands, by the manifests there and the manual's rule."""
+    files, last = {}, {}
+    for path, (_, read) in sorted(_readers(url).items()):
+        lines = read().splitlines() if path.startswith(MANIFESTS) and path.endswith("jsonl") else []
+        for entry in map(json.loads, lines):
+            if last.get(key := entry["output_id"]) != "collected":
+                last[key] = entry["event"]
+            if entry["event"] == "delivered":
+                files[key] = entry["files"]
+    good = (key for key, event in last.items() if event in ("delivered", "reinstated"))
+    return {file["path"]: file["sha256"] for key in good for file in files[key]}
 
 
 class Caller(Protocol):
@@ -105,7 +137,6 @@ class Productions:
                     "url": f"{draw.choice(self._urls)}/{name}",
                     "path": draw.choice(PATHS),
                     "drop": draw.random() < 0.5,
-                    "replace_superseded": True,
                 }
                 for name in delivered
             },
@@ -128,7 +159,7 @@ class Productions:
     def _ask(self, name: str, verb: str, request: Callable[[], object], **what: object) -> None:
         self._load.call(request, kind="order", campaign=name, verb=verb, **what)
 
-    def _order(self, name: str, verb: str, command: Amend | Redo, **what: object) -> None:
+    def _order(self, name: str, verb: str, command: Amend | Collect | Redo, **what: object) -> None:
         sent = msgspec.to_builtins(command)
         self._ask(name, verb, lambda: self._client.command(command), command=sent, **what)
 
@@ -142,15 +173,17 @@ class Productions:
             }
         except Unavailable:
             return None
-        there = {}
+        there, listed = {}, {}
         for name, destination in plan["destinations"].items():
             with suppress(obstore.exceptions.GenericError):  # the store is down
+                if moment != "under-way":
+                    listed[name] = standing(destination["url"])
                 there[name] = contents(destination["url"], self._known)
         shown = {
             name: {r["task"]: [r["attempt"], r["delivered"]] for r in its if committed(r)}
             for name, its in rows.items()
         }
-        whole = {} if moment == "under-way" else {"rows": rows}
+        whole = {} if moment == "under-way" else {"rows": rows, "listed": listed}
         self._recorder.add(
             "progress", asked=asked, make=plan["make"], moment=moment, shown=shown, there=there,
             **whole,
@@ -206,7 +239,11 @@ class Productions:
             command=good if how in ("command", "step") else None,
         )
         self._order(name, "redo", redo, attempts=list(named.values()))
-        if self._look_until(plan, lambda _: self._ended(plan), "under-way"):
+        for _ in range(2):  # beside the redo's deliveries, and after them
+            for name in plan["destinations"]:
+                self._order(name, "collect", Collect(campaign=name))
+            ended = self._look_until(plan, lambda _: self._ended(plan), "under-way")
+        if ended:
             self._look_until(plan, bool, "ended")
 
     def run(self, seed: int, files: int) -> None:

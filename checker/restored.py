@@ -12,7 +12,7 @@ from checker.history import PRODUCED
 from checker.load import fetch
 from checker.local import until
 from checker.poll import winners
-from checker.production import COLUMNS, committed, contents
+from checker.production import COLUMNS, committed, contents, standing
 from checker.record import read
 
 APART = "restored/{attempt}/{task}/{file}"
@@ -58,6 +58,7 @@ def look(client: Client, record: Path) -> dict:
         productions[plan["make"]] |= {
             "got": got,
             "rows": manifests(plan),
+            "listed": {name: standing(to["url"]) for name, to in plan["destinations"].items()},
             "there": {name: contents(to["url"], {}) for name, to in plan["destinations"].items()},
         }
     names = [name for name in known if not name.startswith(PRODUCED)]

@@ -24,7 +24,6 @@ HELD_FOR = {
     "engine": ["now", "observers", "hang_ups"],
     "peers": ["nodes", "node_at", "new_barriers"],
     "outputs": ["backed_up", "forgotten"],
-    "steps": ["passed_over"],
 }
 # Variables for a record or a message that is still being made, which is nobody's state yet.
 UNDER_WAY = {"record", "outcome", "hello", "report", "status", "row"}

@@ -10,21 +10,15 @@ Names that begin with `r` and a number were known from earlier entries.
 | [absent-share-is-not-lent](absent-share-is-not-lent.md) | Work waits for an absent node whose share leaves too little of the cap |
 | [bad-files-pass-for-an-outage](bad-files-pass-for-an-outage.md) | Ten bad files in a row, with nothing else left to read, pass for an outage of the site |
 | [busy-answer-shields-a-corrupt-file](busy-answer-shields-a-corrupt-file.md) | A corrupt file is never held if the gateway's own downloads always get a 5xx |
-| [copied-folder-keeps-superseded](copied-folder-keeps-superseded.md) | A replacing redo leaves its superseded files if another campaign has them in a copy of the folder |
 | [crawl-beside-stalled-campaign](crawl-beside-stalled-campaign.md) | Tasks that nothing links to a stalled campaign crawled beside it |
 | [denied-gateway-keeps-a-refused-file](denied-gateway-keeps-a-refused-file.md) | A refused file is never held if the gateway may not download |
-| [denied-key-still-leaves-superseded-files](denied-key-still-leaves-superseded-files.md) | A store that denied a node for a moment still left superseded files for good |
 | [drain-waits-with-no-alarm](drain-waits-with-no-alarm.md) | A drain waits with no alarm while no other node can fsync a hot file |
-| [dropped-and-replaced-counts](dropped-and-replaced-counts.md) | Dropped outputs that a forgotten redo had replaced count as delivered after `resume` |
-| [first-delivery-passes-for-roll-back](first-delivery-passes-for-roll-back.md) | A first delivery waits for a right that only a roll-back needs |
 | [gateways-swap-duty-for-ever](gateways-swap-duty-for-ever.md) | Two gateways whose disks stalled in turn swapped duty for ever |
-| [late-removal](late-removal.md) | At an object store, a paused node's removal can take a later file |
 | [lift-offered-for-task-above-the-cap](lift-offered-for-task-above-the-cap.md) | `limit --lift` was offered for a task that the whole cap could not hold |
 | [lone-needs-more-than-16-mb](lone-needs-more-than-16-mb.md) | A single coordinator needed more free room than it said |
 | [long-outage-holds](long-outage-holds.md) | A long outage of a tape site holds tasks, if the inventory has few cartridges |
 | [lost-temporary-writes](lost-temporary-writes.md) | A command that read zeros back from its temporary file committed a wrong result |
 | [lowered-cap-stops-all-work](lowered-cap-stops-all-work.md) | A cap that is lowered below what half-read tasks hold stops all work |
-| [moved-on-called-lost](moved-on-called-lost.md) | Files that were moved on are called lost, though the forgotten redo replaced nothing |
 | [new-gateway-holds-sound-files](new-gateway-holds-sound-files.md) | A spell of wrong bytes holds sound files if the gateway has been served none |
 | [old-failure-spends-the-patience](old-failure-spends-the-patience.md) | One corrupt file used up the patience for a later outage of the tape site |
 | [one-input-waits-behind-wide-tasks](one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
@@ -41,11 +35,9 @@ Names that begin with `r` and a number were known from earlier entries.
 | [r34-node-and-leader-lost-together](r34-node-and-leader-lost-together.md) | A storage node that is away for 7 s together with the leader has its files read again |
 | [r36-draft-outlasts-its-node](r36-draft-outlasts-its-node.md) | A draft stays in a destination's folder if its node loses its disk |
 | [r36-pins-stay-at-the-site](r36-pins-stay-at-the-site.md) | Files stay pinned at a tape site after a lost reply, or the loss of the gateway's folder |
-| [redo-removes-file-behind-a-link](redo-removes-file-behind-a-link.md) | A redo removed a file that another campaign had delivered through a link |
 | [refused-file-outlives-the-outage](refused-file-outlives-the-outage.md) | A refused file was never held after an outage of the tape site |
 | [restore-misses-old-redo](restore-misses-old-redo.md) | A restore holds nothing for a redo that was given before the upgrade |
 | [retest-gets-no-room](retest-gets-no-room.md) | A refused file outlives an outage if its pin leaves no room for a test |
-| [roll-back-without-listing](roll-back-without-listing.md) | A late replacement overwrote a roll-back if the key could not list uploads |
 | [roster-there-and-back](roster-there-and-back.md) | With the first `cluster.toml` put back, two old logs outvoted the current one |
 | [sick-hold-half](sick-hold-half.md) | Sick campaigns that held half of a small buffer stopped a healthy one that shared nothing with them |
 | [sizes-that-remain](sizes-that-remain.md) | A cluster's life, a storage node's hello and an upload's cells have limits |
@@ -53,10 +45,8 @@ Names that begin with `r` and a number were known from earlier entries.
 | [sound-tasks-flake](sound-tasks-flake.md) | Identical sound tasks committed or failed by chance |
 | [storage-node-runs-twice](storage-node-runs-twice.md) | A storage node that ran twice swapped its link with its twin, and the buffer passed its cap |
 | [twin-keeps-restarted-node-out](twin-keeps-restarted-node-out.md) | A refused twin kept the real node out after its restart |
-| [two-mounts-pass-for-one](two-mounts-pass-for-one.md) | Two file systems of one kind passed for one |
 | [unheard-node-stops-joined-reads](unheard-node-stops-joined-reads.md) | Under a new leader, an absent node stops tasks that would fit without it |
 | [unmarked-job](unmarked-job.md) | A failed job commits if its shell has not marked it as one |
-| [woken-upload-revives-superseded-file](woken-upload-revives-superseded-file.md) | A node that woke from a pause completed the upload of a file that a redo had removed |
 
 ## Fixed
 
@@ -104,6 +94,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [closed-subfolder-starves-others](closed-subfolder-starves-others.md) | Outputs whose subfolder could not be written kept sound ones from being delivered |
 | [comment-swallows-rows](comment-swallows-rows.md) | A comment with an open quote swallowed the rows below it |
 | [commit-on-a-given-up-node-is-never-repaired](commit-on-a-given-up-node-is-never-repaired.md) | An output that committed on a node that was already given up never got a second copy |
+| [copied-folder-keeps-superseded](copied-folder-keeps-superseded.md) | A replacing redo leaves its superseded files if another campaign has them in a copy of the folder. Cured by [writing each path once](../write-once.md) |
 | [copy-on-a-suspect-node-recorded-as-gone](copy-on-a-suspect-node-recorded-as-gone.md) | A copy that had come to a suspect node was recorded as gone |
 | [correct-ignores-new-order](correct-ignores-new-order.md) | `inventory correct` took a file that was written anew further along its cartridge for one that had only moved |
 | [correct-leaves-deferred-tasks](correct-leaves-deferred-tasks.md) | `inventory correct` left deferred the tasks that the wrong entry had stopped |
@@ -124,6 +115,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [deep-redirect-kills-workers](deep-redirect-kills-workers.md) | A redirect to a name 1,500 folders deep ended each worker |
 | [degraded-is-zero-with-most-nodes-gone](degraded-is-zero-with-most-nodes-gone.md) | When most storage nodes fell silent together, no output counted as degraded for 15 s |
 | [delivered-counts-superseded](delivered-counts-superseded.md) | Superseded outputs counted as `delivered` |
+| [denied-key-still-leaves-superseded-files](denied-key-still-leaves-superseded-files.md) | A store that denied a node for a moment still left superseded files for good. Cured by [writing each path once](../write-once.md) |
 | [denied-prefix-holds-up-the-rest](denied-prefix-holds-up-the-rest.md) | At an object store, outputs whose own paths were denied kept sound ones out |
 | [deposed-leader-denies-campaign](deposed-leader-denies-campaign.md) | A leader that had been replaced said that a new campaign did not exist |
 | [dissolved-task-leaves-its-files](dissolved-task-leaves-its-files.md) | The files of a dissolved task with no successor stayed at the destination |
@@ -139,6 +131,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [drained-nodes-hide-too-large-output](drained-nodes-hide-too-large-output.md) | Beside two drained nodes, an output larger than any area waited for ever |
 | [drained-with-the-last-copies](drained-with-the-last-copies.md) | After a restore, a node with the last copies of outputs showed as `drained` |
 | [drop-takes-shared-copies](drop-takes-shared-copies.md) | `drop` on `STEP.shared` removed copies that the step had yet to read |
+| [dropped-and-replaced-counts](dropped-and-replaced-counts.md) | Dropped outputs that a forgotten redo had replaced count as delivered after `resume`. Cured by [writing each path once](../write-once.md) |
 | [dropped-restore-comes-back](dropped-restore-comes-back.md) | A restore that the other coordinators had overtaken came to life at a later restart |
 | [dropped-status-unseen](dropped-status-unseen.md) | A failed stage still commits where nothing is traced, or where it passes for a probe |
 | [emptied-folder-refuses-the-fix](emptied-folder-refuses-the-fix.md) | A redo's file was kept out by the folder that its superseded files had been in |
@@ -171,6 +164,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [finish-tile](finish-tile.md) | The page gave a finish time while a campaign had no forecast |
 | [finish-while-undelivered](finish-while-undelivered.md) | A campaign had a finish time while its destination was failing |
 | [finished-trial-widens-redos](finished-trial-widens-redos.md) | A step's finished trial made a redo of one task supersede a whole group |
+| [first-delivery-passes-for-roll-back](first-delivery-passes-for-roll-back.md) | A first delivery waits for a right that only a roll-back needs. Cured by [writing each path once](../write-once.md) |
 | [flag-ignored-after-dissolve](flag-ignored-after-dissolve.md) | `redo --replace-superseded` replaced nothing for tasks whose forerunners an earlier redo had dissolved |
 | [flipped-row-loses-copy-uncounted](flipped-row-loses-copy-uncounted.md) | A flipped bit in a row's task made the leader remove a good copy and go on counting it |
 | [flipped-schema-bit-crashes-node](flipped-schema-bit-crashes-node.md) | A flipped top bit in the schema of the outputs' database crashed the node at every start |
@@ -226,6 +220,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [late-failure-commits](late-failure-commits.md) | A process that failed just after the command went unseen, and its cut-off output committed |
 | [late-fork-event](late-fork-event.md) | Identical sound tasks failed at random on a busy machine |
 | [late-plain-request](late-plain-request.md) | An HTTP request with no `Carousel-Call` can arrive late, and undo a later one |
+| [late-removal](late-removal.md) | At an object store, a paused node's removal can take a later file. Cured by [writing each path once](../write-once.md) |
 | [late-step-deposes-every-leader](late-step-deposes-every-leader.md) | A step that found a backlog of outputs with many files deposed every leader |
 | [late-upload-overwrites](late-upload-overwrites.md) | On Google, Azure and stores that ignore conditions, a paused node's upload could overwrite a later file |
 | [late-witness-behind-a-checkpoint](late-witness-behind-a-checkpoint.md) | A single coordinator's roll-back passed for good if it checkpointed and restarted before the witness that knew came back |
@@ -261,6 +256,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [mistyped-azure-url-kills-storage-nodes](mistyped-azure-url-kills-storage-nodes.md) | A mistyped Azure URL ended every storage node, at every start |
 | [move-trades-durable-copy-for-unsynced](move-trades-durable-copy-for-unsynced.md) | A durable staged copy was deleted in favour of one that was never fsynced |
 | [move-waits-for-read-only-node](move-waits-for-read-only-node.md) | A hot file's move waited for ever for a node whose buffer had become read-only |
+| [moved-on-called-lost](moved-on-called-lost.md) | Files that were moved on are called lost, though the forgotten redo replaced nothing. Cured by [writing each path once](../write-once.md) |
 | [name-becomes-option-in-script](name-becomes-option-in-script.md) | In a script, a name that begins with `-` was taken as an option |
 | [named-operator-gets-backup](named-operator-gets-backup.md) | A named operator could download the backup |
 | [nested-prefixes-overwrite](nested-prefixes-overwrite.md) | Two campaigns that reached one object through nested prefixes overwrote each other |
@@ -361,6 +357,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [redo-of-cancelled-step-runs-nothing](redo-of-cancelled-step-runs-nothing.md) | A redo of a cancelled step said that its tasks ran again, and none did |
 | [redo-overwrites-last-sound-copy](redo-overwrites-last-sound-copy.md) | A redo let a partial output replace the only copy of a sound one at the destination |
 | [redo-removes-anothers-files](redo-removes-anothers-files.md) | `redo --replace-superseded` removed the only copies of what another owner's step had delivered |
+| [redo-removes-file-behind-a-link](redo-removes-file-behind-a-link.md) | A redo removed a file that another campaign had delivered through a link. Cured by [writing each path once](../write-once.md) |
 | [redo-removes-file-shared-meanwhile](redo-removes-file-shared-meanwhile.md) | A redo removed a file by which an output that committed meanwhile had just been delivered |
 | [redo-removes-other-campaigns-file](redo-removes-other-campaigns-file.md) | A redo replaced a file by which another campaign's output had been delivered and dropped |
 | [redo-stray-tasks-are-a-command](redo-stray-tasks-are-a-command.md) | `redo --task 1 2 3` redid task 1 with the command `2 3` |
@@ -418,6 +415,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [retried-task-leaves-step-done](retried-task-leaves-step-done.md) | A step passed for complete while a retried task of its parent waited for room |
 | [reused-pid-hides-outside-signal](reused-pid-hides-outside-signal.md) | A stranger's TERM passed for the command's own, if its sender had the id of an ended process |
 | [revoked-token-finishes-request](revoked-token-finishes-request.md) | A request whose body came after its token was revoked was carried out |
+| [roll-back-without-listing](roll-back-without-listing.md) | A late replacement overwrote a roll-back if the key could not list uploads. Cured by [writing each path once](../write-once.md) |
 | [rotted-copy-counts-as-good](rotted-copy-counts-as-good.md) | A rotted copy counts as good until something reads it. No fix is possible, so it is a stated assumption |
 | [rotten-ledger-is-believed](rotten-ledger-is-believed.md) | A rotten segment of the ledger made the manifest name files that were never made |
 | [rotten-ledger-kills-leader](rotten-ledger-kills-leader.md) | A damaged block of the ledger ended the leader at a delivery |
@@ -500,6 +498,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [traded-names-with-drop-deadlock](traded-names-with-drop-deadlock.md) | A redo with `drop` stopped for good, when its first tasks took names that its later ones had |
 | [tripped-campaign-waits-behind-dead-destination](tripped-campaign-waits-behind-dead-destination.md) | A campaign whose breaker had tripped got no probe while another's destination was dead |
 | [two-fetches-lose-outputs](two-fetches-lose-outputs.md) | Two fetches into one folder overwrote each other, and both deleted their outputs |
+| [two-mounts-pass-for-one](two-mounts-pass-for-one.md) | Two file systems of one kind passed for one. Cured by [writing each path once](../write-once.md) |
 | [two-waiting-campaigns-rerun](two-waiting-campaigns-rerun.md) | Two campaigns whose outputs found no room threw each other's work away for ever |
 | [unclaimed-large-file-ends-redundancy](unclaimed-large-file-ends-redundancy.md) | One large file in the inventory put the whole cap on one node |
 | [uncovered-counts-lost-as-done](uncovered-counts-lost-as-done.md) | `inventory list --campaign` called a file done whose output was lost |
@@ -537,4 +536,5 @@ Names that begin with `r` and a number were known from earlier entries.
 | [wide-urgent-task-starves](wide-urgent-task-starves.md) | An urgent task that needed all cores starved behind a lesser campaign with some long tasks |
 | [withdrawn-bytes-count](withdrawn-bytes-count.md) | The bytes of a withdrawn revision counted until its redo superseded them |
 | [woken-node-delivers-superseded](woken-node-delivers-superseded.md) | A storage node that woke from a pause carried out a delivery order that had lapsed long before |
+| [woken-upload-revives-superseded-file](woken-upload-revives-superseded-file.md) | A node that woke from a pause completed the upload of a file that a redo had removed. Cured by [writing each path once](../write-once.md) |
 | [zero-limit-submit-kills-leaders](zero-limit-submit-kills-leaders.md) | A submission under a buffer limit of 0 ended each leader in turn |

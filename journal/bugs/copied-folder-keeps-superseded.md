@@ -20,3 +20,5 @@ one mark, and two names. So nothing that the leader knows can allow the removal.
 **The alarm's first words were dangerous.** They said to remove the files if the folder is a copy. A second model tester had a third campaign share those very files in the original, and drop its own.
 The alarm does not know for whom a file was spared, so it now says to keep any that another campaign delivered there.
 It also names every other campaign whose paths may meet those files, and `retry` says that it has ended the alarm, where it said that there was nothing to change. The alarm's test fails without that.
+
+**Cured** since, by [writing each path once](../write-once.md). The code and the tests named above are gone.

@@ -18,3 +18,5 @@ node's latest file, or else the test object. The search for a lost output after 
 **Cost.** Nothing where the old files are found. For an output with any that is not, one more request, and two for each such file.
 
 **Tests.** In `tests/storage/export/test_bucket_doubts.py`, `test_trouble_of_any_length_does_not_pass_for_a_removal` and `test_trouble_does_not_pass_for_the_loss_of_an_output` fail without the fix. `test_a_denial_of_the_old_path_alone_does_not_pass_for_a_removal` is expected to fail. The script and its control hold.
+
+**Cured** since, by [writing each path once](../write-once.md). The code and the tests named above are gone.

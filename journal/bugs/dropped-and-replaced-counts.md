@@ -21,3 +21,5 @@ Trying this showed [another bug](new-leader-never-seeks.md).
 `nor_do_those_count_as_delivered` is expected to fail. The tester's script holds, with its trigger and without.
 
 **Cost.** Such a `resume` reads back all dropped outputs, even for a redo of one task. Until they are found, they count as lost, with the alarm. Files that a consumer has moved on stay lost until they are put back and the campaign is given `retry`.
+
+**Cured** since, by [writing each path once](../write-once.md). The code and the tests named above are gone.

@@ -10,3 +10,5 @@ been on its way to that bucket. Nothing is lost.
 That was worse, so the refusal stays.
 
 **Test.** `test_a_first_delivery_needs_no_right_to_list_uploads` is expected to fail.
+
+**Cured** since, by [writing each path once](../write-once.md). The code and the tests named above are gone.

@@ -38,3 +38,5 @@ Two tests that were expected to fail are replaced by those: one changed the mock
 
 **Cost.** On S3, four more requests for a removal, two or three for a replacement, and one for a write to an inherited or contested path. After a node is lost in a removal, or the store gives no clear answer, that path waits
 up to 75 s, with an alarm. A lease stays in the bucket if its node never returns and its file has gone.
+
+**Cured** since, by [writing each path once](../write-once.md). The code and the tests named above are gone.

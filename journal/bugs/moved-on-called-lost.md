@@ -10,3 +10,5 @@
 Nothing is removed meanwhile. The owner can give the redo again before `resume`, or [put the files back](put-back-stays-lost.md).
 
 **Test.** `tests/coordinator/test_superseding_restored.py`, `a_file_that_was_moved_on_is_not_lost_for_a_redo_that_replaced_nothing`, expected to fail.
+
+**Cured** since, by [writing each path once](../write-once.md). The code and the tests named above are gone.

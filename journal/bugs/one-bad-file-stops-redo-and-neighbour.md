@@ -8,3 +8,5 @@ A model tester found it while attacking the fixes; e457525 did not have it. With
 **Left.** An order that hangs keeps the turn until it is answered or its node is gone, since it may yet remove a file. **Cost.** One lookup for each try.
 
 **Test.** `tests/storage/export/test_folder.py`, `test_one_file_that_cannot_be_replaced_holds_up_no_other`, which failed before. The tester's script now holds, with its trigger and without.
+
+**Later.** There are no turns any more: see [writing each path once](../write-once.md).

@@ -24,3 +24,5 @@ device or share. The catalog keeps these names, and the search for sharers and t
 **Guessed wrongly.** The first test named the link by a plain path, and passed without the fix.
 
 **Cost.** A new record, once for each folder. Two file systems that gave one source [passed for one](two-mounts-pass-for-one.md). A copy of a folder has its mark too. A redo there spares a file that another campaign has at the same path in the original, and its own output is then refused, with the usual alarm. If that output has other paths, [the old file stays](copied-folder-keeps-superseded.md).
+
+**Cured** since, by [writing each path once](../write-once.md). The code and the tests named above are gone.

@@ -17,3 +17,5 @@ Found by a model tester, on real processes with MinIO and a key that had just th
 With that wait cut short, it showed the alarm, and the output still in the buffer.
 
 **Cost.** A roll-back on S3 needs `ListBucketMultipartUploads`, which is an upgrade step.
+
+**Cured** since, by [writing each path once](../write-once.md). The code and the tests named above are gone.

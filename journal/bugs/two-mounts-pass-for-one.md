@@ -14,3 +14,5 @@ Found by a model tester, on real processes with two mounts of `tmpfs`. It came w
 
 **Open.** Numbers are a machine's own, so two can still agree between machines or after a reboot, and a file then stays.
 `nor_do_they_if_two_machines_have_mounted_them_in_another_order` shows that on made-up tables of mounts, and is expected to fail.
+
+**Cured** since, by [writing each path once](../write-once.md). The code and the tests named above are gone.

@@ -15,3 +15,5 @@ but is not stable on every network file system, and a false outage for ever is w
 **Cost.** A hidden folder in each destination, two `stat` calls an output, one record and one stored field. Two tests that listed a destination's entries now expect the mark.
 
 **Test.** `tests/storage/export/test_folder.py`, `test_a_share_that_is_unmounted_gets_its_outputs_when_it_is_back`, which fails on e457525. The tester's script now holds, with its trigger and without.
+
+**Later.** Both sentences under "Left" were wrong for a second campaign, which marked the bare folder as its own. [Mount points are now remembered](../write-once.md#the-bare-mount-point).

@@ -30,3 +30,5 @@ new route. A dissolved task has no successor, so its last output is put among th
 **Tests.** In `tests/storage/export/test_bucket_doubts.py`, the three on a lapsed order, on uploads and on drafts fail without the first fix, and the tester's script held on both stores after it, as did its control.
 `tests/storage/export/test_export_revived_files.py` pauses a node of a real cluster while a mock store holds its request, and fails without the second. `tests/core/outputs/test_delivery_late_answers.py` has the leader's side.
 `test_a_write_that_is_already_on_its_way_brings_no_removed_file_back`, whose writer tells nobody, is expected to fail.
+
+**Cured** since, by [writing each path once](../write-once.md). The code and the tests named above are gone.

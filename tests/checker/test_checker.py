@@ -350,7 +350,19 @@ def a_torn_delivery(rows):
 
 def a_superseded_file_left(rows):
     bad = next(row for row in of(rows, "made") if row["release"] == "bad")
-    destination(rows)["old/0/out"] = bad["files"]["out"]
+    destination(rows)["1-0123456789ab/0/out"] = bad["files"]["out"]
+
+
+def a_superseded_file_that_stands(rows):
+    look, plan = last_look(rows)
+    bad = next(row for row in of(rows, "made") if row["release"] == "bad")
+    for files in (look["there"], look["listed"]):
+        files[plan["merge"]]["old/0/out"] = bad["files"]["out"]
+
+
+def a_file_that_no_manifest_lists(rows):
+    look, plan = last_look(rows)
+    look["listed"][plan["merge"]].popitem()
 
 
 def an_output_lost_in_a_production(rows):
@@ -408,7 +420,13 @@ def a_silent_repeat(rows):
 DOCTORED = {
     "steps": [an_output_read_twice, a_step_that_read_an_old_output],
     "redone": [a_bad_release_that_stands, a_winner_changed_with_no_redo],
-    "delivers": [a_delivery_that_never_arrived, a_torn_delivery, a_superseded_file_left],
+    "delivers": [
+        a_delivery_that_never_arrived,
+        a_torn_delivery,
+        a_superseded_file_left,
+        a_superseded_file_that_stands,
+        a_file_that_no_manifest_lists,
+    ],
     "frees_outputs": [an_output_lost_in_a_production],
     "notifies": [an_end_never_told, a_silent_repeat, an_old_end_told_again_after_a_restore],
     "restores_productions": [

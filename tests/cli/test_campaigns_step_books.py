@@ -4,6 +4,7 @@ import csv
 
 import pytest
 
+from tests.support.exports import standing
 from tests.support.live_growth import add, observe
 from tests.support.live_inventory import COPY
 from tests.support.live_steps import NAMES, RUNS, parent, start, step, writing
@@ -15,12 +16,14 @@ def carousel(tmp_path_factory):
     yield from start(tmp_path_factory.mktemp("books"), RUNS)
 
 
-def test_the_files_of_dissolved_tasks_leave_the_destination_as_the_new_ones_arrive(carousel):
+def test_the_files_of_dissolved_tasks_no_longer_stand(carousel):
     def delivered(name):
-        paths = (carousel.folder / "out" / name).glob("*/merged")
-        return sorted(line for path in paths for line in path.read_text().splitlines())
+        its = (
+            data for path, data in standing(carousel.folder / "out").items() if f"{name}/" in path
+        )
+        return sorted(line for data in its for line in data.decode().splitlines())
 
-    keys = {"destination": {"url": str(carousel.folder / "out"), "replace_superseded": True}}
+    keys = {"destination": {"url": str(carousel.folder / "out")}}
     parent(carousel, "reco", writing("bad", "result", "stray"))
     step(carousel, "skim", "reco", keys=keys)
     step(carousel, "merge", "skim", files_per_task=100, keys=keys)
@@ -35,9 +38,9 @@ def test_the_files_of_dissolved_tasks_leave_the_destination_as_the_new_ones_arri
     assert "--remainder" in carousel("inventory", "list", "--campaign", "skim", status=2)
 
 
-def test_a_superseded_file_with_no_successor_leaves_the_destination(carousel):
+def test_a_superseded_file_with_no_successor_no_longer_stands(carousel):
     def redo(name, file):
-        options = ("--task", 0, "--name", name, "--replace-superseded", "--yes")
+        options = ("--task", 0, "--name", name, "--yes")
         carousel("redo", "named", *options, "--", *writing("new", file))
 
     out = carousel.folder / "out"
@@ -46,11 +49,11 @@ def test_a_superseded_file_with_no_successor_leaves_the_destination(carousel):
     carousel("wait", "picks")
     redo("renamed", "a.root.gz")
     carousel("wait", "picks")
-    texts = sorted(path.read_text() for path in out.glob("picks/*/merged"))
+    texts = sorted(data.decode() for path, data in standing(out).items() if "picks" in path)
     assert texts == [f"{name} old\n" for name in NAMES[1:]]
     redo("mended", "a.root")
     carousel("wait", "picks")
-    texts = sorted(path.read_text() for path in out.glob("picks/*/merged"))
+    texts = sorted(data.decode() for path, data in standing(out).items() if "picks" in path)
     assert texts == ["a0 new\n", *(f"{name} old\n" for name in NAMES[1:])]
 
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.support.exports import standing
 from tests.support.live_steps import MERGE, NAMES, RUNS, lines, merged, parent, reco, start, step
 from tests.support.sites import eventually
 
@@ -63,7 +64,7 @@ def test_bad_steps_are_refused_and_change_nothing(carousel):
 
 
 def test_a_redo_supersedes_what_was_made_from_the_bad_outputs(carousel):
-    destination = {"url": str(carousel.folder / "out"), "replace_superseded": True}
+    destination = {"url": str(carousel.folder / "out")}
     parent(carousel, "bad", reco("bad"), intermediate=True, discard_unread=True)
     keys = {"destination": destination}
     step(carousel, "stack", "bad", files="line.txt", files_per_task=3, keys=keys)
@@ -80,8 +81,8 @@ def test_a_redo_supersedes_what_was_made_from_the_bad_outputs(carousel):
         t: [x.replace("bad", "good") if x[0] == "b" else x for x in its]
         for t, its in before.items()
     }
-    delivered = (carousel.folder / "out/stack").glob("*/merged")
-    assert {path.parent.name: path.read_text().splitlines() for path in delivered} == after
+    delivered = standing(carousel.folder / "out").items()
+    assert {path.split("/")[-2]: data.decode().splitlines() for path, data in delivered} == after
     books = carousel.client.books("stack")
     assert (books.declared, books.committed, books.redone) == (3, 3, 1)
     assert not carousel.json(*redo, "--yes", "--", *reco("good"))["changed"]

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from tests.support import live_destinations
+from tests.support.exports import standing
 from tests.support.live_destinations import FILES, RAW, tree
 from tests.support.sites import eventually
 
@@ -30,43 +31,54 @@ def redo(carousel, name: str, *options: str) -> str:
     return carousel("redo", name, "--name", f"{name}-fix", "--revision", 1, *options, "--", *GOOD)
 
 
-def test_fixes_that_bad_files_keep_out_are_not_done_until_those_are_replaced(carousel):
-    folder = submit(carousel, "blocked", BAD, path="{task}/{file}", drop=True)
-    carousel("wait", "blocked")
-    warning = redo(carousel, "blocked", "--dry-run")
-    assert "6 of the superseded outputs had been delivered" in warning
-    assert "--replace-superseded" in warning
-    redo(carousel, "blocked", "--yes")
-    for name in ("blocked", "blocked-fix"):
-        assert "amend blocked-fix --replace-superseded" in carousel("wait", name, status=HELD)
-        assert carousel.client.campaign(name).undelivered == FILES
-    assert set(tree(folder).values()) == {"bad\n", "junk\n"}
-
-    carousel("amend", "blocked-fix", "--replace-superseded")
-    carousel.local.kill("c1")
-    carousel.local.start()
-    carousel.local.wait_ready()
-    carousel("wait", "blocked")
-    assert tree(folder) == FIXED and not alarms(carousel, "blocked")
-    assert carousel.client.campaign("blocked").delivered == FILES
+def links(folder: Path) -> dict[str, str]:
+    found = [path for path in folder.rglob("*") if path.is_symlink()]
+    return {str(path.relative_to(folder)): path.read_text() for path in found}
 
 
-def test_a_redo_takes_away_the_superseded_files_under_other_paths_too(carousel):
-    folder = submit(carousel, "beside", BAD, drop=False)
+def test_a_fix_goes_beside_the_bad_files_and_link_gives_it_their_names(carousel):
+    folder = submit(carousel, "beside", BAD, path="{task}/{file}", drop=True)
     carousel("wait", "beside")
-    redo(carousel, "beside", "--yes", "--replace-superseded")
+    carousel("outputs", "beside", "--link", plain := carousel.folder / "plain")
+    assert links(plain) == (bad := tree(folder))
+    assert "6 of the superseded outputs had been delivered" in redo(carousel, "beside", "--dry-run")
+    redo(carousel, "beside", "--yes")
     carousel("wait", "beside")
-    assert tree(folder) == {f"beside-fix/{path}": text for path, text in FIXED.items()}
+    assert bad.items() < tree(folder).items() and not alarms(carousel, "beside")
+    assert [*standing(folder).values()] == [b"good\n"] * FILES
+    (plain / "0/notes").write_text("mine")
+    assert "Removed 6 links" in carousel("outputs", "beside", "--link", plain)
+    assert links(plain) == FIXED and (plain / "0/notes").exists()
 
 
-def test_a_file_that_a_standing_output_shares_is_not_replaced(carousel):
-    command = ["sh", "-c", "echo ok > {output}/README; echo bad > {output}/{input_name}"]
-    folder = submit(carousel, "shared", command, path="{file}", drop=True, replace_superseded=True)
-    carousel("wait", "shared")
-    before, fix = tree(folder), ["sh", "-c", "echo good > {output}/{input_name}"]
-    carousel("redo", "shared", "--name", "shared-fix", "--task", 2, "--yes", "--", *fix)
-    carousel("wait", "shared")
-    assert tree(folder) == before | {"f002.dat": "good\n"}
+def test_link_replaces_nothing_of_the_users_and_names_what_is_gone(carousel):
+    folder = submit(carousel, "linked", GOOD, drop=False)
+    carousel("wait", "linked")
+    (plain := carousel.folder / "mine").mkdir()
+    (plain / "0-out").write_text("mine")
+    (folder / "linked/1/out").unlink()
+    said = carousel("outputs", "linked", "--link", plain, "--path", "{task}-{file}", status=1)
+    assert "0-out is in the way" in said and "1/out was delivered, and is no longer" in said
+    assert (plain / "0-out").read_text() == "mine" and len(links(plain)) == FILES - 2
+
+
+def test_collect_leaves_just_the_files_that_stand(carousel):
+    folder = submit(carousel, "own", BAD, path="{task}/{output_id}/{file}")
+    carousel("wait", "own")
+    assert "until `carousel collect own`" in " ".join(redo(carousel, "own", "--dry-run").split())
+    redo(carousel, "own", "--yes")
+    carousel("wait", "own")
+    assert "6 superseded outputs of own will leave" in carousel("collect", "own", "--yes")
+    carousel("wait", "own")
+    carousel("outputs", "own", "--fetch", "own-copy", "--path", "{task}/{output_id}/{file}")
+    assert tree(folder) == tree(carousel.folder / "own-copy") and len(tree(folder)) == FILES
+    assert len(list(folder.glob("0/*"))) == 1
+
+
+def test_replace_superseded_is_refused_with_what_to_do_instead(carousel):
+    keys = {"destination": {"url": "old", "replace_superseded": True}}
+    said = carousel("submit", carousel.campaign("old", GOOD, RAW, **keys), status=2)
+    assert "{output_id}" in said and "carousel collect" in said
 
 
 def test_tasks_with_one_path_are_held_until_the_path_is_changed(carousel):

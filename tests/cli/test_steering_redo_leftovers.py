@@ -19,7 +19,7 @@ def test_a_fetch_by_a_redos_name_finds_the_files_that_it_superseded(tmp_path):
         assert [path.read_text() for path in tmp_path.glob("here/*/*")] == ["a0 ok\n"]
 
 
-def test_a_redo_whose_outputs_are_all_refused_leaves_room_for_others(tmp_path):
+def test_a_redo_whose_destination_is_away_leaves_room_for_others(tmp_path):
     def noise(name):
         return ["sh", "-c", f'head -c 50000 /dev/urandom > "$CAROUSEL_OUTPUT/{name}"']
 
@@ -30,24 +30,14 @@ def test_a_redo_whose_outputs_are_all_refused_leaves_room_for_others(tmp_path):
         place = {"url": str(tmp_path / "to"), "path": "{file}", "drop": True}
         parent(carousel, "reco", noise("run$CAROUSEL_TASK"), destination=place)
         carousel("wait", "reco")
-        redo = ("redo", "reco", "--revision", 1, "--name", "fix", "--replace-superseded", "--yes")
+        (tmp_path / "to").rename(tmp_path / "away")
+        redo = ("redo", "reco", "--revision", 1, "--name", "fix", "--yes")
         carousel(*redo, "--", *noise("result"))
-        eventually(lambda it=carousel: it.client.campaign("fix").committed >= 44, 120)
+        eventually(lambda it=carousel: it.client.campaign("fix").committed >= 20, 120)
         eventually(lambda it=carousel: waits_for_its_part(it.client.campaign("fix").why))
         carousel("submit", carousel.campaign("other", writing("hi", "x"), {"files": "/a/a1*"}))
         carousel("wait", "other", "--timeout", "60s")
         assert carousel.client.campaign("fix").committed < 51, "the nodes are full at 52"
-
-
-def test_an_old_path_loses_a_file_that_the_redo_makes_alike_at_a_new_one(tmp_path):
-    for carousel in start(tmp_path, {"a": 1}):
-        place = {"url": str(tmp_path / "to"), "path": "run-{attempt}/{file}", "drop": True}
-        parent(carousel, "reco", writing("same", "head"), destination=place)
-        carousel("wait", "reco")
-        carousel("amend", "reco", "--destination-path", "{task}/{file}", "--replace-superseded")
-        carousel("redo", "reco", "--revision", 1, "--name", "fix", "--yes")
-        carousel("wait", "reco")
-        assert list(tmp_path.glob("to/*/head")) == [tmp_path / "to/0/head"]
 
 
 def test_a_suppliers_redo_is_refused_if_its_steps_inputs_could_not_be_made_again(tmp_path):

@@ -1,7 +1,5 @@
 """A redo is judged whole before it changes anything."""
 
-import shlex
-
 import pytest
 
 from tests.support.live_inventory import listing
@@ -120,23 +118,6 @@ def test_a_command_for_one_task_of_a_step_does_not_reach_its_others(carousel):
     assert "next revision of spilt" in carousel("redo", "--yes", *redo)
 
 
-def test_replace_superseded_holds_only_for_the_owners_own_steps(carousel):
-    parent(carousel, "base", reco("bad"))
-    carousel("token", "create", "bob", "--role", "owner", "--to", "bob")
-    for name in ("ours", "bobs"):
-        place = {"url": str(carousel.folder / f"to-{name}"), "path": "{attempt}/{file}"}
-        step(carousel, name, "base", keys={"destination": place | {"drop": True}}, **BY_DATASET)
-    carousel("assign", "bobs", "bob")
-    carousel("wait", "ours", "bobs")
-    redo = ("redo", "base", "--name", "base-fix", "--revision", 1, "--replace-superseded")
-    said = carousel(*redo, "--dry-run")
-    assert "to-ours are replaced" in said and "to-bobs" not in said
-    carousel(*redo, "--yes", "--", *reco("good"))
-    carousel("wait", "ours", "bobs")
-    kept = [len(list(carousel.folder.glob(f"to-{name}/*/merged"))) for name in ("ours", "bobs")]
-    assert kept == [2, 4]
-
-
 def test_outdated_outputs_are_found_in_redos_and_through_steps(own):
     parent(own, "reco")
     step(own, "merge", "reco", **BY_DATASET)
@@ -175,51 +156,6 @@ def test_copying_a_shared_file_again_does_not_cost_the_last_trace_of_a_retired_f
     assert own.client.campaign("merge").redone == 0 and merged(own, "merge") == before
     said = refused(own, "merge.shared", "--name", "once-more", "--task", 0)
     assert "1 output of merge" in said and "/b/b2 has been retired" in said
-
-
-@pytest.mark.parametrize("in_place", [False, True])
-def test_a_repeat_is_refused_if_it_differs_in_replace_superseded(carousel, in_place):
-    name, flag = f"flag{in_place:d}", "--replace-superseded"
-    place = {"url": str(carousel.folder / name), "path": "{attempt}/{file}"}
-    if in_place:
-        parent(carousel, f"{name}-base")
-        step(carousel, name, f"{name}-base", keys={"destination": place}, **BY_DATASET)
-    else:
-        parent(carousel, name, destination=place)
-    for task, (first, other) in enumerate([((), (flag,)), ((flag,), ())]):
-        carousel("wait", name)
-        redo = (name, "--name", f"{name}-{task}", "--task", task)
-        carousel("redo", *redo, *first, "--yes")
-        said = refused(carousel, *redo, *other)
-        assert f"given {'with' if first else 'without'} {flag}" in said
-        assert first or f"amend {name if in_place else redo[2]} {flag}" in said
-        assert not carousel.json("redo", *redo, *first, "--yes")["changed"]
-
-
-def test_the_refusal_of_a_repeat_that_adds_replace_superseded_says_what_amend_reaches(carousel):
-    parent(carousel, "adds", destination={"url": str(carousel.folder / "adds")})
-    carousel("wait", "adds")
-    redo = ("adds", "--name", "adds-fix", "--task", 0)
-    carousel("redo", *redo, "--yes")
-    said = " ".join(refused(carousel, *redo, "--replace-superseded").split())
-    assert "a repeat cannot add it" in said and "for outputs that have not been dropped" in said
-    assert carousel.json(*shlex.split(said.split("`")[1])[1:])["changed"]
-
-
-def test_a_steps_old_files_are_said_to_be_in_the_way_and_the_cure_cures(carousel):
-    parent(carousel, "way")
-    place = {"url": str(carousel.folder / "way")}
-    step(carousel, "ways", "way", keys={"destination": place}, **BY_DATASET)
-    carousel("wait", "ways")
-    for name in "ways", "way":
-        redo = ("redo", name, "--name", "way-fix", "--revision", 1)
-        said = " ".join(carousel(*redo, "--dry-run").split())
-        assert "keep out new files" in said and "beside" not in said
-    carousel(*redo, "--yes", "--", *reco("other"))
-    carousel("wait", "ways", status=HELD)
-    (cure,) = (it for it in carousel.client.campaign("ways").why.commands if "-path" in it)
-    carousel(*shlex.split(cure)[1:])
-    carousel("wait", "ways")
 
 
 def test_superseded_outputs_do_not_count_as_delivered(carousel):

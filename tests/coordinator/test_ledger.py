@@ -41,5 +41,5 @@ def test_the_ledger_answers_only_until_it_has_enough_files():
     ledger = pl.LazyFrame([row | {"task_id": task} for task in reversed(range(10))])
     pages = SimpleNamespace(commits=lambda: ledger)
     for most_files, tasks in ((1, [2]), (9, [2, 3, 4]), (None, list(range(2, 10)))):
-        found = lookups.read(pages, 0, np.arange(2, 10), [], [], [], most_files)
+        found = lookups.read(pages, 0, np.arange(2, 10), most_files)
         assert sorted(commit.task for commit in found) == tasks

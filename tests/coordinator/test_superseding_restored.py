@@ -1,8 +1,6 @@
 """A restore names the redos that it loses and holds their campaigns, whatever disks are gone."""
 
 import asyncio
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -26,7 +24,7 @@ from carousel.protocol.commands import (
     Redo,
 )
 from tests.support.clusters import Shell, write_files
-from tests.support.exports import tree
+from tests.support.exports import standing, tree
 from tests.support.leaders import FILES, playing
 from tests.support.logs import Rig, carousel, needs_etcd, started
 from tests.support.productions import Works
@@ -219,13 +217,20 @@ async def test_all_are_held_only_if_too_many_were_redone_since_the_backup(tmp_pa
         assert ANY_CAMPAIGN in await held_by_restoring(cluster, early)
 
 
+def restored(site: Works, redone: list[int], epoch: int) -> None:
+    """No manifest lists what was delivered, as before 0.4.0."""
+    site.catalog.apply(r.RestoredFromBackup(site.now, first_id(epoch), True, redone=redone))
+    for campaign in site.catalog.campaigns:
+        site.catalog.apply(r.ManifestsRead(site.now, campaign.id, campaign.place, 0))
+
+
 def test_what_is_made_from_a_held_campaign_is_held_with_it():
     site = Works(4)
     site.head("reco")
     site.head("other")
     site.step("skim", "reco")
     site.settle()
-    site.catalog.apply(r.RestoredFromBackup(site.now, first_id(2), True, redone=[0]))
+    restored(site, [0], 2)
     site.restart()
     site.step("merge", "skim", {"files_per_task": 2})
     site.settle()
@@ -256,7 +261,7 @@ def delivered_and_held(drop: bool = False, flags: int = r.TaskFlag.DELIVERED, **
     site.head("reco", destination=Destination(url="/results", drop=drop), **spec)
     site.settle()
     site.catalog.apply(r.OutputsFlagged(site.now, 0, r.pack(ALL), flags))
-    site.catalog.apply(r.RestoredFromBackup(site.now, first_id(2), True, redone=[0]))
+    restored(site, [0], 2)
     site.restart()
     return site
 
@@ -301,7 +306,7 @@ def test_a_held_step_drops_its_own_once_the_hold_of_its_parent_ends():
     site.step("skim", "reco", destination=Destination(url="/results", drop=True))
     site.settle()
     site.catalog.apply(r.OutputsFlagged(site.now, 1, r.pack(ALL), r.TaskFlag.DELIVERED))
-    site.catalog.apply(r.RestoredFromBackup(site.now, first_id(2), True, redone=[0]))
+    restored(site, [0], 2)
     site.restart()
     site.step("merge", "skim")
     site.settle()
@@ -330,7 +335,7 @@ def test_those_of_a_step_are_not_called_lost_while_its_parent_keeps_them_from_be
     site.step("skim", "reco", destination=Destination(url="/results", drop=True))
     site.settle()
     site.catalog.apply(r.OutputsFlagged(site.now, 1, r.pack(ALL), DROPPED))
-    site.catalog.apply(r.RestoredFromBackup(site.now, first_id(2), True, redone=[0, 1]))
+    restored(site, [0, 1], 2)
     site.restart()
     refusal = site.command(resume)
     assert isinstance(refusal, Conflict) and "carousel resume reco" in str(refusal)
@@ -346,12 +351,12 @@ def test_a_new_leader_looks_for_them_though_every_node_joins_before_it_has_count
     site.settle()
     site.engine.context.record(r.OutputsFlagged(site.now, 0, r.pack(ALL), DROPPED))
     site.wait(200)
-    site.catalog.apply(r.RestoredFromBackup(site.now, first_id(2), True, redone=[0]))
+    restored(site, [0], 2)
     site.command(RESUME)
     site.restart()
     site.wait(20)
     assert (site.engine.outputs.out_of_reach(0), site.engine.outputs.lost(0)) == (4, 0)
-    assert "the oldest order went out" in site.status("reco").why.message
+    assert site.engine.outputs.deliveries._couriers[0]._lost == set(ALL)
 
 
 def resumed_with_a_step(dropped: list[int], drop: bool = True) -> Works:
@@ -361,7 +366,7 @@ def resumed_with_a_step(dropped: list[int], drop: bool = True) -> Works:
     site.settle()
     site.step("skim", "reco", seconds=10**6)
     site.engine.context.record(r.OutputsFlagged(site.now, 0, r.pack(dropped), DROPPED))
-    site.catalog.apply(r.RestoredFromBackup(site.now, first_id(2), True, redone=[0]))
+    restored(site, [0], 2)
     site.command(RESUME)
     site.restart()
     site.wait(20)
@@ -369,7 +374,7 @@ def resumed_with_a_step(dropped: list[int], drop: bool = True) -> Works:
 
 
 def arrive(site: Works, tasks: list[int]) -> None:
-    site.engine.outputs.deliveries._routes[0]._record_arrivals(np.array(tasks), "")
+    site.engine.outputs.deliveries._couriers[0]._record(np.array(tasks))
 
 
 @pytest.mark.parametrize("drop", [True, False])
@@ -383,7 +388,7 @@ def test_only_an_output_that_had_been_dropped_is_dropped_for_being_found(drop: b
 def test_a_second_restore_leaves_the_drops_that_the_first_took_back_marked():
     site = resumed_with_a_step([9])
     site.engine.context.record(r.OutputsFlagged(site.now, 0, r.pack([1]), DROPPED))
-    site.catalog.apply(r.RestoredFromBackup(site.now, first_id(4), True, redone=[0]))
+    restored(site, [0], 4)
     site.command(RESUME)
     assert np.flatnonzero(site.catalog.campaigns[0].only_sought(np.arange(12))).tolist() == [1, 9]
 
@@ -399,47 +404,19 @@ def test_outputs_that_are_only_looked_for_take_no_room_from_their_campaign():
     assert waiting() == 10
 
 
-def redo_one(site: Works) -> None:
-    site.redo("reco", [0])
-
-
 def move(site: Works) -> None:
     site.command(Amend(campaign="reco", destination=DestinationChange(url="/elsewhere")))
 
 
-@pytest.mark.parametrize("change", [redo_one, move])
-def test_resume_says_how_many_dropped_outputs_it_cannot_vouch_for(change):
-    change(site := delivered_and_held(drop=True, flags=DROPPED))
-    left = 3 if change is redo_one else 4
-    assert f"{left} outputs delivered and dropped before will not" in site.command(RESUME).message
-    assert site.kept("reco") == []
-
-
-def test_a_redo_from_before_a_second_restore_is_not_the_one_that_it_forgot():
-    redo_one(site := delivered_and_held(drop=True, flags=DROPPED))
-    site.catalog.apply(r.RestoredFromBackup(site.now, first_id(4), True, redone=[0]))
-    assert "3 outputs delivered and dropped before will be looked" in site.command(RESUME).message
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/dropped-and-replaced-counts.md"
-)
-@pytest.mark.parametrize("change", [redo_one, move])
-def test_nor_do_those_count_as_delivered(change):
-    change(site := delivered_and_held(drop=True, flags=DROPPED))
-    site.command(RESUME)
-    site.wait(200)
-    assert site.status("reco").delivered == 0
-
-
 @pytest.mark.parametrize("way", ["drop", "delete", "step"])
-def test_of_the_dropped_outputs_just_those_that_a_forgotten_redo_replaced_are_lost(tmp_path, way):
+def test_of_the_dropped_outputs_just_those_that_a_forgotten_collect_took_are_lost(tmp_path, way):
     shell = Shell(tmp_path)
     write_files(tmp_path / "raw", 3, 100)
     shell.init("--time-scale", 5_000, "--coordinators", 1)
     with shell.cluster() as local, Client(shell.site) as client:
         client.add_inventory(tmp_path / shell.json("library", "ingest", "raw")["inventory"])
         command, there = ["echo", "bad", ">", "old"], {"url": "results", "drop": way == "drop"}
+        there["path"] = "{output_id}/{file}"
         reco = shell.campaign("reco", command, {"datasets": ["raw"]}, destination=there)
         shell("submit", reco, "--wait")
         if way == "step":
@@ -447,13 +424,16 @@ def test_of_the_dropped_outputs_just_those_that_a_forgotten_redo_replaced_are_lo
         if way != "drop":
             shell("outputs", "reco", "--delete", "--yes")
         shell("backup", "catalog.tar")
-        redo = ["redo", "reco", "--name", "fix", "--task", 0, "--replace-superseded"]
+        redo = ["redo", "reco", "--name", "fix", "--task", 0]
         shell(*redo, "--yes", "--", "echo", "good", ">", "new")
+        shell("wait", "reco")
+        shell("collect", "reco", "--yes")
         shell("wait", "reco")
         local.stop("c1")
         shell("restore", "catalog.tar", "--yes")
         local.start()
         local.wait_ready()
+        shell("wait", "reco", status=3)
         shell("resume", "reco")
         shell("wait", "reco", status=7)
         row = client.campaign("reco")
@@ -464,53 +444,12 @@ def test_of_the_dropped_outputs_just_those_that_a_forgotten_redo_replaced_are_lo
         assert (row.delivered, row.outputs_lost) == (3, 0)
 
 
-@contextmanager
-def resumed_without_a_file(tmp_path: Path) -> Iterator[tuple[Shell, Client, Path]]:
-    """The forgotten redo has replaced nothing, and the owner has moved that file on."""
-    shell = Shell(tmp_path)
-    write_files(tmp_path / "raw", 3, 100)
-    shell.init("--time-scale", 5_000, "--coordinators", 1)
-    with shell.cluster() as local, Client(shell.site) as client:
-        client.add_inventory(tmp_path / shell.json("library", "ingest", "raw")["inventory"])
-        command, there = ["echo", "same", ">", "out"], {"url": "results", "drop": True}
-        reco = shell.campaign("reco", command, {"datasets": ["raw"]}, destination=there)
-        shell("submit", reco, "--wait")
-        shell("backup", "catalog.tar")
-        shell("redo", "reco", "--name", "fix", "--task", 0, "--yes")
-        shell("wait", "reco")
-        local.stop("c1")
-        (file := max((tmp_path / "results").rglob("out"))).rename(tmp_path / "moved")
-        shell("restore", "catalog.tar", "--yes")
-        local.start()
-        local.wait_ready()
-        shell("resume", "reco")
-        yield shell, client, file
-
-
-def test_retry_finds_a_file_that_has_been_put_back(tmp_path):
-    with resumed_without_a_file(tmp_path) as (shell, client, file):
-        shell("wait", "reco", status=7)
-        (tmp_path / "moved").rename(file)
-        assert "1 lost output will be looked for" in shell("retry", "reco")
-        shell("wait", "reco")
-        row = client.campaign("reco")
-        assert (row.delivered, row.outputs_lost) == (3, 0)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/moved-on-called-lost.md"
-)
-def test_a_file_that_was_moved_on_is_not_lost_for_a_redo_that_replaced_nothing(tmp_path):
-    with resumed_without_a_file(tmp_path) as (shell, _, _):
-        shell("wait", "reco")
-
-
 @pytest.mark.parametrize("again", [True, False], ids=["given again", "not given again"])
-def test_outputs_that_a_forgotten_redo_replaced_are_not_handed_out(tmp_path, again: bool):
+def test_outputs_that_a_forgotten_redo_superseded_are_not_handed_out(tmp_path, again: bool):
     shell, results = Shell(tmp_path), tmp_path / "results"
     write_files(tmp_path / "raw", 3, 100)
     shell.init("--time-scale", 5_000, "--coordinators", 1)
-    redo = ["redo", "reco", "--name", "fix", "--revision", 1, "--replace-superseded", "--yes"]
+    redo = ["redo", "reco", "--name", "fix", "--revision", 1, "--yes"]
     redo += ["--", "echo", "good", ">", "new"]
     with shell.cluster() as local, Client(shell.site) as client:
         client.add_inventory(tmp_path / shell.json("library", "ingest", "raw")["inventory"])
@@ -524,6 +463,7 @@ def test_outputs_that_a_forgotten_redo_replaced_are_not_handed_out(tmp_path, aga
         assert "are held" in shell("restore", "catalog.tar", "--yes")
         local.start()
         local.wait_ready()
+        shell("wait", "reco", status=3)
         row = client.campaign("reco")
         assert (row.ending, row.delivered) == ("held", 0)
         assert "carousel resume reco" in shell("outputs", "reco", "--fetch", "got", status=2)
@@ -537,4 +477,11 @@ def test_outputs_that_a_forgotten_redo_replaced_are_not_handed_out(tmp_path, aga
         shell("outputs", "reco", "--fetch", "got")
     wanted = b"good\n" if again else b"bad\n"
     assert list(tree(tmp_path / "got").values()) == [wanted] * 3
-    assert sum(data == wanted for data in tree(results).values()) == 3
+    assert list(standing(results).values()) == [wanted] * 3
+
+
+def test_resume_says_how_many_dropped_outputs_went_to_an_earlier_destination():
+    move(site := delivered_and_held(drop=True, flags=DROPPED))
+    site.engine.context.record(r.ManifestsRead(site.now, 0, "/elsewhere/", 0))
+    assert "4 outputs went to an earlier destination" in site.command(RESUME).message
+    assert site.kept("reco") == []

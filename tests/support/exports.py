@@ -1,12 +1,14 @@
 """A storage node that delivers to a folder or a bucket."""
 
 import hashlib
+import json
 import random
 from pathlib import Path
 
 import pytest
 
-from carousel.protocol import storage as m
+from carousel.protocol import delivery as m
+from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import OutputFile
 from carousel.storage.export.bucket import PART_BYTES
 from tests.support.s3_bucket import Bucket
@@ -31,20 +33,47 @@ def bucket(monkeypatch):
     return bucket
 
 
-def version(attempt: int, files: dict[str, bytes], template: str = "{file}") -> m.Version:
+def packed(attempt: int, files: dict[str, bytes], template: str = "{file}") -> m.Parcel:
+    """It has no holders, so it is only looked for."""
     listed = [OutputFile(n, len(data), hashlib.sha256(data).digest()) for n, data in files.items()]
-    return m.Version(template, "reco", attempt, 1, listed)
+    key = OutputKey(0, attempt, attempt)
+    return m.Parcel(key, f"{attempt}-id", "reco", "task", 1, listed, [template])
 
 
-async def parcel(rig, attempt: int, files: dict[str, bytes]) -> m.Parcel:
-    key = m.OutputKey(0, attempt, attempt)
-    await rig.worker.store(key, "out", b"".join(files.values()))
-    return m.Parcel(key, "task", version(attempt, files), holders=["s1", "s2"])
+async def parcel(rig, attempt: int, files: dict[str, bytes], template: str = "{file}") -> m.Parcel:
+    its = packed(attempt, files, template)
+    await rig.worker.store(its.key, "out", b"".join(files.values()))
+    its.holders = ["s1", "s2"]
+    return its
 
 
 async def deliver(rig, url, *parcels: m.Parcel, first: bool = True) -> m.OutputsDelivered:
-    return await rig.ask(lambda token: m.DeliverOutputs(token, str(url), list(parcels), first))
+    """Open the destination, as a leader first would, and deliver."""
+    opened = await rig.ask(lambda token: m.OpenDestination(token, str(url), "", first))
+    if opened.outage:
+        return m.OutputsDelivered(opened.token, [], outage=opened.outage)
+    return await rig.ask(lambda token: m.DeliverOutputs(token, str(url), opened.mark, [*parcels]))
+
+
+def arrived(answer: m.OutputsDelivered) -> list[int]:
+    return sorted(arrival.attempt for arrival in answer.arrived)
 
 
 def tree(root: Path) -> dict[str, bytes]:
-    return {str(p.relative_to(root)): p.read_bytes() for p in root.rglob("*") if p.is_file()}
+    """Its files, but for the manifests."""
+    found = (p for p in root.rglob("*") if p.is_file() and m.MANIFESTS not in p.parts)
+    return {str(p.relative_to(root)): p.read_bytes() for p in found}
+
+
+def standing(root: Path) -> dict[str, bytes]:
+    """The files that stand, read by the rule that docs/storage.md gives to other programs."""
+    files, last = {}, {}
+    for manifest in sorted(root.glob(f"{m.MANIFESTS}/*/*/*.jsonl")):
+        for entry in map(json.loads, manifest.read_text().splitlines()):
+            if last.get(key := entry["output_id"]) != "collected":
+                last[key] = entry["event"]
+            if entry["event"] == "delivered":
+                files[key] = entry["files"]
+    good = (key for key, event in last.items() if event in ("delivered", "reinstated"))
+    paths = [file["path"] for key in good for file in files[key]]
+    return {path: (root / path).read_bytes() for path in paths}

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from carousel.client import Client
+from tests.support import exports
 from tests.support.clusters import Shell, write_files
 
 FILES = 6
@@ -22,4 +23,4 @@ def carousel(tmp_path_factory):
 
 
 def tree(root: Path) -> dict[str, str]:
-    return {str(p.relative_to(root)): p.read_text() for p in root.rglob("*") if p.is_file()}
+    return {path: data.decode() for path, data in exports.tree(root).items()}

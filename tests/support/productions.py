@@ -25,7 +25,7 @@ class Works(Site):
 
     def __init__(self, files=6, table=None, **site):
         self.makes, self.ledger, self.looked_up, self.batches = {}, {}, [], []
-        self._runs, self._paths, self._blobs = {}, {}, {}
+        self._runs, self._paths, self._blobs, self._times = {}, {}, {}, {}
         table = tidy(files) if table is None else table
         super().__init__(table, **site)
         self._blobs["inventory"] = table
@@ -41,14 +41,13 @@ class Works(Site):
         for record in records:
             for result in record.results if isinstance(record, r.Committed) else ():
                 self.ledger[result.campaign, result.task] = result
+                self._times[result.attempt] = record.at
 
     def _look_up(self, lookup):
         commits, files = [], 0
         for result in (self.ledger[lookup.campaign, task] for task in lookup.tasks.tolist()):
             if files < (getattr(lookup, "most_files", None) or np.inf):
-                commits.append(
-                    Commit(result.campaign, result.task, result.attempt, 1, result.files)
-                )
+                commits.append(Commit.of(result, self._times[result.attempt]))
                 files += len(result.files)
         self.looked_up.append(files)
         self._jobs.append((self.now, lookup, commits))
@@ -119,9 +118,9 @@ class Works(Site):
         self.until(lambda: all(campaign.ended for campaign in self.catalog.campaigns), 20_000)
         self.wait(200)
 
-    def restart(self):
-        """A new leader, from a checkpoint."""
-        facts, pages = snapshot.take(self.catalog, whole=True)
+    def restart(self, saved=None):
+        """A new leader, from a checkpoint: the `saved` one, or else one of now."""
+        facts, pages = saved or snapshot.take(self.catalog, whole=True)
 
         def load(blob):
             return (FileBatch if "size" in self._blobs[blob].schema.names else TaskBatch)(

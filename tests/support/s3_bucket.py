@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.asymmetric import rsa
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from carousel.net.ports import free_port
+from carousel.protocol.delivery import MANIFESTS
 from tests.support import s3_servers
 
 
@@ -24,9 +25,9 @@ class Bucket:
         self.slow_upload = asyncio.Event()  # while it is clear, the first multipart upload waits
         self.slow_upload.set()
         self.uploads: list[dict[int, bytes]] = []
+        self.completing = False  # that upload has come so far
         self.aborted: list[int] = []
         self.google = False
-        self.plain_deletes = False  # it refuses one with a condition
         self.unreadable: set[str] = set()  # keys
         self.closed = False  # for maintenance, with a page whose status is 200
         self.locked: set[str] = set()
@@ -44,6 +45,11 @@ class Bucket:
         return {"STORAGE_EMULATOR_HOST": url, "GOOGLE_SERVICE_ACCOUNT_KEY": json.dumps(key)}
 
     @property
+    def files(self) -> dict[str, bytes]:
+        """Its objects, but for the manifests."""
+        return {key: data for key, data in self.objects.items() if MANIFESTS not in key}
+
+    @property
     def environment(self) -> dict[str, str]:
         return s3_servers.environment(self.port)
 
@@ -52,6 +58,7 @@ class Bucket:
         app = web.Application(client_max_size=1 << 30)
         app.router.add_route("*", "/results/{key:.*}", self._handle)
         app.router.add_post("/results", self._handle)
+        app.router.add_get("/results", self._list)
         app.router.add_post("/token", self._token)
         runner = web.AppRunner(app, shutdown_timeout=0.1)
         await runner.setup()
@@ -63,6 +70,18 @@ class Bucket:
 
     async def _token(self, request: web.Request) -> web.Response:
         return web.json_response({"access_token": "made-up", "expires_in": 3_600})
+
+    async def _list(self, request: web.Request) -> web.Response:
+        """Two keys to a page."""
+        if "uploads" in request.query or not self.lists:
+            return web.Response(status=403, text="<Error><Code>AccessDenied</Code></Error>")
+        prefix, after = request.query["prefix"], request.query.get("continuation-token")
+        after = after or request.query["start-after"]
+        keys = sorted(key for key in self.objects if key.startswith(prefix) and key > after)
+        rows = "".join(f"<Contents><Key>{key}</Key></Contents>" for key in keys[:2])
+        rows += f"<NextContinuationToken>{keys[1]}</NextContinuationToken>" if keys[2:] else ""
+        more = str(len(keys) > 2).lower()
+        return web.Response(text=f"<Result><IsTruncated>{more}</IsTruncated>{rows}</Result>")
 
     async def _handle(self, request: web.Request) -> web.Response:
         key, query, body = request.match_info["key"], request.query, await request.read()
@@ -84,7 +103,9 @@ class Bucket:
         if "partNumber" in query:
             self.uploads[int(query["uploadId"])][int(query["partNumber"])] = body
         elif request.method == "POST":
-            if not (number := int(query["uploadId"])):
+            number = int(query["uploadId"])
+            if not (key.endswith(".probe") or self.completing):
+                self.completing = True
                 await self.slow_upload.wait()
             if self.google and "x-goog-if-generation-match" in request.headers:
                 return web.Response(status=400)
@@ -101,10 +122,6 @@ class Bucket:
         elif request.method == "DELETE" and "uploadId" in query:
             self.aborted.append(int(query["uploadId"]))
         elif request.method == "DELETE":
-            if self.plain_deletes and "If-Match" in request.headers:
-                return web.Response(status=501, text="<Error><Code>NotImplemented</Code></Error>")
-            if not self._allows(request, key):
-                return web.Response(status=412)
             self.objects.pop(key, None)
         elif key not in self.objects:
             return web.Response(status=404 if self.lists else 403)

@@ -16,6 +16,7 @@ from botocore.exceptions import BotoCoreError, ClientError
 
 from carousel.consensus import die_with_parent
 from carousel.net.ports import free_port
+from carousel.protocol.delivery import MANIFESTS
 from tests.support.sites import eventually
 
 KEY, SECRET, BUCKET = "dummy", "dummydummy", "results"
@@ -81,7 +82,7 @@ class Server:
     def objects(self) -> dict[str, bytes]:
         listing = self.client.list_objects_v2(Bucket=BUCKET).get("Contents", ())
         found = {}
-        for key in (row["Key"] for row in listing):
+        for key in (row["Key"] for row in listing if MANIFESTS not in row["Key"]):
             with contextlib.suppress(self.client.exceptions.NoSuchKey):  # since it was listed
                 found[key] = self.client.get_object(Bucket=BUCKET, Key=key)["Body"].read()
         return found

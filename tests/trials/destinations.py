@@ -5,6 +5,7 @@ An output is one file, whose content is the number of its attempt.
 
 from collections import defaultdict
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from random import Random
 
@@ -12,14 +13,16 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.engine import Engine
 from carousel.core.interface import Commit, Lookup
-from carousel.protocol import destination
+from carousel.protocol import delivery as m
+from carousel.protocol import paths
 from carousel.protocol.commands import Destination, DestinationChange
-from carousel.protocol.storage import DeliverOutputs, OutputsDelivered, Parcel, Refusal, Version
 from carousel.sim.clock import Clock
 from carousel.sim.storage import StorageNode
+from tests.support.places import Place
 from tests.trials.checks import Checker, require
-from tests.trials.sites import APART, CLASHING, IN_PLACE, URLS
+from tests.trials.sites import APART, CLASHING, IN_PLACE, OWN, URLS
 
+LATE_S = 100  # the mean delay of a request that outlives its order
 FOREIGN = -1  # the content of a file that somebody else put there
 
 
@@ -29,26 +32,23 @@ def draw_change(rng: Random, name: str) -> DestinationChange:
             DestinationChange(url=rng.choice(URLS)),
             DestinationChange(path=rng.choice([APART, IN_PLACE % name, CLASHING % name])),
             DestinationChange(drop=rng.random() < 0.5),
-            DestinationChange(replace_superseded=True),
+            DestinationChange(path=OWN),
             DestinationChange(remove=True),
         ]
     )
 
 
-def _path(template: str, campaign: str, task: str) -> str:
-    return destination.render(template, campaign=campaign, task=task, file="out")
-
-
 class Destinations:
     def __init__(self, clock: Clock, rng: Random, checker: Checker) -> None:
-        self.files: defaultdict[str, dict[str, int]] = defaultdict(dict)  # by URL and path
+        self.places: defaultdict[str, Place] = defaultdict(Place)  # by URL
         self.down: set[tuple[str, str]] = set()  # a URL, and a node that cannot reach it
         self.slow = False  # orders outlast their time limit
         self._clock, self._rng, self._checker = clock, rng, checker
         self._specs: list[Destination | None] = []  # this and the rest are by campaign, as durable
         self._names: list[str] = []
         self._tasks: list[list[str]] = []
-        self._roots: list[int] = []
+        self._commits: dict[tuple[int, int], Commit] = {}  # by campaign and task
+        self._doomed: set[int] = set()  # attempts
         self._dropped: set[int] = set()  # attempts
 
     def obstruct(self) -> Callable[[], None]:
@@ -57,48 +57,62 @@ class Destinations:
         if not wanted:
             return lambda: None
         number, spec = self._rng.choice(wanted)
-        path = _path(spec.path, self._names[number], self._rng.choice(self._tasks[number]))
-        files = self.files[spec.url]
-        files.setdefault(path, FOREIGN)
-        return lambda: files.pop(path) if files.get(path) == FOREIGN else None
+        names = {"campaign": self._names[number], "task": self._rng.choice(self._tasks[number])}
+        path = paths.render(spec.path, **names, file="out", output_id="x")
+        place = self.places[spec.url]
+        place.files.setdefault(path, FOREIGN)
+        return lambda: place.files.pop(path) if place.files.get(path) == FOREIGN else None
 
     def look_up(self, lookup: Lookup) -> list[Commit]:
         """As the ledger would answer."""
-        accounts, number = self._checker.books.accounts, lookup.campaign
-        commits = []
-        for task in lookup.tasks.tolist():
-            require(task in accounts[number].winners, "lookup ahead of the log", f"task {task}")
-            commit = Commit(number, task, accounts[number].winners[task], 1, [])
-            commit.superseded = [Commit(*old, 1, []) for old in self._earlier(number, task)]
-            commits.append(commit)
-        return commits
+        keys = [(lookup.campaign, task) for task in lookup.tasks.tolist()]
+        require(all(key in self._commits for key in keys), "lookup ahead of the log", f"{keys}")
+        return [replace(self._commits[key]) for key in keys]
 
-    def _earlier(self, number: int, task: int) -> list[tuple[int, int, int]]:
-        """The campaign, task and attempt of each output that this task's supersedes."""
-        name, accounts = self._tasks[number][task], self._checker.books.accounts
-        return [
-            (other, row, accounts[other].winners[row])
-            for other in range(number)
-            if self._roots[other] == self._roots[number] and name in self._tasks[other]
-            for row in [self._tasks[other].index(name)]
-            if row in accounts[other].winners
-        ]
+    def receive(self, node: StorageNode, order: m.Order) -> None:
+        if isinstance(order, m.DeliverOutputs):
+            answer = m.OutputsDelivered(order.token, [])
+            self._next(node, node.peer, order, answer, list(order.parcels))
+        else:
+            self._clock.after(self._delay_s() / 10, partial(self._run, node, node.peer, order))
 
-    def receive(self, node: StorageNode, order: DeliverOutputs) -> None:
-        self._next(node, node.peer, order, OutputsDelivered(order.token, []), list(order.parcels))
+    def _delay_s(self) -> float:
+        return self._rng.uniform(0, 200 if self.slow else 2)
+
+    def _run(self, node: StorageNode, peer: int, order: m.Order) -> None:
+        if node.peer != peer:  # its request was on its way, and lands at any time
+            self._clock.after(self._rng.expovariate(1 / LATE_S), partial(self._land, order))
+        elif (order.url, node.name) in self.down:
+            node.send(m.OrderDone(order.token, "no route"))
+        else:
+            node.send(self._land(order))
+
+    def _land(self, order: m.Order) -> m.OrderDone:
+        place = self.places[order.url]
+        for entry in order.entries if isinstance(order, m.RemoveFiles) else ():
+            require(entry.output_id in place.tombstones, "removed with no tombstone", entry.task)
+            require(entry.attempt in self._doomed, "removed without leave", entry.task)
+        before = len(place.files)
+        answer = place.run_order(order)
+        self._checker.seen["files collected"] += before - len(place.files)
+        return answer
 
     def _next(
         self,
         node: StorageNode,
         peer: int,
-        order: DeliverOutputs,
-        answer: OutputsDelivered,
-        parcels: list[Parcel],
+        order: m.DeliverOutputs,
+        answer: m.OutputsDelivered,
+        parcels: list[m.Parcel],
     ) -> None:
-        """A parcel at a time, for as long as the connection lasts that brought the order."""
+        """A parcel at a time, for as long as the connection lasts that brought the order. The one
+        that was under way at its end may land much later.
+        """
 
         def write() -> None:
             if node.peer != peer:
+                late = partial(self._write, node, order, parcels.pop(), answer)
+                self._clock.after(self._rng.expovariate(1 / LATE_S), late)
                 return
             if (order.url, node.name) in self.down:
                 answer.outage = "no route"
@@ -107,29 +121,23 @@ class Destinations:
             self._next(node, peer, order, answer, parcels)
 
         if parcels and not answer.outage:
-            self._clock.after(self._rng.uniform(0, 200 if self.slow else 2), write)
+            self._clock.after(self._delay_s(), write)
         else:
             node.send(answer)
 
     def _write(
-        self, node: StorageNode, order: DeliverOutputs, parcel: Parcel, answer: OutputsDelivered
+        self,
+        node: StorageNode,
+        order: m.DeliverOutputs,
+        parcel: m.Parcel,
+        answer: m.OutputsDelivered,
     ) -> None:
-        def placed(version: Version) -> tuple[str, int]:
-            return _path(version.template, version.campaign, parcel.task), version.attempt
-
-        files, (path, attempt) = self.files[order.url], placed(parcel.version)
-        if attempt not in node.outputs and not parcel.leaving:
-            answer.absent.append(attempt)
+        if parcel.key.attempt not in node.outputs:
+            answer.absent.append(parcel.key.attempt)
             return
-        stale = set(map(placed, parcel.superseded)) & files.items()
-        for old, _ in stale if order.replace_superseded else ():
-            self._checker.seen["superseded files replaced"] += 1
-            del files[old]
-        if parcel.leaving or files.setdefault(path, attempt) == attempt:
-            answer.delivered.append(attempt)
-        else:
-            self._checker.seen["deliveries refused"] += 1
-            answer.refused.append(Refusal(attempt, "in the way", (path, files[path]) in stale))
+        refused = len(answer.refused)
+        self.places[order.url].deliver(parcel, answer)
+        self._checker.seen["deliveries refused"] += len(answer.refused) - refused
 
     def durable(self, record: r.Record) -> None:
         """The books have it already."""
@@ -139,41 +147,51 @@ class Destinations:
             self._names.append(record.spec.name)
             work = self._checker.books.accounts[number].declared.work
             self._tasks.append(work.tasks["task"].to_pylist())
-            self._roots.append(number if record.parent is None else self._roots[record.parent])
         elif isinstance(record, r.TasksAdded):
             work = self._checker.books.accounts[record.campaign].declared.work
             self._tasks[record.campaign] = work.tasks["task"].to_pylist()
+        elif isinstance(record, r.Committed):
+            self._commits |= {(x.campaign, x.task): Commit.of(x, record.at) for x in record.results}
+        elif isinstance(record, r.OutputsFlagged) and record.flags & TaskFlag.DOOMED:
+            account = self._checker.books.accounts[record.campaign]
+            for task in r.unpack(record.tasks).tolist():
+                standing = account.states[task] != TaskState.SUPERSEDED
+                require(not standing, "standing output collected", f"task {task}")
+                self._doomed.add(account.winners[task])
         elif isinstance(record, r.DestinationChanged):
             self._specs[record.campaign] = record.destination
         elif isinstance(record, r.OutputsFlagged) and record.flags & TaskFlag.DELIVERED:
+            spec = self._specs[record.campaign]
+            there = self._there(spec.url) if spec else set()
             for task in r.unpack(record.tasks).tolist():
-                self._check_delivery(record.campaign, task, record.flags)
+                self._check_delivery(record.campaign, task, record.flags, there)
 
-    def _check_delivery(self, number: int, task: int, flags: TaskFlag) -> None:
+    def _check_delivery(self, number: int, task: int, flags: TaskFlag, there: set[int]) -> None:
         account, spec = self._checker.books.accounts[number], self._specs[number]
         what = f"task {task} of {self._names[number]}"
         standing = account.states[task] == TaskState.COMMITTED
-        require(spec and (self._has(number, task) or not standing), "false delivery", what)
+        require(spec and (account.winners[task] in there or not standing), "false delivery", what)
         self._checker.seen["deliveries"] += 1
         if flags & TaskFlag.DROPPED:
             require(spec.drop, "dropped without leave", what)
             self._dropped.add(account.winners[task])
             self._checker.dispensable.add(account.winners[task])
 
-    def _has(self, number: int, task: int) -> bool:
-        spec, winner = self._specs[number], self._checker.books.accounts[number].winners[task]
-        path = _path(spec.path, self._names[number], self._tasks[number][task])
-        return self.files[spec.url].get(path) == winner
+    def _there(self, url: str) -> set[int]:
+        """The attempts whose files are there, and stand by the manifests."""
+        place = self.places[url]
+        return place.standing().intersection(place.files.values())
 
     def lacking(self, number: int) -> list[int]:
         """The standing outputs that a node could send, and that the destination does not have."""
         account, checker = self._checker.books.accounts[number], self._checker
+        there = self._there(spec.url) if (spec := self._specs[number]) else set()
         return [
             task
             for task, attempt in account.winners.items()
             if self._specs[number] and account.states[task] == TaskState.COMMITTED
             if attempt not in checker.dispensable and checker.holders(attempt)
-            if not self._has(number, task)
+            if attempt not in there
         ]
 
     def unfinished(self) -> str:
@@ -182,6 +200,12 @@ class Destinations:
             return "outputs not delivered"
         if any(map(self._checker.holders, self._dropped)):
             return "outputs not dropped"
+        for spec, account in zip(self._specs, self._checker.books.accounts, strict=True):
+            states, there = account.states, self.places[spec.url].standing() if spec else set()
+            if any(
+                states[t] != TaskState.COMMITTED and a in there for t, a in account.winners.items()
+            ):
+                return "superseded outputs stand"
         return ""
 
     def check_figures(self, engine: Engine) -> None:
@@ -196,7 +220,7 @@ class Destinations:
 
     def check_the_end(self) -> None:
         """No dropped output that still stands has gone from where it was delivered."""
-        delivered = {attempt for files in self.files.values() for attempt in files.values()}
+        delivered = {attempt for place in self.places.values() for attempt in place.files.values()}
         for account in self._checker.books.accounts:
             for task, attempt in account.winners.items():
                 kept = attempt in delivered or account.states[task] != TaskState.COMMITTED

@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable
 from functools import partial
 from random import Random
+from typing import get_args
 
 import msgspec
 import pyarrow as pa
@@ -18,7 +19,8 @@ from carousel.core.outbox import Answer, Outbox, Sends
 from carousel.core.scheduler import Scheduler
 from carousel.core.validate import validate
 from carousel.protocol.base import Message
-from carousel.protocol.storage import DeliverOutputs, StorageHello
+from carousel.protocol.delivery import Order
+from carousel.protocol.storage import StorageHello
 from carousel.sim.clock import Clock
 from tests.trials.checks import Checker
 from tests.trials.destinations import Destinations
@@ -163,7 +165,8 @@ class Council:
         self.network, self.answered = network, answered
         self.log, self.destinations = Log(checker), Destinations(clock, rng, checker)
         checker.followers.append(self.destinations.durable)
-        network.handlers[DeliverOutputs] = self.destinations.receive
+        for kind in get_args(Order):
+            network.handlers[kind] = self.destinations.receive
         self.batch_s = rng.choice([0.05, 0.5, 2])  # how long news gathers before a step
         self.terms = [Term(self, 1)]
 

@@ -19,7 +19,7 @@ from tests.trials.checks import Checker, require
 from tests.trials.destinations import draw_change
 from tests.trials.leaders import Answer, Council, Term
 from tests.trials.meanings import Meanings
-from tests.trials.sites import APART, FOR_GOOD, Declaration, RandomSite
+from tests.trials.sites import FOR_GOOD, OWN, Declaration, RandomSite
 
 MAX_NAMED_TASKS = 6
 _TASK_VERBS: list[Literal["retry", "defer", "abandon"]] = ["retry", "retry", "defer", "abandon"]
@@ -144,6 +144,13 @@ class Owners:
     def redirect(self, council: Council) -> None:
         name = self._rng.choice(self._site.campaigns).spec.name
         self.command(council, c.Amend(campaign=name, destination=draw_change(self._rng, name)))
+        self.collect(council)
+
+    def collect(self, council: Council) -> None:
+        for declared in self._site.campaigns:
+            if declared.spec.destination and self._rng.random() < 0.7:
+                unreplaced = self._rng.random() < 0.5
+                self.command(council, c.Collect(campaign=declared.spec.name, unreplaced=unreplaced))
 
     def steer(self, council: Council) -> None:
         rng, declared = self._rng, self._rng.choice(self._site.campaigns)
@@ -191,9 +198,8 @@ class Owners:
                 order(c.ChangeNode(node=node.name, verb="undrain"))
         for alarm in term.engine.outputs.deliveries.alarms():  # each names its cure
             if alarm.kind == "delivery_refused":
-                replacing = "--replace-superseded" in alarm.commands[0]
-                cure = {"replace_superseded": True} if replacing else {"path": APART}
-                order(c.Amend(campaign=alarm.subject, destination=c.DestinationChange(**cure)))
+                cure = c.DestinationChange(path=OWN)
+                order(c.Amend(campaign=alarm.subject, destination=cure))
         states = {
             view.name: view.state for view in term.engine.scheduler.figures.status().campaigns
         }

@@ -36,7 +36,8 @@ DOOMED_FRACTION = 0.02
 FOR_GOOD = 2**30  # failures
 MAX_CAMPAIGNS = 30
 URLS = ("/near", "/far")
-# Paths at a destination. With the last two, which take a name, a redo writes where its root did.
+# Paths at a destination. The last two take a name, and would give a redo the paths of its root.
+OWN = "{output_id}/{file}"
 APART, IN_PLACE, CLASHING = "{campaign}/{task}/{file}", "%s/{task}/{file}", "%s/{file}"
 
 
@@ -162,9 +163,8 @@ def _declare(
     if "delivered" in traits and rng.random() < 0.8:
         destination = Destination(
             url=rng.choice(URLS),
-            path=rng.choice([APART, IN_PLACE % head.name]),
+            path=rng.choice([APART, IN_PLACE % head.name, OWN]),
             drop=rng.random() < 0.5,
-            replace_superseded=rng.random() < 0.5,
         )
         spec = replace(spec, destination=destination)
     return Declaration(spec, head.start_s, inputs, work)

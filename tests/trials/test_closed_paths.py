@@ -1,7 +1,7 @@
 """Outputs that meet an outage of their own leave room for the others."""
 
-from carousel.core.outputs import route
-from carousel.protocol.storage import OutputsDelivered
+from carousel.core.outputs import senders
+from carousel.protocol.delivery import DeliverOutputs, OutputsDelivered
 from tests.trials.destinations import Destinations
 from tests.trials.trial import Trial
 
@@ -15,6 +15,9 @@ def test_outputs_that_always_fail_keep_no_sound_one_out_of_the_queues(monkeypatc
         return task % 4 == 3
 
     def answer_at_once(self, node, order):
+        if not isinstance(order, DeliverOutputs):
+            receive(self, node, order)
+            return
         answer, now = OutputsDelivered(order.token, []), self._clock.now
         early = now < ends.setdefault(self, now + CLOSED_S)
         for parcel in order.parcels:
@@ -27,9 +30,9 @@ def test_outputs_that_always_fail_keep_no_sound_one_out_of_the_queues(monkeypatc
         failed.update(answer.failed)
         node.send(answer)
 
-    failed, ends = set(), {}
+    failed, ends, receive = set(), {}, Destinations.receive
     monkeypatch.setattr(Destinations, "receive", answer_at_once)
-    monkeypatch.setattr(route, "MAX_ORDER_OUTPUTS", 2)
+    monkeypatch.setattr(senders, "MAX_ORDER_OUTPUTS", 2)
     for seed in range(4):
         Trial(seed, ["delivered"], []).run()
     assert failed

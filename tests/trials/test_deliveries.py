@@ -4,35 +4,40 @@ from collections import Counter
 
 import pytest
 
-from carousel.core.outputs import route
+from carousel.core.outputs import clerk, courier, outlet, senders
 from tests.trials.trial import Trial
 
 TROUBLES = ["redirect", "in_the_way", "destination_down", "destination_slow"]
 
 
 @pytest.mark.parametrize(
-    "faults", [["failover", "deposed"], ["node_restart", "node_cut", "rot"], ["releases"]], ids=str
+    "faults",
+    [["failover", "deposed"], ["node_restart", "node_cut", "rot"], ["releases", "failover"]],
+    ids=str,
 )
 def test_far_more_outputs_than_the_window_holds_are_all_delivered(monkeypatch, faults):
-    for name, value in {"WINDOW_OUTPUTS": 6, "MAX_ORDER_OUTPUTS": 2, "PAGE_TASKS": 16}.items():
-        monkeypatch.setattr(route, name, value)
+    monkeypatch.setattr(courier, "WINDOW_OUTPUTS", 6)
+    monkeypatch.setattr(senders, "MAX_ORDER_OUTPUTS", 2)
+    for module in (courier, clerk):
+        monkeypatch.setattr(module, "PAGE_TASKS", 16)
+    for module in (outlet, clerk):
+        monkeypatch.setattr(module, "MANIFEST_FILES", 3)
     trials = (Trial(seed, ["delivered", "split"], TROUBLES + faults) for seed in range(20))
     seen = sum((trial.run() for trial in trials), Counter())
     assert seen["deliveries"] and seen["deliveries refused"]
-    assert seen["superseded files replaced"] or "releases" not in faults
+    assert seen["files collected"] or "releases" not in faults
 
 
 def test_a_refused_output_that_is_then_lost_is_no_longer_said_to_wait_on_the_nodes(monkeypatch):
-    def losing_what_is_refused(route, refused):
-        note(route, refused)
-        for commit, _ in refused:
-            for node in trial.checker.holders(commit.attempt):
-                key = node.outputs[commit.attempt]
-                trial._nemesis._lose_outputs(node, [key])
-                node.report_rotten(key)
+    def losing_what_is_refused(self, task, cause):
+        note(self, task, cause)
+        for node in trial.checker.holders(attempt := int(self.campaign.attempt[task])):
+            key = node.outputs[attempt]
+            trial._nemesis._lose_outputs(node, [key])
+            node.report_rotten(key)
 
-    note, seen = route.Route._note_refusals, Counter()
-    monkeypatch.setattr(route.Route, "_note_refusals", losing_what_is_refused)
+    note, seen = courier.Courier._refuse, Counter()
+    monkeypatch.setattr(courier.Courier, "_refuse", losing_what_is_refused)
     for seed in range(8):
         trial = Trial(seed, ["delivered", "split"], ["in_the_way"])
         seen += trial.run()
@@ -43,17 +48,18 @@ def test_a_refused_output_that_is_then_lost_is_no_longer_said_to_wait_on_the_nod
 def test_a_place_with_no_mark_is_never_new_again_once_outputs_went_there(monkeypatch):
     """A node would make the folder, also in a bare mount point. These nodes tell of no mark."""
 
-    def arriving(route, *more):
-        used.add((route.campaign.root, route.destination.url))
-        record(route, *more)
+    def arriving(self, tasks):
+        used.add((self.campaign.root, self.destination.url))
+        record(self, tasks)
 
-    def ordering(route, *more):
-        assert not (route._is_new and (route.campaign.root, route.destination.url) in used)
-        order(route, *more)
+    def opening(self, token):
+        order = make(self, token)
+        assert not (order.first and (self.root, self.url) in used)
+        return order
 
-    record, order, used = route.Route._record_arrivals, route.Route._order, set()
-    monkeypatch.setattr(route.Route, "_record_arrivals", arriving)
-    monkeypatch.setattr(route.Route, "_order", ordering)
+    record, make, used = courier.Courier._record, outlet.Outlet._opening, set()
+    monkeypatch.setattr(courier.Courier, "_record", arriving)
+    monkeypatch.setattr(outlet.Outlet, "_opening", opening)
     for seed in range(12):
         Trial(seed, ["delivered", "split"], ["redirect", "releases"]).run()
     assert used

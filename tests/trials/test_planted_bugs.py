@@ -11,11 +11,12 @@ from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context
 from carousel.core.engine import Engine
 from carousel.core.outputs import needs
+from carousel.core.outputs.clerk import Clerk
+from carousel.core.outputs.courier import Courier
 from carousel.core.outputs.keeper import OutputKeeper
 from carousel.core.outputs.losses import Losses
 from carousel.core.outputs.needs import Need
 from carousel.core.outputs.repair import Repair
-from carousel.core.outputs.route import Route
 from carousel.core.peers import domains
 from carousel.core.peers.barriers import Barriers
 from carousel.core.peers.presence import Presences
@@ -23,6 +24,7 @@ from carousel.core.peers.roster import Roster
 from carousel.core.recall.replanning import Replanner
 from carousel.core.scheduler import Scheduler
 from carousel.errors import TooLarge
+from carousel.protocol.delivery import Arrival
 from carousel.protocol.storage import CollectOutputs, Delete, OutputKey, OutputsLost
 from tests.trials import leaders
 from tests.trials.checks import Violation
@@ -231,15 +233,28 @@ def lost_outputs_are_not_repaired(patch):
 
 
 def a_refused_output_counts_as_delivered(patch):
-    def answered(real, _, node, answer):
-        refused = [refusal.attempt for refusal in answer.refused]
-        real(node, replace(answer, delivered=answer.delivered + refused, refused=[]))
+    def answered(real, _, node, order, answer):
+        refused = [Arrival(refusal.attempt, "{file}") for refusal in answer.refused]
+        real(node, order, replace(answer, arrived=answer.arrived + refused, refused=[]))
 
-    wrap(patch, Route, "answered", answered)
+    wrap(patch, Courier, "answered", answered)
+
+
+def files_are_removed_with_no_tombstone(patch):
+    def read(real, clerk, commits):
+        post, clerk._outlet.post = clerk._outlet.post, lambda posting: posting.then(posting.entries)
+        real(commits)
+        clerk._outlet.post = post
+
+    wrap(patch, Clerk, "_read", read)
+
+
+def the_manifests_never_hear_of_a_redo(patch):
+    patch.setattr(Clerk, "advance", lambda _: None)
 
 
 def a_returning_node_starts_no_sweep(patch):
-    patch.setattr(Route, "sweep_soon", lambda _: None)
+    patch.setattr(Courier, "sweep_soon", lambda _: None)
 
 
 def any_plan_counts_as_certified(patch):
@@ -358,6 +373,13 @@ BUGS = [
     (absent_nodes_are_not_waited_for, [], ["rack_lost", "node_cut"], "false loss"),
     (outputs_stay_in_one_rack, [], ["rack_lost"], "outputs not spread"),
     (a_refused_output_counts_as_delivered, ["delivered"], ["in_the_way"], "false delivery"),
+    (
+        files_are_removed_with_no_tombstone,
+        ["delivered"],
+        ["releases", "redirect"],
+        "removed with no tombstone",
+    ),
+    (the_manifests_never_hear_of_a_redo, ["delivered"], ["releases"], "superseded outputs stand"),
     (a_returning_node_starts_no_sweep, ["delivered"], ["failover"], "outputs not delivered"),
     (any_plan_counts_as_certified, ["joins", "hot", "strays", "tiny", "late"], [], "gridlock"),
     (everything_is_refused, [], [], "false refusal"),

@@ -24,12 +24,16 @@ DeleteOption = Annotated[
     bool,
     typer.Option("--delete", help="Remove them from the nodes for good; after --fetch, if given."),
 ]
+LinkOption = Annotated[
+    Path | None,
+    typer.Option(metavar="DIR", help="Make links here to the delivered files that stand."),
+]
 PathOption = Annotated[
     str,
     typer.Option(
         metavar="TEMPLATE",
-        help="Of each fetched file: {campaign} {task} {file} {attempt} {revision} "
-        "{input_dir} {input_name} {input_stem}.",
+        help="Of each fetched or linked file: {campaign} {task} {file} {attempt} {revision} "
+        "{output_id} {input_dir} {input_name} {input_stem}.",
     ),
 ]
 UnreplacedOption = Annotated[
@@ -150,6 +154,7 @@ def outputs(
     fetch: Annotated[
         Path | None, typer.Option(metavar="DIR", help="Copy the outputs here, and verify them.")
     ] = None,
+    link: LinkOption = None,
     path: PathOption = "{task}/{file}",
     overwrite: Annotated[
         bool, typer.Option("--overwrite", help="Replace files that differ; remove superseded ones.")
@@ -169,18 +174,10 @@ def outputs(
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
-    """Show a campaign's books; write its manifest or remainder; fetch or delete its outputs."""
-    if superseded and not delete:
-        raise BadInput("--superseded goes with --delete")
-    if superseded and fetch:
-        raise BadInput(
-            "--fetch copies the valid outputs, and --superseded deletes the others: give them in "
-            "two commands. `--fetch DIR --unreplaced` saves those that have no successor"
-        )
+    """Show a campaign's books; write its manifest or remainder; fetch, link or delete outputs."""
+    _check_options(fetch, link, delete, superseded, unreplaced)
     if manifest and remainder and manifest.resolve() == remainder.resolve():
         raise BadInput("--manifest and --remainder name the same file")
-    if unreplaced and (delete or not fetch):
-        raise BadInput("--unreplaced goes with --fetch, and not with --delete")
     with common.connect(cluster) as client:
         doomed = (
             _agree_to_delete(client, campaign, superseded, bool(fetch), yes) if delete else None
@@ -204,14 +201,35 @@ def outputs(
             how = path, overwrite, unreplaced
             answer["fetched"] = _fetch(client, campaign, fetch, *how, books.output_bytes)
             lines.append(views.fetched(answer["fetched"], fetch))
+        if link:
+            answer["linked"] = client.link(campaign, link, path)
+            lines.append(views.linked(answer["linked"], link))
         if doomed:
             answer["deleted"] = _delete(client, campaign, superseded, doomed, answer.get("fetched"))
             lines.append(answer["deleted"].message)
-        if not (manifest or remainder or fetch or delete):
+        if not (manifest or remainder or fetch or link or delete):
             lines.append("--manifest FILE lists them with checksums; --fetch DIR copies them here.")
     common.emit(answer, as_json, "\n".join(lines))
     if books.lost or (fetch and (answer["fetched"].failed or answer["fetched"].superseded)):
         raise typer.Exit(Exit.FAILED)
+    if link and answer["linked"].failed:
+        raise typer.Exit(Exit.FAILED)
+
+
+def _check_options(
+    fetch: Path | None, link: Path | None, delete: bool, superseded: bool, unreplaced: bool
+) -> None:
+    if superseded and not delete:
+        raise BadInput("--superseded goes with --delete")
+    if superseded and fetch:
+        raise BadInput(
+            "--fetch copies the valid outputs, and --superseded deletes the others: give them in "
+            "two commands. `--fetch DIR --unreplaced` saves those that have no successor"
+        )
+    if unreplaced and (delete or not fetch):
+        raise BadInput("--unreplaced goes with --fetch, and not with --delete")
+    if link and (fetch or delete):
+        raise BadInput("--link goes with neither --fetch nor --delete")
 
 
 def _agree_to_delete(

@@ -31,7 +31,7 @@ def send(cluster: Path, command: AnyCommand, as_json: bool, ask: bool = False) -
             common.confirm(
                 f"If you go ahead: {effect.message.removeprefix('dry run: ')}.", yes=harmless
             )
-            if isinstance(command, commands.ChangeTasks):  # more may have been held meanwhile
+            if isinstance(command, commands.ChangeTasks | commands.Collect):  # more may be due
                 command = msgspec.structs.replace(command, at_most=effect.tasks)
         outcome = client.command(command)
         leaving = isinstance(command, commands.ChangeNode) and command.verb not in STAYING

@@ -51,7 +51,6 @@ TASK_VERBS: dict[Literal["retry", "abandon", "defer"], str] = {
     "abandon": "Give tasks up, and withdraw their claims.",
     "defer": "Withdraw tasks' claims now, and run them in a later sweep.",
 }
-REPLACE_HELP = "Take the files of superseded outputs from the destination as their fixes arrive."
 WITHDRAWING = ("suspend", "cancel", "abandon", "defer")
 
 
@@ -129,7 +128,6 @@ def amend(
     drop: Annotated[
         bool | None, typer.Option(help="Remove outputs from the nodes once delivered.")
     ] = None,
-    replace_superseded: Annotated[bool | None, typer.Option(help=REPLACE_HELP)] = None,
     no_destination: Annotated[
         bool, typer.Option("--no-destination", help="Deliver no more.")
     ] = False,
@@ -165,7 +163,6 @@ def amend(
         url=_destination_url(destination),
         path=destination_path,
         drop=drop,
-        replace_superseded=replace_superseded,
         remove=no_destination,
     )
     running = settings.change(
@@ -216,9 +213,6 @@ def redo(
     missing_inputs: Annotated[
         bool, typer.Option("--missing-inputs", help="Or, for a step, the inputs that are gone.")
     ] = False,
-    replace_superseded: Annotated[
-        bool, typer.Option("--replace-superseded", help=REPLACE_HELP)
-    ] = False,
     dry_run: DryRunOption = False,
     yes: YesOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
@@ -238,9 +232,23 @@ def redo(
         tasks=names,
         missing_inputs=missing_inputs,
         command=_checked(command, script),
-        replace_superseded=replace_superseded,
         dry_run=dry_run,
     )
+    send(cluster, change, as_json, ask=not yes)
+
+
+def collect(
+    campaign: CampaignArgument,
+    unreplaced: Annotated[
+        bool, typer.Option("--unreplaced", help="Also those with no delivered successor.")
+    ] = False,
+    dry_run: DryRunOption = False,
+    yes: YesOption = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Remove superseded outputs from the destination, if their paths have {output_id}."""
+    change = commands.Collect(campaign=campaign, unreplaced=unreplaced, dry_run=dry_run)
     send(cluster, change, as_json, ask=not yes)
 
 
@@ -288,6 +296,6 @@ def register(app: typer.Typer) -> None:
         app.command(verb, help=text, rich_help_panel=common.STEER)(_campaign_verb(verb))
     for task_verb, text in TASK_VERBS.items():
         app.command(task_verb, help=text, rich_help_panel=common.STEER)(_task_verb(task_verb))
-    for command in (close, amend, redo, limit, hold, drain):
+    for command in (close, amend, redo, collect, limit, hold, drain):
         kind = TakesCommand if command in (amend, redo) else None
         app.command(cls=kind, rich_help_panel=common.STEER)(command)

@@ -13,7 +13,7 @@ from carousel.protocol.status import CampaignStatus, Status, TapeStatus
 from carousel.units import count, duration, moment, size
 
 if TYPE_CHECKING:
-    from carousel.client.answers import Books, Fetched
+    from carousel.client.answers import Books, Fetched, Linked
 
 QUEUE_ROWS = 10
 ENDED_ROWS = 10
@@ -325,6 +325,17 @@ def books(name: str, held: "Books") -> str:
         * bool(held.out_of_reach)
         + f"\nLOST: no copy is left of {count(held.lost, 'committed output')}." * bool(held.lost)
     )
+
+
+def linked(result: "Linked", folder: Path) -> str:
+    text = f"{folder} has links to {count(result.files, 'file')}."
+    if result.removed:
+        text += f" Removed {count(result.removed, 'link')} to files that no longer stand."
+    if result.undelivered:
+        text += f" It lacks {count(result.undelivered, 'output')} still to deliver."
+    if result.failed:
+        text += "\n  ".join([f"\nFAILED: {result.failed:,} could not be linked.", *result.problems])
+    return text
 
 
 def fetched(result: "Fetched", folder: Path) -> str:

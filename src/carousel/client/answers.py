@@ -35,6 +35,14 @@ class Books(msgspec.Struct, kw_only=True):
     deleted: int = 0  # of the committed: their owner has deleted their outputs
 
 
+class Linked(msgspec.Struct, kw_only=True):
+    files: int = 0
+    removed: int = 0  # links to files that no longer stand
+    undelivered: int = 0  # outputs, which have no links yet
+    failed: int = 0  # files that got no link, and outputs that no manifest lists
+    problems: list[str] = []  # of the first few
+
+
 class Fetched(msgspec.Struct, kw_only=True):
     files: int = 0
     bytes: int = 0

@@ -107,4 +107,5 @@ class Client:
     save_manifest = _blocking(AsyncClient.save_manifest)
     save_remainder = _blocking(AsyncClient.save_remainder)
     fetch = _blocking(AsyncClient.fetch)
+    link = _blocking(AsyncClient.link)
     plan = _blocking(AsyncClient.plan)

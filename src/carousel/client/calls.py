@@ -31,7 +31,7 @@ from carousel.errors import (
     Unavailable,
 )
 from carousel.net import security
-from carousel.protocol import api, parcels
+from carousel.protocol import api, destination, parcels
 from carousel.protocol.commands import (
     Amend,
     AnyCommand,
@@ -379,15 +379,15 @@ class AsyncClient:
         Files of outputs that have since been superseded go with `overwrite`: see `superseded`.
         With `unreplaced`, copy instead the last superseded output of each task with no valid one.
         """
-        from carousel.client.fetching import Fetch
+        from carousel.client.fetching import Fetch, Layout
 
-        fetch = Fetch(campaign, Path(folder), path, overwrite)
+        fetch = Fetch(layout := Layout(campaign, Path(folder), path), overwrite)
         root = named(status := await self.status(), campaign).redoes
-        part = partial(_manifest_path, campaign, fetch.needs_inputs)
+        part = partial(_manifest_path, campaign, layout.needs_inputs)
         if unreplaced:
             async with self._downloaded(part("unreplaced")) as manifest:
                 return await fetch.run(self.site, self._role, status.storage, manifest, None, watch)
-        roots = partial(_manifest_path, root or campaign, fetch.needs_inputs)
+        roots = partial(_manifest_path, root or campaign, layout.needs_inputs)
         async with (
             self._downloaded(part("committed")) as manifest,
             self._downloaded(roots("superseded")) as superseded,
@@ -395,6 +395,25 @@ class AsyncClient:
         ):
             stale = valid, root or campaign, superseded
             return await fetch.run(self.site, self._role, status.storage, manifest, stale, watch)
+
+    async def link(
+        self, campaign: str, folder: Path | str, path: str = DEFAULT_PATH
+    ) -> answers.Linked:
+        """Make a tree of symbolic links to the delivered files that stand, or bring one up to date.
+
+        The destination must be a folder that this machine has at the same path.
+        """
+        from carousel.client import links
+        from carousel.client.fetching import Layout
+
+        layout = Layout(campaign, Path(folder), path)
+        detail = await self.detail(campaign)
+        if not (places := list(filter(None, map(destination.folder_of, detail.destination_urls)))):
+            raise BadInput(f"{campaign} has delivered to no folder, so there is nothing to link to")
+        async with self._downloaded(
+            _manifest_path(campaign, layout.needs_inputs, "committed")
+        ) as books:
+            return await asyncio.to_thread(links.link, layout, books, places, detail.manifests)
 
     async def _get(self, path: str, kind: type[T], **query: str) -> T:
         transport = self._transport

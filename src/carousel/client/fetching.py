@@ -17,7 +17,7 @@ from carousel.client.answers import Fetched
 from carousel.config import Site
 from carousel.errors import BadInput, CarouselError, Conflict, Forbidden, Unavailable
 from carousel.net.security import Credential
-from carousel.protocol.destination import PLACEHOLDERS, render
+from carousel.protocol.paths import PLACEHOLDERS, output_id, render
 from carousel.protocol.status import NodeStatus
 from carousel.protocol.storage import Address, Directory, OutputKey
 from carousel.storage.client import StorageClient
@@ -43,15 +43,63 @@ class _File:
         return bool(self.stamp)
 
 
-class Fetch:
-    def __init__(self, campaign: str, folder: Path, template: str, overwrite: bool) -> None:
-        self._campaign = campaign
-        self._folder, self._template, self._overwrite = folder, template, overwrite
+class Layout:
+    """Gives the files of outputs their paths in a folder of the user's."""
+
+    def __init__(self, campaign: str, folder: Path, template: str) -> None:
+        self.campaign = campaign
+        self.folder, self._template = folder, template
         used, known = set(re.findall(r"{([^{}]*)}", template)), PLACEHOLDERS + INPUT_PLACEHOLDERS
         if not used or used - set(known):
             choices = ", ".join(f"{{{name}}}" for name in known)
             raise BadInput(f"the path {template!r} must be made with some of {choices}")
+        self._needs_ids = "output_id" in used
         self.needs_inputs = not used.isdisjoint(INPUT_PLACEHOLDERS)
+
+    def paths(self, row: Row, campaign: str | None = None) -> list[Path]:
+        source = PurePosixPath(row["inputs"][0] if self.needs_inputs else "")
+        values: dict[str, object] = dict(
+            zip(INPUT_PLACEHOLDERS, (source.parent, source.name, source.stem), strict=True)
+        )
+        values |= {name: row[name] for name in ("task", "attempt", "revision")}
+        if self._needs_ids:
+            values["output_id"] = output_id(row["attempt"], row["committed_at"], row["seconds"])
+        campaign = campaign or self.campaign
+        return [
+            self.folder / render(self._template, campaign=campaign, file=file["name"], **values)
+            for file in row["files"]
+        ]
+
+    def refuse_clashes(self, manifest: Path) -> None:
+        """One file may not be where another needs a folder, either."""
+        owners: dict[str, str] = {}
+
+        def claim(path: str, task: str) -> None:
+            if path in owners:
+                raise BadInput(
+                    f"outputs of tasks {owners[path]} and {task} would both be {path}: "
+                    "put {task} or {attempt}, and {file}, in the path"
+                )
+            owners[path] = task
+
+        for row in rows_of(manifest):
+            for path in map(str, self.paths(row)):
+                claim(path, row["task"])
+        for folder, task in {os.path.dirname(path): task for path, task in owners.items()}.items():
+            for needed in filter(owners.__contains__, map(str, (folder, *Path(folder).parents))):
+                claim(needed, task)
+
+    def remove(self, path: Path) -> None:
+        """Remove a file, and each folder that this leaves empty."""
+        path.unlink()
+        with contextlib.suppress(OSError):
+            for folder in path.relative_to(self.folder).parents[:-1]:
+                (self.folder / folder).rmdir()
+
+
+class Fetch:
+    def __init__(self, layout: Layout, overwrite: bool) -> None:
+        self._layout, self._folder, self._overwrite = layout, layout.folder, overwrite
         self._result = Fetched()
         self._verified: list[tuple[str, list[_File]]] = []  # with their task
 
@@ -69,14 +117,14 @@ class Fetch:
         """
         if role == "viewer":
             raise Forbidden("fetching outputs needs a named token, or the operator's")
-        self._refuse_clashes(manifest)
+        self._layout.refuse_clashes(manifest)
         files.make_folder(self._folder)
         if stale:
             await waits.in_thread(lambda: self._deal_with_superseded(*stale))
         away = {node.name for node in nodes if node.state not in ("up", "draining")}
         storage = StorageClient(site, role)
         storage.update(Directory([Address(node.name, node.url, 0, False) for node in nodes]))
-        rows = _rows(manifest)
+        rows = rows_of(manifest)
 
         async def work() -> None:
             for row in rows:
@@ -114,29 +162,17 @@ class Fetch:
         for folder in disks.values():
             files.sync_all(folder)
 
-    def _paths(self, row: Row, campaign: str | None = None) -> list[Path]:
-        source = PurePosixPath(row["inputs"][0] if self.needs_inputs else "")
-        values = dict(
-            zip(INPUT_PLACEHOLDERS, (source.parent, source.name, source.stem), strict=True)
-        )
-        values |= {name: row[name] for name in ("task", "attempt", "revision")}
-        campaign = campaign or self._campaign
-        return [
-            self._folder / render(self._template, campaign=campaign, file=file["name"], **values)
-            for file in row["files"]
-        ]
-
     def _deal_with_superseded(self, valid: Path, root: str, superseded: Path) -> None:
         """Only a file that still has a superseded output's content is ever taken for one."""
         suspects: defaultdict[Path, set[str]] = defaultdict(set)  # with their checksums
-        for row in _rows(superseded):
-            for campaign in {self._campaign, row["made_by"]}:
-                for path, file in zip(self._paths(row, campaign), row["files"], strict=True):
+        for row in rows_of(superseded):
+            for campaign in {self._layout.campaign, row["made_by"]}:
+                for path, file in zip(self._layout.paths(row, campaign), row["files"], strict=True):
                     if path.is_file():
                         suspects[path].add(file["sha256"])
-        for row in _rows(valid) if suspects else ():
-            for campaign in {self._campaign, root, row["made_by"]}:
-                for path, file in zip(self._paths(row, campaign), row["files"], strict=True):
+        for row in rows_of(valid) if suspects else ():
+            for campaign in {self._layout.campaign, root, row["made_by"]}:
+                for path, file in zip(self._layout.paths(row, campaign), row["files"], strict=True):
                     suspects.get(path, set()).discard(file["sha256"])
         stale = [path for path, sums in suspects.items() if sums and sha256_of(path).hex() in sums]
         if not self._overwrite:
@@ -144,33 +180,11 @@ class Fetch:
             self._result.superseded_paths = [str(path) for path in stale[:MAX_PROBLEMS]]
             return
         for path in stale:
-            path.unlink()
-            with contextlib.suppress(OSError):  # each folder that this leaves empty
-                for folder in path.relative_to(self._folder).parents[:-1]:
-                    (self._folder / folder).rmdir()
+            self._layout.remove(path)
         self._result.removed = len(stale)
 
-    def _refuse_clashes(self, manifest: Path) -> None:
-        """One file may not be where another needs a folder, either."""
-        owners: dict[str, str] = {}
-
-        def claim(path: str, task: str) -> None:
-            if path in owners:
-                raise BadInput(
-                    f"outputs of tasks {owners[path]} and {task} would both be {path}: "
-                    "put {task} or {attempt}, and {file}, in the path"
-                )
-            owners[path] = task
-
-        for row in _rows(manifest):
-            for path in map(str, self._paths(row)):
-                claim(path, row["task"])
-        for folder, task in {os.path.dirname(path): task for path, task in owners.items()}.items():
-            for needed in filter(owners.__contains__, map(str, (folder, *Path(folder).parents))):
-                claim(needed, task)
-
     async def _fetch(self, storage: StorageClient, row: Row, nodes: list[str]) -> None:
-        paths = self._paths(row)
+        paths = self._layout.paths(row)
         its = {
             path: _File(str(path), file["sha256"] or row["sha256"])
             for path, file in zip(paths, row["files"], strict=True)
@@ -233,7 +247,7 @@ def _in_the_way(path: Path) -> Conflict:
     return Conflict(f"{path} exists with other content: move it, or pass --overwrite")
 
 
-def _rows(manifest: Path) -> Iterator[Row]:
+def rows_of(manifest: Path) -> Iterator[Row]:
     with pq.ParquetFile(manifest) as parquet:
         for batch in parquet.iter_batches(BATCH_ROWS):
             yield from batch.to_pylist()

@@ -209,6 +209,8 @@ async def command(leading: LeaderContext, command: Command, caller: Caller) -> O
     if isinstance(command, ChangeCampaign) and command.verb == "close":
         return await leading.growth.close(command)
     if isinstance(command, Redo):
+        if command.replace_superseded:
+            raise BadInput(destination.NO_REPLACING)
         return await superseding.redo(leading, command, caller)
     if isinstance(command, DeleteOutputs):
         return await superseding.delete(leading, command, caller)

@@ -47,6 +47,8 @@ def detail(leading: LeaderContext, campaign: Campaign) -> CampaignDetail:
         sent=facts.sent.copy(),
         revisions=campaign.revisions.copy(),
         redoes=None if parent is None else leading.catalog.campaigns[parent].name,
+        destination_urls=[*{it.url: None for c in campaign.family for it in c.destinations}],
+        manifests=campaign.root.manifest_folder,
         active=facts.spans.copy(),
         active_sequences=leading.leader.replica.span_sequences.get(campaign.id, []).copy(),
         history=_signed(leading, [Moment(at=x.at, what=x.what) for x in facts.decisions]),

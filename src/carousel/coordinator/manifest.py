@@ -30,7 +30,7 @@ class Books:
     campaign: int
     cancelled: bool
     state: NDArray[np.uint8]
-    flags: NDArray[np.uint8]
+    flags: NDArray[np.uint16]
     holders: NDArray[np.int16]
     nodes: list[str | None]  # by id; None for one whose copies are written off
     gone: NDArray[np.bool_]  # the verdict that no node has its output

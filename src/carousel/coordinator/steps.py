@@ -61,25 +61,6 @@ def measure(pages: Pages, reading: Reading) -> tuple[float | None, float | None]
     return (len(sizes) / len(rows), sum(sizes) / len(rows)) if rows else (None, None)
 
 
-def forerunners(step: Step, keys: Ints) -> pl.DataFrame:
-    """Each `key` with the dissolved tasks, `old`, whose outputs its own takes the place of: those
-    that read the same output, or a forerunner of that. Of an output's pieces, the first does.
-    """
-    reads = _reads(step, keys)
-    reads = reads.filter(step.first_readers(reads["source"].to_numpy()) == reads["key"].to_numpy())
-    if (above := step.parent.step) and above.dissolved:
-        older = forerunners(above, reads["source"].unique().to_numpy())
-        more = reads.join(older, left_on="source", right_on="key").select("key", source="old")
-        reads = pl.concat([reads, more])
-    olds = _reads(step, np.flatnonzero(step.is_dissolved.values)).rename({"key": "old"})
-    return reads.join(olds, on="source").select("key", "old").unique().sort("key", "old")
-
-
-def _reads(step: Step, keys: Ints) -> pl.DataFrame:
-    sources, counts = step.sources_of(keys)
-    return pl.DataFrame({"key": np.repeat(keys, counts), "source": sources}).cast(pl.Int32)
-
-
 def rows_named(campaign: Campaign, step: Step, names: list[str]) -> NDArray[np.int32]:
     """A step's tasks are named by their keys."""
     for name in names:

@@ -11,7 +11,6 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog, Unclaimed
-from carousel.core.catalog.steps import Ints
 from carousel.core.interface import Job, Peer, Ready, Settings
 from carousel.core.peers.node import LiveNode, Wait
 from carousel.core.peers.presence import Presence, Presences, State
@@ -106,8 +105,6 @@ class Context:
         self.alarms: dict[AlarmKey, Alarm] = {}  # those that cannot be read off the state
         # Roots whose outputs wait to be delivered and dropped, and fill their part of the area.
         self.backed_up: set[Campaign] = set()
-        # By step: which of these outputs of its parent are known to have no file for it.
-        self.passed_over: dict[int, Callable[[Ints], Ints]] = {}
         self.forgotten: dict[
             int, int
         ] = {}  # by node id: outputs that a restore left, as last listed

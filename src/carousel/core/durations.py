@@ -62,6 +62,9 @@ class Durations:
     spare_check_s: float = 3_600  # from a campaign's latest drop until its spares are looked for
     routine_check_s: float = 600_000  # between two checks of every output: about a week
     delivery_order_s: float = 120  # for a node to answer an order, beside the time for its bytes
+    # For a node to open a destination, or to see to manifests. The limit doubles when it is missed.
+    manifest_order_s: float = 10
+    longest_manifest_order_s: float = 640
     delivery_outage: Backoff = Backoff(0.1, 10)  # of a node whose order met an outage
     delivery_refusal: Backoff = Backoff(1, 60)  # until refused outputs are tried again
 

@@ -1,19 +1,18 @@
 """The contract between the core and whatever runs it: a coordinator, or the simulator."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
 from numpy.typing import NDArray
 
 from carousel.core.catalog.records import Record
-from carousel.core.catalog.succession import NOTHING_SEEN, Seen
 from carousel.core.durations import Durations
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
-from carousel.protocol.commands import Destination, Outcome
+from carousel.protocol.commands import Outcome
 from carousel.protocol.tape import TAPE
-from carousel.protocol.worker import OutputFile
+from carousel.protocol.worker import OutputFile, Result
 
 Peer = int  # one connection; a node that reconnects is a new peer, and opens with its hello
 News = list[tuple[Peer, list[Message] | None]]  # None: the connection has closed
@@ -49,11 +48,15 @@ class Commit:
     attempt: int
     revision: int
     files: list[OutputFile]  # each with its checksum
-    superseded: list["Commit"] = field(default_factory=list)  # earlier outputs of the same task
     sha256: bytes = b""  # of the whole output
-    # Of a superseded one: path templates and files' names that a standing output shares.
-    spared: frozenset[tuple[str, str]] = frozenset()
-    leaving: bool = False  # it has no files to deliver, and is itself among `superseded`
+    at: float = 0  # when it committed
+    seconds: float = 0  # that its attempt ran
+
+    @classmethod
+    def of(cls, result: Result, at: float = 0) -> "Commit":
+        files = [OutputFile(f.name, f.size, f.sha256 or result.sha256) for f in result.files]
+        key = result.campaign, result.task, result.attempt
+        return cls(*key, result.revision, files, result.sha256, at, result.seconds)
 
 
 @dataclass(slots=True)
@@ -65,12 +68,7 @@ class Lookup:
     campaign: int
     tasks: NDArray[Any]  # ascending
     then: Callable[[list[Commit] | str], None]
-    superseded: bool = True  # find their earlier outputs too
     most_files: int | None = None  # once the commits have so many, leave the other tasks out
-    # Leave out each earlier file whose path and content a standing output of one of these has.
-    sharers: Sequence[tuple[int, Destination]] = ()
-    leaving: Sequence[int] = ()  # of `tasks`: superseded ones, whose files are only to be removed
-    seen: Seen = NOTHING_SEEN  # for which earlier outputs have been replaced
 
 
 @dataclass(slots=True)

@@ -16,7 +16,7 @@ import msgspec
 from aiohttp import ClientWebSocketResponse, web
 
 from carousel.config import Role, Site
-from carousel.protocol import relay, room, storage, tape, worker
+from carousel.protocol import delivery, relay, room, storage, tape, worker
 from carousel.protocol.base import Message
 
 log = logging.getLogger(__name__)
@@ -47,6 +47,8 @@ SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
     storage.StorageHello: (
         "node",
         (
+            delivery.OrderDone,
+            delivery.OutputsDelivered,
             room.CopiesSynced,
             room.DiskRoom,
             storage.BarrierPassed,
@@ -56,14 +58,12 @@ SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
             storage.OutputListing,
             storage.OutputsChecked,
             storage.OutputsCopied,
-            storage.OutputsDelivered,
             storage.OutputsFound,
             storage.OutputsLost,
             storage.OutputSpace,
             storage.Removed,
             storage.Restarting,
             storage.Staged,
-            storage.WroteLate,
         ),
     ),
 }

@@ -81,6 +81,8 @@ class CampaignDetail(View, kw_only=True):
     history: list[Moment]
     sent: dict[int, dict[str, Sent]] = {}  # by revision, for those that have sent files
     destination: Destination | None = None  # now; `spec` has the one that was submitted
+    destination_urls: list[str] = []  # all that it and its redos have had, the latest last
+    manifests: str = ""  # the folder of their manifests at each, under `.carousel-manifests`
 
 
 class FailureGroup(View, kw_only=True):

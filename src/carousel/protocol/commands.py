@@ -28,13 +28,10 @@ class Destination(Strict, frozen=True, kw_only=True):
     url: str  # a folder or an object store
     path: str = "{campaign}/{task}/{file}"
     drop: bool = False  # remove outputs from the storage nodes once delivered
-    replace_superseded: bool = False  # a redo's outputs take the place of those that they supersede
+    replace_superseded: bool = False  # only read, from stored catalogs; it has no effect
 
     def __str__(self) -> str:
-        rules = ["then dropped"] * self.drop + [
-            "replacing superseded ones"
-        ] * self.replace_superseded
-        return ", ".join([f"{self.url.rstrip('/')}/{self.path}", *rules])
+        return f"{self.url.rstrip('/')}/{self.path}" + ", then dropped" * self.drop
 
 
 class DestinationChange(Strict, frozen=True, kw_only=True):
@@ -43,7 +40,6 @@ class DestinationChange(Strict, frozen=True, kw_only=True):
     url: str | None = None
     path: str | None = None
     drop: bool | None = None
-    replace_superseded: bool | None = None
     remove: bool = False  # deliver no more
 
 
@@ -188,7 +184,7 @@ class Redo(Command, frozen=True, kw_only=True):
     tasks: list[str] | None = None  # or these,
     missing_inputs: bool = False  # or, for a step, whatever makes again the inputs that are gone
     command: Argv | None = None  # none: the campaign's current command
-    replace_superseded: bool = False  # at the destination
+    replace_superseded: bool = False  # only read, from stored catalogs; it has no effect
 
 
 class DeleteOutputs(Command, frozen=True, kw_only=True):
@@ -200,6 +196,14 @@ class DeleteOutputs(Command, frozen=True, kw_only=True):
     through: Count | None = None
     at_most: Count | None = None  # refuse it if it would take more outputs than its dry run did
     keep_unreplaced: bool = False  # the last superseded output of each task with no valid one
+
+
+class Collect(Command, frozen=True, kw_only=True):
+    """Remove from the destination, for good, superseded outputs of a campaign and its redos."""
+
+    campaign: str
+    unreplaced: bool = False  # also those whose successors have not been delivered
+    at_most: Count | None = None  # refuse it if it would take more outputs than its dry run did
 
 
 PersonRole = Literal["reader", "owner", "operator"]
@@ -248,7 +252,7 @@ class TestHook(Command, frozen=True, kw_only=True):
 
 AnyCommand = (
     ChangeCampaign | ChangeTasks | Amend | Limit | HoldCartridge | DrainWorker | ChangeNode | Redo
-    | DeleteOutputs
+    | DeleteOutputs | Collect
     | IssueToken | RevokeToken | SetOwner | SetHook | RemoveHook | TestHook
 )  # fmt: skip
 

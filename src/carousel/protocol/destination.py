@@ -1,19 +1,19 @@
-"""Where a campaign's outputs may go, and under which paths. Names never lead out of it."""
+"""Checks the URL and the path template of a campaign's destination."""
 
 import re
 from pathlib import Path
 from urllib.parse import quote, unquote, urlsplit
 
-from carousel.errors import BadInput, Conflict
+from carousel.errors import BadInput
 from carousel.protocol.commands import Destination
 from carousel.protocol.location import is_folder
+from carousel.protocol.paths import NOT_NAMES, PLACEHOLDER, PLACEHOLDERS, UNSAFE
 
 SCHEMES = ("s3", "gs", "az")
-PLACEHOLDERS = ("campaign", "task", "file", "attempt", "revision")
-
-PLACEHOLDER = re.compile(r"\{([^{}]*)\}")
-_UNSAFE = re.compile(r"[\x00-\x1f\x7f]")
-_NOT_NAMES = ("", ".", "..")
+NO_REPLACING = (
+    "replace_superseded is gone: delivery never replaces a file. Put {output_id} in the "
+    "destination's path, and remove superseded files with `carousel collect`"
+)
 
 
 def folder_of(url: str) -> Path | None:
@@ -23,15 +23,23 @@ def folder_of(url: str) -> Path | None:
     return Path(url) if is_folder(url) else None
 
 
+def url_of(url: str, path: str) -> str:
+    """Give the URL of one file at the destination `url`."""
+    folder = folder_of(url)
+    return (folder / path).as_uri() if folder else f"{url.rstrip('/')}/{quote(path)}"
+
+
 def check(destination: Destination) -> None:
     """Raise BadInput unless outputs could be delivered there."""
+    if destination.replace_superseded:
+        raise BadInput(NO_REPLACING)
     check_url(destination.url)
     check_template(destination.path)
 
 
 def check_url(url: str) -> None:
     folder = folder_of(url)
-    if _UNSAFE.search(str(folder or url)):
+    if UNSAFE.search(str(folder or url)):
         raise BadInput("the destination has a control character in it")
     if folder and not folder.is_absolute():
         raise BadInput(f"the destination {url!r} must be an absolute path")
@@ -40,22 +48,16 @@ def check_url(url: str) -> None:
 
 
 def check_template(template: str) -> None:
-    if _UNSAFE.search(template):
+    if UNSAFE.search(template):
         raise BadInput("the destination's path has a control character in it")
     names = PLACEHOLDER.findall(template)
     if unknown := [name for name in names if name not in PLACEHOLDERS]:
         known = ", ".join(f"{{{name}}}" for name in PLACEHOLDERS)
         raise BadInput(f"the destination's path has {{{unknown[0]}}}; it may use {known}")
-    if not {"task", "file", "attempt"} & set(names):
+    if not {"task", "file", "attempt", "output_id"} & set(names):
         raise BadInput("the destination's path needs {task} or {file}, or all would share one")
-    if any(part in _NOT_NAMES for part in template.split("/")):
+    if any(part in NOT_NAMES for part in template.split("/")):
         raise BadInput(f"the destination's path {template!r} must be relative, with no '.' or '..'")
-
-
-def may_clash(template: str) -> bool:
-    """Whether outputs of two attempts may be given one path."""
-    names = set(PLACEHOLDER.findall(template))
-    return "attempt" not in names and not {"campaign", "task"} <= names
 
 
 def _check_bucket(url: str) -> None:
@@ -76,19 +78,3 @@ def _check_bucket(url: str) -> None:
         raise BadInput(
             f"{parts.netloc!r} is no container; the account goes in the nodes' environment"
         )
-
-
-def render(template: str, **values: object) -> str:
-    """A slash in a name makes a folder. A part that could lead elsewhere is percent-encoded."""
-    return tidy(PLACEHOLDER.sub(lambda match: str(values[match[1]]), template))
-
-
-def tidy(path: str) -> str:
-    path = _UNSAFE.sub(lambda match: quote(match[0]), path)
-    parts = [part for part in path.split("/") if part]
-    return "/".join(part.replace(".", "%2E") if part in _NOT_NAMES else part for part in parts)
-
-
-def check_path(path: str) -> None:
-    if _UNSAFE.search(path) or any(part in _NOT_NAMES for part in path.split("/")):
-        raise Conflict(f"{path!r} is not a path under the destination")

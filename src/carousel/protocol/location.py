@@ -1,8 +1,7 @@
-"""When two destinations are one place, and when their files may meet. It goes by their text."""
+"""When two destinations are one place. It goes by their text."""
 
 import re
-
-from carousel.protocol.commands import Destination
+from functools import lru_cache
 
 _ESCAPE = re.compile(rb"%([0-9A-Fa-f]{2})")
 
@@ -11,6 +10,7 @@ def is_folder(url: str) -> bool:
     return url.startswith("file://") or "://" not in url
 
 
+@lru_cache(maxsize=1 << 14)
 def place_of(url: str) -> str:
     """One spelling for all URLs of a place. It ends with a slash."""
     if "://" in url:  # `urllib` is not for the core, which does no I/O
@@ -20,11 +20,6 @@ def place_of(url: str) -> str:
     return store + mark + "".join(f"{part}/" for part in path.split("/") if part not in ("", "."))
 
 
-def reach(destination: Destination, campaign: str) -> str:
-    """What the whole name of each of the campaign's files there begins with."""
-    fixed = destination.path.replace("{campaign}", campaign).partition("{")[0]
-    return place_of(destination.url) + fixed
-
-
-def overlap(one_reach: str, other_reach: str) -> bool:
-    return one_reach.startswith(other_reach) or other_reach.startswith(one_reach)
+def manifest_folder(campaign: str, submitted_at: float) -> str:
+    """Name the folder of a campaign's manifests. Another cluster may have one of its name."""
+    return f"{campaign}/{round(submitted_at * 1e6)}"

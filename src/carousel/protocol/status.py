@@ -91,7 +91,6 @@ class CampaignStatus(View, kw_only=True):
     no_forecast: str = ""  # why an unfinished campaign has no `forecast_at`
     stalled_s: float | None = None  # if it has stopped advancing: for at least how long
     attention: Literal["none", "warning", "alarm"] = "none"
-    unreplaced: int = 0  # for a step: old outputs that were to leave its destination, and cannot
     supplies: str | None = None  # the step whose shared files it stages
     pending: CampaignState | None = None  # it was cancelled, but has not ended: it is in this state
     seeking: bool = False  # it is not yet known whether some of its outputs still exist
@@ -111,7 +110,6 @@ class CampaignStatus(View, kw_only=True):
         whole = self.committed + self.superseded * bool(self.redoes) == self.tasks
         if self.reads:
             whole &= self.tasks > 0 and not (self.inputs_missing or self.state == "cancelled")
-            whole &= not self.unreplaced
         return "complete" if whole and not (self.outputs_lost or self.undelivered) else "incomplete"
 
     def keep_open(self, state: CampaignState, why: Why) -> None:

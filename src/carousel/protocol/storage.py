@@ -6,7 +6,6 @@ from typing import Literal
 import msgspec
 
 from carousel.protocol.base import Message, Row
-from carousel.protocol.worker import OutputFile
 
 SILENT_S = 1.0  # a node that has sent not even a heartbeat for longer is silent
 OUTPUT_COPIES = 2
@@ -253,71 +252,6 @@ class OutputsLost(Message):
 
 class OutputsFound(Message):
     """These were reported lost, and have now been read through without fault."""
-
-    keys: list[OutputKey]
-
-
-class Version(Row):
-    """One output of a task, with all else that its paths at a destination are made of."""
-
-    template: str
-    campaign: str
-    attempt: int
-    revision: int
-    files: list[OutputFile]  # each with its checksum
-    holders: list[str] = []  # if it is superseded: any of them may still be writing it
-
-
-class Parcel(Row):
-    key: OutputKey
-    task: str
-    version: Version
-    superseded: list[Version] = []  # the destination may have their files
-    holders: list[str] = []  # any of them may have begun to write it
-    leaving: bool = False  # nothing is written, and those files of `superseded` go that it lacks
-    kept: list[Version] = []  # with `leaving`: itself, under each path that it has had there
-
-
-class DeliverOutputs(Message):
-    """Write these to the folder or object store at `url`, and read them back."""
-
-    token: int
-    url: str
-    parcels: list[Parcel]
-    first: bool  # nothing has been delivered yet, so a missing folder is made, and is no outage
-    replace_superseded: bool = False  # a file that still has the superseded content goes
-    mark: str = ""  # a folder must have it; with none, the answer tells the folder's own
-
-
-class Refusal(Row):
-    """Something else is in an output's way at the destination."""
-
-    attempt: int
-    cause: str
-    superseded: bool = False  # it is a file of an output that this one supersedes
-
-
-class OutputsDelivered(Message):
-    """The answer to one DeliverOutputs: attempts that arrived, and why the others did not."""
-
-    token: int
-    delivered: list[int]
-    absent: list[int] = []  # this node has no good copy
-    refused: list[Refusal] = []
-    outage: str = ""  # the destination failed, and the rest were not tried
-    failed: list[int] = []  # those that met the outage
-    mark: str = ""  # of a folder
-    names: list[str] = []  # of a folder, as paths that no link or mount disguises
-
-
-class LapseOrder(Message):
-    """Stop this overdue DeliverOutputs, since it carries outputs that are superseded by now."""
-
-    token: int
-
-
-class WroteLate(Message):
-    """An order for these had lapsed when the node ended it, so a write may have landed since."""
 
     keys: list[OutputKey]
 

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import math
 import secrets
 import shutil
 import time
@@ -22,6 +21,7 @@ from carousel.net import http
 from carousel.net.link import LeaderLink
 from carousel.protocol import storage as m
 from carousel.protocol.base import Message
+from carousel.protocol.delivery import Order
 from carousel.protocol.room import SyncCopies, TakeCopy
 from carousel.protocol.worker import Input
 from carousel.storage import port_demux, probe, salvage, scrub, server
@@ -45,7 +45,6 @@ LAST_WORDS_S = 1.0
 LARGE_COPIES_AT_ONCE = 4
 RETRY_S = 1.0
 SILENCE_POLL_S = 0.05
-LATE_WRITES_S = 600.0
 SLOW_FAILURE_S = 3.0  # a copy that takes so long to fail ends its order
 EXAMINE = Backoff(0.1, 30)
 RELAPSE_S, MAX_RELAPSES = (
@@ -103,7 +102,6 @@ class StorageNode:
         self._last_share = LastShare(data / "share")
         self.outputs = Outputs(data / "outputs", self._config.output_bytes, self._link.send)
         self._space = Space(folder, self.buffer, self.outputs, self._link.send)
-        self._lapsed: set[int] = set()  # the tokens of orders to deliver
         self._exporter = Exporter(name, self.outputs, data / "deliveries", [data, *site.own_paths])
         self._client = StorageClient(site, "node")
         self._large_copies = asyncio.Semaphore(LARGE_COPIES_AT_ONCE)
@@ -225,33 +223,9 @@ class StorageNode:
                 self._answer(lambda: self._check(message))
             case m.CopyOutputs():
                 self._answer(lambda: self._copy_all(message))
-            case m.DeliverOutputs():
-                self._answer(partial(self._deliver, message, self._link.connection))
-            case m.LapseOrder(token):
-                self._lapsed.add(token)
-
-    async def _deliver(self, order: m.DeliverOutputs, connection: int) -> m.OutputsDelivered:
-        def wanted() -> bool:
-            return self._order_holds(connection) and order.token not in self._lapsed
-
-        answer = await self._exporter.deliver(order, wanted)
-        self._lapsed.discard(order.token)
-        if keys := [parcel.key for parcel in order.parcels if not parcel.leaving]:
-            self._spawn(self._tell_if_late(keys, connection))
-        return answer
-
-    async def _tell_if_late(self, keys: list[m.OutputKey], connection: int) -> None:
-        """Each leader is told, until one has had the time to act."""
-        link, enough_at = self._link, math.inf
-        while link.is_open(connection):
-            if link.hears_steadily:
-                return
-            await asyncio.sleep(SILENCE_POLL_S)
-        while not (link.is_open(connection) and time.monotonic() > enough_at):
-            if link.connected and link.connection != connection:
-                connection, enough_at = link.connection, time.monotonic() + LATE_WRITES_S
-                link.send(m.WroteLate(keys))
-            await asyncio.sleep(RETRY_S)
+            case _ if isinstance(message, Order):
+                wanted = partial(self._order_holds, self._link.connection)
+                self._answer(partial(self._exporter.carry_out, message, wanted))
 
     def _order_holds(self, connection: int) -> bool:
         """On the thread that is about to act. A cut link or a paused leader brings no close, so it

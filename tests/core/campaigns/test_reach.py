@@ -14,25 +14,6 @@ def carousel(tmp_path_factory):
     yield from start(tmp_path_factory.mktemp("apart"), RUNS)
 
 
-@pytest.mark.parametrize("flagged", ["first", "second"])
-def test_replace_superseded_holds_only_for_the_steps_outputs_of_that_redo(carousel, flagged):
-    name, folder = f"base-{flagged}", carousel.folder / flagged
-    parent(carousel, name)
-    place = {"url": str(folder), "path": "{task}/{attempt}/{file}", "drop": True}
-    step(carousel, flagged, name, keys={"destination": place}, files="*.txt")
-    carousel("wait", flagged)
-    rows = carousel.client.manifest(flagged).to_pylist()
-    files = {row["reads"][0]: folder / row["task"] / str(row["attempt"]) / "merged" for row in rows}
-    carousel("pause", flagged)
-    for task, turn in enumerate(("first", "second")):
-        flag = ["--replace-superseded"] * (turn == flagged)
-        carousel("redo", name, "--name", f"{name}-{turn}", "--task", task, "--yes", *flag)
-    carousel("resume", flagged)
-    carousel("wait", flagged)
-    gone = [task for task, path in files.items() if not path.exists()]
-    assert gone == ["0" if flagged == "first" else "1"]
-
-
 def test_an_amendment_of_a_redo_holds_for_its_own_redos_and_no_other(carousel):
     parent(carousel, "root", destination={"url": str(carousel.folder / "usual")})
     carousel("wait", "root")

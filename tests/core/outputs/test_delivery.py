@@ -7,9 +7,9 @@ import subprocess
 import pytest
 
 from carousel.client import Client
-from carousel.storage.export.folder import MARKS
 from carousel.storage.output_index import Layout
 from tests.support.clusters import Shell, write_files
+from tests.support.exports import tree
 from tests.support.s3_bucket import Bucket
 from tests.support.sites import eventually
 from tests.support.storage import spoil_output
@@ -63,7 +63,7 @@ async def test_ten_areas_of_outputs_reach_a_bucket_across_outages_and_crashes(ca
     assert all(node.output_bytes <= AREA_BYTES for node in client.status().storage)
 
     async with bucket.up():
-        await asyncio.to_thread(wait, lambda: len(bucket.objects) > FILES // 4)
+        await asyncio.to_thread(wait, lambda: len(bucket.files) > FILES // 4)
     for name in ("c1", "s1"):
         carousel.local.kill(name)
     carousel.local.start()
@@ -71,7 +71,7 @@ async def test_ten_areas_of_outputs_reach_a_bucket_across_outages_and_crashes(ca
         await asyncio.to_thread(carousel.local.wait_ready)
         await asyncio.to_thread(wait, lambda: client.campaign("copy").delivered == FILES)
 
-    assert bucket.objects == carousel.contents
+    assert bucket.files == carousel.contents
     assert client.campaign("copy").failures == 0
     wait(lambda: stored_bytes(carousel) == 0 and not alarms(carousel))
     assert client.audit().problems == []
@@ -88,7 +88,7 @@ def test_a_file_in_the_way_is_kept_and_named_until_it_is_moved(carousel):
 
     shutil.move(folder / "f003.dat", carousel.folder / "notes")
     wait(lambda: client.campaign("copy").delivered == 10 and not alarms(carousel))
-    delivered = {path.name: path.read_bytes() for path in folder.iterdir() if path.name != MARKS}
+    delivered = tree(folder)
     assert delivered == dict(list(carousel.contents.items())[:10])
 
 

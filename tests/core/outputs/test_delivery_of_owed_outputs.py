@@ -1,12 +1,14 @@
 """A destination is owed each output that is not lost, and is asked before one is called so."""
 
+import shutil
 from collections import Counter
 
 import msgspec
 import pytest
 
 from carousel.client import Client
-from carousel.core.outputs import route
+from carousel.core.outputs import senders
+from carousel.protocol.delivery import MANIFESTS, DeliverOutputs
 from carousel.protocol.worker import OutputFile
 from tests.support.clusters import Shell, write_files
 from tests.support.exports import tree
@@ -60,6 +62,7 @@ def test_after_a_restore_only_what_the_destination_lacks_too_is_lost(carousel):
     carousel("wait", "copy")
     eventually(lambda: not any(node.output_bytes for node in client.status().storage), 60)
     (folder / "f000.dat").write_text("spoilt")
+    shutil.rmtree(folder / MANIFESTS)  # so the files themselves are looked for
     carousel.local.stop("c1")
     carousel("restore", "catalog.tar", "--yes")
     carousel.local.start()
@@ -67,6 +70,9 @@ def test_after_a_restore_only_what_the_destination_lacks_too_is_lost(carousel):
     carousel("wait", "copy", "--timeout", "100s", status=7)
     copy = client.campaign("copy")
     assert (copy.delivered, copy.outputs_lost) == (FILES - 1, 1)
+    (folder / "f000.dat").write_bytes(carousel.contents["f000.dat"])
+    assert "1 lost output will be looked for" in carousel("retry", "copy")
+    carousel("wait", "copy")
 
 
 def test_an_order_is_bounded_by_the_names_that_it_lists(monkeypatch):
@@ -75,36 +81,14 @@ def test_an_order_is_bounded_by_the_names_that_it_lists(monkeypatch):
         queue(self, commit, *rest, **more)
 
     def measured(self, node, order):
-        sizes.append(len(msgspec.msgpack.encode(order)))
+        if isinstance(order, DeliverOutputs):
+            sizes.append(len(msgspec.msgpack.encode(order)))
         receive(self, node, order)
 
     files = [OutputFile("x" * 500, 1, bytes(32))] * 2_000
-    queue, receive, sizes = route.Route._queue, Destinations.receive, []
-    monkeypatch.setattr(route.Route, "_queue", with_many_files)
+    queue, receive, sizes = senders.Senders.queue, Destinations.receive, []
+    monkeypatch.setattr(senders.Senders, "queue", with_many_files)
     monkeypatch.setattr(Destinations, "receive", measured)
     trials = (Trial(seed, ["delivered", "split"], ["destination_down"]) for seed in range(3))
     assert sum((trial.run() for trial in trials), Counter())["deliveries"]
     assert 1e6 < max(sizes) < 3e6
-
-
-def test_a_redo_goes_on_while_its_outputs_wait_for_names_that_its_later_tasks_have(tmp_path):
-    def command(shift: int) -> list[str]:
-        name = f"run$(((10#${{CAROUSEL_INPUT: -7:3}} + {shift}) % 80))"
-        return ["bash", "-c", f'head -c 50000 /dev/urandom > "$CAROUSEL_OUTPUT/{name}"']
-
-    def delivered() -> bool:
-        carousel("retry", "fix")
-        return carousel.json("status", "fix")["delivered"] == 80
-
-    carousel = Shell(tmp_path)
-    write_files(tmp_path / "raw", 80, 10)
-    carousel.init("--time-scale", 5_000, "--coordinators", 1, "--slots", 2, "--output-size", "2MB")
-    carousel("library", "ingest", "raw", "--cartridge-size", "1MB")
-    there = {"url": "out", "path": "{file}", "drop": True, "replace_superseded": True}
-    with carousel.cluster():
-        carousel("inventory", "add", "cluster/raw.csv")
-        file = carousel.campaign("a", command(0), {"datasets": ["raw"]}, destination=there)
-        carousel("submit", file, "--wait")
-        carousel("redo", "a", "--revision", 1, "--name", "fix", "--yes", "--", *command(40))
-        eventually(delivered, 90)
-    assert len(tree(tmp_path / "out")) == 80

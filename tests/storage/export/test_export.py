@@ -2,22 +2,24 @@
 
 import asyncio
 import threading
+import zlib
 from pathlib import Path
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from carousel.core.outputs import parcels
 from carousel.errors import BadInput
-from carousel.protocol import destination
-from carousel.protocol import storage as m
+from carousel.protocol import delivery as m
+from carousel.protocol import destination, paths
 from carousel.protocol.commands import Destination
 from carousel.storage.export.bucket import _same
 from carousel.storage.export.drafts import Drafts
 from carousel.storage.export.folder import MARKS, Folder
 from carousel.storage.export.place import Draft
 from tests.support import exports
-from tests.support.exports import LARGE, SMALL, deliver, parcel, tree, version
+from tests.support.exports import LARGE, SMALL, arrived, deliver, parcel, tree
 from tests.support.sites import until
 from tests.support.storage import spoil_output
 
@@ -29,20 +31,20 @@ TWO = {"b/head": SMALL, "b/deep/body": LARGE}
 
 
 async def test_a_folder_gets_each_file_and_a_repeat_changes_nothing(rig, tmp_path):
-    parcels = [await parcel(rig, 1, ONE), await parcel(rig, 2, TWO), await parcel(rig, 3, {})]
+    some = [await parcel(rig, 1, ONE), await parcel(rig, 2, TWO), await parcel(rig, 3, {})]
     for _ in range(2):
-        assert sorted((await deliver(rig, tmp_path / "out", *parcels)).delivered) == [1, 2, 3]
+        assert arrived(await deliver(rig, tmp_path / "out", *some)) == [1, 2, 3]
         assert tree(tmp_path / "out") == ONE | TWO
 
 
 async def test_a_bucket_gets_each_file_once_it_is_up(rig, bucket):
-    parcels = [await parcel(rig, 1, ONE), await parcel(rig, 2, TWO)]
-    answer = await deliver(rig, "s3://results/run", *parcels)
-    assert answer.outage and not (answer.delivered or answer.absent or answer.refused)
+    some = [await parcel(rig, 1, ONE), await parcel(rig, 2, TWO)]
+    answer = await deliver(rig, "s3://results/run", *some)
+    assert answer.outage and not (arrived(answer) or answer.absent or answer.refused)
     async with bucket.up():
         for _ in range(2):
-            answer = await deliver(rig, "s3://results/run", *parcels)
-            assert sorted(answer.delivered) == [1, 2], answer
+            answer = await deliver(rig, "s3://results/run", *some)
+            assert arrived(answer) == [1, 2], answer
     assert bucket.objects == {f"run/{path}": data for path, data in (ONE | TWO).items()}
 
 
@@ -53,9 +55,9 @@ async def test_googles_store_gets_each_file_and_keeps_no_broken_upload(rig, buck
     spoil_output(rig.site, "s1", 2)
     async with bucket.up():
         answer = await deliver(rig, "gs://results", good)
-        assert answer.delivered == [1], answer
+        assert arrived(answer) == [1], answer
         assert (await deliver(rig, "gs://results", bad)).absent == [2]
-        await until(lambda: bucket.objects == ONE | TWO)  # once its reservation has gone
+        await until(lambda: bucket.objects == ONE | TWO)
     assert not bucket.uploads
 
 
@@ -65,12 +67,11 @@ async def test_of_two_uploads_to_one_name_only_one_is_delivered(rig, bucket, riv
     bucket.slow_upload.clear()
     async with bucket.up():
         slow = asyncio.create_task(deliver(rig, "s3://results", first))
-        await until(lambda: bucket.uploads)
+        await until(lambda: bucket.completing)
         answer = await deliver(rig, "s3://results", second)
         bucket.slow_upload.set()
-        assert ((await slow).delivered, answer.delivered) == ([1], [])
-    assert [r.attempt for r in answer.refused] == [2]
-    assert bucket.objects.keys() == {"x"} and bucket.objects["x"] == LARGE
+        assert ([r.attempt for r in (await slow).refused], arrived(answer)) == ([1], [2])
+    assert bucket.objects.keys() == {"x"} and bucket.objects["x"] == rival
 
 
 async def test_a_refused_output_takes_no_file_from_one_that_was_delivered(
@@ -78,17 +79,17 @@ async def test_a_refused_output_takes_no_file_from_one_that_was_delivered(
 ):
     root, add, overtaken = tmp_path / "out", Folder.add, threading.Event()
 
-    def slow_add(self, write, replace):
+    def slow_add(self, write):
         if write.size == 1:
             overtaken.wait()
-        return add(self, write, replace)
+        return add(self, write)
 
     monkeypatch.setattr(Folder, "add", slow_add)
     one, two = ({"common": SMALL, "result": result} for result in (b"1", b"22"))
     slow = asyncio.create_task(deliver(rig, root, await parcel(rig, 1, one)))
     try:
         await until((root / "common").exists)
-        assert (await deliver(rig, root, await parcel(rig, 2, two))).delivered == [2]
+        assert arrived(await deliver(rig, root, await parcel(rig, 2, two))) == [2]
     finally:
         overtaken.set()
     refused = (await slow).refused
@@ -100,7 +101,7 @@ async def test_a_bucket_needs_no_right_to_list(rig, bucket):
     bucket.lists = False
     async with bucket.up():
         answer = await deliver(rig, "s3://results", await parcel(rig, 1, TWO))
-    assert answer.delivered == [1] and bucket.objects == TWO
+    assert arrived(answer) == [1] and bucket.objects == TWO
 
 
 @pytest.mark.parametrize(
@@ -112,30 +113,6 @@ async def test_a_missing_right_is_named_before_any_output_is_sent(rig, bucket, m
     async with bucket.up():
         answer = await deliver(rig, "s3://results", await parcel(rig, 1, ONE))
     assert cause in answer.outage and not bucket.objects.keys() & ONE.keys()
-
-
-@pytest.mark.parametrize("kind", ["folder", "bucket"])
-async def test_only_files_that_still_are_the_superseded_ones_are_replaced(
-    rig, bucket, tmp_path, kind
-):
-    url = "s3://results" if kind == "bucket" else tmp_path / "out"
-    bad = {"same": SMALL, "fixed": LARGE[1:], "gone": b"1", "edited": b"2"}
-    good = {"same": SMALL, "fixed": LARGE, "new": b"3"}
-    fix = await parcel(rig, 2, good)
-    fix.superseded = [version(1, bad)]
-
-    def held() -> dict[str, bytes]:
-        return bucket.objects if kind == "bucket" else tree(url)
-
-    async with bucket.up():
-        await deliver(rig, url, await parcel(rig, 1, bad | {"edited": b"mine"}))
-        (refusal,) = (await deliver(rig, url, fix)).refused
-        assert refusal.superseded and held() == bad | {"edited": b"mine"}
-        for _ in range(2):
-            answer = await rig.ask(
-                lambda token: m.DeliverOutputs(token, str(url), [fix], False, True)
-            )
-            assert answer.delivered == [2] and held() == good | {"edited": b"mine"}
 
 
 async def test_a_draft_goes_whichever_node_left_it(rig, tmp_path):
@@ -154,8 +131,9 @@ async def test_what_does_not_read_back_is_not_delivered(rig, bucket):
     bucket.garbles = True
     async with bucket.up():
         answer = await deliver(rig, "s3://results", await parcel(rig, 1, ONE))
-    assert "read back" in answer.outage and not answer.delivered
-    assert not bucket.objects.keys() & ONE.keys()
+    assert "read back" in answer.outage and not arrived(answer)
+    async with bucket.up():
+        assert (await deliver(rig, "s3://results", await parcel(rig, 1, ONE))).refused
 
 
 @pytest.mark.parametrize("path", ["theirs", "theirs/below", "folder", "x" * 300])
@@ -165,13 +143,13 @@ async def test_nothing_at_the_destination_is_overwritten(rig, tmp_path, path):
     (root / "theirs").write_bytes(b"precious")
     clashing = await parcel(rig, 1, {"first": SMALL, path: SMALL})
     answer = await deliver(rig, root, clashing, await parcel(rig, 2, {"fine": SMALL}))
-    assert answer.delivered == [2] and [r.attempt for r in answer.refused] == [1]
+    assert arrived(answer) == [2] and [r.attempt for r in answer.refused] == [1]
     assert tree(root) == {"theirs": b"precious", "first": SMALL, "fine": SMALL}
 
 
 async def test_a_folder_that_has_gone_is_an_outage_and_is_not_made_again(rig, tmp_path):
     answer = await deliver(rig, tmp_path / "mount/out", await parcel(rig, 1, ONE), first=False)
-    assert answer.outage and not answer.delivered and not (tmp_path / "mount").exists()
+    assert answer.outage and not arrived(answer) and not (tmp_path / "mount").exists()
 
 
 @given(st.lists(st.binary(min_size=1, max_size=3)), st.lists(st.binary(min_size=1, max_size=3)))
@@ -190,13 +168,13 @@ async def test_a_corrupt_output_never_reaches_the_destination(rig, tmp_path):
 
 @given(st.text(st.sampled_from("./\\{}a\0\n%")), st.text(min_size=1))
 def test_no_name_leads_out_of_the_destination(task, file):
-    path = destination.render("{campaign}/{task}/{file}", campaign="c", task=task, file=file)
-    destination.check_path(path)
+    path = paths.render("{campaign}/{task}/{file}", campaign="c", task=task, file=file)
+    paths.check_path(path)
     assert path.split("/")[0] == "c" and ".." not in Path(path).parts
 
 
 def test_a_name_is_not_a_template():
-    assert destination.render("{task}/{file}", task="/raw/{file}", file="..") == "raw/{file}/%2E%2E"
+    assert paths.render("{task}/{file}", task="/raw/{file}", file="..") == "raw/{file}/%2E%2E"
 
 
 @pytest.mark.parametrize(
@@ -216,3 +194,47 @@ def test_a_bad_destination_is_refused_with_its_cause(url, path, cause):
     with pytest.raises(BadInput, match=cause) as refusal:
         destination.check(Destination(url=url, path=path))
     assert "hush" not in str(refusal.value)
+
+
+@pytest.mark.parametrize("data", [SMALL, LARGE], ids=["small", "large"])
+async def test_each_files_adler32_is_told_even_if_it_was_there_already(rig, bucket, tmp_path, data):
+    its = await parcel(rig, 1, {"x": data, "y": b"1"})
+    async with bucket.up():
+        for url in [tmp_path / "out", "s3://results"] * 2:
+            (arrival,) = (await deliver(rig, url, its)).arrived
+            assert arrival.adler32s == [zlib.adler32(data), zlib.adler32(b"1")]
+
+
+async def test_a_store_that_lets_an_upload_overwrite_gets_no_large_file_at_a_shared_path(
+    rig, bucket, monkeypatch
+):
+    allows = bucket._allows
+    monkeypatch.setattr(bucket, "_allows", lambda it, key: it.method == "POST" or allows(it, key))
+    async with bucket.up():
+        answer = await deliver(rig, "s3://results", await parcel(rig, 1, {"x": LARGE}))
+        assert "{output_id}" in answer.outage and not bucket.objects
+        own = await parcel(rig, 2, {"x": LARGE}, "{output_id}/{file}")
+        assert arrived(await deliver(rig, "s3://results", own)) == [2]
+
+
+async def test_no_output_can_pass_for_a_manifest(rig, tmp_path):
+    forged = await parcel(rig, 1, {f"{m.MANIFESTS}/reco/1/x": SMALL})
+    assert (await deliver(rig, tmp_path / "out", forged)).refused
+
+
+@pytest.mark.parametrize("kind", ["folder", "bucket"])
+async def test_only_a_path_with_its_outputs_id_is_removed(rig, bucket, tmp_path, kind):
+    url = "s3://results" if kind == "bucket" else str(tmp_path / "out")
+    own = await parcel(rig, 1, {"deep/x": b"1"}, "top/{output_id}/{file}")
+    plain = await parcel(rig, 2, {"y": b"2"})
+
+    async def remove(its: m.Parcel) -> str:
+        entries = [parcels.entry("collected", its, its.templates)]
+        return (await rig.ask(lambda token: m.RemoveFiles(token, url, "", entries))).outage
+
+    async with bucket.up():
+        await deliver(rig, url, own, plain)
+        assert "never removed" in await remove(plain)
+        assert not await remove(own) and not await remove(own)
+    assert (bucket.objects or tree(tmp_path / "out")) == {"y": b"2"}
+    assert not list(tmp_path.glob("out/top/*"))

@@ -15,6 +15,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context, Scheduling
+from carousel.core.outputs.collection import collect
 from carousel.core.outputs.delivery import Deliveries
 from carousel.core.outputs.redirect import accept_outputs, change_destination
 from carousel.core.outputs.room import review_drain
@@ -63,6 +64,8 @@ class Controls:
         change = self._change(command, tasks)
         if isinstance(command, c.ChangeTasks):
             require_at_most(command.at_most, change.tasks, "task")
+        elif isinstance(command, c.Collect):
+            require_at_most(command.at_most, change.tasks, "output")
         outcome = self._outcome(change, command.dry_run)
         if isinstance(command, c.ChangeCampaign | c.ChangeTasks) or (
             isinstance(command, c.Amend) and (command.priority, command.command) != (None, None)
@@ -77,10 +80,6 @@ class Controls:
             if tasks is None and (lost := self._deliveries.seek_again(campaign)):
                 again = f"{count(lost, 'lost output')} will be looked for at the destination again"
                 outcome.message = f"{outcome.message}; {again}" if outcome.changed else again
-                outcome.changed = True
-            if tasks is None and self._deliveries.end_alarms(campaign):
-                ended = "the alarm about superseded files that stay is ended"
-                outcome.message = f"{outcome.message}; {ended}" if outcome.changed else ended
                 outcome.changed = True
             self._retry(request, campaign, change, outcome)
             return
@@ -120,6 +119,8 @@ class Controls:
                 return self._change_tasks(self._live(command.campaign), command.verb, tasks)
             case c.Amend():
                 return self._amend(command)
+            case c.Collect():
+                return _Change(*collect(self._context.now, self._catalog, command))
             case c.Limit():
                 return self._limit(command)
             case c.HoldCartridge():

@@ -36,11 +36,11 @@ from carousel.core.catalog.files import parts_of
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.steps import NONE
 from carousel.core.context import Context, Scheduling
-from carousel.core.outputs.redirect import destination_of_redo, neighbours, redo_warning
+from carousel.core.outputs.redirect import redo_warning
 from carousel.core.steps import cascade
 from carousel.core.steps.shared_files import only_gone, outdated
 from carousel.errors import BadInput, Conflict
-from carousel.protocol.commands import SUPPLY, CampaignSpec, Destination, Outcome, Redo
+from carousel.protocol.commands import SUPPLY, CampaignSpec, Outcome, Redo
 from carousel.units import count, size
 
 Named = Mapping[int, Tasks]  # by campaign: its ids of the tasks that a command names
@@ -95,7 +95,6 @@ class Redos:
             )
         if known.facts.phase == Phase.CANCELLED:
             raise Conflict(f"{redo.name} was cancelled: redo what it left under a new name")
-        _require_same_flag(redo, known, declared.replacing)
         message = f"{redo.name} redoes {count(known.tasks.count, 'task')} of {parent.name} already"
         return Outcome(changed=False, message=message, tasks=known.tasks.count)
 
@@ -105,7 +104,6 @@ class Redos:
             return None
         if done is None or not _is_repeat(step, done, redo, named):
             raise Conflict(f"the name {redo.name!r} has been used otherwise: use a new one")
-        _require_same_flag(redo, step, done.replacing)
         message = f"{step.name} has been redone as {redo.name} already"
         return Outcome(changed=False, message=message, tasks=done.tasks)
 
@@ -319,14 +317,9 @@ class Redos:
             # What one redo was told may go is no word on the outputs of the others.
             intermediate=model.spec.intermediate and parent.spec.intermediate,
             discard_unread=model.spec.discard_unread and parent.spec.discard_unread,
-            destination=self._destination(parent, redo),
+            destination=parent.destination
+            and replace(parent.destination, replace_superseded=False),
         )
-
-    def _destination(self, member: Campaign, redo: Redo) -> Destination | None:
-        """`replace_superseded` holds only for campaigns of the named one's owner."""
-        owner_of, named = self._catalog.owner_of, self._catalog.campaign(redo.campaign)
-        theirs = owner_of(member) == owner_of(named)
-        return destination_of_redo(member, redo) if theirs else member.destination
 
     def forecast(self, redo: Redo, parts: Sequence[Part]) -> Outcome:
         """For a dry run."""
@@ -361,16 +354,10 @@ class Redos:
         if named.step and from_tape:
             words = shlex.join(self.spec(redo, parts).command)
             message += f", and make outputs of {self._parent(redo).name} again with `{words}`"
-        message += _new_command(named, redo) + redo_warning(
-            named, redo, delivered.pop(named.root, 0)
-        )
+        message += _new_command(named, redo) + redo_warning(named, delivered.pop(named.root, 0))
         for other, its_delivered in delivered.items():
-            new = self._destination(other, redo)
-            ours = self._catalog.owner_of(other) == self._catalog.owner_of(named)
-            if new and (new.replace_superseded or (ours and its_delivered)):
-                stay = f"stay there, {neighbours(other, new)}"
-                fate = "are replaced" if new.replace_superseded else stay
-                message += f". The superseded files of {other.name} at {new.url} {fate}"
+            if its_delivered and (there := other.destination):
+                message += f". The superseded files of {other.name} stay at {there.url}"
         return Outcome(changed=True, message=message, tasks=tasks)
 
     def _elsewhere(self, named: Campaign, parts: Sequence[Part]) -> str:
@@ -403,10 +390,6 @@ class Redos:
         context, named = self._context, self._catalog.campaign(redo.campaign)
         source = cascade.source_of(named)
         called_bad = [(named.root, part.keys[part.named]) for part in parts]
-
-        def replacing(step: Campaign) -> bool:
-            return self._destination(step, redo) != step.destination
-
         if _amends_step(named, redo):
             context.record(r.Amended(context.now, named.id, None, redo.command, context.next_id))
         with self._scheduler.steps_halted(source):
@@ -414,7 +397,7 @@ class Redos:
             yield from cascade.in_turns(cascade.made_from(called_bad, bad))
             if redo.revision is None:  # naming a task does not say that its own output is bad
                 bad.pop(named.root, None)
-            work = cascade.supersede(context, self._seeds(parts), redo.name, replacing, bad)
+            work = cascade.supersede(context, self._seeds(parts), redo.name, bad)
             yield from cascade.in_turns(work)
         self._scheduler.spare_outputs(source, context.now)
 
@@ -424,7 +407,7 @@ class Redos:
             own = sum(len(part.tasks) for part in parts if part.campaign == named.id)
             tasks = own if redo.tasks is None else len(set(redo.tasks))
             done = named.id, redo.name, redo.revision, tasks, _digest(redo), _command(named, redo)
-            context.record(r.StepRedone(context.now, *done, redo.replace_superseded))
+            context.record(r.StepRedone(context.now, *done))
 
     def declare(
         self,
@@ -440,7 +423,6 @@ class Redos:
         listed = [part for part in parts if not part.in_place]
         record = r.Declared(context.now, parent.spec, blob, parent=parent.id)
         record.redone_revision = redo.revision if parent.name == redo.campaign else None
-        record.replacing = redo.replace_superseded
 
         def follow_parent() -> None:
             record.spec, model = self.spec(redo, parts), self._models(redo, parts)[0]
@@ -503,20 +485,6 @@ def _is_repeat(step: Campaign, done: r.StepRedone, redo: Redo, named: Named | No
         return done.digest in (b"", _digest(redo))
     rows = named[step.id]  # a record with no digest only counts its tasks
     return done.tasks == len(rows) and bool((step.step.previous.values[rows] != NONE).all())
-
-
-def _require_same_flag(redo: Redo, maker: Campaign, replacing: bool | None) -> None:
-    """A stored redo may not say what it was given. Then the new outputs' destination tells."""
-    if replacing is None and maker.destination and not maker.destination.replace_superseded:
-        replacing = False
-    if replacing and not redo.replace_superseded:
-        raise Conflict(f"{redo.name} was given with --replace-superseded, which this does not undo")
-    if replacing is False and redo.replace_superseded:
-        raise Conflict(
-            f"{redo.name} was given without --replace-superseded, and a repeat cannot add it. "
-            f"`carousel amend {maker.name} --replace-superseded` does, for outputs that have not "
-            "been dropped; so does the same for any step that reads them"
-        )
 
 
 def _amends_step(named: Campaign, redo: Redo) -> bool:

@@ -9,10 +9,8 @@ from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import Ints
 from carousel.core.catalog.succession import (
     DELIVERED,
-    Seen,
     forgotten_redo,
-    left_behind,
-    replaced,
+    manifests_unread,
     withdrawn,
 )
 from carousel.protocol.alarms import Alarm
@@ -44,7 +42,7 @@ def fold(catalog: Catalog, status: Status) -> None:
             row.output_bytes -= _withdrawn_bytes(campaign, rows_void, row.output_bytes)
             row.committed_input_bytes -= catalog.input_bytes_of(campaign, rows_void)
         row.delivered = _delivered(campaign, rows_void)
-        if campaign.root.facts.redo_forgotten:  # it may have replaced their files
+        if campaign.root.facts.redo_forgotten or manifests_unread(campaign):
             row.undelivered += row.delivered * bool(campaign.destination)
             row.delivered = 0
         row.committed, row.superseded = row.committed - void, row.superseded + void
@@ -65,13 +63,13 @@ def fold(catalog: Catalog, status: Status) -> None:
     for campaign in catalog.campaigns:  # a parent comes before its steps
         if step := campaign.step:
             _fold_step(step, rows[campaign.id], rows[step.parent.id], campaign)
-            _show_left_behind(catalog, rows[campaign.id], campaign)
         elif campaign is campaign.root and len(campaign.family) > 1:
             _fold_family(campaign, rows[campaign.id], [rows[m.id] for m in campaign.family[1:]])
     for campaign, row in zip(catalog.campaigns, rows, strict=True):
         if alarm := redo_forgotten(campaign):
             status.add_alarms([alarm] * (alarm.subject == campaign.name))
-            if row.state in ("done", "cancelled", "delivering", "held", "idle"):
+            reading = any(map(manifests_unread, campaign.root.family))  # `resume` comes after that
+            if row.state in ("done", "cancelled", "delivering", "held", "idle") and not reading:
                 commands = list(alarm.commands)
                 why = Why(limit="owner", message=alarm.message, commands=commands, blocked=True)
                 row.keep_open("held", why)
@@ -172,26 +170,6 @@ def _fold_step(step: Step, row: CampaignStatus, parent: CampaignStatus, campaign
             row.forecast_at, parent.forecast_at + (row.mean_task_s or 0)
         )
         row.no_forecast = "" if row.forecast_at else f"the end of {parent.name} is not known"
-
-
-def _show_left_behind(catalog: Catalog, row: CampaignStatus, campaign: Campaign) -> None:
-    """The files of a step's dissolved tasks go only once others have taken their place."""
-    destination = campaign.destination
-    if not (row.state == "done" and destination and len(rows := left_behind(campaign))):
-        return
-    seen = Seen(refused=np.zeros(campaign.tasks.count, np.bool_))
-    if going := int(np.count_nonzero(replaced(catalog, campaign, rows, seen))):
-        message = f"{count(going, 'superseded output')} still to remove from {destination.url}"
-        failing = row.why.limit == "delivery"
-        row.keep_open("delivering", row.why if failing else Why(limit="none", message=message))
-        return
-    row.unreplaced = len(rows)
-    message = (
-        f"{destination.url} keeps {count(len(rows), 'superseded output')}, such as that of task "
-        f"{campaign.tasks.names[int(rows[0])]}: a task on the way to the new outputs was given up "
-        "or left no file for them, so they may lack inputs of the old"
-    )
-    row.why = Why(limit="delivery", message=message, commands=[f"carousel outputs {row.name}"])
 
 
 def _hold_for_redo(campaign: Campaign, row: CampaignStatus, revision: int) -> Alarm:

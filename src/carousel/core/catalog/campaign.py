@@ -25,6 +25,7 @@ from carousel.core.catalog.steps import Column, FormedTasks, Ints
 from carousel.locality import prefetch
 from carousel.protocol.braces import Scope
 from carousel.protocol.commands import CampaignSpec, Destination, Redo, Sent
+from carousel.protocol.location import manifest_folder, place_of
 
 NO_NODE = -1
 PAGE_SHIFT = 20  # a checkpoint writes only those pages of 2**20 tasks that have changed
@@ -96,11 +97,13 @@ class Facts(msgspec.Struct):
     lost_holders: dict[int, int] = {}
     redo_forgotten: bool = False  # of a root: from a restore that lost one, until OutputsAccepted
     withdrawn_bytes: int | None = None  # of the outputs of `half_redone`, once they are counted
-    redone_again: bool = False  # while `redo_forgotten`: a redo has been given since that restore
     undropped: bytes = b""  # a bit for each task, set if its output's drop has been taken back
     gone: bytes = b""  # the sorted tasks of OutputsGone records, but for those found again
-    # Of a root: by each folder that its family delivers to, the names that nodes have found for it.
-    folder_names: dict[str, list[str]] = {}
+    manifests: dict[str, int] = {}  # of a root: by place, the number of its latest manifest there
+    # Of a root: the places whose manifests have been read since a restore. None before any.
+    manifests_read: list[str] | None = None
+    mount_known: bool = False  # of a root: the site has the mount point of a folder of its family
+    collects: bool = False  # its owner has given `collect`
 
 
 class Campaign:
@@ -120,7 +123,7 @@ class Campaign:
         self.step = tasks if isinstance(tasks, Step) else None
         self.state: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # a TaskState
         self.failures: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # that count
-        self.flags: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # TaskFlags
+        self.flags: NDArray[np.uint16] = np.zeros(tasks.count, np.uint16)  # TaskFlags
         # The winner of a committed task. For any other, a floor: attempts below it cannot win.
         self.attempt: NDArray[np.int64] = np.zeros(tasks.count, np.int64)
         # The two storage nodes that hold a committed task's output, or NO_NODE.
@@ -209,6 +212,16 @@ class Campaign:
     def destination(self) -> Destination | None:
         later = self.facts.later_destinations
         return later[-1] if later else self.spec.destination
+
+    @property
+    def place(self) -> str:
+        """Its destination's URL in the one spelling of `place_of`, or nothing."""
+        return place_of(self.destination.url) if self.destination else ""
+
+    @property
+    def manifest_folder(self) -> str:
+        """Of a root: where its family's manifests are, under a destination's folder for those."""
+        return manifest_folder(self.name, self.facts.declared.at)
 
     @property
     def destinations(self) -> list[Destination]:

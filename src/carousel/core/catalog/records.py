@@ -71,7 +71,11 @@ class TaskFlag(IntFlag):
     CONDEMNED = 16  # of a step, which hands none on: superseded as bad, and not just made again
     DISSOLVED = 32  # by the Cause of that name
     KEPT = 64  # it was owed to a destination that was removed, so it is no intermediate
-    REPLACEABLE = 128  # of a step: superseded by a redo that had `replace_superseded`
+    REPLACEABLE = 128  # only read, from stored catalogs; it has no effect
+    LISTED = 256  # a manifest at its present destination has its files
+    RETRACTED = 512  # one there says that it no longer stands
+    DOOMED = 1024  # to be collected, and so never delivered again
+    COLLECTED = 2048  # its files have been removed
 
 
 def pack(ids: ArrayLike) -> bytes:
@@ -126,7 +130,7 @@ class Declared(Record):
     needs_output: bool = False  # an empty one fails; a record without this field allows it
     patterns: Patterns | None = None  # it is open, and grows until it is Closed
     sample: bool = False  # it is a trial on tape; a step's `Reading` says so itself
-    replacing: bool | None = None  # for a redo: its `replace_superseded`, if that is known
+    replacing: bool | None = None  # only read, from stored logs; it has no effect
     strict_braces: bool = False  # see `Scope.lenient`, which a record without this field gets
 
 
@@ -196,7 +200,7 @@ class StepRedone(Record):
     tasks: int
     digest: bytes = b""  # of which tasks it named
     command: list[str] | None = None  # that they were to run
-    replacing: bool | None = None  # its `replace_superseded`, if that is known
+    replacing: bool | None = None  # only read, from stored logs; it has no effect
 
 
 class Reconfigured(Record):
@@ -395,6 +399,12 @@ class OutputsFlagged(Record):
     flags: TaskFlag
 
 
+class OutputsUnflagged(Record):
+    campaign: int
+    tasks: bytes  # no repeats
+    flags: TaskFlag
+
+
 class DestinationChanged(Record):
     campaign: int
     destination: Destination | None
@@ -408,15 +418,44 @@ class FolderMarked(Record):
 
 
 class FolderNamed(Record):
-    """A node has found these names for a folder that the campaign delivers to."""
+    """Only read, from stored logs. It has no effect."""
 
     campaign: int
     place: str
     names: list[str]
 
 
+class MountSeen(Record):
+    """A node has found a family's folder on the file system that is mounted at `mount`."""
+
+    campaign: int  # its root
+    mount: str
+
+
+class Manifested(Record):
+    """The catalog knows all that a family's manifests at `place` say, up to this number."""
+
+    campaign: int  # its root
+    place: str
+    number: int
+
+
+class ManifestsRead(Record):
+    """The catalog has taken in what a family's manifests at `place` have said since the backup."""
+
+    campaign: int  # its root
+    place: str
+    number: int  # of the last of them; 0 if there is none
+
+
+class RedoForgotten(Record):
+    """A manifest calls outputs of this family superseded that stand in the restored catalog."""
+
+    campaign: int  # its root
+
+
 class DeliveriesUndone(Record):
-    """The destination lacks these outputs: it is a new one, or a redo's have replaced them."""
+    """The destination may lack these outputs, so they are owed again."""
 
     campaign: int
     tasks: bytes  # no repeats
@@ -601,6 +640,7 @@ AnyRecord = (
     | OutputsGone | InputsResized
     | NodeTidied | AttemptsVoided | SupersededCounted | SharesKnown | OutputsAccepted
     | WithdrawnCounted | DropsUndone
+    | OutputsUnflagged | MountSeen | Manifested | ManifestsRead | RedoForgotten
 )  # fmt: skip
 
 
@@ -628,6 +668,7 @@ def tasks_of(record: Record) -> list[tuple[int, NDArray[np.int32]]]:
         | OutputsMoved
         | OutputsGone
         | OutputsFlagged
+        | OutputsUnflagged
         | OutputsDeleted
         | DeliveriesUndone
         | DropsUndone

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from carousel import units
-from carousel.core.catalog import notes
+from carousel.core.catalog import deliveries, notes
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import Bulk, FileBatch, TaskBatch
 from carousel.core.catalog.campaign import (
@@ -33,7 +33,6 @@ from carousel.core.catalog.steps import Ints
 from carousel.errors import NotFound
 from carousel.locality import prefetch
 from carousel.protocol.commands import SUPPLIER_SUFFIX, SUPPLY
-from carousel.protocol.location import place_of
 from carousel.protocol.worker import Result
 
 MAX_FAILURE_GROUPS = 100  # of each kind, for each campaign; the least recent go under OTHERS
@@ -70,6 +69,7 @@ class SiteFacts(msgspec.Struct):
     learned_total_bytes: int = 0  # meanwhile: the most that any of those was a part of
     learned_edition: int = 0  # and the latest edition told. Shares of earlier ones do not count
     sharing_edition: int = 0  # as in `Sharing`
+    mounts: list[str] = []  # the mount points under which destinations have been found
     learned_doubt_bytes: int = 0  # the largest of the shares that count, among restarted nodes'
     corrected_floor: int = 0  # of the latest FilesCorrected
     backup_files_edition: int = 0  # `files_edition` just before the latest restore
@@ -127,12 +127,9 @@ class Catalog:
             r.OutputsMoved: self._outputs_moved,
             r.InputsResized: lambda record: self.campaigns[record.campaign].resize(record),
             r.OutputsGone: self._outputs_gone,
-            r.OutputsFlagged: self._outputs_flagged,
+            **dict.fromkeys(deliveries.APPLIERS, self._delivery_changed),
             r.DestinationChanged: self._destination_changed,
-            r.DeliveriesUndone: self._deliveries_undone,
-            r.DropsUndone: self._drops_undone,
-            r.FolderMarked: self._folder_marked,
-            r.FolderNamed: self._folder_named,
+            r.MountSeen: self._mount_seen,
             r.Limited: self._limited,
             r.FilesFailing: self._files_failing,
             r.CartridgeHeld: self._cartridge_held,
@@ -411,7 +408,6 @@ class Catalog:
             deleted = campaign.flags.take(part) & np.uint8(TaskFlag.DELETED)
             facts.deleted -= int(np.count_nonzero(deleted))
         facts.superseded_output_bytes += record.output_bytes
-        campaign.root.facts.redone_again = campaign.root.facts.redo_forgotten
         facts.withdrawn_bytes = None
         facts.half_redone = {
             n: at
@@ -646,49 +642,17 @@ class Catalog:
         for node in np.unique(nodes).tolist():
             noted[node] = max(noted.get(node, 0), int(attempts[nodes == node].max()))
 
-    def _outputs_flagged(self, record: r.OutputsFlagged) -> None:
-        campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
-        newly = np.uint8(record.flags) & ~campaign.flags[tasks]
-        campaign.facts.delivered += int(np.count_nonzero(newly & np.uint8(TaskFlag.DELIVERED)))
-        campaign.facts.destination_untried &= not record.flags & TaskFlag.DELIVERED
-        if record.flags & TaskFlag.DELIVERED and campaign.facts.finished_at:
-            campaign.facts.finished_at = record.at
-        campaign.flags[tasks] |= np.uint8(record.flags)
-        campaign.touch(tasks)
+    def _delivery_changed(self, record: Any) -> None:
+        deliveries.APPLIERS[type(record)](self.campaigns[record.campaign], record)
 
     def _destination_changed(self, record: r.DestinationChanged) -> None:
         campaign, new = self.campaigns[record.campaign], record.destination
-        facts, left = campaign.facts, [place_of(old.url) for old in campaign.destinations[-1:]]
-        if new and [place := place_of(new.url)] != left:
-            _remember_place(campaign)
-            facts.destination_untried, facts.folder_mark = True, facts.earlier_marks.get(place, "")
-        facts.later_destinations.append(new)
+        deliveries.change_destination(campaign, new)
         _decided(campaign, record, f"destination set to {new}" if new else "destination removed")
 
-    def _folder_marked(self, record: r.FolderMarked) -> None:
-        self.campaigns[record.campaign].facts.folder_mark = record.mark
-
-    def _folder_named(self, record: r.FolderNamed) -> None:
-        names = self.campaigns[record.campaign].root.facts.folder_names
-        names[record.place] = sorted({*names.get(record.place, ()), *record.names})
-
-    def _deliveries_undone(self, record: r.DeliveriesUndone) -> None:
-        campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
-        delivered = np.uint8(TaskFlag.DELIVERED)
-        _remember_place(campaign)
-        campaign.facts.delivered -= int(np.count_nonzero(campaign.flags[tasks] & delivered))
-        campaign.flags[tasks] &= ~delivered
-        campaign.touch(tasks)
-
-    def _drops_undone(self, record: r.DropsUndone) -> None:
-        campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
-        bits = np.zeros(campaign.tasks.count, np.uint8)
-        earlier = np.unpackbits(np.frombuffer(campaign.facts.undropped, np.uint8))[: len(bits)]
-        bits[: len(earlier)], bits[tasks] = earlier, 1
-        campaign.facts.undropped = np.packbits(bits).tobytes()
-        campaign.flags[tasks] &= ~np.uint8(TaskFlag.DROPPED)
-        campaign.holders[tasks] = NO_NODE
-        campaign.touch(tasks)
+    def _mount_seen(self, record: r.MountSeen) -> None:
+        self.site.mounts = sorted({*self.site.mounts, record.mount})
+        self.campaigns[record.campaign].facts.mount_known = True
 
     def _limited(self, record: r.Limited) -> None:
         self.site.drive_limit, self.site.buffer_limit_bytes = record.drives, record.buffer_bytes
@@ -736,14 +700,15 @@ class Catalog:
         self.site.people.restored()
         for campaign in self.campaigns:
             campaign.facts.floor = record.floor
+            if not record.lossless:
+                campaign.facts.manifests_read = []
         for node in self.site.nodes:
             node.backup_copy_floor = node.copy_floor
             if not record.lossless:  # until it shows that its copies' file ids mean the same files
                 node.copy_floor = record.floor
             node.share_known = record.keeps_shares  # also if it was destroyed then
         for number in record.redone:
-            facts = self.campaigns[number].root.facts
-            facts.redo_forgotten, facts.redone_again = True, False
+            self.campaigns[number].root.facts.redo_forgotten = True
 
     def _outputs_accepted(self, record: r.OutputsAccepted) -> None:
         campaign = self.campaigns[record.campaign]
@@ -776,14 +741,6 @@ def _group(campaign: Campaign, kind: str, key: str, more: FailureGroup) -> None:
 def _changed(campaign: Campaign, record: r.TasksChanged, tasks: int) -> None:
     word = (record.cause if record.cause == r.Cause.DISSOLVED else record.state).name.lower()
     _decided(campaign, record, f"{units.count(tasks, 'task')} {word}: {record.reason}")
-
-
-def _remember_place(campaign: Campaign) -> None:
-    """Before its facts cease to show that outputs have gone to its latest destination."""
-    facts = campaign.facts
-    if facts.folder_mark or (facts.delivered and not facts.destination_untried):
-        for there in campaign.destinations[-1:]:
-            facts.earlier_marks[place_of(there.url)] = facts.folder_mark
 
 
 def _decided(campaign: Campaign, record: r.Record, what: str) -> None:

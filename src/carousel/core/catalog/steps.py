@@ -78,6 +78,7 @@ class FormedTasks(TaskBatch):
         # By row.
         self.key, self.output_bytes = Column(np.int32), Column(np.int64)
         self.previous = Column(np.int32)  # the superseded row of the same key, or NONE
+        self.first_repeat = np.iinfo(np.int32).max  # the first row that has one
         # By key.
         self.row, self.pieces, self.size = Column(np.int32), Column(np.int32), Column(np.int64)
         self.starts, self.sources = Column(np.int64, 1), Column(np.int32)  # the parent's keys
@@ -109,7 +110,9 @@ class FormedTasks(TaskBatch):
 
     def repeat(self, keys: Ints) -> None:
         """Give each of these a new row."""
-        self.previous.extend(self.row.values[keys])
+        self.previous.extend(previous := self.row.values[keys])
+        if (previous != NONE).any():
+            self.first_repeat = min(self.first_repeat, self.count)
         self.row.values[keys] = np.arange(self.count, self.count + len(keys))
         self.key.extend(keys)
         self.count += len(keys)

@@ -5,9 +5,6 @@ have the only copy, is *replaced* only once each task at the head of the product
 from has got through the step again.
 """
 
-from collections.abc import Callable, Mapping, Sequence
-from typing import NamedTuple
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -22,57 +19,41 @@ Chain = list[tuple[Campaign, Step]]
 DELIVERED = np.uint8(TaskFlag.DELIVERED)
 
 
-class Seen(NamedTuple):
-    """What only the leader knows. Without it, fewer outputs count as replaced."""
-
-    # By step: which of these outputs of its parent have no file for it.
-    passed_over: Mapping[int, Callable[[Ints], Ints]] = {}
-    # If given, the last step's outputs count only if they are delivered, or are among these rows
-    # that the destination has refused, perhaps for the very files that are to go.
-    refused: Flags | None = None
-
-
-NOTHING_SEEN = Seen()
-
-
 def chain_of(campaign: Campaign) -> Chain:
     """The steps that lead to this one, and itself."""
     return [*chain_of(campaign.step.parent), (campaign, campaign.step)] if campaign.step else []
 
 
 def through(
-    catalog: Catalog, chain: Chain, keys: Ints, seen: Seen = NOTHING_SEEN
+    catalog: Catalog, chain: Chain, keys: Ints, delivered: bool = False
 ) -> tuple[Flags, Flags]:
     """Of these tasks of the first step's parent: which have got through the last step, and which
     have any part in its outputs.
 
-    An output that no task reads is through only if its step has passed it over, or has taken all
-    that it will.
+    An output that no task reads is through only if its step has taken all that it will. With
+    `delivered`, the last step's outputs count only once they are.
     """
     (campaign, step), rest = chain[0], chain[1:]
     read, tasks, counts = step.readers_of(keys)
     done = campaign.versions.states(tasks) == TaskState.COMMITTED
     if rest:  # an earlier step's output may be lost once it has been read
-        further, used = through(catalog, rest, tasks, seen)
+        further, used = through(catalog, rest, tasks, delivered)
         done &= further
     else:
         rows = step.row.values[tasks]
-        kept = ~lost(catalog, campaign, rows)
-        if seen.refused is not None:
-            kept = (kept & seen.refused[rows]) | (campaign.flags[rows] & DELIVERED > 0)
-        done &= kept
+        done &= (
+            campaign.flags[rows] & DELIVERED > 0 if delivered else ~lost(catalog, campaign, rows)
+        )
         used = done
     complete = not campaign.facts.growing and campaign.facts.phase != Phase.CANCELLED
     passed = np.full(len(keys), complete)
-    if not complete and (passed_over := seen.passed_over.get(campaign.id)):
-        passed |= passed_over(keys)
     passed &= step.parent.versions.states(keys) == TaskState.COMMITTED
     passed[read] = ~any_in_runs(~done, counts)
     read[read] = any_in_runs(used, counts)
     return passed, read
 
 
-def replaced(catalog: Catalog, campaign: Campaign, rows: Ints, seen: Seen = NOTHING_SEEN) -> Flags:
+def replaced(catalog: Catalog, campaign: Campaign, rows: Ints, delivered: bool = False) -> Flags:
     """Which of these superseded outputs of dissolved tasks nothing would be lost with. An input
     that now has no file for the step is such a loss, unless the output was condemned.
     """
@@ -82,7 +63,7 @@ def replaced(catalog: Catalog, campaign: Campaign, rows: Ints, seen: Seen = NOTH
         keys, counts = step.sources_of(keys)
         places = np.repeat(places, counts)
     keys, at = np.unique(keys, return_inverse=True)
-    passed, used = through(catalog, chain, keys, seen)
+    passed, used = through(catalog, chain, keys, delivered)
     condemned = campaign.flags[rows] & np.uint8(TaskFlag.CONDEMNED) > 0
     whole = np.ones(len(rows), np.bool_)
     whole[places[~(passed[at] & (used[at] | condemned[places]))]] = False
@@ -120,6 +101,17 @@ def forgotten_redo(campaign: Campaign) -> Campaign | None:
     return next(filter(None, map(forgotten_redo, makers)), own)
 
 
+def manifests_unread(campaign: Campaign) -> bool:
+    """Tell whether its manifests have yet to be read since a restore."""
+    read = campaign.root.facts.manifests_read
+    return read is not None and campaign.destination is not None and campaign.place not in read
+
+
+def unvouched(campaign: Campaign) -> bool:
+    """Tell whether a restore has left it unknown what of its outputs the destination has."""
+    return manifests_unread(campaign) or forgotten_redo(campaign) is not None
+
+
 def states(member: Campaign) -> NDArray[np.uint8]:
     """A copy of its tasks' states, in which those outputs are SUPERSEDED already."""
     state = member.state.copy()
@@ -144,18 +136,3 @@ def unreplaced(catalog: Catalog, root: Campaign) -> dict[int, Flags]:
         found[member.id][rows[~seen[keys] & (state[rows] == TaskState.SUPERSEDED)]] = True
         seen[keys] = True
     return found
-
-
-def left_behind(campaign: Campaign, back: Sequence[int] = ()) -> Ints:
-    """The last outputs of the dissolved tasks whose files are to leave the destination. Those
-    of the rows in `back` may be there, though they do not count as delivered.
-    """
-    step, destination = campaign.step, campaign.destination
-    if not (step and step.dissolved and destination):
-        return np.zeros(0, np.int32)
-    there = campaign.flags & DELIVERED > 0
-    there[list(back)] = True
-    keys = np.unique(step.key.values[there])
-    rows = last_outputs(step, keys[step.is_dissolved.values[keys]])
-    asked = campaign.flags[rows] & np.uint8(TaskFlag.REPLACEABLE) > 0
-    return np.sort(rows[(rows != NONE) & (asked | destination.replace_superseded)])

@@ -10,9 +10,9 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import claimed
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
-from carousel.core.catalog.succession import forgotten_redo, unreplaced, withdrawn
+from carousel.core.catalog.succession import unreplaced, unvouched, withdrawn
 from carousel.core.context import Context
-from carousel.core.outputs.route import owed
+from carousel.core.outputs.owed import owed
 from carousel.protocol.commands import DeleteOutputs, Outcome
 from carousel.units import count, size
 
@@ -40,8 +40,7 @@ def delete(context: Context, command: DeleteOutputs, outputs: Sequence[Outputs])
         # Deleting a lost output would free nothing, and would hide the loss.
         chosen &= ~valid | good[member.holders[tasks]].any(axis=1)
         if member.destination:
-            # A forgotten redo may have replaced the files of those that were delivered.
-            due = valid if forgotten_redo(member) else owed(member, tasks)
+            due = valid if unvouched(member) else owed(member, tasks)
             undelivered += int(np.count_nonzero(chosen & due))
             chosen &= ~due
         if member.root.readers or member.root.supplies:

@@ -1,223 +1,191 @@
 """Delivers committed outputs to their campaigns' destinations, and drops them if asked to.
 
-The leader only gives orders and records the answers: the storage nodes move the bytes. What is
-owed is derived from the catalog, so a new leader needs nothing from the old one.
+A path at a destination is written once: delivery only creates, and only `collect` removes. The
+leader gives orders and records the answers, and the storage nodes move the bytes. What is owed is
+derived from the catalog, so a new leader needs nothing from the old one.
+
+Each campaign with a destination has a `Courier`, for its files, and a `Clerk`, for what becomes of
+them later. Both write to the manifests through the `Outlet` of the campaign's family there.
 """
 
 import shlex
-from collections import defaultdict
+from collections.abc import Iterator
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.succession import manifests_unread, unvouched
 from carousel.core.context import Context
-from carousel.core.outputs import verdicts
+from carousel.core.outputs.clerk import Clerk
+from carousel.core.outputs.courier import COLLECTED, Courier
 from carousel.core.outputs.needs import Need, Needs
-from carousel.core.outputs.replacing import Turns, stale_at
-from carousel.core.outputs.room import (
-    UNDELIVERED_FRACTION,
-    WITH_REFUSED_FRACTION,
-    fills_its_part,
-    mean_bytes,
-)
-from carousel.core.outputs.route import Route
+from carousel.core.outputs.order_runner import Listeners
+from carousel.core.outputs.outlet import Outlet
+from carousel.core.outputs.room import UNDELIVERED_FRACTION, fills_its_part, mean_bytes
 from carousel.core.peers.node import LiveNode
 from carousel.protocol.alarms import Alarm
+from carousel.protocol.delivery import OrderDone, OutputsDelivered
 from carousel.protocol.status import CampaignStatus, Why
-from carousel.protocol.storage import OutputKey, OutputsDelivered
-from carousel.units import count
+from carousel.units import count, duration
 
 _MILD = ("none", "drives", "slots", "buffer")  # limits that trouble with a destination goes before
+OWN_PATHS = "{campaign}/{task}/{output_id}/{file}"
+REVIEW_EVERY_S = 1.0  # all backlogs are weighed so often, since other outputs come and go
 
 
 class Deliveries:
     def __init__(self, context: Context, needs: Needs) -> None:
         self._context, self._needs = context, needs
-        self._routes: dict[int, Route] = {}  # by campaign
-        # With those of earlier destinations, while a node may still be at work for them.
-        self._former: list[Route] = []
-        self._stirred: dict[Route, None] = {}
-        self._turns = Turns()
-        self._owing: set[Route] = set()  # with `drop`, and perhaps with outputs to deliver
+        self._couriers: dict[int, Courier] = {}  # these two by campaign
+        self._clerks: dict[int, Clerk] = {}
+        self._outlets: dict[tuple[int, str], Outlet] = {}  # by root and place
+        self._listeners: Listeners = {}
+        self._stirred: dict[Courier | Clerk | Outlet, None] = {}
+        self._owing: set[Campaign] = set()  # roots with `drop` whose outputs wait to be delivered
+        self._review_at = context.now
+        used = [c for c in context.catalog.campaigns if c.facts.folder_mark]
+        self._unknown_mounts = {c.place for c in used}
+        self._unknown_mounts -= {c.place for c in used if c.root.facts.mount_known}
         for campaign in context.catalog.campaigns:
-            self._open(campaign, guarding=False)
+            self._open(campaign)
 
-    def _open(self, campaign: Campaign, guarding: bool = True) -> None:
-        self._former = [route for route in self._former if route.busy]
-        if former := self._routes.pop(campaign.id, None):
+    def _open(self, campaign: Campaign) -> None:
+        context, listeners, number = self._context, self._listeners, campaign.id
+        if former := self._couriers.pop(number, None):
             former.close()
-            self._former.append(former)
+            self._clerks.pop(number).close()
+            self._stir(former)
         if destination := campaign.destination:
-            for route in (*self._routes.values(), *self._former) if guarding else ():
-                route.guard()
-            self._routes[campaign.id] = Route(
-                self._context,
-                self._needs,
-                campaign,
-                destination,
-                self._stir,
-                self._overtaking,
-                self._turns,
-            )
-            if former:
-                former.hand_over(self._routes[campaign.id])
+            if (key := (campaign.root.id, campaign.place)) not in self._outlets:
+                where = campaign.root, destination.url, self._unknown_mounts
+                self._outlets[key] = Outlet(context, listeners, *where, self._stir)
+            outlet = self._outlets[key]
+            courier = Courier(context, listeners, self._needs, campaign, outlet, self._stir)
+            clerk = Clerk(context, listeners, campaign, outlet, self._stir)
+            self._couriers[number], self._clerks[number] = courier, clerk
+            outlet.users += [courier.stir, clerk.look_again]
+            self._stir(outlet)
 
-    def _stir(self, route: Route) -> None:
-        self._stirred[route] = None
-
-    def _overtaking(self, route: Route) -> bool:
-        """Whether a node is still writing outputs that those of this route may supersede.
-        One that is overdue is not waited for, but told to stop.
-        """
-        mine = route.campaign
-        earlier = [
-            other
-            for other in (*self._routes.values(), *self._former)
-            if other.campaign.id <= mine.id and other.campaign.root is mine.root
-        ]
-        for other in earlier:
-            other.lapse_superseded()
-        return any(other.carries_superseded for other in earlier)
+    def _stir(self, part: Courier | Clerk | Outlet) -> None:
+        self._stirred[part] = None
 
     def applied(self, record: r.Record) -> None:
-        routes, campaigns = self._routes, self._context.catalog.campaigns
+        couriers, campaigns = self._couriers, self._context.catalog.campaigns
         if isinstance(record, r.Committed):
-            for result in record.results if routes else ():
-                if route := routes.get(result.campaign):
-                    route.committed(result)
+            for result in record.results if couriers else ():
+                if courier := couriers.get(result.campaign):
+                    courier.committed(result, record.at)
         elif isinstance(record, r.Declared):
             self._open(campaigns[-1])
         elif isinstance(record, r.DestinationChanged):
             self._open(campaigns[record.campaign])
-        elif isinstance(record, r.OutputsAccepted):
-            for route in [route for route in routes.values() if route.withheld]:
-                self._open(route.campaign)
-        elif isinstance(record, r.FolderNamed):
-            for route in (*routes.values(), *self._former):
-                route.named(campaigns[record.campaign].root, record.place)
-        elif isinstance(record, r.Growing):
-            for route in routes.values():
-                route.review_soon()
-        elif routes:
+        elif isinstance(record, r.OutputsAccepted | r.ManifestsRead | r.RedoForgotten):
+            for member in _with_all_made_from(campaigns[record.campaign]):
+                if member.id in couriers:
+                    couriers[member.id].review_hold()
+                    self._clerks[member.id].look_again()
+        elif isinstance(record, r.Manifested):
+            for member in campaigns[record.campaign].family:
+                if member.id in couriers:
+                    self._stir(self._clerks[member.id])
+        elif couriers:
             for campaign, tasks in r.tasks_of(record):
-                if route := routes.get(campaign):
-                    route.changed(record, tasks)
+                if courier := couriers.get(campaign):
+                    courier.changed(record, tasks)
+                    if _is_news(record):
+                        self._clerks[campaign].look_again()
 
-    def answered(self, node: LiveNode, answer: OutputsDelivered) -> None:
-        for route in [*self._routes.values(), *self._former]:
-            late = route.overdue_in(node, answer.token)
-            route.answered(node, answer)
-            if late:
-                self.wrote_late(late)
-
-    def wrote_late(self, keys: list[OutputKey]) -> None:
-        """No redo has waited for these writes, so they may have brought its removed files back."""
-        for found in verdicts.of_keys(self._context.catalog, keys):
-            member, versions = found.campaign, found.campaign.root.versions
-            rows = found.tasks[found.won() & (member.state[found.tasks] == r.TaskState.SUPERSEDED)]
-            for heir, _, its in versions.locate(versions.keys(member, rows)) if len(rows) else ():
-                if route := self._routes.get(heir.id):
-                    route.remove_again(its)
+    def answered(self, answer: OutputsDelivered | OrderDone) -> None:
+        if listener := self._listeners.get(answer.token):
+            listener(answer)
 
     def sweep_soon(self) -> None:
-        for route in self._routes.values():
-            route.sweep_soon()
+        for courier in self._couriers.values():
+            courier.sweep_soon()
 
     def gone(self, node: LiveNode) -> None:
-        for route in (*self._routes.values(), *self._former):
-            route.gone(node)
+        for courier in self._couriers.values():
+            courier.senders.gone(node.facts.id)
+        for clerk in self._clerks.values():
+            clerk.runner.gone(node)
+        for outlet in self._outlets.values():
+            outlet.runner.gone(node)
 
     def advance(self) -> None:
-        stirred, self._stirred = self._stirred, {}
-        for route in stirred:
-            route.advance()
-            if route.destination.drop:
-                self._owing.add(route)
-        if self._owing:
-            self._review_backlogs()
+        context, (stirred, self._stirred) = self._context, (self._stirred, {})
+        for part in stirred:
+            part.advance()
+        roots = {it.campaign.root for it in stirred if isinstance(it, Courier)}
+        if self._owing and context.now >= self._review_at:
+            self._review_at, roots = context.now + REVIEW_EVERY_S, roots | self._owing
+        for root in roots:
+            self._review_backlog(root)
+        if context.backed_up:
+            context.wake(self._review_at)
         if self._stirred:
-            self._context.wake(self._context.now)
-
-    def _review_backlogs(self) -> None:
-        context, waiting = self._context, defaultdict[Campaign, float](float)
-        refused = waiting.copy()
-        self._owing = {
-            route
-            for route in self._owing
-            if route.owed and self._routes.get(route.campaign.id) is route
-        }
-        for route in self._owing:
-            gone = self._needs.count(route.campaign.id, Need.STRANDED, Need.LOST)
-            root, each_bytes = route.campaign.root, mean_bytes(route.campaign)
-            waiting[root] += max(route.owed - gone, 0) * each_bytes
-            if route.refused and stale_at(route.campaign, route.destination):
-                refused[root] += route.refused * each_bytes  # only its other tasks may free those
-        backed_up = {
-            root
-            for root, its in waiting.items()
-            if fills_its_part(context, its - refused[root], UNDELIVERED_FRACTION)
-            or fills_its_part(context, its, WITH_REFUSED_FRACTION)
-        }
-        if backed_up != context.backed_up:
-            context.backed_up = backed_up
             context.wake(context.now)
+
+    def _review_backlog(self, root: Campaign) -> None:
+        context, waiting_bytes = self._context, 0.0
+        for courier in self._of_family(root):
+            if courier.destination.drop and courier.owed:
+                gone = self._needs.count(courier.campaign.id, Need.STRANDED, Need.LOST)
+                waiting_bytes += max(courier.owed - gone, 0) * mean_bytes(courier.campaign)
+        (self._owing.add if waiting_bytes else self._owing.discard)(root)
+        full = waiting_bytes > 0 and fills_its_part(context, waiting_bytes, UNDELIVERED_FRACTION)
+        if full != (root in context.backed_up):
+            context.backed_up = context.backed_up ^ {root}
+            context.wake(context.now)
+            for courier in self._of_family(root):
+                self._stir(courier.outlet)
+
+    def _of_family(self, campaign: Campaign) -> list[Courier]:
+        return [self._couriers[c.id] for c in campaign.family if c.id in self._couriers]
 
     def retry(self, campaign: Campaign) -> int:
         """Try the refused outputs again now, and count them."""
-        return sum(self._routes[c.id].retry() for c in campaign.family if c.id in self._routes)
+        return sum(courier.retry() for courier in self._of_family(campaign))
 
     def seek_again(self, campaign: Campaign) -> int:
         """Look for its lost outputs at the destination once more, and count them."""
-        return sum(self._routes[c.id].seek_again() for c in campaign.family if c.id in self._routes)
+        return sum(courier.seek_again() for courier in self._of_family(campaign))
 
     def is_seeking(self, campaign: Campaign) -> bool:
-        """Say whether its destination has yet to be read for outputs that the nodes lack."""
-        return campaign.id in self._routes and self._routes[campaign.id].unsought() > 0
-
-    def end_alarms(self, campaign: Campaign) -> bool:
-        """Those of files that were spared. False if there is none."""
-        routes = [self._routes[c.id] for c in campaign.family if c.id in self._routes]
-        return sum(route.forget_spared() for route in routes) > 0
+        """Tell whether the destination may yet show outputs of which no node has a copy."""
+        courier = self._couriers.get(campaign.id)
+        return courier is not None and (unvouched(campaign) or courier.unsought() > 0)
 
     def owed(self, campaign: Campaign) -> int:
-        route = self._routes.get(campaign.id)
-        return route.owed if route else 0
+        courier = self._couriers.get(campaign.id)
+        return courier.owed if courier else 0
 
     def alarms(self) -> list[Alarm]:
-        routes = self._routes.values()
-        spared = [_spared(route) for route in routes if route.spared_for]
-        return [alarm for route in routes for alarm in _alarms(route)] + spared
+        return [alarm for courier in self._couriers.values() for alarm in self._alarms(courier)]
 
     def describe(self, status: CampaignStatus) -> None:
-        """A campaign has not ended while its destination lacks an output that is not lost."""
-        route = self._routes.get(self._context.catalog.campaign_ids[status.name])
-        if route is None:
+        """A campaign has not ended while its destination lacks an output that is not lost, or
+        while its manifests are behind.
+        """
+        courier = self._couriers.get(self._context.catalog.campaign_ids[status.name])
+        if courier is None:
             return
-        status.undelivered, alarms = route.owed, _alarms(route)
-        gone, refused_and_gone = route.without_a_copy(Need.LOST)
-        stranded, refused_and_stranded = route.without_a_copy(Need.STRANDED)
-        sendable = route.owed - gone + (gone and route.unsought())
+        status.undelivered, alarms = courier.owed, self._alarms(courier)
+        left, held = self._left(courier) if status.ended else ("", False)
         trouble = "; ".join(alarm.message for alarm in alarms)
         cures = list(dict.fromkeys(command for alarm in alarms for command in alarm.commands))
-        if status.ended and sendable:
-            held = route.refused - refused_and_gone - refused_and_stranded >= sendable
-            held &= not route.paths_freed
-            left = f"{count(sendable, 'output')} still to deliver to {route.destination.url}"
-            if stranded:
-                left += f", {stranded:,} of them only on storage nodes that are written off"
+        url = courier.destination.url
+        if left:
             why = Why(
                 limit="delivery" if alarms else "none",
-                message=trouble or left + route.waits_for(),
+                message=trouble or left,
                 commands=cures,
                 blocked=held,
             )
             status.keep_open("held" if held else "delivering", why)
-        elif route.campaign.root in self._context.backed_up and status.why.limit in _MILD:
-            message = (
-                f"its outputs fill their part of the output area until {route.destination.url} "
-                "has them" + f"; {trouble}" * bool(alarms)
-            )
+        elif courier.campaign.root in self._context.backed_up and status.why.limit in _MILD:
+            message = f"its outputs fill their part of the output area until {url} has them"
+            message += f"; {trouble}" * bool(alarms)
             status.why = Why(limit="outputs", message=message, commands=cures)
-        elif alarms and status.why.limit == "outputs" and route.destination.drop:
+        elif alarms and status.why.limit == "outputs" and courier.destination.drop:
             status.why.message += f"; {trouble}"
             status.why.commands = cures + status.why.commands
         elif alarms and status.why.limit in _MILD:
@@ -225,44 +193,69 @@ class Deliveries:
         if alarms and not status.ended:
             status.forecast_at, status.no_forecast = None, "its destination does not take outputs"
 
+    def _left(self, courier: Courier) -> tuple[str, bool]:
+        """Say what has yet to happen at the destination, and whether that is up to the owner."""
+        context, campaign, url = self._context, courier.campaign, courier.destination.url
+        if manifests_unread(campaign):
+            return f"after the restore, its manifests at {url} have yet to be read", False
+        gone, refused_and_gone = courier.without_a_copy(Need.LOST)
+        stranded, refused_and_stranded = courier.without_a_copy(Need.STRANDED)
+        if not (sendable := courier.owed - gone + (gone and courier.unsought())):
+            untold = self._clerks[campaign.id].left()
+            left = f"{count(untold, 'output')} still to list as superseded at {url}, or to collect"
+            return left * bool(untold), False
+        left = f"{count(sendable, 'output')} still to deliver to {url}"
+        if stranded:
+            left += f", {stranded:,} of them only on storage nodes that are written off"
+        if (sent_at := courier.senders.first_sent_at()) is not None:
+            left += f"; the oldest order went out {duration(context.now - sent_at)} ago"
+        elif away := ", ".join(node.facts.name for node in context.nodes if node.away):
+            left += f"; storage nodes that are away: {away}"
+        return left, courier.refused - refused_and_gone - refused_and_stranded >= sendable
 
-def _spared(route: Route) -> Alarm:
-    name, sharers = route.campaign.name, sorted(route.spared_for.items())
-    others = ", ".join(other for other, by_mark in sharers if by_mark)
-    beside = ", ".join(other for other, by_mark in sharers if not by_mark)
-    beside = f", as {beside} may have" * bool(beside)
-    message = (
-        f"{name} leaves superseded files at {route.destination.url}, since other outputs have the "
-        f"same. The folder of {others} has its mark, and so counts as the same folder. If it is "
-        "only a copy, you may remove those files, but keep any that another campaign delivered "
-        f"there too{beside}: it may have no other. `retry` ends this alarm"
-    )
-    return Alarm("redo_unfinished", name, message, (f"carousel retry {name}",))
+    def _alarms(self, courier: Courier) -> list[Alarm]:
+        name, url = courier.campaign.name, courier.destination.url
+        amend, alarms = f"carousel amend {shlex.quote(name)}", []
+        refused = courier.refused
+        if refused and (refused := refused - courier.without_a_copy(Need.STRANDED, Need.LOST)[1]):
+            task, cause = courier.refusal
+            message = (
+                f"{count(refused, 'output')} of {name} cannot be delivered to {url}, and "
+                f"will stay on the nodes. For task {task}, {cause}"
+            )
+            if cause == COLLECTED:
+                cures = [f"carousel redo {name} --name NEW --task {shlex.quote(task)}"]
+            else:
+                message += ". Move it away, or give each output paths of its own"
+                cures = [f"carousel retry {name}", f"{amend} --destination-path '{OWN_PATHS}'"]
+                del cures[1 + (courier.destination.path != OWN_PATHS) :]
+            cures.append(f"{amend} --no-destination")
+            alarms.append(Alarm("delivery_refused", name, message, tuple(cures)))
+        if outage := self._outage(courier):
+            message = f"deliveries of {name} to {url} fail, and are being tried again ({outage})"
+            ways_out = f"{amend} --destination URL", f"{amend} --no-destination"
+            alarms.append(Alarm("delivery_failing", name, message, ways_out))
+        return alarms
+
+    def _outage(self, courier: Courier) -> str:
+        """An outage counts only while some work of the campaign waits for its end."""
+        clerk, shared = self._clerks[courier.campaign.id], courier.outlet.runner.outage
+        if courier.owed and (own := courier.senders.outage() or courier.ledger_trouble or shared):
+            return own
+        if shared and manifests_unread(courier.campaign):
+            return shared
+        outage = clerk.runner.outage or clerk.ledger_trouble or shared
+        return outage if outage and clerk.left() else ""
 
 
-def _alarms(route: Route) -> list[Alarm]:
-    name, url = route.campaign.name, route.destination.url
-    amend, alarms = f"carousel amend {shlex.quote(name)}", []
-    refused = route.refused and route.refused - route.without_a_copy(Need.STRANDED, Need.LOST)[1]
-    if refused and route.refusal:
-        task, refusal = route.refusal
-        message = (
-            f"{count(refused, 'output')} of {name} cannot be delivered to {url}, and "
-            f"will stay on the nodes. For task {task}, {refusal.cause}"
-        )
-        if refusal.superseded:
-            cures = [f"{amend} --replace-superseded"]
-        else:
-            message += ". Move it away, or give each task paths of its own"
-            cures = [f"carousel retry {name}"]
-        in_place = refusal.superseded and route.campaign.step
-        path = "{campaign}/{task}/{attempt}/{file}" if in_place else "{campaign}/{task}/{file}"
-        cures += [f"{amend} --destination-path '{path}'"] * (path != route.destination.path)
-        alarms.append(
-            Alarm("delivery_refused", name, message, (*cures, f"{amend} --no-destination"))
-        )
-    if outage := route.outage():
-        message = f"deliveries of {name} to {url} fail, and are being tried again ({outage})"
-        ways_out = f"{amend} --destination URL", f"{amend} --no-destination"
-        alarms.append(Alarm("delivery_failing", name, message, ways_out))
-    return alarms
+def _is_news(record: r.Record) -> bool:
+    """Tell whether the manifests may have to hear of this record."""
+    if isinstance(record, r.OutputsFlagged):
+        return bool(record.flags & r.TaskFlag.DOOMED)
+    return isinstance(record, r.TasksChanged) and record.state == r.TaskState.SUPERSEDED
+
+
+def _with_all_made_from(root: Campaign) -> Iterator[Campaign]:
+    yield from root.family
+    for step in filter(None, (*root.readers, root.supplies)):
+        yield from _with_all_made_from(step)

@@ -24,6 +24,7 @@ from carousel.core.peers.shortage import shortage
 from carousel.protocol import storage as m
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.base import Message
+from carousel.protocol.delivery import OrderDone, OutputsDelivered
 from carousel.protocol.worker import Result
 
 MAX_LOST_EARLY = 100_000  # past it, the routine pass finds them
@@ -73,10 +74,8 @@ class OutputKeeper:
                 self._spares.answered(message)
         elif isinstance(message, m.OutputsCopied):
             self._repair.copied(node, message)
-        elif isinstance(message, m.OutputsDelivered):
-            self.deliveries.answered(node, message)
-        elif isinstance(message, m.WroteLate):
-            self.deliveries.wrote_late(message.keys)
+        elif isinstance(message, OutputsDelivered | OrderDone):
+            self.deliveries.answered(message)
         elif isinstance(message, m.OutputsLost):
             self._spares.lost(message.keys)
             self._needs.note_unreadable(node.facts.id, message.keys, message.unreadable)

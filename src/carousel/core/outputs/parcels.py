@@ -1,56 +1,94 @@
-"""What a node is told of an output that it is to deliver."""
+"""Gives each output its paths at a destination, and describes it for nodes and manifests."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
 
 from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.catalog.state import Catalog
+from carousel.core.catalog.steps import NONE
 from carousel.core.interface import Commit
-from carousel.core.outputs import replacing
-from carousel.protocol.commands import Destination
+from carousel.core.outputs.needs import Tasks
+from carousel.protocol import paths
+from carousel.protocol.delivery import Entry, Event, ListedFile, Parcel
 from carousel.protocol.location import place_of
-from carousel.protocol.storage import OutputKey, Parcel, Version
+from carousel.protocol.storage import OutputKey
+
+REDONE = "redone/{output_id}/"  # goes before a template that would give a redo's outputs old paths
 
 
-def parcel(catalog: Catalog, to: Destination, commit: Commit, name: str, lost: bool) -> Parcel:
-    campaign = catalog.campaigns[commit.campaign]
-    superseded = [
-        _superseded(earlier, old, template, _holders(catalog, earlier, old.task))
-        for old in replacing.replaced(campaign, to, commit) or commit.superseded
-        for earlier in [catalog.campaigns[old.campaign]]
-        for template in _templates(earlier, to)
-    ]
-    kept = _templates(campaign, to) if commit.leaving else []
-    return Parcel(
-        OutputKey(commit.campaign, commit.task, commit.attempt),
-        name,
-        _version(campaign, commit, to.path, []),
-        superseded,
-        [] if lost else _holders(catalog, campaign, commit.task),
-        commit.leaving,
-        [_version(campaign, commit, template, []) for template in kept],
+def _remade(campaign: Campaign, tasks: Tasks, template: str) -> NDArray[np.bool_]:
+    """Tell which of these outputs the template might give the paths of an earlier one."""
+    if "{output_id}" in template or "{attempt}" in template:
+        return np.zeros(len(tasks), np.bool_)
+    if not (step := campaign.step):
+        return np.full(len(tasks), campaign is not campaign.root and "{campaign}" not in template)
+    if "{task}" in template:  # the heirs of a dissolved task have new names
+        return np.asarray(step.previous.values[tasks] != NONE)
+    return np.asarray(tasks >= step.first_repeat)
+
+
+def _templates(campaign: Campaign) -> list[str]:
+    """Give each template that the campaign has had at its present place."""
+    here = (it.path for it in campaign.destinations if place_of(it.url) == campaign.place)
+    return list(dict.fromkeys(here))
+
+
+def have_ids(campaign: Campaign, tasks: Tasks) -> NDArray[np.bool_]:
+    """Tell which of these outputs may have paths there with their own ids."""
+    masks = [_remade(campaign, tasks, it) | ("{output_id}" in it) for it in _templates(campaign)]
+    return np.asarray(np.any(masks, axis=0))
+
+
+def removable(campaign: Campaign, task: int) -> list[str]:
+    """Give the templates of those paths."""
+    own = (
+        REDONE * bool(_remade(campaign, np.array([task]), it)[0]) + it
+        for it in _templates(campaign)
     )
+    return [template for template in own if "{output_id}" in template]
 
 
-def _templates(campaign: Campaign, to: Destination) -> list[str]:
-    """Each path that it has had at that place."""
-    place = place_of(to.url)
-    return list(dict.fromkeys(it.path for it in campaign.destinations if place_of(it.url) == place))
+def parcels(campaign: Campaign, commits: Sequence[Commit], template: str) -> list[Parcel]:
+    """Pack these outputs, with no holders. Releases before 0.4.0 used the bare template."""
+    tasks = [commit.task for commit in commits]
+    names = campaign.tasks.names.take(tasks) if tasks else []
+    remade = _remade(campaign, np.array(tasks, np.int64), template).tolist()
+    return [
+        Parcel(
+            OutputKey(commit.campaign, commit.task, commit.attempt),
+            paths.output_id(commit.attempt, commit.at, commit.seconds),
+            campaign.name,
+            name,
+            commit.revision,
+            commit.files,
+            [REDONE + template] * again + [template],
+        )
+        for commit, name, again in zip(commits, names, remade, strict=True)
+    ]
 
 
-def _holders(catalog: Catalog, campaign: Campaign, task: int) -> list[str]:
-    """With the nodes that may have lost the output, and their note of a draft with it."""
+def holders(catalog: Catalog, campaign: Campaign, task: int) -> list[str]:
+    """Name the output's holders, and the nodes that may have lost it in the middle of a write."""
     nodes, attempt = catalog.site.nodes, campaign.attempt_at[task]
     former = [node for node, last in campaign.facts.lost_holders.items() if attempt <= last]
-    holders = dict.fromkeys([*campaign.holder_at[2 * task : 2 * task + 2], *former])
-    return [nodes[node].name for node in holders if node != NO_NODE]
+    found = dict.fromkeys([*campaign.holder_at[2 * task : 2 * task + 2], *former])
+    return [nodes[node].name for node in found if node != NO_NODE]
 
 
-def _version(campaign: Campaign, commit: Commit, template: str, holders: list[str]) -> Version:
-    files = [file for file in commit.files if (template, file.name) not in commit.spared]
-    return Version(template, campaign.name, commit.attempt, commit.revision, files, holders)
-
-
-def _superseded(campaign: Campaign, commit: Commit, template: str, holders: list[str]) -> Version:
-    """A step's task may have been dissolved, and then has another name than the parcel's."""
-    version = _version(campaign, commit, template, holders)
-    if campaign.step:
-        version.template = template.replace("{task}", campaign.tasks.names[commit.task])
-    return version
+def entry(
+    event: Event, parcel: Parcel, templates: Sequence[str] = (), adler32s: Sequence[int] = ()
+) -> Entry:
+    """Make a line of a manifest. It lists the output's files under each of the templates."""
+    sums: list[str | None] = [f"{adler32:08x}" for adler32 in adler32s]
+    sums = sums or [None] * len(parcel.files)
+    files = [
+        ListedFile(file.name, path, file.size, file.sha256.hex(), adler32)
+        for template in templates
+        for file, path, adler32 in zip(
+            parcel.files, paths.paths_of(parcel, template), sums, strict=True
+        )
+    ]
+    key, names = parcel.key, (parcel.output_id, parcel.campaign, parcel.task)
+    return Entry(event, *names, key.task, key.attempt, parcel.revision, files)

@@ -7,10 +7,10 @@ from numpy.typing import NDArray
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import COMMITTED
-from carousel.core.catalog.succession import forgotten_redo
-from carousel.core.outputs.route import SETTLED, owed
+from carousel.core.catalog.succession import forgotten_redo, manifests_unread
+from carousel.core.outputs.owed import SETTLED, elsewhere, flagged, has_one_path, owed
 from carousel.errors import BadInput, Conflict
-from carousel.protocol.commands import Destination, DestinationChange, Redo
+from carousel.protocol.commands import Destination, DestinationChange
 from carousel.protocol.location import place_of
 from carousel.units import count
 
@@ -38,7 +38,11 @@ def change_destination(
         waiting += len(due := np.flatnonzero(owed(member, slice(None))))
         if new is None and len(due):
             records.append(r.OutputsFlagged(now, member.id, r.pack(due), r.TaskFlag.KEPT))
-        if new and member.destinations and _asks_more(member.destinations[-1], new):
+        if member.destination and (new and place_of(new.url)) != member.place:
+            told = r.TaskFlag.LISTED | r.TaskFlag.RETRACTED  # by the manifests that it leaves
+            if len(rows := np.flatnonzero(flagged(member, slice(None), told))):
+                records.append(r.OutputsUnflagged(now, member.id, r.pack(rows), told))
+        if new and member.destinations and _asks_more(member.destination, new):
             flags = _settled(member)
             if len(kept := np.flatnonzero(flags == DELIVERED)):
                 records.append(r.DeliveriesUndone(now, member.id, r.pack(kept)))
@@ -59,17 +63,20 @@ def change_destination(
 
 
 def accept_outputs(now: float, root: Campaign) -> tuple[str, list[r.Record]]:
-    """A forgotten redo may have replaced delivered files, so they are looked for again.
-
-    Dropped ones are spared that if the redo has been given again: their owner may have moved them
-    on, and they would then be called lost.
+    """Tombstones say which files are gone. Only outputs in no manifest are looked for again, since
+    a forgotten redo of a release before 0.4.0 may have replaced their files.
     """
+    if unread := next(filter(manifests_unread, root.family), None):
+        raise Conflict(
+            f"the manifests of {unread.name} at its destination have yet to be read since the "
+            "restore: try again once `carousel status` no longer says so"
+        )
     records: list[r.Record] = []
     sought = dropped = 0
     for member in root.family:
-        flags = _settled(member)
+        flags = _settled(member) * elsewhere(member, slice(None))
         gone = np.flatnonzero(flags == SETTLED)
-        if len(gone) and _has_one_place(member) and not root.facts.redone_again:
+        if len(gone) and has_one_path(member):
             sought += len(gone)
             records.append(r.DropsUndone(now, member.id, r.pack(gone)))
             records.append(r.DeliveriesUndone(now, member.id, r.pack(gone)))
@@ -92,54 +99,31 @@ def accept_outputs(now: float, root: Campaign) -> tuple[str, list[r.Record]]:
         )
     if dropped:
         words += (
-            f"; {count(dropped, 'output')} delivered and dropped before will not be looked for "
-            "again, though such a redo may have replaced the files: check the destination"
+            f"; {count(dropped, 'output')} went to an earlier destination, where they are not "
+            "looked for"
         )
     return words, [*records, r.OutputsAccepted(now, root.id)]
 
 
-def _has_one_place(member: Campaign) -> bool:
-    """Otherwise nothing says where each of its outputs was delivered."""
-    places = {(place_of(there.url), there.path) for there in member.destinations}
-    return bool(member.destination) and len(places) == 1
-
-
-def _settled(member: Campaign) -> NDArray[np.uint8]:
+def _settled(member: Campaign) -> NDArray[np.uint16]:
     """Whether each valid output has been delivered, and whether dropped."""
     return np.where(member.state == COMMITTED, member.flags & np.uint8(SETTLED), 0)
 
 
-def _asks_more(old: Destination, new: Destination) -> bool:
-    """An output is read back again before it is dropped, and before it replaces another."""
-    moved = (old.url, old.path) != (new.url, new.path)
-    return moved or new.drop > old.drop or new.replace_superseded > old.replace_superseded
+def _asks_more(old: Destination | None, new: Destination) -> bool:
+    """An output is read back again before it is dropped."""
+    return old is None or (old.url, old.path) != (new.url, new.path) or new.drop > old.drop
 
 
-def destination_of_redo(parent: Campaign, redo: Redo) -> Destination | None:
-    if parent.destination and redo.replace_superseded:
-        return replace(parent.destination, replace_superseded=True)
-    return parent.destination
-
-
-def neighbours(redone: Campaign, destination: Destination) -> str:
-    """How old files that stay get on with the new. A step is redone under its own name."""
-    words = ["{attempt}"] if redone.step else ["{attempt}", "{campaign}"]
-    apart = any(word in destination.path for word in words)
-    return "beside the new ones" if apart else "and keep out new files of the same path"
-
-
-def redo_warning(parent: Campaign, redo: Redo, delivered: int) -> str:
-    """What becomes of the files of those `delivered` outputs that a redo supersedes."""
-    destination, name = destination_of_redo(parent, redo), parent.name if parent.step else redo.name
+def redo_warning(parent: Campaign, delivered: int) -> str:
+    """Say what becomes of the files of those `delivered` outputs that a redo supersedes."""
     if not delivered:
         return ""
     were = f". {delivered:,} of the superseded outputs had been delivered"
-    if destination is None:
+    if not (destination := parent.destination):
         return f"{were}, and their files stay there"
-    if destination.replace_superseded:
-        return f"{were} to {destination.url}. Their files go as the new ones arrive"
-    fate = neighbours(parent, destination)
+    until = f" until `carousel collect {parent.root.name}`" * ("{output_id}" in destination.path)
     return (
-        f"{were} to {destination.url}. Their files stay there, {fate}, unless you add "
-        f"--replace-superseded, now or with `carousel amend {name}`"
+        f"{were} to {destination.url}. Their files stay there{until}, beside the new ones, and "
+        "the manifests there say which stand"
     )

@@ -17,7 +17,6 @@ from carousel.units import size
 
 # Of the room that other outputs leave. The rest is for running attempts, and for other campaigns.
 UNDELIVERED_FRACTION = 0.5
-WITH_REFUSED_FRACTION = 0.9  # the same, with those whose paths a redo's later tasks may yet free
 
 
 def mean_bytes(campaign: Campaign) -> float:

@@ -9,7 +9,7 @@ steps go first, so that at no moment, and after no failover, does an output stan
 not.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,7 +24,6 @@ from carousel.core.context import Context
 
 Marks = dict[Campaign, NDArray[np.bool_]]  # by root, for each key: its output is to be superseded
 Seeds = Iterable[tuple[Campaign, Ints]]  # roots, and keys of theirs
-Replacing = Callable[[Campaign], bool]  # whether a step's delivered files go with its outputs
 SLICE = 2**19  # outputs: about a tenth of a second of the loop
 
 
@@ -97,9 +96,7 @@ def made_from(seeds: Seeds, marks: Marks) -> Iterator[int]:
         waiting += _readers(root, _mark(root, keys, marks))
 
 
-def supersede(
-    context: Context, seeds: Seeds, by: str, replacing: Replacing, bad: Marks
-) -> Iterator[int]:
+def supersede(context: Context, seeds: Seeds, by: str, bad: Marks) -> Iterator[int]:
     """Do to the steps what a redo of these outputs means. They must start no task meanwhile.
 
     Steps have gone on since the seeds were found, so their share is worked out again. Outputs of a
@@ -121,7 +118,7 @@ def supersede(
                 yield len(keys)
                 if root in bad:
                     _condemn(context, root, root.step, keys, bad[root])
-                _repeat(context, root, root.step, keys, by, replacing(root))
+                _repeat(context, root, root.step, keys, by)
 
 
 def _slices(waiting: list[tuple[Campaign, Ints]]) -> Iterator[tuple[Campaign, Ints]]:
@@ -176,16 +173,12 @@ def _condemn(context: Context, campaign: Campaign, step: Step, keys: Ints, bad: 
         context.record(r.OutputsFlagged(context.now, campaign.id, r.pack(rows), TaskFlag.CONDEMNED))
 
 
-def _repeat(
-    context: Context, campaign: Campaign, step: Step, keys: Ints, by: str, replaced: bool
-) -> None:
+def _repeat(context: Context, campaign: Campaign, step: Step, keys: Ints, by: str) -> None:
     rows = step.row.values[keys]
     if len(rows := rows[campaign.state[rows] == TaskState.COMMITTED]):  # another redo may be ahead
         tasks, size_bytes = r.pack(rows), int(step.output_bytes.values[rows].sum())
         change = (campaign.id, tasks, TaskState.SUPERSEDED, 0, f"redone by {by}", size_bytes)
         context.record(r.TasksChanged(context.now, *change))
-        if replaced:
-            context.record(r.OutputsFlagged(context.now, campaign.id, tasks, TaskFlag.REPLACEABLE))
         if not spent(campaign):
             context.record(r.TasksRepeated(context.now, campaign.id, tasks))
 

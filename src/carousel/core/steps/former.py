@@ -66,7 +66,6 @@ class Former:
         self._formed: list[tuple[list[int], int, int]] = []  # keys, pieces and size of each task
         self.newly_passed: list[int] = []
         self.passed = 0
-        context.passed_over[campaign.id] = self.passed_among
 
     @property
     def gathered(self) -> int:

@@ -88,5 +88,5 @@ class Listings:
                 context.timers.set(context.now + RETRY_S * bool(self.trouble), then)
 
         for member, _, rows in members:
-            lookup = Lookup(member.id, np.sort(rows), partial(answered, member), False, BATCH_FILES)
+            lookup = Lookup(member.id, np.sort(rows), partial(answered, member), BATCH_FILES)
             context.ready.lookups.append(lookup)

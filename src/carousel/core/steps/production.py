@@ -19,7 +19,7 @@ from carousel.core.steps.undelivered import Undelivered
 from carousel.core.tasks.attempts import Run
 from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.storage import PaceOutputs
-from carousel.protocol.worker import OutputFile, Result
+from carousel.protocol.worker import Result
 
 
 class Production:
@@ -94,6 +94,9 @@ class Production:
             pass
         elif isinstance(record, r.OutputsAccepted):
             for turnover in self._turnovers.values():
+                turnover.search()
+        elif isinstance(record, r.ManifestsRead):
+            if turnover := self._turnovers.get(record.campaign):
                 turnover.search()
         elif isinstance(record, _CHANGES):
             self._changed(self._campaigns[record.campaign], record)
@@ -204,7 +207,7 @@ class Production:
         if own:
             own.feeder.forget(rows)
             self._consider(own.step.parent, own.step.sources_of(keys)[0])
-        commits = dict(zip(keys.tolist(), map(_commit_of, results), strict=True))
+        commits = dict(zip(keys.tolist(), map(Commit.of, results), strict=True))
         if turnover:
             turnover.learn(commits)
         for reader in self._readers_of(root):
@@ -262,12 +265,3 @@ _CHANGES = (
     r.PhaseChanged | r.TasksChanged | r.TasksRepeated | r.Growing | r.OutputsDeleted
     | r.DestinationChanged | r.Reconfigured
 )  # fmt: skip
-
-
-def _commit_of(result: Result) -> Commit:
-    files = [
-        OutputFile(file.name, file.size, file.sha256 or result.sha256) for file in result.files
-    ]
-    return Commit(
-        result.campaign, result.task, result.attempt, result.revision, files, [], result.sha256
-    )

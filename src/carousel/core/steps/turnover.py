@@ -17,7 +17,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import claimed, consumed_by, consumers, live_readers
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.steps import Column, Ints
-from carousel.core.catalog.succession import forgotten_redo, unreplaced
+from carousel.core.catalog.succession import unreplaced, unvouched
 from carousel.core.context import Context
 from carousel.core.interface import Commit
 from carousel.core.outputs.room import capacity_bytes
@@ -152,7 +152,7 @@ class Turnover:
             going = (member.state[rows] == TaskState.COMMITTED) & (flags & DROPPED == 0)
             going &= read[at] | (not intermediate)
             going &= delivered | ((flags & KEPT == 0) & (destination is None))
-            if forgotten_redo(root):  # it may have replaced their files
+            if unvouched(member):
                 going &= ~delivered
             doubtful = going & ~(delivered | whole[at] | member.spec.discard_unread)
             if doubtful.any():

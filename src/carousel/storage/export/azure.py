@@ -5,30 +5,18 @@ import os
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
-from http import HTTPStatus
-from http.client import HTTPException
-from typing import TYPE_CHECKING, cast
-from urllib.error import HTTPError
-from urllib.request import Request, urlopen
 
-import obstore
 from obstore.exceptions import (
     AlreadyExistsError,
     BaseError,
     PermissionDeniedError,
     PreconditionError,
 )
-from obstore.store import AzureStore, from_url
+from obstore.store import from_url
 
 from carousel.errors import Unavailable
 from carousel.storage.export.bucket import PART_BYTES
 from carousel.storage.export.place import PathClosed, Write
-from carousel.storage.export.store import ANY, Unsupported
-
-if TYPE_CHECKING:
-    from obstore import PutMode
-
-SIGNED_FOR, TIMEOUT_S = timedelta(minutes=15), 15
 
 
 class Azure:
@@ -42,24 +30,28 @@ class Azure:
                 url, retry_config={"max_retries": 2, "retry_timeout": timedelta(seconds=10)}
             )
 
-    def tag(self, path: str) -> str | None:
-        with _outages(), contextlib.suppress(FileNotFoundError):
-            return self._store.head(path)["e_tag"] or ""
-        return None
+    def has(self, path: str) -> bool:
+        return self._size(path) is not None
 
     def get(self, path: str) -> Iterator[bytes] | None:
         size = self._size(path)
         return None if size is None else self._ranges(path, size)
 
-    def put(self, path: str, data: bytes, over: str | None) -> str | None:
-        mode: PutMode = (
-            "create" if over is None else "overwrite" if over == ANY else {"e_tag": over}
-        )
+    def put(self, path: str, data: bytes) -> bool:
         with _outages(), contextlib.suppress(AlreadyExistsError, PreconditionError):
-            return self._store.put(path, data, mode=mode)["e_tag"] or ""
-        return None
+            self._store.put(path, data, mode="create")
+            return True
+        return False
 
-    def upload(self, write: Write, part_bytes: int, over: str | None) -> str | None:
+    def guards_uploads(self, path: str) -> bool:
+        return True
+
+    def names(self, folder: str, after: str) -> Iterator[str]:
+        with _outages():
+            for page in self._store.list(folder, offset=f"{folder}/{after}"):
+                yield from (found["path"].rpartition("/")[2] for found in page)
+
+    def upload(self, write: Write, part_bytes: int) -> bool:
         """The library can give no condition without holding the whole file in memory.
 
         But any write of a blob drops the blocks that wait for it, and so fails this upload. A look
@@ -70,13 +62,13 @@ class Azure:
         def pieces() -> Iterator[bytes]:
             yield from write.pieces(part_bytes)
             with ThreadPoolExecutor(1, "look") as thread:  # a call within its call makes it panic
-                if thread.submit(self.tag, path).result() != over:
+                if thread.submit(self.has, path).result():
                     raise Unavailable(f"{path} was written by another during its upload")
             write.check_wanted()
 
         with _outages():
-            sent = self._store.put(path, pieces(), chunk_size=part_bytes, max_concurrency=1)
-        return sent["e_tag"] or ""
+            self._store.put(path, pieces(), chunk_size=part_bytes, max_concurrency=1)
+        return True
 
     def abort(self, path: str, upload_id: str) -> None:
         """Azure has no such call. It drops blocks that were never committed after a week."""
@@ -84,26 +76,9 @@ class Azure:
     def abort_all(self, path: str) -> None:
         """Writing a blob drops all its other blocks."""
 
-    def delete(self, path: str, over: str = ANY) -> bool:
-        if over not in (ANY, ""):
-            return self._delete_if(path, over)
+    def delete(self, path: str) -> None:
         with _outages(), contextlib.suppress(FileNotFoundError):
             self._store.delete(path)
-            return True
-        return False
-
-    def _delete_if(self, path: str, tag: str) -> bool:
-        """The library has no condition for this, but signs a URL, if the credentials let it."""
-        try:
-            url = obstore.sign(cast(AzureStore, self._store), "DELETE", path, SIGNED_FOR)
-            request = Request(url, headers={"If-Match": tag}, method="DELETE")
-            with urlopen(request, timeout=TIMEOUT_S) as answer:
-                return bool(answer.status == HTTPStatus.ACCEPTED)
-        except (BaseError, OSError, HTTPException) as error:
-            status = error.code if isinstance(error, HTTPError) else None
-            if status in (HTTPStatus.NOT_FOUND, HTTPStatus.PRECONDITION_FAILED):
-                return False
-            raise Unsupported("a signed removal does not work") from None
 
     def _size(self, path: str) -> int | None:
         with _outages(), contextlib.suppress(FileNotFoundError):

@@ -18,7 +18,7 @@ from google.oauth2 import service_account
 
 from carousel.errors import CarouselError, Unavailable
 from carousel.storage.export.place import Write
-from carousel.storage.export.s3 import READ_BYTES, S3, TAKEN, connect, only
+from carousel.storage.export.s3 import READ_BYTES, S3, TAKEN, connect
 
 ENDPOINT = "https://storage.googleapis.com"
 SCOPES = ["https://www.googleapis.com/auth/devstorage.read_write"]
@@ -34,14 +34,15 @@ def store(url: str) -> S3:
 
 
 class _Google(S3):
-    TAG_HEADER = "x-goog-generation"
+    def guards_uploads(self, path: str) -> bool:
+        return True
 
-    def upload(self, write: Write, part_bytes: int, over: str | None) -> str | None:
+    def upload(self, write: Write, part_bytes: int) -> bool:
         """In one request, which may be of any size here. An upload in parts has no condition."""
         body = _Body(write)
-        fields: dict[str, Any] = {"Body": body, "ContentLength": write.size, **only(over)}
+        fields: dict[str, Any] = {"Body": body, "ContentLength": write.size, "IfNoneMatch": "*"}
         try:
-            return self._tag_in(self._call("put_object", write.draft.path, (TAKEN,), **fields))
+            return self._call("put_object", write.draft.path, (TAKEN,), **fields) is not None
         except Unavailable as error:
             raise body.failure or error from None
 
@@ -81,9 +82,8 @@ class _Authorizer:
             self._credentials.before_request(
                 self._asker, request.method, request.url, request.headers
             )
-        absent = request.headers.pop("If-None-Match", None) and "0"
-        if generation := request.headers.pop("If-Match", absent):
-            request.headers["x-goog-if-generation-match"] = generation
+        if request.headers.pop("If-None-Match", None):
+            request.headers["x-goog-if-generation-match"] = "0"
 
 
 def _credentials() -> Any:

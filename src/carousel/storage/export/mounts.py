@@ -1,32 +1,39 @@
-"""The names of a folder that do not depend on the way to it."""
+"""Tells a folder on a share from one in the share's bare mount point."""
 
 import os
 import re
-from pathlib import Path, PurePosixPath
+from collections.abc import Iterable, Iterator
+from pathlib import Path
 
-MOUNTS = Path("/proc/self/mountinfo")
+MOUNTED, CONFIGURED = Path("/proc/self/mountinfo"), Path("/etc/fstab")
 _ESCAPE = re.compile(rb"\\([0-7]{3})")
 
 
-def names_of(folder: Path) -> list[str]:
-    """Its path with no links, and that within what is mounted there, such as `/host:/share/a`."""
-    real = _text(os.fsencode(os.path.realpath(folder)))
-    path, on_source, depth = PurePosixPath(real), real, 0
-    for line in MOUNTS.read_bytes().splitlines():
-        own, _, of_source = line.partition(b" - ")
-        fields = (*own.split(b" ")[2:5], of_source.split(b" ")[1])
-        device, root, point, source = (_text(_unescaped(field)) for field in fields)
-        if source == "/dev/fuse" or not {"/", ":"} & set(source):  # a kind, such as `tmpfs`
-            source = f"{source}@{device}"
-        if path.is_relative_to(point) and len(point) >= depth:  # a later mount hides an earlier
-            parts = f"{source}/{root}/{path.relative_to(point)}".split("/")
-            on_source, depth = str(PurePosixPath("/", *parts)), len(point)
-    return [real, on_source]
+def mount_of(folder: Path) -> Path:
+    """Find the mount point of the file system that has the folder, or would have it."""
+    lines = MOUNTED.read_bytes().splitlines()
+    return _deepest(folder, (_path(line.split()[4]) for line in lines))
 
 
-def _unescaped(field: bytes) -> bytes:
-    return _ESCAPE.sub(lambda match: bytes([int(match[1], 8)]), field)
+def bare_mount(folder: Path, known: Iterable[str]) -> Path | None:
+    """Find a mount point above the folder on which nothing is mounted now. Mount points are
+    those that are `known`, and those of /etc/fstab.
+    """
+    expected = _deepest(folder, [*map(Path, known), *_configured()])
+    return None if mount_of(folder).is_relative_to(expected) else expected
 
 
-def _text(name: bytes) -> str:
-    return name.decode(errors="replace")
+def _configured() -> Iterator[Path]:
+    lines = CONFIGURED.read_bytes().splitlines() if os.access(CONFIGURED, os.R_OK) else []
+    for fields in map(bytes.split, lines):
+        if len(fields) > 1 and fields[1].startswith(b"/") and not fields[0].startswith(b"#"):
+            yield _path(fields[1])
+
+
+def _deepest(folder: Path, points: Iterable[Path]) -> Path:
+    above = filter(Path(os.path.realpath(folder)).is_relative_to, points)
+    return max(above, key=lambda point: len(point.parts), default=Path("/"))
+
+
+def _path(field: bytes) -> Path:
+    return Path(os.fsdecode(_ESCAPE.sub(lambda match: bytes([int(match[1], 8)]), field)))

@@ -3,10 +3,8 @@
 from collections.abc import Iterator
 from typing import Protocol
 
-from carousel.errors import Conflict, Unavailable
+from carousel.errors import Conflict
 from carousel.storage.export.place import Write
-
-ANY = "*"  # in place of a tag: whatever is there, or nothing
 
 
 class Denied(Conflict):
@@ -17,35 +15,30 @@ class BadName(Conflict):
     """The store can have no object at this path, and has nothing against other names."""
 
 
-class Unsupported(Unavailable):
-    """The store does not have this call, or one of its headers."""
-
-
 class Store(Protocol):
     """One vendor's calls. They block, and raise Unavailable with the store's own cause."""
 
-    def tag(self, path: str) -> str | None:
-        """Of the object, if one is to be seen. It changes when the object is written anew."""
+    def has(self, path: str) -> bool:
+        """Tell whether an object is to be seen there."""
 
     def get(self, path: str) -> Iterator[bytes] | None:
         """None only if the store says that there is no such object."""
 
-    def put(self, path: str, data: bytes, over: str | None) -> str | None:
-        """Write if the object has the tag `over`, which None and ANY may be. The answer is the new
-        tag, or None if the store refuses for that.
-        """
+    def put(self, path: str, data: bytes) -> bool:
+        """Create an object. The answer is False if the store refuses because it has one."""
 
-    def upload(self, write: Write, part_bytes: int, over: str | None) -> str | None:
-        """Likewise, a piece at a time. Where the store ignores conditions, the object is looked at
-        once the upload has begun, so `abort_all` after a write stops any that has not seen it.
-        """
+    def upload(self, write: Write, part_bytes: int) -> bool:
+        """Do as `put` does, a piece at a time."""
+
+    def guards_uploads(self, path: str) -> bool:
+        """Tell whether `upload` is sure to leave an object alone, such as the one at `path`."""
+
+    def names(self, folder: str, after: str) -> Iterator[str]:
+        """List at least those of the folder's objects whose names come after `after`."""
 
     def abort(self, path: str, upload_id: str) -> None: ...
 
     def abort_all(self, path: str) -> None:
-        """Whoever began them."""
+        """Abort the uploads to this path, whoever began them."""
 
-    def delete(self, path: str, over: str = ANY) -> bool:
-        """If the object has that tag. Not every store heeds the condition. True if the store says
-        that it has deleted it.
-        """
+    def delete(self, path: str) -> None: ...

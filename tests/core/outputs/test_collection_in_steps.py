@@ -1,6 +1,4 @@
-"""`replace_superseded`, in steps whose tasks a redo dissolves."""
-
-import time
+"""`collect`, in steps whose tasks a redo dissolves."""
 
 import pytest
 
@@ -8,17 +6,14 @@ from tests.support.live_step_redos import removed
 from tests.support.live_steps import MERGE, parent, reco, start, step
 from tests.support.sites import eventually
 
-
-@pytest.fixture
-def carousel(tmp_path):
-    yield from start(tmp_path, {"a": 1})
+PATH = "merge/{task}-{output_id}/{file}"
 
 
 @pytest.fixture
 def delivered(tmp_path):
     """`merge` has delivered and dropped one output, made of two intermediates that are gone."""
     for carousel in start(tmp_path, {"a": 2}):
-        place = {"url": str(tmp_path / "to"), "drop": True, "replace_superseded": True}
+        place = {"url": str(tmp_path / "to"), "drop": True, "path": PATH}
         carousel("limit", "--drives", 0)
         parent(carousel, "reco", intermediate=True, discard_unread=True, retries=0)
         step(
@@ -34,19 +29,10 @@ def writes(word, *names):
     return ["sh", "-c", "; ".join(f'echo {word} > "$0"/{name}' for name in names), "{output}"]
 
 
-def test_it_takes_the_files_that_it_supersedes_and_not_those_kept_before(carousel):
-    carousel("submit", carousel.campaign("reco", writes("one", "east"), {"datasets": "*"}))
-    step(carousel, "skim", "reco", keys={"destination": {"url": str(carousel.folder / "to")}})
-    carousel("wait", "skim")
-    for revision, word, *flag in ((1, "two"), (2, "three", "--replace-superseded")):
-        redo = ("redo", "reco", "--name", word, "--revision", revision, "--yes", *flag)
-        carousel(*redo, "--", *writes(word, "east", "west"))
-        carousel("wait", "reco", "skim")
-    there = [path.read_text() for path in sorted(carousel.folder.glob("to/skim/*/merged"))]
-    assert there == ["one\n", "three\n", "three\n"]
-
-
 def there(carousel):
+    """What `collect` leaves."""
+    carousel("collect", "merge", "--yes")
+    carousel.client.wait(["merge"])
     return sorted(path.read_text() for path in carousel.folder.glob("to/merge/*/merged"))
 
 
@@ -62,20 +48,12 @@ def redo_without_an_input(carousel):
 
 
 def test_a_part_replaces_a_whole_only_once_the_rest_has_come(delivered):
-    assert "keeps 1 superseded output" in (said := redo_without_an_input(delivered))
-    assert "was given up" in said and "may lack" in said
+    redo_without_an_input(delivered)
+    assert "1 stay until their successors" in delivered("collect", "merge", "--dry-run")
     assert there(delivered) == [PARTS[0], WHOLE]
     delivered("retry", "again", 1)
     delivered("wait", "merge")
     assert there(delivered) == PARTS
-
-
-def test_a_later_amend_does_not_let_a_part_replace_a_whole(delivered):
-    delivered("amend", "merge", "--no-replace-superseded", "--no-drop")
-    redo_without_an_input(delivered)
-    delivered("amend", "merge", "--replace-superseded")
-    delivered("wait", "merge", status=7)
-    assert there(delivered) == [PARTS[0], WHOLE]
 
 
 def test_a_whole_stays_if_an_input_of_it_is_retired(delivered):
@@ -89,7 +67,7 @@ def test_a_whole_stays_if_an_input_of_it_is_retired(delivered):
 
 def test_a_whole_stays_if_the_step_before_is_cancelled_half_way(tmp_path):
     for carousel in start(tmp_path, {"a": 2}):
-        place = {"url": str(tmp_path / "to"), "drop": True, "replace_superseded": True}
+        place = {"url": str(tmp_path / "to"), "drop": True, "path": PATH}
         parent(carousel, "reco")
         script = 'if grep -q "a1 new" "$1"; then exit 1; fi; cp "$1" "$2/line"'
         copy = ["sh", "-c", script, "sh", "{input}", "{output}"]
@@ -107,7 +85,7 @@ def test_a_whole_stays_if_the_step_before_is_cancelled_half_way(tmp_path):
 def test_a_sound_output_stays_if_its_inputs_are_made_again_with_no_file_for_it(delivered):
     delivered("amend", "reco", "--", *writes("other", "line.gz"))
     delivered("redo", "merge", "--name", "again", "--task", 0, "--yes")
-    assert "keeps 1 superseded output" in delivered("wait", "merge", status=7)
+    delivered.client.wait(["merge"])
     assert there(delivered) == [WHOLE]
 
 
@@ -124,28 +102,3 @@ def test_a_whole_stays_until_all_its_heirs_have_committed(delivered):
     delivered("retry", "merge")
     delivered("wait", "merge")
     assert there(delivered) == ["1\n2\n", "1\n2\n", "a0", "a1"]
-
-
-def test_a_redo_is_not_held_while_two_of_its_tasks_trade_their_names(tmp_path):
-    def named(first, second, word):
-        script = (
-            f'case "$1" in *0) n={first};; *) n={second}; until [ -e "$3" ]; do sleep 0.1; done;; '
-            f'esac; echo {word} > "$2/$n"'
-        )
-        return ["sh", "-c", script, "sh", "{input}", "{output}", str(gate)]
-
-    (gate := tmp_path / "gate").touch()
-    for carousel in start(tmp_path, {"a": 2}):
-        place = {"url": str(tmp_path / "to"), "path": "{file}", "replace_superseded": True}
-        parent(carousel, "reco", named("north", "south", "old"), destination=place)
-        carousel("wait", "reco")
-        gate.unlink()
-        redo = ("redo", "reco", "--name", "fix", "--revision", 1, "--yes")
-        carousel(*redo, "--", *named("south", "north", "new"))
-        eventually(lambda: "cannot be delivered" in str(carousel.client.status().alarms))  # noqa: B023
-        time.sleep(3)  # the pauses between its tries grow
-        gate.touch()
-        assert [row.ending for row in carousel.client.wait(["reco"])] == ["complete"]
-        assert [(tmp_path / "to" / name).read_text() for name in ("north", "south")] == [
-            "new\n"
-        ] * 2

@@ -1,0 +1,93 @@
+"""Applies the records that say where a campaign's outputs have been delivered."""
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import NO_NODE, Campaign
+from carousel.core.catalog.records import TaskFlag
+from carousel.protocol.commands import Destination
+from carousel.protocol.location import place_of
+
+
+def change_destination(campaign: Campaign, new: Destination | None) -> None:
+    facts, left = campaign.facts, [place_of(old.url) for old in campaign.destinations[-1:]]
+    if new and [place := place_of(new.url)] != left:
+        _remember_place(campaign)
+        facts.destination_untried, facts.folder_mark = True, facts.earlier_marks.get(place, "")
+    facts.later_destinations.append(new)
+
+
+def _flagged(campaign: Campaign, record: r.OutputsFlagged) -> None:
+    facts, tasks = campaign.facts, r.unpack(record.tasks)
+    if record.flags & TaskFlag.DELIVERED:
+        facts.delivered += len(tasks) - _delivered_among(campaign, tasks)
+        facts.destination_untried = False
+        facts.finished_at = facts.finished_at and record.at
+    facts.collects |= bool(record.flags & TaskFlag.DOOMED)
+    campaign.flags[tasks] |= np.uint16(record.flags)
+    campaign.touch(tasks)
+
+
+def _unflag(campaign: Campaign, tasks: Any, flags: TaskFlag) -> None:
+    campaign.flags[tasks] &= ~np.uint16(flags)
+    campaign.touch(tasks)
+
+
+def _delivered_among(campaign: Campaign, tasks: Any) -> int:
+    return int(np.count_nonzero(campaign.flags[tasks] & np.uint16(TaskFlag.DELIVERED)))
+
+
+def _deliveries_undone(campaign: Campaign, record: r.DeliveriesUndone) -> None:
+    _remember_place(campaign)
+    campaign.facts.delivered -= _delivered_among(campaign, tasks := r.unpack(record.tasks))
+    _unflag(campaign, tasks, TaskFlag.DELIVERED | TaskFlag.LISTED)
+
+
+def _drops_undone(campaign: Campaign, record: r.DropsUndone) -> None:
+    tasks, bits = r.unpack(record.tasks), np.zeros(campaign.tasks.count, np.uint8)
+    earlier = np.unpackbits(np.frombuffer(campaign.facts.undropped, np.uint8))[: len(bits)]
+    bits[: len(earlier)], bits[tasks] = earlier, 1
+    campaign.facts.undropped = np.packbits(bits).tobytes()
+    campaign.holders[tasks] = NO_NODE
+    _unflag(campaign, tasks, TaskFlag.DROPPED)
+
+
+def _folder_marked(campaign: Campaign, record: r.FolderMarked) -> None:
+    campaign.facts.folder_mark = record.mark
+
+
+def _manifested(root: Campaign, record: r.Manifested) -> None:
+    root.facts.manifests[record.place] = record.number
+
+
+def _manifests_read(root: Campaign, record: r.ManifestsRead) -> None:
+    root.facts.manifests_read = [*(root.facts.manifests_read or ()), record.place]
+    root.facts.manifests |= {record.place: record.number} if record.number else {}
+
+
+def _redo_forgotten(root: Campaign, _: r.RedoForgotten) -> None:
+    root.facts.redo_forgotten = True
+
+
+def _remember_place(campaign: Campaign) -> None:
+    """Call this before its facts cease to show that outputs have gone to its latest destination."""
+    facts = campaign.facts
+    if facts.folder_mark or (facts.delivered and not facts.destination_untried):
+        for there in campaign.destinations[-1:]:
+            facts.earlier_marks[place_of(there.url)] = facts.folder_mark
+
+
+APPLIERS: dict[type, Callable[[Campaign, Any], None]] = {
+    r.OutputsFlagged: _flagged,
+    r.OutputsUnflagged: lambda campaign, it: _unflag(campaign, r.unpack(it.tasks), it.flags),
+    r.DeliveriesUndone: _deliveries_undone,
+    r.DropsUndone: _drops_undone,
+    r.FolderMarked: _folder_marked,
+    r.FolderNamed: lambda *_: None,
+    r.Manifested: _manifested,
+    r.ManifestsRead: _manifests_read,
+    r.RedoForgotten: _redo_forgotten,
+}

@@ -1,0 +1,140 @@
+"""Tells the manifests what became of a campaign's outputs, and removes those that are collected.
+
+It takes one batch at a time: it looks the outputs up, posts their entries, and only once their
+tombstones are at the destination orders the removal of any files.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+import numpy as np
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import TaskFlag
+from carousel.core.catalog.state import COMMITTED
+from carousel.core.catalog.succession import unvouched
+from carousel.core.context import Context
+from carousel.core.interface import Commit, Lookup
+from carousel.core.outputs import parcels
+from carousel.core.outputs.needs import PAGE_TASKS, pages
+from carousel.core.outputs.order_runner import Listeners, OrderRunner
+from carousel.core.outputs.outlet import MANIFEST_FILES, Outlet, Posting
+from carousel.core.outputs.owed import untold
+from carousel.protocol.delivery import Entry, Parcel, RemoveFiles
+
+REMOVED_AT_ONCE = 200  # outputs
+
+
+class Clerk:
+    def __init__(
+        self,
+        context: Context,
+        listeners: Listeners,
+        campaign: Campaign,
+        outlet: Outlet,
+        stir: Callable[["Clerk"], None],
+    ) -> None:
+        self._context, self._campaign, self._outlet = context, campaign, outlet
+        self._stir = partial(stir, self)
+        self.runner = OrderRunner(context, listeners, self._stir)
+        self._template = campaign.destinations[-1].path
+        self._cursor: int | None = None  # the next task to look at
+        self._busy = self._closed = False
+        self._tombstones: list[Entry] = []  # at the destination, while their files may still be
+        self.ledger_trouble = ""
+        self.look_again()
+
+    def look_again(self) -> None:
+        self._cursor = 0
+        self._stir()
+
+    def close(self) -> None:
+        self._closed = True
+
+    def left(self) -> int:
+        """Count the outputs that it has yet to see to."""
+        if not (self._active and (self._cursor is not None or self._busy or self._tombstones)):
+            return 0
+        campaign = self._campaign
+        return sum(int(np.count_nonzero(untold(campaign, page))) for page in pages(campaign))
+
+    @property
+    def _active(self) -> bool:
+        """A place with no manifest gets none for these alone: it may be long out of use."""
+        campaign = self._campaign
+        begun = self._outlet.place in campaign.root.facts.manifests or campaign.facts.collects
+        return begun and not (self._closed or unvouched(campaign))
+
+    def advance(self) -> None:
+        if self._busy or not self._active:
+            return
+        if self._tombstones:
+            if self.runner.free:
+                outlet, some = self._outlet, self._tombstones[:REMOVED_AT_ONCE]
+                order = partial(RemoveFiles, url=outlet.url, mark=outlet.mark, entries=some)
+                self.runner.send(order, lambda _: self._removed(some))
+        elif self._cursor is not None:
+            self._search(self._cursor)
+
+    def _search(self, start: int) -> None:
+        """Look through a page at most, so that no step grows with the campaign."""
+        campaign, page = self._campaign, slice(start, start + PAGE_TASKS)
+        if not len(found := np.flatnonzero(untold(campaign, page)) + start):
+            self._cursor = page.stop if page.stop < campaign.tasks.count else None
+            self._stir()
+        elif self._outlet.get_ready():
+            self._cursor, self._busy = int(found[0]), True
+            lookup = Lookup(campaign.id, found[:MANIFEST_FILES], self._read, MANIFEST_FILES)
+            self._context.ready.lookups.append(lookup)
+
+    def _read(self, commits: list[Commit] | str) -> None:
+        context = self._context
+        if isinstance(commits, str):
+            self.ledger_trouble = commits
+            context.timers.set(context.now + context.durations.delivery_outage.last_s, self._rested)
+            return
+        self.ledger_trouble = ""
+        entries = list(map(self._entry, parcels.parcels(self._campaign, commits, self._template)))
+        self._outlet.post(Posting(entries, self._holds, self._posted))
+
+    def _rested(self) -> None:
+        self._busy = False
+        self._stir()
+
+    def _entry(self, parcel: Parcel) -> Entry:
+        campaign, task = self._campaign, parcel.key.task
+        flags = int(campaign.flags[task])
+        if campaign.state_at[task] == COMMITTED:
+            if flags & TaskFlag.RETRACTED:
+                return parcels.entry("reinstated", parcel)
+            return parcels.entry("delivered", parcel, [self._template])  # before manifests
+        if flags & TaskFlag.DOOMED:
+            return parcels.entry("collected", parcel, parcels.removable(campaign, task))
+        return parcels.entry("superseded", parcel)
+
+    def _holds(self, entry: Entry) -> bool:
+        stands = self._campaign.state_at[entry.task_id] == COMMITTED
+        return not self._closed and stands == (entry.event in ("delivered", "reinstated"))
+
+    def _posted(self, entries: list[Entry]) -> None:
+        self._rested()
+        self._record(r.OutputsUnflagged, TaskFlag.RETRACTED, entries, "reinstated")
+        self._record(r.OutputsFlagged, TaskFlag.LISTED, entries, "delivered")
+        self._record(r.OutputsFlagged, TaskFlag.RETRACTED, entries, "superseded", "collected")
+        self._tombstones = [entry for entry in entries if entry.event == "collected"]
+
+    def _removed(self, tombstones: list[Entry]) -> None:
+        del self._tombstones[: len(tombstones)]
+        self._record(r.OutputsFlagged, TaskFlag.COLLECTED, tombstones, "collected")
+
+    def _record(
+        self,
+        kind: type[r.OutputsFlagged | r.OutputsUnflagged],
+        flags: TaskFlag,
+        entries: list[Entry],
+        *events: str,
+    ) -> None:
+        tasks = [entry.task_id for entry in entries if entry.event in events]
+        if tasks and not self._closed:
+            self._context.record(kind(self._context.now, self._campaign.id, r.pack(tasks), flags))

@@ -1,0 +1,67 @@
+"""`collect`: the owner's word that superseded outputs are to leave the destination."""
+
+import numpy as np
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.catalog.state import Catalog
+from carousel.core.catalog.steps import NONE
+from carousel.core.catalog.succession import forgotten_redo, replaced
+from carousel.core.outputs import parcels
+from carousel.core.outputs.deletion import scope
+from carousel.core.outputs.needs import Tasks
+from carousel.core.outputs.owed import Mask, elsewhere, flagged
+from carousel.errors import Conflict
+from carousel.protocol.commands import Collect
+from carousel.units import count
+
+
+def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r.Record], int]:
+    """Give the words, the records and the number of outputs that the command comes to."""
+    campaign = catalog.campaign(command.campaign)
+    if not (members := [member for member in scope(campaign) if member.destination]):
+        raise Conflict(f"{campaign.name} has no destination")
+    if held := forgotten_redo(campaign):
+        raise Conflict(f"a restore has forgotten a redo of {held.name}: see `carousel status`")
+    records: list[r.Record] = []
+    total = plain = away = waiting = 0
+    for member in members:
+        doomed = flagged(member, slice(None), TaskFlag.DOOMED)
+        rows = np.flatnonzero((member.state == TaskState.SUPERSEDED) & ~doomed)
+        delivered = flagged(member, rows, TaskFlag.DELIVERED)
+        going = parcels.have_ids(member, rows)
+        plain += int(np.count_nonzero(delivered & ~going))
+        away += int(np.count_nonzero(going & (unlisted := elsewhere(member, rows))))
+        going &= ~unlisted
+        if not command.unreplaced and going.any():
+            safe = _succeeded(catalog, member, rows)
+            waiting += int(np.count_nonzero(going & delivered & ~safe))
+            going &= safe
+        if going.any():
+            records.append(r.OutputsFlagged(now, member.id, r.pack(rows[going]), TaskFlag.DOOMED))
+            total += int(np.count_nonzero(going))
+    words = f"{campaign.name} has no superseded output to collect"
+    if total:
+        urls = ", ".join(dict.fromkeys(member.destinations[-1].url for member in members))
+        words = f"{count(total, 'superseded output')} of {campaign.name} will leave {urls} for good"
+    kept = {
+        "stay until their successors are delivered, unless you add --unreplaced": waiting,
+        "stay, since their paths have no {output_id}": plain,
+        "stay where they went before this destination had manifests of them": away,
+    }
+    return words + "".join(f"; {n:,} {why}" for why, n in kept.items() if n), records, total
+
+
+def _succeeded(catalog: Catalog, member: Campaign, rows: Tasks) -> Mask:
+    """Tell which of these superseded outputs have standing, delivered ones in their place."""
+    versions, found = member.root.versions, np.zeros(len(rows), np.bool_)
+    keys = versions.keys(member, rows)
+    for heir, at, its in versions.locate(keys):
+        stands = heir.state[its] == TaskState.COMMITTED
+        found[at] = stands & flagged(heir, its, TaskFlag.DELIVERED)
+    if (step := member.step) and step.dissolved:
+        lasts = step.previous.values[step.row.values[keys]]
+        gone = step.is_dissolved.values[keys] & (lasts != NONE)
+        found[gone] = replaced(catalog, member, lasts[gone], delivered=True)
+    return found

@@ -1,0 +1,191 @@
+"""One place to which a campaign and its redos deliver, with their manifests there.
+
+One manifest is written at a time, and is numbered by the leader's ids. So the numbers rise across
+leaders and restores, and a manifest that lands late is overruled by the later ones.
+"""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from functools import partial
+
+from msgspec.structs import replace
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign, Facts
+from carousel.core.catalog.succession import manifests_unread
+from carousel.core.context import Context
+from carousel.core.outputs import recap
+from carousel.core.outputs.order_runner import Listeners, OrderRunner
+from carousel.protocol import delivery as m
+from carousel.protocol.location import is_folder, place_of
+
+MANIFEST_FILES = 10_000  # a manifest ends with the posting that passes this
+# Manifests come further apart the more there are, so that a long campaign has few and large ones.
+GAP_PER_MANIFEST_S, MAX_GAP_S = 0.01, 5.0
+
+
+@dataclass(slots=True)
+class Posting:
+    """Entries that wait for a manifest."""
+
+    entries: list[m.Entry]
+    holds: Callable[[m.Entry], bool]  # whether one is still true, just before it is written
+    then: Callable[[list[m.Entry]], None]  # hears which were written
+
+    @property
+    def weight(self) -> int:
+        return sum(len(entry.files) or 1 for entry in self.entries)
+
+
+class Outlet:
+    def __init__(
+        self,
+        context: Context,
+        listeners: Listeners,
+        root: Campaign,
+        url: str,
+        unknown_mounts: set[str],
+        stir: Callable[["Outlet"], None],
+    ) -> None:
+        """`unknown_mounts` are places that have had deliveries, to nobody knows which mount."""
+        self._unknown_mounts = unknown_mounts
+        self._context, self.root, self.url, self.place = context, root, url, place_of(url)
+        self._stir = partial(stir, self)
+        self.runner = OrderRunner(context, listeners, self._stir)
+        self.users: list[Callable[[], None]] = []  # each is stirred when the outlet gets ready
+        self._opened = self._wanted = False
+        self._seen_mark = ""  # it is recorded with the first manifest
+        self._postings: list[Posting] = []
+        self._weight = self._written = 0
+        self._number = 0  # of the latest manifest that was ordered
+        self._gather_until = 0.0
+        self._read_through = root.facts.manifests.get(self.place, 0)
+        self._stir()
+
+    @property
+    def mark(self) -> str:
+        present = next((it.folder_mark for it in self._kin() if it.folder_mark), "")
+        return present or max(self._earlier_marks(), default="") or self._seen_mark
+
+    @property
+    def unread(self) -> bool:
+        return any(map(manifests_unread, self._members()))
+
+    def get_ready(self) -> bool:
+        """Tell whether nodes may deliver here. If not, that is seen to."""
+        if not (ready := self._opened and not self.unread) and not self._wanted:
+            self._wanted = True
+            self._stir()
+        return ready
+
+    def open_anew(self) -> None:
+        """A folder that has got nothing yet may have been moved out of the way."""
+        self._opened, self._wanted, self._seen_mark = False, True, ""
+        self._stir()
+
+    def post(self, posting: Posting) -> None:
+        self._postings.append(posting)
+        self._weight += posting.weight
+        self._stir()
+
+    def advance(self) -> None:
+        if not self.runner.free:
+            return
+        if not any(self._members()):
+            self._postings, self._weight, self._wanted = [], 0, False
+        elif not self._opened:
+            if self._wanted or self.unread:
+                self.runner.send(self._opening, self._open)
+        elif self._postings:
+            self._write()
+        elif self.unread:
+            folder, after = self.root.manifest_folder, self._read_through
+            order = partial(m.ReadManifests, url=self.url, mark=self.mark)
+            self.runner.send(partial(order, folder=folder, after=after), self._read)
+
+    def _opening(self, token: int) -> m.OpenDestination:
+        catalog, mark = self._context.catalog, self.mark
+        if mark or not is_folder(self.url):
+            return m.OpenDestination(token, self.url, mark, False)
+        used = any(it.delivered and not it.destination_untried for it in self._kin())
+        first = not (used or self._earlier_marks())
+        vague = self.place in self._unknown_mounts
+        return m.OpenDestination(token, self.url, mark, first, catalog.site.mounts, not vague)
+
+    def _open(self, answer: m.OrderDone) -> None:
+        context, site = self._context, self._context.catalog.site
+        self._opened, self._wanted, self._seen_mark = True, False, answer.mark
+        self._unknown_mounts.discard(self.place)
+        if answer.mount and not (answer.mount in site.mounts and self.root.facts.mount_known):
+            context.record(r.MountSeen(context.now, self.root.id, answer.mount))
+        self._stir_users()
+
+    def _read(self, answer: m.OrderDone) -> None:
+        context = self._context
+        if not answer.through:
+            read = self.root.id, self.place, self._read_through
+            context.record(r.ManifestsRead(context.now, *read))
+            self._stir_users()
+            return
+        self._read_through = answer.through
+        if unknown := recap.take_in(context, self.root, list(self._members()), answer.entries):
+            forgotten = [replace(entry, event="forgotten") for entry in unknown]
+            self.post(Posting(forgotten, lambda _: True, lambda _: None))
+
+    def _write(self) -> None:
+        context, root = self._context, self.root
+        ended = all(member.ended for member in root.family)
+        urgent = ended or self._weight >= MANIFEST_FILES or root in context.backed_up
+        if context.now < self._gather_until and not urgent:
+            context.timers.set(self._gather_until, self._stir)
+            return
+        taken, weight = [], 0
+        for posting in self._postings:
+            if weight >= MANIFEST_FILES:
+                break
+            taken.append((posting, list(filter(posting.holds, posting.entries))))
+            weight += posting.weight
+        then = partial(self._wrote, taken, weight)
+        if entries := [entry for _, its in taken for entry in its]:
+            self._number = max(self._context.next_id, self._number + 1, self._read_through + 1)
+            order = partial(m.WriteManifest, url=self.url, mark=self.mark, number=self._number)
+            self.runner.send(partial(order, folder=root.manifest_folder, entries=entries), then)
+        else:
+            then(None)
+            self._stir()
+
+    def _wrote(
+        self, taken: list[tuple[Posting, list[m.Entry]]], weight: int, answer: m.OrderDone | None
+    ) -> None:
+        context = self._context
+        del self._postings[: len(taken)]
+        self._weight -= weight
+        if answer:
+            self._written += 1
+            self._gather_until = context.now + min(GAP_PER_MANIFEST_S * self._written, MAX_GAP_S)
+            for member in self._members():
+                if self.mark and not member.facts.folder_mark:
+                    context.record(r.FolderMarked(context.now, member.id, self.mark))
+            if not self.unread:  # or a later restore would skip those that have yet to be read
+                context.record(r.Manifested(context.now, self.root.id, self.place, self._number))
+        for posting, entries in taken:
+            posting.then(entries)
+
+    def _stir_users(self) -> None:
+        for stir in self.users:
+            stir()
+
+    def _members(self) -> Iterator[Campaign]:
+        """Give those of the family that deliver here now."""
+        return (member for member in self.root.family if member.place == self.place)
+
+    def _kin(self) -> Iterator[Facts]:
+        """Give the facts of those whose latest destination this is, even if it was removed."""
+        for member in self.root.family:
+            if any(place_of(there.url) == self.place for there in member.destinations[-1:]):
+                yield member.facts
+
+    def _earlier_marks(self) -> list[str]:
+        """Give one for each of the family that has delivered here, wherever it delivers now."""
+        remembered = (member.facts.earlier_marks for member in self.root.family)
+        return [marks[self.place] for marks in remembered if self.place in marks]

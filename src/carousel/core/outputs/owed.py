@@ -1,0 +1,50 @@
+"""What a campaign's destination has yet to get or to hear of. It follows from the catalog."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.catalog.state import COMMITTED
+from carousel.protocol.location import place_of
+
+Rows = NDArray[Any] | slice
+Mask = NDArray[np.bool_]
+
+SETTLED = TaskFlag.DELIVERED | TaskFlag.DROPPED
+
+
+def flagged(campaign: Campaign, rows: Rows, flags: TaskFlag) -> Mask:
+    """Tell which of these tasks have any of the flags."""
+    return np.asarray(campaign.flags[rows] & int(flags) > 0)
+
+
+def owed(campaign: Campaign, rows: Rows) -> Mask:
+    """Tell which of these have a standing output that a destination has yet to get."""
+    return np.asarray((campaign.state[rows] == COMMITTED) & ~flagged(campaign, rows, SETTLED))
+
+
+def elsewhere(campaign: Campaign, rows: Rows) -> Mask:
+    """Tell which of these were delivered, though no manifest at the present destination says so.
+    They went to an earlier one, or before there were manifests.
+    """
+    return flagged(campaign, rows, TaskFlag.DELIVERED) & ~flagged(campaign, rows, TaskFlag.LISTED)
+
+
+def has_one_path(campaign: Campaign) -> bool:
+    """Tell whether all that it has delivered went to its present place, under one template."""
+    ways = {(place_of(there.url), there.path) for there in campaign.destinations}
+    return len(ways) == 1 and None not in campaign.facts.later_destinations
+
+
+def untold(campaign: Campaign, rows: Rows) -> Mask:
+    """Tell which of these outputs the manifests are behind on."""
+    state, retracted = campaign.state[rows], flagged(campaign, rows, TaskFlag.RETRACTED)
+    doomed, unlisted = flagged(campaign, rows, TaskFlag.DOOMED), elsewhere(campaign, rows)
+    to_collect = doomed & ~unlisted & ~flagged(campaign, rows, TaskFlag.COLLECTED)
+    if not has_one_path(campaign):  # nothing says where those are
+        unlisted &= ~flagged(campaign, rows, TaskFlag.DROPPED)
+    standing = (state == COMMITTED) & ~doomed & (retracted | unlisted)
+    return np.asarray(standing | ((state == TaskState.SUPERSEDED) & (~retracted | to_collect)))

@@ -1,0 +1,141 @@
+"""What the leader has storage nodes do at a destination. docs/storage.md describes manifests."""
+
+from typing import Literal
+
+import msgspec
+
+from carousel.protocol.base import Message, Row
+from carousel.protocol.storage import OutputKey
+from carousel.protocol.worker import OutputFile
+
+MANIFESTS = ".carousel-manifests"  # the folder of all manifests at a destination
+
+# `forgotten`: a restore has lost its commit. `collected` is the tombstone, and is final.
+Event = Literal["delivered", "superseded", "collected", "forgotten", "reinstated"]
+
+
+class ListedFile(msgspec.Struct, gc=False):
+    """One file of an output, as a manifest gives it."""
+
+    name: str
+    path: str  # under the destination
+    size: int
+    sha256: str
+    adler32: str | None = None  # None if no node had the output when it was listed
+    url: str = ""  # the node that writes the manifest fills this in
+
+
+class Entry(msgspec.Struct, gc=False):
+    """One line of a manifest. An output stands if its last line says delivered or reinstated."""
+
+    event: Event
+    output_id: str
+    campaign: str  # or the redo that made it
+    task: str
+    task_id: int
+    attempt: int
+    revision: int
+    files: list[ListedFile] = []
+
+
+class Parcel(Row):
+    """An output to deliver, with all that its paths are made of."""
+
+    key: OutputKey
+    output_id: str
+    campaign: str
+    task: str
+    revision: int
+    files: list[OutputFile]  # each with its checksum
+    templates: list[str]  # it is written under the first, and may be found under any
+    holders: list[str] = []  # which may have left drafts of it. With none, it is only looked for
+
+
+class DeliverOutputs(Message):
+    """Create the files of these outputs, and read them back."""
+
+    token: int
+    url: str  # of a folder or an object store
+    mark: str  # that a folder must have
+    parcels: list[Parcel]
+
+
+class Arrival(Row):
+    """An output whose files the destination has shown."""
+
+    attempt: int
+    template: str
+    adler32s: list[int] = []  # of its files, if the node has the output
+
+
+class Refusal(Row):
+    """Something else is in an output's way at the destination."""
+
+    attempt: int
+    cause: str
+
+
+class OutputsDelivered(Message):
+    """The answer to one DeliverOutputs: the outputs that arrived, and why the others did not."""
+
+    token: int
+    arrived: list[Arrival]
+    absent: list[int] = []  # attempts of which this node has no good copy
+    refused: list[Refusal] = []
+    outage: str = ""  # the destination failed, and the rest were not tried
+    failed: list[int] = []  # the attempts that met the outage
+
+
+class OpenDestination(Message):
+    """Check that it works. If the order has no mark, learn the folder's, or give it one."""
+
+    token: int
+    url: str
+    mark: str
+    first: bool  # nothing has been delivered yet, so a missing folder is made
+    mounts: list[str] = []  # where destinations have been mounted; none is made in a bare one
+    may_be_empty: bool = True  # False if others have delivered there, to an unknown mount
+
+
+class WriteManifest(Message):
+    """Create a manifest in this folder under MANIFESTS."""
+
+    token: int
+    url: str
+    mark: str
+    folder: str
+    number: int
+    entries: list[Entry]
+
+
+class ReadManifests(Message):
+    """Read the next few manifests of this folder. The answer leaves out the entries' files."""
+
+    token: int
+    url: str
+    mark: str
+    folder: str
+    after: int
+
+
+class RemoveFiles(Message):
+    """Remove the files of these tombstones. Only a path with its output's id is ever removed."""
+
+    token: int
+    url: str
+    mark: str
+    entries: list[Entry]
+
+
+Order = DeliverOutputs | OpenDestination | WriteManifest | ReadManifests | RemoveFiles
+
+
+class OrderDone(Message):
+    """The answer to any order but DeliverOutputs."""
+
+    token: int
+    outage: str = ""
+    mark: str = ""  # these two are for OpenDestination
+    mount: str = ""
+    entries: list[Entry] = []  # and these for ReadManifests
+    through: int = 0  # the number of the last that was read; 0 if there was none

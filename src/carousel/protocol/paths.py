@@ -1,0 +1,53 @@
+"""Makes the paths of outputs' files from a template. A name never leads out of its folder."""
+
+import re
+import struct
+from hashlib import blake2b
+
+from carousel.errors import Conflict
+from carousel.protocol.delivery import MANIFESTS, Parcel
+
+PLACEHOLDERS = ("campaign", "task", "file", "attempt", "revision", "output_id")
+PLACEHOLDER = re.compile(r"\{([^{}]*)\}")
+UNSAFE = re.compile(r"[\x00-\x1f\x7f]")
+NOT_NAMES = ("", ".", "..")
+
+
+def output_id(attempt: int, committed_at: float, seconds: float) -> str:
+    """Name an output for good. Another cluster, or a restored one, may use the attempt's number
+    again, but not with the same instant of commit and the same run time.
+    """
+    digest = blake2b(struct.pack("<qdd", attempt, committed_at, seconds), digest_size=6)
+    return f"{attempt}-{digest.hexdigest()}"
+
+
+def may_clash(template: str) -> bool:
+    """Tell whether outputs of two tasks may be given one path."""
+    names = set(PLACEHOLDER.findall(template))
+    return names.isdisjoint({"attempt", "output_id"}) and not {"campaign", "task"} <= names
+
+
+def render(template: str, **values: object) -> str:
+    """Fill the template in. A slash in a name makes a folder, and a part that could lead elsewhere
+    is percent-encoded.
+    """
+    path = PLACEHOLDER.sub(lambda match: str(values[match[1]]), template)
+    path = UNSAFE.sub(lambda match: f"%{ord(match[0]):02X}", path)
+    parts = [part for part in path.split("/") if part]
+    return "/".join(part.replace(".", "%2E") if part in NOT_NAMES else part for part in parts)
+
+
+def paths_of(parcel: Parcel, template: str) -> list[str]:
+    """Give the path of each of the parcel's files."""
+    values = {"campaign": parcel.campaign, "task": parcel.task, "revision": parcel.revision}
+    values |= {"attempt": parcel.key.attempt, "output_id": parcel.output_id}
+    return [render(template, file=file.name, **values) for file in parcel.files]
+
+
+def check_path(path: str) -> None:
+    """Raise Conflict unless an output's file may have this path."""
+    parts = path.split("/")
+    if UNSAFE.search(path) or any(part in NOT_NAMES for part in parts):
+        raise Conflict(f"{path!r} is not a path under the destination")
+    if MANIFESTS in parts:
+        raise Conflict(f"{path} is among the manifests")

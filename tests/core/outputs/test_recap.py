@@ -1,0 +1,107 @@
+"""After a restore, the manifests and tombstones are read before anything counts as delivered."""
+
+import pytest
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog import snapshot
+from carousel.errors import Conflict
+from carousel.protocol import commands as c
+from carousel.protocol.base import first_id
+from tests.support.deliveries import OWN, URL, Delivering
+
+RESUME = c.ChangeCampaign(campaign="reco", verb="resume")
+
+
+class Restorable(Delivering):
+    def back_up(self):
+        return snapshot.take(self.catalog, whole=True)
+
+    def restore(self, saved):
+        """No witness tells of any redo."""
+        self.restart(saved)
+        floor = first_id(self.engine.context.epoch + 1)
+        self.catalog.apply(r.RestoredFromBackup(self.now, floor, True))
+        self.restart()
+        self.wait(100)
+
+
+def forgetting_a_redo(drop: bool, collect: bool) -> Restorable:
+    site = Restorable(path=OWN, drop=drop)
+    saved = site.back_up()
+    site.redo("reco", [0])
+    site.settle()
+    if collect:
+        site.collect()
+    site.restore(saved)
+    return site
+
+
+def test_nothing_counts_as_delivered_while_the_manifests_cannot_be_read():
+    site = Restorable()
+    site.down = True
+    site.restore(site.back_up())
+    row = site.status("reco")
+    assert (row.state, row.delivered, row.undelivered) == ("delivering", 0, 4)
+    assert "no route" in row.why.message
+    site.down = False
+    site.wait(100)
+    assert (site.status("reco").ending, site.status("reco").delivered) == ("complete", 4)
+
+
+@pytest.mark.parametrize("drop", [True, False])
+def test_the_manifests_alone_tell_of_a_forgotten_redo_and_resume_reinstates_its_outputs(drop):
+    site = forgetting_a_redo(drop, collect=False)
+    assert (site.status("reco").ending, site.status("reco").delivered) == ("held", 0)
+    assert isinstance(site.command(c.Collect(campaign="reco")), Conflict)
+    assert site.place.standing() == site.winners() - {site.ledger[0, 0].attempt}
+    site.place.files.clear()  # their owner has moved them on, which makes none of them lost
+    site.command(RESUME)
+    site.wait(200)
+    assert site.status("reco").ending == "complete" and site.place.standing() == site.winners()
+
+
+@pytest.mark.parametrize("drop", [True, False])
+def test_a_collected_output_never_counts_as_delivered_again(drop):
+    site = forgetting_a_redo(drop, collect=True)
+    site.command(RESUME)
+    for _ in range(2):
+        site.wait(500)
+        row = site.status("reco")
+        assert row.delivered == 3 and row.ending != "complete"
+        assert site.ledger[0, 0].attempt not in site.place.files.values()
+        site.restart()
+    site.wait(100)
+    assert (
+        site.engine.outputs.lost(0) if drop else "takes a redo" in site.status("reco").why.message
+    )
+    site.redo("reco", [0], "again")
+    site.settle()
+    assert site.status("reco").ending == "complete" and site.place.standing() == site.winners()
+
+
+def test_outputs_whose_commits_are_forgotten_no_longer_stand():
+    site = Restorable(path=OWN, settle=False)
+    saved = site.back_up()
+    site.settle()
+    site.restore(saved)
+    site.settle()
+    assert len(site.place.files) == 8 and site.place.standing() == site.winners()
+
+
+def test_outputs_that_were_delivered_and_dropped_since_the_backup_are_not_lost():
+    site = Restorable(settle=False, drop=True)
+    site.down = True
+    site.settle()
+    saved, site.down = site.back_up(), False
+    site.wait(200)
+    site.place.files.clear()  # moved on
+    site.restore(saved)
+    site.wait(200)
+    assert (site.status("reco").ending, site.status("reco").delivered) == ("complete", 4)
+
+
+def test_only_the_manifests_since_the_backup_are_read():
+    site = Restorable()
+    site.restore(site.back_up())
+    (reading,) = site.orders_of("ReadManifests")
+    assert (reading.url, reading.after) == (URL, max(*site.place.manifests.values()))

@@ -1,0 +1,67 @@
+"""Manifests are written once, and read in order from a cursor."""
+
+import contextlib
+
+import pytest
+
+from carousel.core.outputs import parcels
+from carousel.protocol import delivery as m
+from tests.support import exports, s3_servers
+from tests.support.exports import packed
+
+rig, bucket = exports.rig, exports.bucket
+
+
+def entries(number: int) -> list[m.Entry]:
+    return [parcels.entry("delivered", packed(number, {"a b": b"1"}), ["{file}"], [7])]
+
+
+async def write(rig, url: str, number: int) -> m.OrderDone:
+    await rig.ask(lambda token: m.OpenDestination(token, url, "", True))
+    return await rig.ask(
+        lambda token: m.WriteManifest(token, url, "", "r/1", number, entries(number))
+    )
+
+
+async def read(rig, url: str, after: int) -> m.OrderDone:
+    return await rig.ask(lambda token: m.ReadManifests(token, url, "", "r/1", after))
+
+
+@pytest.mark.parametrize("kind", ["folder", "stand-in", "google", "minio", "rclone"])
+async def test_they_are_read_in_order_after_the_cursor(rig, bucket, tmp_path, monkeypatch, kind):
+    url = {"folder": str(tmp_path / "out"), "google": "gs://results"}.get(kind, "s3://results/a b")
+    async with bucket.up(), contextlib.AsyncExitStack() as stack:
+        settings = bucket.google_environment() if kind == "google" else {}
+        if kind in ("minio", "rclone"):
+            stack.enter_context((server := s3_servers.Server(kind, tmp_path / kind)).up())
+            settings = s3_servers.environment(server.port)
+        for name, value in settings.items():
+            monkeypatch.setenv(name, value)
+        await rig.ask(lambda token: m.OpenDestination(token, url, "", True))
+        empty = await read(rig, url, 0)
+        assert empty == m.OrderDone(empty.token)
+        for number in (10, 9, 100, 11, 10, 2):
+            assert not (await write(rig, url, number)).outage
+        answer = await read(rig, url, 9)
+        assert ([it.attempt for it in answer.entries], answer.through) == ([10, 11, 100], 100)
+        assert not (await read(rig, url, 100)).through
+
+
+async def test_each_file_has_its_url_and_checksums(rig, tmp_path):
+    await write(rig, str(tmp_path / "out"), 1)
+    (manifest,) = tmp_path.glob(f"out/{m.MANIFESTS}/r/1/*")
+    assert f'"adler32":"00000007","url":"file://{tmp_path}/out/a%20b"' in manifest.read_text()
+
+
+async def test_a_damaged_one_is_named_and_not_skipped(rig, tmp_path):
+    await write(rig, url := str(tmp_path / "out"), 1)
+    (manifest,) = tmp_path.glob(f"out/{m.MANIFESTS}/r/1/*")
+    manifest.write_bytes(b"")
+    assert f"{manifest.name} is damaged" in (await read(rig, url, 0)).outage
+
+
+async def test_a_key_that_may_not_list_is_not_told_that_there_are_none(rig, bucket):
+    bucket.lists = False
+    async with bucket.up():
+        assert not (await write(rig, "s3://results", 1)).outage
+        assert "ListObjects" in (await read(rig, "s3://results", 0)).outage

@@ -1,0 +1,64 @@
+"""The small site in virtual time, with a destination that answers at once."""
+
+from carousel.core.catalog.records import TaskState
+from carousel.protocol import commands as c
+from carousel.protocol import delivery as m
+from tests.support.places import Place
+from tests.support.productions import Works
+
+URL, OWN = "s3://results", "{task}/{output_id}/{file}"
+
+
+class Delivering(Works):
+    """Its campaign `reco` has four tasks."""
+
+    def __init__(self, settle=True, tasks=4, **destination):
+        self.place, self.down, self.orders = Place(), False, []
+        self.holds = lambda order: False  # such an order is neither carried out nor answered
+        super().__init__(tasks)
+        self.head("reco", destination=c.Destination(url=URL, **destination))
+        if settle:
+            self.settle()
+
+    def fail_over(self, *more, **named):
+        super().fail_over(*more, **named)
+        self._intercept()
+
+    def head(self, *more, **named):
+        self._intercept()
+        return super().head(*more, **named)
+
+    def _intercept(self):
+        if self._outbox._send != self._send:
+            self._pass_on, self._outbox._send = self._outbox._send, self._send
+        self._outbox._store, self._outbox._look_up = self._store, self._look_up
+
+    def _send(self, sends):
+        self._pass_on([send for send in sends if not isinstance(send[1], m.Order)])
+        for peer, order in (send for send in sends if isinstance(send[1], m.Order)):
+            self.orders.append(order)
+            if not self.holds(order):
+                self.nodes.wire.nodes[peer].send(self.carry_out(order))
+
+    def carry_out(self, order):
+        if not isinstance(order, m.DeliverOutputs):
+            return (
+                m.OrderDone(order.token, "no route") if self.down else self.place.run_order(order)
+            )
+        answer = m.OutputsDelivered(order.token, [], outage="no route" * self.down)
+        for parcel in () if self.down else order.parcels:
+            self.place.deliver(parcel, answer)
+        return answer
+
+    def orders_of(self, kind: str) -> list:
+        return [order for order in self.orders if type(order).__name__ == kind]
+
+    def collect(self, name="reco", **how):
+        outcome = self.command(c.Collect(campaign=name, **how))
+        self.wait(100)
+        return outcome
+
+    def winners(self) -> set[int]:
+        """The attempts whose outputs stand in the campaigns that deliver."""
+        campaigns = [it for it in self.catalog.campaigns if it.destination]
+        return {a for it in campaigns for a in it.attempt[it.state == TaskState.COMMITTED].tolist()}
