@@ -2,7 +2,10 @@
 
 import functools
 import json
+import re
+import signal
 import time
+from collections.abc import Sequence
 from contextlib import ExitStack
 
 from checker import archive, partial, restored, scenes, services
@@ -187,6 +190,76 @@ def upkeep(lab: Lab) -> None:
     with lab.struck(drained, lab.find("s1"), how="wipe"):
         lab.carousel("node", "drain", drained.name, "--undo")
     back_up(lab)
+
+
+def rosters(lab: Lab) -> None:
+    """Witnesses are changed, old logs return with their old file, and the catalog is restored."""
+    coordinators, (s1, s2, s3, s4) = lab.of("coordinator"), lab.of("storage")
+    name_witnesses(lab, [s1, s2])
+    lab.save_disks("coordinator")
+    name_witnesses(lab, [s3, s4])
+    time.sleep(SHORT_S)
+    # Only the former witnesses can tell that these logs are old.
+    with noted(lab.recorder, "storage", "all", "kill"):
+        for machine in [*coordinators, s3, s4]:
+            machine.stop()
+        write_witnesses(lab, [s1, s2])
+        for machine in coordinators:
+            machine.save("current")
+            machine.replace_disk("old")
+            machine.start()
+        lab.outage("old-file")
+        for machine in coordinators:
+            machine.stop()
+            machine.replace_disk("current")
+        write_witnesses(lab, [s3, s4])
+        lab.mend()
+    with noted(lab.recorder, "storage", "all", "kill"):
+        for machine in (s3, s4):
+            machine.stop()
+        name_witnesses(lab, [s1, s2], gone=[s3, s4])
+    restore_unheard(lab)
+    time.sleep(SHORT_S)
+    restore_unheard(lab)
+
+
+def write_witnesses(lab: Lab, witnesses: list[Machine], gone: Sequence[Machine] = ()) -> None:
+    """Edits the coordinators' files alone, as the manual allows."""
+    lines = "".join(
+        f"{key} = {[machine.name for machine in machines]}\n"
+        for key, machines in (("witnesses", witnesses), ("gone_witnesses", gone))
+    )
+    for machine in lab.of("coordinator"):
+        path = machine.cluster / "cluster.toml"
+        path.write_text(lines + re.sub(r"(gone_)?witnesses = \[[^]]*]\n", "", path.read_text()))
+
+
+def name_witnesses(lab: Lab, witnesses: list[Machine], gone: Sequence[Machine] = ()) -> None:
+    for machine in lab.of("coordinator"):
+        machine.stop()
+    write_witnesses(lab, witnesses, gone)
+    with noted(lab.recorder, "coordinator", "all", "witnesses"):
+        for machine in lab.of("coordinator"):
+            machine.start()
+        lab.find("leader")
+        lab.mend()
+
+
+def restore_unheard(lab: Lab) -> None:
+    """The leader's disk lacks no commit, but no witness can say so. Staged files must stay."""
+    leader, path = lab.find("leader"), lab.cluster / f"{time.time_ns()}.tar"
+    with noted(lab.recorder, "storage", "all", "restart"):
+        for machine in sorted(lab.of("coordinator"), key=lambda one: one is leader):
+            machine.stop()
+        for machine in lab.of("storage"):
+            machine.stop(signal.SIGTERM)
+        with noted(lab.recorder, "majority", "all", "restore"):
+            leader.carousel("backup", path, "--from-disk", leader.name, "--data", leader.data)
+            leader.carousel("restore", path, "--name", leader.name, "--data", leader.data, "--yes")
+        for machine in [leader, *lab.of("storage")]:
+            machine.start()
+        time.sleep(SHORT_S)  # or the others could form a cluster without it
+        lab.mend()
 
 
 def reads(lab: Lab) -> None:
@@ -392,6 +465,7 @@ PARTS = (
             outages,
             five,
             upkeep,
+            rosters,
             reads,
             drives,
             outputs,

@@ -142,7 +142,7 @@ class Cluster(Strict, frozen=True, kw_only=True):
     coordinator: list[CoordinatorConfig]
     storage: list[StorageConfig]
     witnesses: list[Name] = []  # the storage nodes that keep the log's mark
-    gone_witnesses: list[Name] = []  # former ones that a change of witnesses does not wait for
+    gone_witnesses: list[Name] | None = None  # former ones that a change does not wait for
     worker: list[WorkerConfig] = []
     # One is on duty, and the others stand by.
     tape_services: Annotated[list[Name], Meta(min_length=1)] = msgspec.field(
@@ -192,7 +192,7 @@ class Cluster(Strict, frozen=True, kw_only=True):
                 raise BadInput(f"worker {worker.name} is in {worker.pool}, which `pools` lacks")
         if strangers := set(self.witnesses) - {node.name for node in self.storage}:
             raise BadInput(f"the witness {min(strangers)} is not a storage node")
-        if both := set(self.witnesses) & set(self.gone_witnesses):
+        if both := set(self.witnesses) & set(self.gone_witnesses or ()):
             raise BadInput(f"{min(both)} is in `gone_witnesses`, so take it out of `witnesses`")
 
 

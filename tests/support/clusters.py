@@ -10,9 +10,11 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from carousel.config import Site
 from carousel.net import ports
+from carousel.site import credentials, init
 from carousel.site.local import CAROUSEL, LocalCluster
 
 GZIP = ["gzip", "-c", "{input}", ">", "{input_name}.gz"]
@@ -77,3 +79,14 @@ def write_files(folder: Path, count: int, most_bytes: int, seed: int = 1) -> dic
     for name, data in contents.items():
         (folder / name).write_bytes(data)
     return contents
+
+
+def move_to_free_ports(carousel: Shell) -> None:
+    cluster, port = carousel.site.cluster, ports.free_port
+    coordinators = [
+        replace(node, port=port(), etcd_client_port=port(), etcd_peer_port=port())
+        for node in cluster.coordinator
+    ]
+    storage = [replace(node, port=port()) for node in cluster.storage]
+    moved = replace(cluster, coordinator=coordinators, storage=storage)
+    credentials.create(init.save(carousel.site.folder, moved))

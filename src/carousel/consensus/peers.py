@@ -69,7 +69,7 @@ class Peers:
     def __init__(self, site: Site) -> None:
         self.site = site
         names = [node.name for node in site.cluster.coordinator]
-        self.roster = Roster(names, site.cluster.witnesses, site.cluster.gone_witnesses)
+        self.roster = Roster(names, site.cluster.witnesses, site.cluster.gone_witnesses or ())
         self.marked_generation = 0  # the last in which this coordinator has had enough marks
         self.incarnations: dict[str, str] = {}  # of the witnesses, as each last answered
         self.unreached: list[str] = []  # the witnesses that it lacks for a mark, if it lacks any
