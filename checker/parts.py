@@ -237,12 +237,9 @@ def write_witnesses(lab: Lab, witnesses: list[Machine], gone: Sequence[Machine] 
 def name_witnesses(lab: Lab, witnesses: list[Machine], gone: Sequence[Machine] = ()) -> None:
     for machine in lab.of("coordinator"):
         machine.stop()
-    write_witnesses(lab, witnesses, gone)
-    with noted(lab.recorder, "coordinator", "all", "witnesses"):
-        for machine in lab.of("coordinator"):
-            machine.start()
-        lab.find("leader")
-        lab.mend()
+    with noted(lab.recorder, "majority", "all", "witnesses"):
+        write_witnesses(lab, witnesses, gone)
+    lab.mend()
 
 
 def restore_unheard(lab: Lab) -> None:
@@ -256,10 +253,10 @@ def restore_unheard(lab: Lab) -> None:
         with noted(lab.recorder, "majority", "all", "restore"):
             leader.carousel("backup", path, "--from-disk", leader.name, "--data", leader.data)
             leader.carousel("restore", path, "--name", leader.name, "--data", leader.data, "--yes")
-        for machine in [leader, *lab.of("storage")]:
-            machine.start()
-        time.sleep(SHORT_S)  # or the others could form a cluster without it
-        lab.mend()
+            for machine in [leader, *lab.of("storage")]:
+                machine.start()
+            time.sleep(SHORT_S)  # or the others could form a cluster without it
+    lab.mend()
 
 
 def reads(lab: Lab) -> None:

@@ -93,4 +93,5 @@ A quorum of witnesses for each edition would have cost no room, but would make e
 | It goes on with one witness; it acknowledges nothing that no witness has | `test_it_acknowledges_nothing_that_a_start_could_miss` |
 | Old logs wait though neither set of witnesses can tell | That change now waits, in `test_a_change_waits_until_the_former_witnesses_hear_of_it`, or is declared |
 | A fork, and a late witness, after a roll-back of the coordinator alone | That is now refused at once, so they roll a witness back too |
+| The script `degraded-is-zero-with-most-nodes-gone`, which pauses two of a single coordinator's three witnesses | `status` then names them and exits with 4, so it gives no false count. The count itself has its tests in the core |
 | Shares that every node in reach remembers wrongly | Three old disks are past the assumptions. The case with one is tested |
