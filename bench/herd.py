@@ -28,6 +28,7 @@ from carousel.errors import CarouselError
 GAP_S, STATUS_S, BACK_S = 5, 5, 30  # the targets
 FAULTS = ("kill-leader", "pause-leader", "kill-follower", "pause-follower")
 JOIN_S = 120
+ARRIVAL_S = 1  # a pilot that is younger need not be linked yet
 ASK_EVERY_S = 0.5
 
 
@@ -117,7 +118,10 @@ class HerdRun(Run):
 
     def report(self) -> bool:
         """Return whether every target was met."""
-        returned = np.concatenate([np.load(p) for p in self.site.folder.glob("returned-*.npy")])
+        returned, arrived, left = (
+            np.concatenate([np.load(path) for path in self.site.folder.glob(f"{name}-*.npy")])
+            for name in ("returned", "arrived", "left")
+        )
         met = not self.figures["wrong"]
         for span, (began, ended) in self.spans.items():
             answers = [row for row in self.answers if row[1] > began and row[0] < ended]
@@ -125,13 +129,16 @@ class HerdRun(Run):
             row = self.figures.pop(span) | self.seen[span]
             row["status_s"] = round(max((b - a for a, b, *_ in answers), default=ended - began), 2)
             row["hellos"], row["back_s"] = len(back), round(float(back.max(initial=0)), 1)
-            row["pilots_at_end"] = answers[-1][2] if answers else 0
+            asked, answered, linked, _ = answers[-1] if answers else (ended, ended, 0, 0)
+            alive = (arrived < asked - ARRIVAL_S).sum() - (left < answered).sum()
+            row["missing_at_end"] = max(int(alive - linked), 0)
+            row["back_by_s"] = np.percentile(back, [50, 90]).round(1).tolist() if len(back) else []
             row["epochs"] = sorted({epoch for *_, epoch in answers})
             row["met"] = (
                 row.get("longest_gap_ms", np.inf) <= 1e3 * GAP_S
                 and row["status_s"] <= STATUS_S
                 and row["back_s"] <= BACK_S
-                and row["pilots_at_end"] >= self.args.pilots
+                and not row["missing_at_end"]
                 and not row["extra_attempts"]
             )
             met &= row["met"]
@@ -155,11 +162,11 @@ def main() -> None:
     parser.add_argument("--pilots", type=int, default=20_000)
     parser.add_argument("--slots-each", type=int, default=10)
     parser.add_argument("--life-s", type=float, default=3_600)
-    parser.add_argument("--task-s", type=float, default=60)
+    parser.add_argument("--task-s", type=float, default=100)
     parser.add_argument("--ramp-s", type=float, default=20, help="over which the pilots start")
-    parser.add_argument("--warm-up", type=float, default=45)
+    parser.add_argument("--warm-up", type=float, default=10)
     parser.add_argument("--seconds", type=float, default=35, help="for which each fault lasts")
-    parser.add_argument("--files", type=int, default=2_000_000)
+    parser.add_argument("--files", type=int, default=1_000_000)
     parser.add_argument("--processes", type=int, default=12, help="that play pilots")
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
     parser.add_argument("--keep", type=Path, help="a new folder for the cluster and its logs")

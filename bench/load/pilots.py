@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import functools
 import gc
+import heapq
 import itertools
 import logging
 import time
@@ -25,6 +26,7 @@ class Pilot(players.Worker):
         super().__init__(team, site, name, slots)
         self.herd, self.deadline = team, time.time() + life_s
         self.draining = self.greeting = False
+        self.half_done = 0  # of its next tasks
 
     def hello(self) -> w.WorkerHello:
         hello = super().hello()
@@ -38,9 +40,22 @@ class Pilot(players.Worker):
             self.herd.returned.append(time.time())
         super().receive(message)
 
+    def fill(self, now: float) -> None:
+        """No task is so slow that it would rightly get a duplicate."""
+        herd = self.herd
+        while self.waiting and len(self.running) < self.slots:
+            attempt, seconds = self.waiting.popleft(), herd.task_s * herd.rng.uniform(0.7, 1.3)
+            since = now - herd.rng.uniform(0, seconds) * (self.half_done > 0)
+            self.half_done -= 1
+            self.running[attempt.attempt] = attempt, since
+            herd.begun.extend((int(now * 1e6), attempt.campaign, attempt.task))
+            heapq.heappush(herd.ending, (since + seconds, attempt.attempt, self))
+            herd.report(self).started.append(attempt.attempt)
+
     async def live(self) -> None:
         """Return when it drains. It then finishes its tasks, so that none is rightly run again."""
         link = self.herd.tasks.create_task(self.link.run())
+        self.herd.arrived.append(time.time())
         await asyncio.sleep(self.deadline - time.time() - 2 * self.herd.task_s)
         self.draining = self.herd.report(self).draining = True
         self.herd.tasks.create_task(self.leave(link))
@@ -50,6 +65,7 @@ class Pilot(players.Worker):
         while self.waiting or self.running or self.kept:
             await asyncio.sleep(1)
         link.cancel()
+        self.herd.left.append(time.time())
 
 
 class Herd(players.Workers):
@@ -57,16 +73,17 @@ class Herd(players.Workers):
         super().__init__(site, args.first, [], args.task_s, args.seed)
         self.site, self.args, self.tasks = site, args, asyncio.TaskGroup()
         self.returned = array("d")  # when a leader answered a hello that was not a pilot's first
-        # No task is so slow that it would rightly get a duplicate.
-        self.rng.lognormvariate = lambda *_: self.rng.uniform(0.7, 1.3)
+        self.arrived, self.left = array("d"), array("d")
 
     async def fill_place(self, place: int) -> None:
-        """The first pilot is at a random point of its life, as in a pool that has run for days."""
+        """The first pilot is at a random point of its life and of its tasks, as in an old pool."""
         args = self.args
         await asyncio.sleep(self.rng.uniform(0, args.ramp_s))
         life_s = 2 * self.task_s + self.rng.uniform(0, args.life_s)
         for number in itertools.count():
-            await Pilot(self, self.site, f"h{place}-{number}", args.slots, life_s).live()
+            pilot = Pilot(self, self.site, f"h{place}-{number}", args.slots, life_s)
+            pilot.half_done = 0 if number else args.slots
+            await pilot.live()
             life_s = 2 * self.task_s + args.life_s
 
     async def play(self) -> None:
@@ -86,7 +103,7 @@ async def main(args: argparse.Namespace) -> None:
     try:
         await herd.play()
     finally:
-        for name in ("acknowledged", "begun", "returned"):
+        for name in ("acknowledged", "begun", "returned", "arrived", "left"):
             np.save(args.cluster / f"{name}-{args.first}.npy", getattr(herd, name))
 
 

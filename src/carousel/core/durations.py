@@ -31,7 +31,7 @@ class Durations:
     # For each thousand workers.
     crowd_return_s: float = 1  # more, for workers to come back when many have lost their links
     crowd_poll_s: float = 1  # at least, between two polls of a quiet worker
-    crowd_look_s: float = 0.05  # at least, between two passes over all workers
+    crowd_look_s: float = 0.1  # at least, between two passes over all workers
 
     # Storage nodes.
     down_s: float = 11  # at least; a node that only hiccups is back by then, so its copies can wait

@@ -48,11 +48,27 @@ class Owner(NamedTuple):
     send: Callable[[Message], None]
 
 
+class _Turn:
+    """One coordinator's turn to be called. The next one's begins when it is over."""
+
+    def __init__(self) -> None:
+        self.over = asyncio.Event()
+        self._limit: asyncio.TimerHandle | None = None
+
+    def end_in(self, seconds: float) -> None:
+        self._limit = asyncio.get_running_loop().call_later(seconds, self.over.set)
+
+    def prolong(self) -> None:
+        if self._limit:
+            self._limit.cancel()
+
+
 @dataclass(slots=True, eq=False)
 class _Line:
     url: str
     outbox: wire.Outbox
     task: object  # the one that opened it
+    turn: "_Turn"
     silent_s: float = 0
     leaderless_s: float | None = None  # since its relay first said that it hears no leader
 
@@ -100,7 +116,7 @@ class WorkerRoute:
         urls.sort(key=lambda url: (url == last, random.random()))
         turn = None
         for url in urls:
-            before, turn = turn, asyncio.Event()
+            before, turn = turn, _Turn()
             self._callers[url] = self._track(asyncio.create_task(self._call(url, before, turn)))
 
     def _settle(self, line: _Line) -> None:
@@ -118,14 +134,13 @@ class WorkerRoute:
         self._owner.end()
         self._watch_others(None)
 
-    async def _call(self, url: str, before: asyncio.Event | None, after: asyncio.Event) -> None:
-        """Wait for `before`, and set `after` once it is the next coordinator's turn."""
+    async def _call(self, url: str, before: _Turn | None, turn: _Turn) -> None:
         spread = spread_s(self._workers)
-        await (
-            before.wait() if before else asyncio.sleep(random.uniform(0, spread + RETRY.first_s))
-        )
-        next_s = NEXT_CALL_S if self._owner.epoch() else FIRST_NEXT_CALL_S
-        asyncio.get_running_loop().call_later(next_s + spread, after.set)
+        if before:
+            await before.over.wait()
+        else:
+            await asyncio.sleep(random.uniform(0, spread + RETRY.first_s))
+        turn.end_in(spread + (NEXT_CALL_S if self._owner.epoch() else FIRST_NEXT_CALL_S))
         pause_s = 0.0
         while self._callers.get(url) is asyncio.current_task():
             backoff = RETRY
@@ -137,8 +152,8 @@ class WorkerRoute:
                 backoff = OVERLOADED if _may_be_overload(error) and not few else RETRY
             else:
                 self._search.note(url, None)
-                await self._carry(url, socket, welcome)
-            after.set()
+                await self._carry(url, turn, socket, welcome)
+            turn.over.set()
             pause_s = backoff.following(pause_s)
             await asyncio.sleep(jittered(pause_s + spread_s(self._workers)))
 
@@ -149,10 +164,12 @@ class WorkerRoute:
             return why or Unavailable(f"{url} takes no link at the moment")
         return error if isinstance(error, CarouselError) else http.explain(url, error)
 
-    async def _carry(self, url: str, socket: dialling.Socket, welcome: wire.Welcome) -> None:
+    async def _carry(
+        self, url: str, turn: _Turn, socket: dialling.Socket, welcome: wire.Welcome
+    ) -> None:
         parts: list[asyncio.Task[None]] = []
         try:
-            line = _Line(url, wire.Outbox(socket), asyncio.current_task())
+            line = _Line(url, wire.Outbox(socket), asyncio.current_task(), turn)
             if welcome.relayed or self._join(line, welcome.epoch):
                 works = line.outbox.run(), self._read(line, socket), self._watch(line)
                 parts = [asyncio.create_task(work) for work in works]
@@ -182,8 +199,7 @@ class WorkerRoute:
                 line.silent_s = 0
                 for message in messages:
                     if type(message) is Beat:
-                        self._workers = message.workers
-                        line.leaderless_s = None if message.hears_leader else line.leaderless_s or 0
+                        self._hear(line, message)
                     elif type(message) is Invite:
                         if not self._join(line, message.epoch):
                             return
@@ -193,6 +209,14 @@ class WorkerRoute:
                         self._end()
                     else:
                         self._owner.receive(message)
+
+    def _hear(self, line: _Line, beat: Beat) -> None:
+        self._workers = beat.workers
+        if beat.hears_leader:  # if the leader is slow to take this worker, it is so at any relay
+            line.leaderless_s = None
+            line.turn.prolong()
+        elif line.leaderless_s is None:
+            line.leaderless_s = 0
 
     async def _watch(self, line: _Line) -> None:
         """Send heartbeats, and return once the other end has been silent for a lease."""
@@ -206,12 +230,11 @@ class WorkerRoute:
             line.silent_s += passed_s
             if line.leaderless_s is not None:
                 line.leaderless_s += passed_s
-            if line is not self._line:
-                continue
             patience_s = MISSED_BEATS * max(wire.beat_s(self._site, self._workers), 2 * wire.TICK_S)
             if max(line.silent_s, line.leaderless_s or 0) > patience_s:
+                line.turn.over.set()
                 self._seek()
-            else:
+            elif line is self._line:
                 self._settle(line)
             if self._lot * self._workers > WATCHERS and self._watcher:
                 self._watch_others(None)
