@@ -6,7 +6,7 @@ import socket
 import sys
 from pathlib import Path
 
-from checker import archive, repair, watch
+from checker import archive, herd, repair, watch
 from checker.history import FAULTS, History
 from checker.judge import judge
 from checker.record import Recorder, read
@@ -34,6 +34,7 @@ def parse() -> argparse.Namespace:
     command("tapes", "record the cartridges' checksums: before and after", library=Path)
     command("watch", "sample a storage node's buffer folder", node=str, buffer=Path)
     command("poll", "ask every coordinator for status and manifests", cluster=Path)
+    command("herd", "keep so many pilots with no slots linked", cluster=Path, pilots=int)
     load = command("load", "run campaigns until RECORD/stop", cluster=Path, files=int, seed=int)
     load.add_argument(
         "--produce", nargs="*", metavar="URL", help="and productions, delivered there"
@@ -160,6 +161,8 @@ def main() -> int:
             from checker import poll
 
             asyncio.run(poll.run(recorder, args.cluster))
+        case "herd":
+            asyncio.run(herd.run(recorder, args.cluster, args.pilots))
         case "load":
             from checker import load
 

@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from checker import archive, lineage, payload, times
+from checker import archive, herd, lineage, payload, times
 from checker.history import DISK_LOST, FAULTS, SLACK_S, Copy, Fault, History, Span, gaps
 
 REMOVAL_S = 300
@@ -537,7 +537,8 @@ CHECKS = [
     complete, claims, one_winner, right_outputs, readable, never_backwards, decisions_hold, cap,
     removal, tapes, resumes, goes_on, no_repeats, no_rereads, stops_without_majority, catches_up,
     books, losses_are_told, restores, spares_retries, holds_only_the_unreadable, waits_for_room,
-    delays_only_the_linked, outlives_a_rack, streams, times.in_time, *lineage.CHECKS,
+    delays_only_the_linked, outlives_a_rack, streams, herd.herd_returns, times.in_time,
+    *lineage.CHECKS,
 ]  # fmt: skip
 
 

@@ -13,10 +13,11 @@ from pathlib import Path
 
 from carousel.client import Client
 from carousel.net import ports
-from checker import archive
+from checker import archive, herd
 from checker.record import Recorder
 
 FILES = 150
+PILOTS = 300
 COORDINATORS = ["c1", "c2", "c3"]
 STORAGE = ["s1", "s2", "s3"]
 PATIENCE_S = 120
@@ -78,12 +79,17 @@ def strike(site: Site, client: Client) -> None:
         goal = committed() + 30
         until(lambda: committed() >= goal, "more commits")
 
+    def herd_is_linked() -> bool:
+        return sum(p.workers for p in client.status().pools if p.name == herd.POOL) == PILOTS
+
     progress()
+    until(herd_is_linked, "the herd")
     leader = next(c.name for c in client.status().coordinators if c.role == "leader")
     with noted(site.recorder, "coordinator", leader, "wipe"):
         site.kill(leader)
         shutil.rmtree(site.cluster / "data" / leader)
         progress()
+        until(herd_is_linked, "the herd's return")
         site.carousel("up")
     with noted(site.recorder, "storage", "s1", "wipe"):
         site.kill("s1")
@@ -96,6 +102,7 @@ def strike(site: Site, client: Client) -> None:
         time.sleep(NO_MAJORITY_S)
     site.carousel("up")
     progress()
+    until(herd_is_linked, "the herd's return")
 
 
 def run(recorder: Recorder, record: Path, folder: Path) -> None:
@@ -116,6 +123,7 @@ def run(recorder: Recorder, record: Path, folder: Path) -> None:
                 checker(record, "watch", node, site.cluster / "data" / node / "buffer")
             )
         stack.enter_context(checker(record, "poll", site.cluster))
+        stack.enter_context(checker(record, "herd", site.cluster, PILOTS))
         produce = ["--produce", folder / "delivered"]
         load = stack.enter_context(checker(record, "load", site.cluster, FILES, 1, *produce))
         strike(site, stack.enter_context(Client(site.cluster, patience_s=PATIENCE_S)))

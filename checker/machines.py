@@ -123,6 +123,10 @@ class Machine:
             command = [CAROUSEL, "worker", *words, "--cluster", self.cluster]
             self._pilots.append(self._spawn(command, "pilots.log", {}))
 
+    def add_herd(self, count: int) -> None:
+        words = ["--record", self._record, "herd", self.cluster, count]
+        self._pilots.append(self._spawn([sys.executable, "-m", "checker", *words], "herd.log", {}))
+
     @contextmanager
     def twinned(self) -> Iterator[None]:
         """A second worker with the same name and scratch folder, which is then killed."""

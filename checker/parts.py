@@ -20,6 +20,7 @@ WORKER_LOST_S, STORAGE_LOST_S = 35, 80
 # Past the default link_lease_s, and past that plus a sixth of storage_grace_s.
 PAST_LEASE_S, HOT_S = 20, 35
 PILOTS = 70
+HERD = 1_000
 DIALECTS = ("dcache", "eos", "storm")
 # Each ends shortly before TCP sends again what was lost at its start.
 FLAPS_S = (2.8, 5.5) * 4
@@ -60,26 +61,43 @@ def relays(lab: Lab) -> None:
     """A follower that relays workers loses the leader, and at first only the leader."""
     add_crowd(lab)
     for how in ("cut-leader", "mute-to-leader", "deaf-to-leader", "mute", "deaf"):
+        lab.strike("leader", "kill")  # whose workers go to the others
         lab.strike(scenes.relay(lab).name, how, PAST_LEASE_S)
 
 
 def flaps(lab: Lab) -> None:
-    """A relay loses the leader again just as workers are moved back to it, and returns within the
+    """A relay loses the leader just as workers come to it from another, and returns within the
     leader's lease. What they said to it meanwhile then arrives late.
     """
     add_crowd(lab)
     for seconds in FLAPS_S:
+        lab.strike("leader", "kill")  # whose workers go to the others
         follower, leader = scenes.relay(lab), lab.find("leader")
         (other,) = set(lab.of("coordinator")) - {follower, leader}
         with noted(lab.recorder, follower.kind, follower.name, "flap"):
+            before = scenes.connections(follower)
             with lab.unlinked(follower, leader):
-                time.sleep(SHORT_S)
-                before = scenes.connections(other)
-            scenes.until_moved(other, before)
-            with lab.unlinked(follower, leader):
+                scenes.until_moved(follower, before)
+        with noted(lab.recorder, other.kind, other.name, "flap"):
+            with lab.unlinked(other, leader):
                 time.sleep(seconds)
             time.sleep(SHORT_S)
             lab.mend()
+
+
+def herd(lab: Lab) -> None:
+    """Each coordinator's machine is lost with the relays of hundreds of pilots."""
+
+    def is_linked() -> bool:
+        return sum(pool.workers for pool in lab.client.status().pools) >= HERD + len(workers)
+
+    workers = lab.of("worker")
+    workers[0].add_herd(HERD)
+    until(is_linked, "the herd")
+    for how in ("kill", "pause", "power", "cut"):
+        for who in ("leader", "follower"):
+            lab.strike(who, how, WORKER_LOST_S)
+            until(is_linked, "the herd's return")
 
 
 def aimed(lab: Lab) -> None:
@@ -455,6 +473,7 @@ PARTS = (
             crowd,
             relays,
             flaps,
+            herd,
             aimed,
             storage,
             racks,

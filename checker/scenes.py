@@ -44,11 +44,11 @@ NO_RETRIES = f'retries = 0\nenv.{payload.SOUND} = "1"'
 NEARLY_FULL_BYTES = 200_000_000
 # More than a cartridge holds.
 NEAR_FILES = 120
-# More than can dial a follower that relays nobody: the other 9 nodes, 2 etcds and 3 clients.
-RELAY_CALLERS = 20
-HEARD_MS = 1000
-# Half of the workers that the leader moves at a time.
-MOVED = 10
+# More than keep talking to a follower that relays nobody: 2 coordinators, 2 etcds and 3 clients.
+RELAY_CALLERS = 10
+# A relay's heartbeats come more often than this, and a probe less than half as often.
+HEARD_MS = 700
+MOVED = 5
 
 
 def by_the_client(scene: Callable[..., None]) -> Callable[..., None]:
@@ -278,13 +278,14 @@ def hot_file(lab: Lab, name: str) -> Iterator[Machine]:
         lab.owner.steer(campaign, "cancel")
 
 
-def callers(sockets: str) -> int:
-    """How many processes own a socket in this output of `ss` that has just heard something.
+def callers(*samples: str) -> int:
+    """How many processes own a socket that has just heard something, in each output of `ss`.
 
     A search for the leader leaves an idle connection behind, and a relay sends heartbeats.
     """
-    found = re.findall(r"\bpid=(\d+)(?:.*\blastrcv:(\d+))?", sockets)
-    return len({pid for pid, quiet_ms in found if int(quiet_ms or 0) < HEARD_MS})
+    found = (re.findall(r"\bpid=(\d+)(?:.*\blastrcv:(\d+))?", sockets) for sockets in samples)
+    heard = [{pid for pid, quiet_ms in rows if int(quiet_ms or 0) < HEARD_MS} for rows in found]
+    return len(set.intersection(*heard))
 
 
 def relay(lab: Lab) -> Machine:
@@ -295,7 +296,9 @@ def relay(lab: Lab) -> Machine:
         counts.clear()
         for node in (c.name for c in lab.client.status().coordinators if c.role == "follower"):
             command = ["ss", "-HOtnpi", "state", "established", "dst", lab.machines[node].address]
-            counts[node] = callers(subprocess.check_output(command, text=True))
+            before = subprocess.check_output(command, text=True)
+            time.sleep(HEARD_MS / 1000)
+            counts[node] = callers(before, subprocess.check_output(command, text=True))
         return max(counts.values(), default=0) > RELAY_CALLERS
 
     until(relaying, "a follower to relay workers")
@@ -310,5 +313,5 @@ def connections(server: Machine) -> set[str]:
 
 
 def until_moved(server: Machine, before: set[str]) -> None:
-    """Returns while the workers that were made to leave it are still dialling."""
+    """Returns while the workers that it relayed are still leaving it."""
     until(lambda: len(before - connections(server)) >= MOVED, "workers to be moved", pause_s=0)

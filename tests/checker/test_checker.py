@@ -417,7 +417,13 @@ def a_silent_repeat(rows):
     rows.append(row | {"notice": row["notice"] | {"maybe_repeat": False}})
 
 
+def a_herd_that_stays_with_an_old_leader(rows):
+    last = of(rows, "herd")[-1]
+    rows += [last | {"at": last["at"] + seconds, "oldest_epoch": 1} for seconds in (20, 40, 60)]
+
+
 DOCTORED = {
+    "herd_returns": [a_herd_that_stays_with_an_old_leader],
     "steps": [an_output_read_twice, a_step_that_read_an_old_output],
     "redone": [a_bad_release_that_stands, a_winner_changed_with_no_redo],
     "delivers": [
