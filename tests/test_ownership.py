@@ -11,11 +11,12 @@ from tests.support.source_tree import ROOT, SOURCE, imported, modules, source_of
 CORE = SOURCE / "carousel" / "core"
 # Each imports only from those before it. docs/architecture.md lists them in this order.
 ORDER = [
-    "__init__", "catalog", "durations", "interface", "timers", "peers/presence", "peers/node",
-    "context", "plan", "peers", "buffer", "tasks", "recall", "outputs", "steps", "campaigns",
-    "people", "parts", "forecast", "views", "scheduler", "engine", "outbox", "validate",
+    "__init__", "catalog", "durations", "portions", "interface", "timers", "peers/presence",
+    "peers/node", "context", "plan", "peers", "buffer", "tasks", "recall", "outputs", "steps",
+    "campaigns", "people", "parts", "forecast", "views", "scheduler", "engine", "outbox",
+    "validate",
 ]  # fmt: skip
-# Classes whose fields only their own module writes, since a transition table there guards them.
+# Classes whose fields only one module of their folder writes, since a transition table guards them.
 PRIVATE = {"Copy": "buffer/copies", "Store": "buffer/copies", "Backlog": "tasks/backlog"}
 # Any part may add to the step's instructions, and draw ids.
 SHARED = {"records", "eager", "sends", "replies", "drops", "jobs", "lookups", "wake_at", "next_id"}
@@ -99,9 +100,9 @@ def foreign_writes(trees: dict[Path, ast.Module]) -> list[str]:
     owners = defaultdict(set, {it: {owner} for owner, its in HELD_FOR.items() for it in its})
     for path, tree in trees.items():
         for kind in (it for it in ast.walk(tree) if isinstance(it, ast.ClassDef)):
-            private = PRIVATE.get(kind.name) == name_of(path)
+            private = PRIVATE.get(kind.name, "").startswith(f"{folder_of(path)}/")
             for field in fields_of(kind):
-                owners[field].add(name_of(path) if private else folder_of(path))
+                owners[field].add(PRIVATE[kind.name] if private else folder_of(path))
     return sorted(
         {
             f"{name_of(path)}.py:{it.lineno} writes {ast.unparse(it)}"

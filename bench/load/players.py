@@ -8,6 +8,7 @@ import asyncio
 import gc
 import heapq
 import random
+import signal
 import time
 from array import array
 from collections import deque
@@ -20,6 +21,7 @@ from carousel.config import Site
 from carousel.consensus import witness
 from carousel.net import http, process
 from carousel.net.link import LeaderLink
+from carousel.protocol import listing
 from carousel.protocol import storage as s
 from carousel.protocol import tape as t
 from carousel.protocol import worker as w
@@ -35,19 +37,42 @@ ROOM_BYTES = 2**60
 
 
 class Node:
-    def __init__(self, site: Site, name: str) -> None:
+    def __init__(self, site: Site, name: str, found: listing.Rows) -> None:
         self.config, self.url = site.storage(name), site.url(site.storage(name))
         self.link = LeaderLink(site, "node", self.hello, self.receive)
         self.copies: dict[int, s.Copy] = {}
         self.fresh: list[s.Copy] = []
         self.removed: list[int] = []
         self.pace = s.NewsPace()
-        self.share_bytes = self.held_bytes = 0
+        self.found, self.found_here = found, np.ones(len(found), bool)  # on its disk at the start
+        self.found_copies = found["copy"].copy()
+        self.share_bytes, self.held_bytes = 0, int(found["size"].sum())
+        self.running: asyncio.Task[None] | None = None
+
+    def staged(self) -> listing.Rows:
+        return listing.joined(
+            self.found.compress(self.found_here), listing.pack(self.copies.values())
+        )
+
+    def forget_found(self, copies: list[int]) -> None:
+        places = self.found_copies.searchsorted(copies).clip(max=len(self.found) - 1)
+        places = places[(self.found_copies[places] == copies) & self.found_here[places]]
+        self.found_here[places] = False
+        self.held_bytes -= int(self.found["size"][places].sum())
+
+    def switch(self) -> None:
+        """Connect, or leave the cluster until the next call."""
+        if self.running:
+            self.running.cancel()
+        self.running = None if self.running else asyncio.create_task(self.link.run())
 
     def hello(self) -> s.StorageHello:
         self.fresh, self.removed = [], []
         node = (self.config.name, self.url, 1, self.config.buffer_bytes, self.share_bytes)
-        return s.StorageHello(*node, list(self.copies.values()), [], 0, ROOM_BYTES)
+        hello = s.StorageHello(*node, b"", [], 0, ROOM_BYTES)
+        for page in listing.paged(hello, self.staged()):
+            self.link.send(page)
+        return hello
 
     def stage(self, read: t.Read) -> None:
         self.held_bytes += read.size
@@ -71,6 +96,8 @@ class Node:
     def receive(self, message: object) -> None:
         match message:
             case s.Delete():
+                if len(self.found):
+                    self.forget_found(message.copies)
                 gone = (self.copies.pop(copy, None) for copy in message.copies)
                 self.held_bytes -= sum(copy.size for copy in gone if copy)
                 self.flush_soon()
@@ -84,18 +111,34 @@ class Node:
                 self.link.send(s.OutputsChecked(message.token, []))
             case s.ListCopies():
                 self.flush()
-                copies = list(self.copies.values())
-                self.link.send(s.CopyListing(message.token, copies, self.held_bytes, [], []))
+                copies = self.staged().tobytes()
+                self.link.send(s.CopyListing(message.token, copies, [], [], self.held_bytes))
             case s.ListOutputs():
                 self.link.send(s.OutputListing(message.token, [], [], []))
 
 
+def _found(site: Site) -> listing.Rows:
+    """The copies that bench/staged.py has put on the nodes' disks."""
+    if not (path := site.folder / "staged.npy").exists():
+        return listing.NO_ROWS
+    files, sizes = np.load(path).T
+    return np.rec.fromarrays([np.arange(len(files)) + 1, files, sizes], listing.ROW).view(
+        np.ndarray
+    )
+
+
 class Tape:
     def __init__(self, site: Site, positions: np.ndarray) -> None:
-        self.nodes = {node.name: Node(site, node.name) for node in site.cluster.storage}
+        names, found = [node.name for node in site.cluster.storage], _found(site)
+        self.nodes = {
+            name: Node(site, name, found[n :: len(names)].copy()) for n, name in enumerate(names)
+        }
         self.link = LeaderLink(site, "node", self.hello, self.receive)
         self.drives = Drives(TIMING, DRIVES, self, time.monotonic())
-        self.links = [self.link, *(node.link for node in self.nodes.values())]
+        self.links = [self.link]
+        for node in self.nodes.values():
+            node.switch()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, self.nodes[names[-1]].switch)
         self.position = positions.data
 
     def hello(self) -> t.TapeHello:

@@ -41,6 +41,10 @@ class EventLog:
             self._file.write(HEADER)
             self._file.flush()
 
+    @property
+    def kept(self) -> bool:
+        return self._file is not None
+
     def add(self, *fields: object) -> None:
         if self._file is None:
             return

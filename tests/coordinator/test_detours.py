@@ -82,7 +82,7 @@ async def test_a_node_links_through_a_follower_is_named_and_goes_home(carousel, 
         alarms = (await asyncio.to_thread(carousel.json, "status"))["alarms"]
         return "through a follower by 1 storage node (far)" in " ".join(alarms)
 
-    heard, hello = [], StorageHello("far", "", 1, 0, 0, [], [], 0, 0)
+    heard, hello = [], StorageHello("far", "", 1, 0, 0, b"", [], 0, 0)
     link = LeaderLink(carousel.site, "node", lambda: hello, heard.append)
     async with running(link.run()):
         await until(lambda: any(isinstance(message, Directory) for message in heard))

@@ -17,6 +17,7 @@ from carousel.net.hub import LINK_ROLES, not_leader
 from carousel.net.link import LeaderLink
 from carousel.net.ports import free_port
 from carousel.net.search import Search
+from carousel.protocol.listing import pack
 from carousel.protocol.storage import (
     Barrier,
     BarrierPassed,
@@ -33,7 +34,7 @@ from tests.support.sites import fake_leader, make_site, running, until
 
 def storage_hello(copies=0):
     staged = [Copy(2**41 + n, n, 2 * 10**9) for n in range(copies)]
-    return StorageHello("s1", "", 1, 0, 0, staged, [], 0, 0)
+    return StorageHello("s1", "", 1, 0, 0, pack(staged).tobytes(), [], 0, 0)
 
 
 def worker_hello():

@@ -2,11 +2,13 @@
 
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from carousel.coordinator import leader as leading
 from carousel.net import wire
-from carousel.protocol.storage import Copy, StorageHello
+from carousel.protocol import listing
+from carousel.protocol.storage import StorageHello
 from carousel.protocol.worker import Assign, Input, OutputFile, Report, Verdicts
 from carousel.storage.client import Stored
 from carousel.worker.job import Output
@@ -99,12 +101,8 @@ def test_attempts_with_many_inputs_are_assigned_in_several_messages(monkeypatch)
     assert max(len(wire._encode(message)) for message in sent) < wire.MAX_FRAME_BYTES / 2
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a storage node's hello lists every copy in one message",
-)
-def test_a_storage_nodes_hello_fits_a_frame():
-    copies = [Copy(2**41, 2**24, 2**20)] * 4_000_000
-    hello = StorageHello("s1", "", 1, 0, 0, copies, [], 0, 0)
-    assert len(wire._encode(hello)) < wire.MAX_FRAME_BYTES
+def test_a_storage_nodes_listing_fits_the_frames_and_does_not_count_as_falling_behind():
+    hello, outbox = StorageHello("s1", "", 1, 0, 0, b"", [], 0, 0), wire.Outbox(None)
+    rows = np.zeros(wire.MAX_QUEUED_BYTES // listing.ROW.itemsize + 1, listing.ROW)
+    for message in (hello, *listing.paged(hello, rows)):
+        assert len(wire._encode(message)) < wire.FULL_FRAME_BYTES and outbox.put(message)

@@ -238,7 +238,7 @@ async def test_a_slow_unlink_keeps_its_space_and_holds_a_new_connections_barrier
     old = rig.peer("s1")
     rig.leader.hub.drop(old)
     await until(lambda: rig.peer("s1") not in (old, None))
-    assert (rig.hello().staged, rig.hello().arriving) == ([], [m.Copy(1, 101, len(LARGE))])
+    assert (rig.listed(), rig.hello().arriving) == ([], [m.Copy(1, 101, len(LARGE))])
     barrier = asyncio.create_task(rig.barrier())
     await rig.listing("s1")
     with pytest.raises(NoRoom):
@@ -315,7 +315,7 @@ async def test_a_restart_keeps_whole_copies_and_removes_torn_and_partial_ones(ri
 
     await rig.start("s1", share_bytes=None)
     hello = rig.hello()
-    assert sorted(copy.copy for copy in hello.staged) == [0, 3]
+    assert sorted(rig.listed()) == [0, 3]
     assert hello.incarnation != before and hello.share_bytes == 0
     assert (await rig.barrier()).buffer_bytes == len(SMALL) + len(LARGE) + 5
     reasons = {row[2]: row[5] for row in rig.events("removed")}

@@ -69,7 +69,7 @@ async def test_a_node_that_ends_around_an_unlink_lists_what_is_really_there(
     await rig.stop("s1")
     unlinks.broken = False
     await rig.start("s1")
-    listed = [copy.copy for copy in (*rig.hello().staged, *rig.hello().arriving)]
+    listed = rig.listed() + [copy.copy for copy in rig.hello().arriving]
     on_disk = sum(path.stat().st_size for path in rig.buffer_files())
     assert len(listed) == len(rig.buffer_files()) <= (not unlinked)
     assert (await rig.barrier()).buffer_bytes == on_disk == len(data) * len(listed)

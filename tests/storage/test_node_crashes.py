@@ -54,7 +54,7 @@ async def test_what_was_acknowledged_survives_and_the_books_match_the_disk(tmp_p
         await asyncio.gather(*(lane() for _ in range(LANES)))
 
     async def check() -> None:
-        listed = {copy.copy for copy in rig.hello().staged}
+        listed = set(rig.listed())
         assert staged <= listed and not rig.hello().arriving
         on_disk = sum(path.stat().st_size for path in rig.buffer_files())
         assert (await rig.barrier()).buffer_bytes == on_disk <= SHARE_BYTES

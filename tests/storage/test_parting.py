@@ -50,7 +50,7 @@ async def test_a_copy_keeps_its_room_and_holds_barriers_until_it_is_confirmed(ri
     await delete(rig, data)
     rig.send(m.Barrier(-1))
     listing = await rig.ask(m.ListCopies)
-    assert (listing.copies, listing.strays, listing.buffer_bytes) == ([], [], len(data))
+    assert (listing.copies, listing.strays, listing.buffer_bytes) == (b"", [], len(data))
     assert all(passed.token != -1 for passed in rig.leader.of(m.BarrierPassed))
     rig.send(m.Unlink(rig.leader.of(m.MayUnlink)[0].turn))
     assert (await rig.barrier()).buffer_bytes == 0 and not rig.buffer_files()

@@ -109,7 +109,7 @@ class Harness:
         self.say(name, hello)
 
     def join(self, name: str, incarnation: int = 1) -> None:
-        self.connect(name, StorageHello(name, f"url/{name}", incarnation, 600, 0, [], [], 0, 100))
+        self.connect(name, StorageHello(name, f"url/{name}", incarnation, 600, 0, b"", [], 0, 100))
 
     def leave(self, name: str) -> None:
         self.engine.gone(self.now, self.peer.pop(name))

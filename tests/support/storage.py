@@ -13,6 +13,7 @@ from pathlib import Path
 from carousel import eventlog
 from carousel.config import Site
 from carousel.protocol import storage as m
+from carousel.protocol.listing import staged_in
 from carousel.protocol.tape import Read
 from carousel.protocol.worker import Input
 from carousel.storage import node
@@ -80,6 +81,10 @@ class Rig(Nodes):
 
     def hello(self, name: str = "s1") -> m.StorageHello:
         return self.leader.peers[self.peer(name)]
+
+    def listed(self, name: str = "s1") -> list[int]:
+        """The copies that the node's latest hello has as staged."""
+        return staged_in(self.hello(name))["copy"].tolist()
 
     def send(self, message: m.Message, name: str = "s1") -> None:
         self.leader.hub.send(self.peer(name), message)

@@ -9,6 +9,7 @@ from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.interface import Ready
 from carousel.protocol.base import EPOCH_SHIFT, Message
+from carousel.protocol.listing import staged_in, unpack
 from carousel.protocol.storage import Copy, Delete, Directory, Removed, Staged, StorageHello
 from carousel.protocol.worker import Assign
 from carousel.sim.clock import Clock
@@ -171,7 +172,9 @@ class Checker(Observer):
             for number in gone:
                 told.pop(number, None)
         if isinstance(message, Staged | StorageHello):
-            for copy in message.copies if isinstance(message, Staged) else message.staged:
+            for copy in (
+                message.copies if isinstance(message, Staged) else unpack(staged_in(message))
+            ):
                 told[copy.copy] = copy.file, self._homes[copy.copy]
 
     def decided(self, epoch: int, ready: Ready, deposed: bool, linked: set[str]) -> None:

@@ -16,6 +16,7 @@ from carousel.core.catalog.state import Catalog
 from carousel.core.engine import Engine
 from carousel.core.interface import Job, Lookup, Peer, Settings
 from carousel.core.outbox import Answer, Outbox, Sends
+from carousel.core.peers.greetings import Greetings
 from carousel.core.scheduler import Scheduler
 from carousel.core.validate import validate
 from carousel.protocol.base import Message
@@ -81,6 +82,7 @@ class Term:
         self._in_flight: list[bytes] | None = None
         self._steps = 0
         self._closed: set[Peer] = set()
+        self._greetings = Greetings()  # the checker hears what the engine does
         self._storage: dict[str, Peer] = {}  # the latest connection of each storage node
 
     def hear(self, peer: Peer, message: Message | None) -> None:
@@ -92,7 +94,8 @@ class Term:
         else:
             if isinstance(message, StorageHello):
                 self._storage[message.name] = max(peer, self._storage.get(message.name, peer))
-            self._council.checker.heard(self.epoch, peer, message)
+            for whole in self._greetings.add(peer, message):
+                self._council.checker.heard(self.epoch, peer, whole)
             self.engine.receive(self._clock.now, peer, [message])
         self.stir()
 

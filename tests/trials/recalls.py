@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from carousel.core.catalog import records as r
 from carousel.core.interface import Ready
 from carousel.protocol.base import Message
+from carousel.protocol.listing import staged_in
 from carousel.protocol.room import TakeCopy
 from carousel.protocol.storage import Copy, Delete, Directory, SetShare, Staged, StorageHello
 from carousel.protocol.tape import Read, Recall, TapeReport
@@ -66,7 +67,7 @@ class Recalls:
         if isinstance(message, StorageHello):
             overtaken = any(n == message.name and p > peer for p, n in view.greeted.items())
             view.greeted[peer] = message.name
-            whole = set() if overtaken else {copy.copy for copy in message.staged}
+            whole = set() if overtaken else set(staged_in(message)["copy"].tolist())
             view.seen |= whole
             view.deleted -= whole
             view.failed -= whole

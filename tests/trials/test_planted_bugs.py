@@ -3,7 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from carousel.core.buffer.copies import DELETING, Buffer, Verdict
+from carousel.core.buffer.copies import Buffer, Verdict
+from carousel.core.buffer.store import DELETING, STAGED
 from carousel.core.campaigns import revisions
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
@@ -124,7 +125,9 @@ def a_suspect_node_is_given_up_at_once(patch):
         real(presence, before)
         for store in scheduler.buffer.stores:
             if store.node.away:
-                scheduler.buffer.removed(store, list(store.copies))
+                scheduler.buffer.removed(
+                    store, [*store.copies, *store.table.column("copy").tolist()]
+                )
 
     wrap(patch, Scheduler, "moved", moved)
 
@@ -185,21 +188,20 @@ def a_lost_delete_is_never_sent_again(patch):
 
 def a_new_leader_ignores_the_disks(patch):
     def hello(real, buffer, store, message, expected):
-        return real(store, replace(message, staged=[]), expected)
+        return real(store, replace(message, staged=b""), expected)
 
     wrap(patch, Buffer, "hello", hello)
 
 
 def the_only_copy_is_taken_for_a_spare_after_a_rollback(patch):
-    def hello(real, buffer, store, message, expected):
-        back = {row.copy for row in message.staged} - store.copies.keys()
-        staged = real(store, message, expected)
-        for copy in staged:
-            if copy.id in back:
+    def take_in(real, buffer, store, most):
+        back, arrived = store.listed[:most].tolist(), real(store, most)
+        for number, file, _ in back:
+            if (copy := buffer.by_file.find(store, number, file)) and copy.state is STAGED:
                 buffer.evict(copy)
-        return [copy for copy in staged if copy.id not in back]
+        return arrived
 
-    wrap(patch, Buffer, "hello", hello)
+    wrap(patch, Buffer, "_take_in", take_in)
 
 
 def a_spare_stays_condemned_when_the_other_copy_is_gone(patch):

@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Collection
+from dataclasses import replace
 from functools import partial
 from random import Random
 
@@ -11,6 +12,8 @@ import msgspec
 from carousel.core.catalog.account import fold
 from carousel.core.catalog.bulk import FileBatch
 from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.interface import Settings
+from carousel.core.portions import Portions
 from carousel.protocol.status import Status
 from carousel.sim.clock import Clock
 from carousel.sim.nodes import Nodes
@@ -27,6 +30,16 @@ AUDIT_EVERY_S = 50
 AUDITS_PER_STATUS = 10
 PATIENCE_S = 50_000  # after healing, with no commit; the slowest straggler takes half of it
 MAX_TURNS = 300_000
+
+
+def _with_small_portions(settings: Settings, nodes: Nodes) -> Settings:
+    """Half of the seeds treat a few files as a site treats millions."""
+    rng = Random(f"portions {settings.seed}")
+    if rng.random() < 0.5:
+        return settings
+    for node in nodes.storage.values():
+        node.page_copies = rng.choice([1, 2, 5])
+    return replace(settings, portions=Portions(*(rng.choice([1, 3, 10]) for _ in range(3))))
 
 
 class Trial:
@@ -62,8 +75,9 @@ class Trial:
             nodes.farm.scripts[name] = Script(number, name, declared.work, site.scenario.events)
         self.network: Network = Network(self.clock, nodes.wire, rng, lambda: self.council.leader)
         self.owners = Owners(rng, site, nodes, self.checker)
+        settings = _with_small_portions(nodes.settings(seed), nodes)
         self.council = Council(
-            self.clock, rng, nodes.settings(seed), self.checker, self.network, self.owners.answered
+            self.clock, rng, settings, self.checker, self.network, self.owners.answered
         )
         self.checker.recalls.batch_s = self.council.batch_s
         self._nemesis = Nemesis(rng, nodes, self.council, self.owners)

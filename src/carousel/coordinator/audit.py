@@ -4,6 +4,8 @@ import asyncio
 from collections import Counter
 from functools import partial
 
+import numpy as np
+
 from carousel import units
 from carousel.coordinator import node_requests
 from carousel.coordinator.context import LeaderContext
@@ -15,8 +17,10 @@ from carousel.core.peers.node import LiveNode
 from carousel.errors import Unavailable
 from carousel.protocol import storage as m
 from carousel.protocol.api import Audit
+from carousel.protocol.listing import ROW, Rows, joined
 
 ANSWER_S = 60
+SLOWEST_COPIES_PER_S = 1_000  # at which a node looks at its staged files
 SECOND_LOOK_S = 1.0  # a copy that is on its way out has this long to go
 # Past either, a node's outputs are only looked for. Its own scrub reads them through.
 DEEP_LIMIT_BYTES = 4 << 30
@@ -81,22 +85,22 @@ async def _node(leading: LeaderContext, found: Audit, node: LiveNode, deep: bool
 
 async def _buffer(leading: LeaderContext, node: LiveNode, found: Audit) -> None:
     name, paths = node.facts.name, leading.catalog.files.names
-    disk = await node_requests.ask(leading, node, m.ListCopies, m.CopyListing, ANSWER_S)
+    disk, staged, unwanted = await _survey(leading, node)
     if disk.damaged:
         found.problems.append(
             f"{name} had lost {units.count(len(disk.damaged), 'staged file')} from its disk"
         )
-    if unwanted := _unwanted(leading, disk.copies):
+    if len(unwanted):
         await asyncio.sleep(SECOND_LOOK_S)
-        disk = await node_requests.ask(leading, node, m.ListCopies, m.CopyListing, ANSWER_S)
-        files = [file for copy, file in _unwanted(leading, disk.copies).items() if copy in unwanted]
-        if files:
-            known = [paths[file] for file in files[:EXAMPLES] if file < len(leading.catalog.files)]
+        disk, staged, still = await _survey(leading, node)
+        files = still["file"][np.isin(still["copy"], unwanted["copy"], assume_unique=True)]
+        if len(files):
+            known = [paths[f] for f in files[:EXAMPLES].tolist() if f < len(leading.catalog.files)]
             found.problems.append(
                 f"{name} keeps {units.count(len(files), 'file')} that nothing claims: "
                 + ", ".join(known)
             )
-    found.staged_files += len(disk.copies)
+    found.staged_files += staged
     found.buffer_bytes += disk.buffer_bytes
     if disk.strays:
         found.problems.append(
@@ -109,9 +113,22 @@ async def _buffer(leading: LeaderContext, node: LiveNode, found: Audit) -> None:
         )
 
 
-def _unwanted(leading: LeaderContext, copies: list[m.Copy]) -> dict[int, int]:
-    claims = leading.catalog.files.claims.data
-    return {c.copy: c.file for c in copies if c.file >= len(claims) or not claims[c.file]}
+async def _survey(leading: LeaderContext, node: LiveNode) -> tuple[m.CopyListing, int, Rows]:
+    """Return the node's findings, how many copies it has, and those that nothing claims."""
+    copies = leading.engine.scheduler.buffer.store(node.facts.id).count()
+    timeout_s = ANSWER_S + copies / SLOWEST_COPIES_PER_S
+    disk = page = await node_requests.ask(leading, node, m.ListCopies, m.CopyListing, timeout_s)
+    count, unwanted = 0, []
+    while True:
+        rows, claims = np.frombuffer(page.copies, ROW), leading.catalog.files.claims
+        wanted = rows["file"] < len(claims)
+        wanted[wanted] = claims[rows["file"][wanted]] > 0
+        count += len(rows)
+        unwanted.append(rows[~wanted])
+        if not page.more:
+            return disk, count, joined(*unwanted)
+        question = partial(m.ListCopies, after_copy=int(rows["copy"][-1]))
+        page = await node_requests.ask(leading, node, question, m.CopyListing, ANSWER_S)
 
 
 async def _missing_outputs(

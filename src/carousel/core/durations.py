@@ -45,6 +45,8 @@ class Durations:
     stray_read_s: float = 15  # a read may outlast its visit by this, beside its time on the drive
     move_check: Backoff = Backoff(0.1, 6)  # between looks for hot files on a node that departs
     move_s: float = 30  # for their moves to end, beside the time for their bytes
+    tidy_stuck_s: float = 5  # a node that has not finished a portion of deletes then gets the next
+    tidy_again_s: float = 1  # between two such portions for a node that is down, and yet answers
     shrink_check_s: float = 6  # between asking whether a node has shrunk to its share
 
     # Tape services.

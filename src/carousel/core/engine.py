@@ -19,6 +19,7 @@ from carousel.core.context import Context, Scheduling
 from carousel.core.interface import Job, Lookup, News, Peer, Ready, Settings
 from carousel.core.outputs import deletion
 from carousel.core.outputs.keeper import OutputKeeper
+from carousel.core.peers.greetings import Greetings
 from carousel.core.peers.presence import Kind, Presence, State
 from carousel.core.peers.roster import Roster
 from carousel.core.peers.tape_services import TapeServices
@@ -67,6 +68,7 @@ class Engine(Generic[S]):
         context.observers.append(lambda record, _: self.tokens.applied(record))
         self._peers: dict[Peer, None] = {}  # ordered, so that a seeded run repeats
         self._dropped: set[Peer] = set()
+        self._greetings = Greetings()
         self._routes: dict[type, Callable[[Peer, Any], None]] = {
             worker.Report: self._report,
             worker.WorkerHello: self._worker_hello,
@@ -98,6 +100,8 @@ class Engine(Generic[S]):
 
     def receive(self, now: float, peer: Peer, messages: list[Message]) -> None:
         self.context.now = now
+        if peer not in self._peers:
+            messages = [whole for part in messages for whole in self._greetings.add(peer, part)]
         for message in messages:
             if peer not in self._dropped:
                 route = self._routes.get(type(message)) or self.outputs.receive
@@ -117,6 +121,7 @@ class Engine(Generic[S]):
     def gone(self, now: float, peer: Peer) -> None:
         self.context.now = now
         self._dropped.discard(peer)
+        self._greetings.gone(peer)
         is_node = peer in self.context.node_at
         self._forget(peer)
         if is_node:

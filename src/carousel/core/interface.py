@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog.records import Record
 from carousel.core.durations import Durations
+from carousel.core.portions import Portions
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
@@ -25,6 +26,7 @@ class Settings:
     # The most that each configured node will stage, so that the first to come gets only its share.
     storage_nodes: Mapping[str, int]
     durations: Durations = field(default_factory=Durations)
+    portions: Portions = field(default_factory=Portions)
     seed: int = 0
     tape_services: tuple[str, ...] = (TAPE,)
     earlier_workers: int = 0  # that the last leader had just before it ended, if that is known

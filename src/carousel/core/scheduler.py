@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.core.buffer.copies import Copy, Store
+from carousel.core.buffer.store import Copy, Store
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
@@ -90,8 +90,9 @@ class Scheduler(Observed):
 
     def applied(self, record: r.Record, unclaimed: Unclaimed) -> None:
         if isinstance(unclaimed, np.ndarray):
-            unclaimed = self.staged(unclaimed).tolist()
-        if unclaimed:
+            self.buffer.release_all(staged := self.staged(unclaimed))
+            self.admission.released_all(staged)
+        elif unclaimed:
             self.buffer.release(list(unclaimed))
             self.admission.released(unclaimed)
         if isinstance(record, r.Committed):
@@ -113,6 +114,7 @@ class Scheduler(Observed):
     def advance(self) -> None:
         """Each phase comes after those whose changes it must see within the step."""
         context = self._context
+        self._returned(self.buffer.advance())
         self._follow_the_nodes()
         if kept := self.buffer.count_on_spares():
             self._returned(kept)
@@ -122,7 +124,8 @@ class Scheduler(Observed):
             self._round()
         self.dispatcher.advance()  # before admission, whose budgets count what is still waiting
         self.giving_way.advance()  # after dispatch, so that only what is left over counts
-        self.mover.advance()  # before admission, which would take the room
+        if not self.buffer.taking_in:
+            self.mover.advance()  # before admission, which would take the room
         self._recall()
         self.visits.send_take_backs()
         if kept := self.buffer.send_deletes():  # last, so that each is judged on this step's claims
@@ -239,7 +242,8 @@ class Scheduler(Observed):
     def _settle_failures(self) -> None:
         self.blame.advance()
         self.production.advance(workers_known=not self.awaits_workers)
-        self.media.advance(self.buffer.by_file)
+        if not self.buffer.taking_in:
+            self.media.advance(self.buffer.by_file)
         if self.workforce.changed:
             self.workforce.count_slots()
             self._preemption_due = True
@@ -273,9 +277,14 @@ class Scheduler(Observed):
         self._returned(self.buffer.hello(self._store(peer), hello, self.visits.visit_of))
 
     def _returned(self, copies: list[Copy]) -> None:
-        self.visits.arrived(copies)
-        if not self.awaits_workers:
-            self.queues.staged(copies)
+        if copies:
+            self.visits.arrived(copies)
+            if not self.awaits_workers:
+                self.queues.staged(copies)
+        for files in self.buffer.take_found():
+            self.visits.found(files)
+            if not self.awaits_workers:
+                self.queues.found(files)
 
     def _tape_hello(self, peer: Peer, hello: tape.TapeHello) -> None:
         self.visits.hello(peer, hello)
@@ -306,7 +315,8 @@ class Scheduler(Observed):
                 self.workforce.recount()
                 self.media.check_again()
             case r.Settled():
-                self._returned(self.buffer.heated())
+                self.buffer.heated()
+                self._returned([])
                 self._review_stranded()
             case r.PhaseChanged():
                 self._phase_changed(record)

@@ -4,7 +4,8 @@ from collections import Counter
 
 import numpy as np
 
-from carousel.core.buffer.copies import DELETING, GONE, STAGED, Buffer
+from carousel.core.buffer.copies import Buffer
+from carousel.core.buffer.store import DELETING, GONE, STAGED, Copy, Store
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.engine import Engine
@@ -51,16 +52,27 @@ def _catalog(context: Context) -> None:
 
 
 def _buffer(context: Context, buffer: Buffer) -> None:
-    copies = [copy for store in buffer.stores for copy in store.copies.values()]
+    copies = [copy for store in buffer.stores for copy in _copies_on(buffer, store)]
     for store in buffer.stores:
-        its = store.copies.values()
-        _same(f"bytes on {store.name}", store.used_bytes, sum(copy.size for copy in its))
+        its = [copy for copy in copies if copy.store is store]
+        _same(
+            f"bytes on {store.name}",
+            store.used_bytes,
+            sum(copy.size for copy in its) + int(store.surplus["size"].sum()),
+        )
         marked = {copy.id: copy for copy in its if copy.state is DELETING}
         _same(f"marked on {store.name}", store.marked.keys() - marked.keys(), set())
-    _same("bytes in the buffer", buffer.used_bytes, sum(copy.size for copy in copies))
+        _same(f"copies to delete on {store.name}", store.deleting, len(marked))
+    _same(
+        "bytes in the buffer", buffer.used_bytes, sum(store.used_bytes for store in buffer.stores)
+    )
     _same("booked copies that are gone", [c.id for c in copies if c.state is GONE], [])
     _same("counted files", np.flatnonzero(buffer.counted).tolist(), sorted(buffer.by_file))
-    _same("copies in use", set(buffer.by_file.values()), {c for c in copies if c.in_use})
+    _same(
+        "copies in use",
+        sorted(c.id for c in buffer.by_file.values()),
+        sorted(c.id for c in copies if c.in_use),
+    )
     _same("copies to delete", set(buffer.deleting), {c.id for c in copies if c.state is DELETING})
     within_reach = [c for c in copies if c.state is STAGED and c.store.node.up]
     servable = np.flatnonzero(buffer.servable).tolist()
@@ -70,7 +82,18 @@ def _buffer(context: Context, buffer: Buffer) -> None:
     served = [file for file in servable if file not in cached]
     _same("servable files", served, sorted(copy.file for copy in within_reach))
     claims = context.catalog.files.claims
-    _same("servable files with no claim", [file for file in servable if not claims[file]], [])
+    unclaimed = [f for f in servable if not (claims[f] or buffer.by_file[f].store.untidy)]
+    _same("servable files with no claim", unclaimed, [])
+
+
+def _copies_on(buffer: Buffer, store: Store) -> list[Copy]:
+    rows = store.table.rows()
+    _same(f"staged copies on {store.name}", store.table.count, len(rows))
+    staged = [buffer.by_file[file] for file in rows["file"].tolist()]
+    _same(f"the index of {store.name}", [c.id for c in staged], rows["copy"].tolist())
+    watched = {copy for copy in store.copies.values() if copy.state is STAGED}
+    _same(f"staged copies that the table of {store.name} lacks", watched - set(staged), set())
+    return staged + [copy for copy in store.copies.values() if copy not in watched]
 
 
 def _visits(visits: Visits) -> None:
@@ -107,7 +130,14 @@ def _queues(queues: TaskQueues) -> None:
 
 def _queue(queue: TaskQueue) -> None:
     name = queue.campaign.name
-    listed = [entry[1:] for entry in queue.ready] + [entry[:2] for entry in queue.again]
+    _same(
+        f"the overflow of {name}",
+        queue.overflow.count,
+        len(list(queue.overflow)) * bool(queue.ready),
+    )
+    listed = [entry[1:] for entry in (*queue.ready, *queue.overflow)] + [
+        entry[:2] for entry in queue.again
+    ]
     queued = [task for task, _ in listed] + [task for bulk in queue.bulk for task in bulk.tolist()]
     for place, tasks in ((QUEUED, queued), (RESTING, queue.resting), (PARKED, queue.parked)):
         placed = np.flatnonzero(queue.place == place).tolist()

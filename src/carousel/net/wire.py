@@ -31,7 +31,7 @@ THROUGH = "/through"
 HEARS_HEADER = "Carousel-Hears"  # from a follower that hears the leader now: that leader's epoch
 THROUGH_HEADER = "Carousel-Through"  # on a request that was passed on: the follower's name
 
-MAX_FRAME_BYTES = 64 * 2**20  # a storage node's hello takes about 25 bytes a copy
+MAX_FRAME_BYTES = 64 * 2**20
 FULL_FRAME_BYTES = 2**20  # no message is added to a frame of this size
 MAX_QUEUED_BYTES = 128 * 2**20
 # Silence is counted in ticks, not read from a clock, so that a process which was itself paused
@@ -64,6 +64,7 @@ SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
             storage.Removed,
             storage.Restarting,
             storage.Staged,
+            storage.StagedPage,
         ),
     ),
 }
@@ -97,11 +98,11 @@ def protocol_messages() -> list[type[Message]]:
 
 def _lag_bytes(message: Message, data: msgspec.Raw) -> int:
     """What counts as falling behind. A worker's tasks do not: its slots limit them, and they may
-    come all at once. A relay has them encoded already.
+    come all at once. A relay has them encoded already. Nor does the listing that opens a link.
     """
     if type(message) is relay.ToWorkers:
         return sum(len(each) for _, each in message.messages if not _is_work(each))
-    return 0 if _is_work(data) else len(data)
+    return 0 if type(message) is storage.StagedPage or _is_work(data) else len(data)
 
 
 def _is_work(data: msgspec.Raw) -> bool:

@@ -82,13 +82,20 @@ class StorageHello(Message):
     incarnation: int
     most_bytes: int  # the node's own limit, which no share can raise
     share_bytes: int  # in force now; 0 from the node's start until a SetShare
-    staged: list[Copy]
+    staged: bytes  # the first page of its listing: see listing.py
     arriving: list[Copy]  # begun; each ends in one Staged or Removed
     output_bytes: int
     output_limit_bytes: int
     last_share_bytes: int | None = None  # the last that it was given, also before its start
     last_sharing: Sharing = Sharing()  # likewise
     rack: str = ""  # if cluster.toml names one
+    more_pages: int = 0  # so many StagedPages follow at once
+
+
+class StagedPage(Message):
+    """A further part of a hello's `staged`."""
+
+    copies: bytes
 
 
 class Silence(Message):
@@ -263,17 +270,21 @@ class Readers(Message):
 
 
 class ListCopies(Message):
-    """Ask the node to compare its buffer folder with its own books."""
+    """Ask the node to compare its buffer folder with its own books, and to list the first of its
+    copies. With `after_copy`, it only lists the next.
+    """
 
     token: int
+    after_copy: int | None = None
 
 
 class CopyListing(Message):
     token: int
-    copies: list[Copy]  # staged, and on the disk at their full size
+    copies: bytes  # staged, and on the disk at their full size: packed, in order of number
     damaged: list[int]  # were staged and are not on the disk so, and have now been removed
     strays: list[str]  # files that are not copies
     buffer_bytes: int  # set aside for copies, or taken by strays
+    more: bool = False  # it has further copies
 
 
 class NewsPace:

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 
 from carousel.locality import prefetch
+from carousel.protocol import listing
 from carousel.protocol.base import Message
 from carousel.protocol.room import CopiesSynced, SyncCopies, TakeCopy
 from carousel.protocol.storage import (
@@ -58,6 +59,7 @@ class StorageNode(Node):
         self.output_limit_bytes = OUTPUT_LIMIT_BYTES
         self.keeps_outputs = keeps_outputs
         self.outputs: dict[int, OutputKey] = {}  # by attempt
+        self.page_copies = listing.PAGE_COPIES
         self._refused: set[int] = set()
         self._untold: list[Copy] = []
         self._rotten: list[OutputKey] = []  # since this start, whose receipts are still valid
@@ -68,20 +70,21 @@ class StorageNode(Node):
 
     def greet(self, now: float) -> None:
         self._untold = []
-        self.send(
-            StorageHello(
-                self.name,
-                f"sim://{self.name}",
-                self.incarnation,
-                self.most_bytes,
-                self.share_bytes,
-                list(self.staged.values()),
-                list(self.arriving.values()),
-                self._output_bytes,
-                self.output_limit_bytes,
-                rack=self.rack,
-            )
+        hello = StorageHello(
+            self.name,
+            f"sim://{self.name}",
+            self.incarnation,
+            self.most_bytes,
+            self.share_bytes,
+            b"",
+            list(self.arriving.values()),
+            self._output_bytes,
+            self.output_limit_bytes,
+            rack=self.rack,
         )
+        pages = listing.paged(hello, listing.pack(self.staged.values()), self.page_copies)
+        for message in (hello, *pages):
+            self.send(message)
         if missing := [key for key in self._rotten if key.attempt not in self.outputs]:
             self.send(OutputsLost(missing))
 

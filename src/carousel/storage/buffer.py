@@ -1,7 +1,7 @@
 """The buffer area: staged inputs, one file a copy, never more than the node's share.
 
-A copy is charged whole from before its first byte until after its unlink. Its file is named
-`COPY-FILE-SIZE-ADLER32.STATE`, so the folder alone says what is there after a restart.
+A copy is charged whole from before its first byte until after its unlink. It has an `Entry` while
+something is happening to it, and for a while after. The others are in a `CopyTable`.
 """
 
 import asyncio
@@ -9,7 +9,6 @@ import contextlib
 import logging
 import math
 import os
-import re
 import time
 import zlib
 from collections import OrderedDict
@@ -21,14 +20,30 @@ from io import FileIO
 from pathlib import Path
 from typing import Literal
 
+import numpy as np
+
 from carousel import files, streams, waits
 from carousel.errors import CarouselError, Conflict, Corrupt, NoRoom, NotFound, Unavailable
 from carousel.eventlog import EventLog
 from carousel.protocol.base import NO_CHECKSUM, Message
+from carousel.protocol.listing import Rows, among, joined, pack
 from carousel.protocol.room import CopiesSynced
-from carousel.protocol.storage import Copy, CopyListing, NewsPace, Removed, Staged
+from carousel.protocol.storage import Copy, CopyListing, ListCopies, NewsPace, Removed, Staged
 from carousel.storage import disk
 from carousel.storage.batcher import Batcher, Done
+from carousel.storage.copy_table import (
+    NEW,
+    OK,
+    RECORD,
+    SUFFIXES,
+    CopyTable,
+    Record,
+    Records,
+    as_rows,
+    name_of,
+    numbers_in,
+    read_names,
+)
 from carousel.storage.parting import Parting
 from carousel.storage.removals import Removals
 from carousel.storage.wire import SMALL_BYTES
@@ -41,10 +56,11 @@ SYNCS_AT_ONCE = 64
 UNREADABLE_S = 30.0  # a copy that gives read errors for so long is given up, and recalled again
 UNLINK_RETRY_S = 1.0
 UNLINK_RETRY_MOST = 30  # times that
-
-# `part`: arriving. `new`: checked, but power loss may tear it. `ok`: checked and fsynced.
-# `leaving`: deleted, unless the leader fails to confirm that.
-_NAME = re.compile(r"(\d+)-(\d+)-(\d+)-(\d+)\.(part|new|ok|leaving)")
+MAX_IDLE_ENTRIES = 2**14  # then they go into the table
+# A power cut tears the newest copies. So many are checked before the node serves.
+CHECKED_AT_START = 4_096
+CHECKED_AT_ONCE = 256
+SURVEY_PAGE_COPIES = 2**18
 
 
 @dataclass(slots=True)
@@ -60,6 +76,7 @@ class Entry:
     unlinked_at: float = 0
     unreadable_since: float = math.inf
     unwritten: bool = False  # it was admitted, and has never been staged
+    unchecked: bool = False  # it is from before the start, and may be torn
     unsyncable: bool = False  # an fsync has failed, so the success of another would prove nothing
     settling: asyncio.Task[None] | None = None  # one fsync at a time, since only one may fail
     batched: bool = False  # it is small, and is written and unlinked with others
@@ -74,6 +91,24 @@ class Entry:
     @property
     def stem(self) -> str:
         return f"{self.copy}-{self.file}-{self.size}-{self.adler32}"
+
+    @property
+    def idle(self) -> bool:
+        """Whether a record says all that is known of it."""
+        troubled = self.unsyncable or self.unreadable_since < math.inf
+        return self.state == "staged" and not (troubled or self.settling)
+
+    @property
+    def record(self) -> Record:
+        suffix = SUFFIXES.index(self.suffix)
+        return self.copy, self.file, self.size, self.adler32, suffix, self.unchecked
+
+
+def _entry_of(record: Record) -> Entry:
+    copy, file, size, adler32, suffix, unchecked = record
+    entry = Entry(copy, file, size, adler32, SUFFIXES[suffix], "staged")
+    entry.unchecked, entry.batched = unchecked, size <= SMALL_BYTES
+    return entry
 
 
 _Job = tuple[Entry, bytes | None]  # write these bytes, or else unlink
@@ -97,6 +132,9 @@ class Buffer:
         self._send = send
         self._loop = asyncio.get_running_loop()
         self._entries: dict[int, Entry] = {}
+        self._table = CopyTable()
+        self._pack_at = MAX_IDLE_ENTRIES  # entries
+        self._syncs = 0  # under way; they count on their entries to stay
         self._tombstones: OrderedDict[int, None] = OrderedDict()
         self._rechecks: dict[int, asyncio.Future[int]] = {}
         self._staged: list[Copy] = []  # these two are news that has not been sent yet
@@ -133,27 +171,80 @@ class Buffer:
     async def open(self) -> None:
         """Count the disk again, and keep every copy but those that are provably not whole."""
         self._folder.mkdir(parents=True, exist_ok=True)
-        found = []
-        for item in os.scandir(self._folder):
-            if match := _NAME.fullmatch(item.name):
-                copy, file, size, adler32 = map(int, match.groups()[:4])
-                found.append(Entry(copy, file, size, adler32, match[5]))
-                self._events.add("found", time.time(), copy, file, size)
-            else:
-                # Not ours to remove, but it is on the disk that the cap is about.
-                log.warning("%s is not a staged copy, and counts against the share", item.path)
-                self.used_bytes += _tree_bytes(Path(item.path))
+        records, others = await waits.in_thread(partial(read_names, self._folder))
+        for name in others:  # not ours to remove, but on the disk that the cap is about
+            log.warning(
+                "%s is not a staged copy, and counts against the share", self._prefix + name
+            )
+            self.used_bytes += _tree_bytes(self._folder / name)
+        for row in as_rows(records).tolist() if self._events.kept else ():
+            self._events.add("found", time.time(), *row)
+        suffix, twice = records["suffix"], np.flatnonzero(np.diff(records["copy"]) == 0)
+        later = (suffix == OK) | ((suffix == NEW) & (records["size"] <= SMALL_BYTES))
+        later[twice] = later[twice + 1] = later[max(len(later) - CHECKED_AT_START, 0) :] = False
+        self._table.add(unchecked := records.compress(later))
+        self.used_bytes += int(unchecked["size"].sum())
+        found = list(map(_entry_of, records.compress(~later).tolist()))
         verdicts = await waits.in_thread(lambda: list(self._syncers.map(self._whole, found)))
         for entry, whole in zip(found, verdicts, strict=True):
             if whole and entry.copy not in self._entries:
-                entry.state, entry.batched = "staged", entry.size <= SMALL_BYTES
-                self._entries[entry.copy] = entry
+                entry.unchecked, self._entries[entry.copy] = False, entry
                 self.used_bytes += entry.size
                 if entry.suffix == "leaving":
                     self._try_to_rename(entry, "new")
                 self._settle_later(entry)
             else:
                 self._clear_away(entry)
+        if len(unchecked):
+            self._chore(self._check_all(unchecked))
+
+    async def _check_all(self, records: Records) -> None:
+        """The newest first, for half of the time. Whoever fetches one meanwhile checks it too."""
+
+        def suspects(batch: Records) -> list[int]:
+            entries = map(_entry_of, batch.tolist())
+            return [entry.copy for entry in entries if not self._seems_whole(entry)]
+
+        for end in range(len(records), 0, -CHECKED_AT_ONCE):
+            began, batch = time.monotonic(), records[max(end - CHECKED_AT_ONCE, 0) : end]
+            for copy in await self._loop.run_in_executor(self._syncers, suspects, batch):
+                if (entry := self._entry(copy)) and entry.state == "staged":
+                    await self._check_again(entry)
+            await asyncio.sleep(time.monotonic() - began)
+
+    def _seems_whole(self, entry: Entry) -> bool:
+        with contextlib.suppress(OSError):
+            return self._whole(entry) and not entry.unsyncable
+        return False
+
+    async def _check_again(self, entry: Entry) -> None:
+        """Check a copy from before the start, and remove it if it is torn."""
+        with contextlib.suppress(CarouselError, OSError):
+            with self._opened(entry) as file:
+                if entry.suffix == "new":
+                    streams.drop_cache(file.fileno())
+            if entry.suffix == "new":
+                await self.recheck(entry.copy)
+            entry.unchecked = False
+
+    def _entry(self, copy: int) -> Entry | None:
+        entry = self._entries.get(copy)
+        if entry is None and (record := self._table.take(copy)):
+            self._enter(entry := _entry_of(record))
+        return entry
+
+    def _enter(self, entry: Entry) -> None:
+        self._entries[entry.copy] = entry
+        if len(self._entries) >= self._pack_at:
+            self._pack_at += MAX_IDLE_ENTRIES
+            self._loop.call_soon(self._pack)
+
+    def _pack(self) -> None:
+        """Move the idle entries into the table."""
+        if not self._syncs and (idle := [e.record for e in self._entries.values() if e.idle]):
+            self._table.add(np.array(idle, RECORD))
+            self._entries = {copy: e for copy, e in self._entries.items() if not e.idle}
+        self._pack_at = len(self._entries) + max(MAX_IDLE_ENTRIES, len(self._entries))
 
     def _clear_away(self, entry: Entry) -> None:
         try:
@@ -178,39 +269,58 @@ class Buffer:
         self._small_thread.shutdown(wait=False)
         self.flush()
 
-    def listing(self) -> tuple[list[Copy], list[Copy]]:
+    def listing(self) -> tuple[Rows, list[Copy]]:
         """The staged copies, and the others. It replaces any news not yet sent."""
         self._staged, self._removed = [], []
-        staged: list[Copy] = []
-        others: list[Copy] = []
-        for entry in self._entries.values():
-            copy = Copy(entry.copy, entry.file, entry.size)
-            (staged if entry.state == "staged" else others).append(copy)
-        return staged, others
+        others = [
+            Copy(e.copy, e.file, e.size) for e in self._entries.values() if e.state != "staged"
+        ]
+        return self._staged_rows(self._table.records()), others
 
-    async def survey(self, token: int) -> CopyListing:
+    def _staged_rows(self, records: Records) -> Rows:
+        """Return these records of the table, and the staged copies that it lacks."""
+        entries = (entry for entry in self._entries.values() if entry.state == "staged")
+        return joined(as_rows(records), pack(Copy(e.copy, e.file, e.size) for e in entries))
+
+    async def survey(self, ask: ListCopies) -> CopyListing:
+        found, after = CopyListing(ask.token, b"", [], [], 0), ask.after_copy
+        if after is None:
+            await self._compare(found)
+        after = -1 if after is None else after
+        rows = self._staged_rows(self._table.after(after, SURVEY_PAGE_COPIES + 1))
+        rows = rows[rows["copy"] > after]
+        rows = rows.take(np.argsort(rows["copy"], kind="stable"))
+        found.copies, found.more = (
+            rows[:SURVEY_PAGE_COPIES].tobytes(),
+            len(rows) > SURVEY_PAGE_COPIES,
+        )
+        return found
+
+    async def _compare(self, found: CopyListing) -> None:
         """Copies come and go during the scan, so only what is odd in a second look counts."""
-        sizes = await waits.in_thread(lambda: _sizes(self._folder))
-        found = CopyListing(token, [], [], [], 0)
+        self._pack()
+        expected = self._table.records()
+        missing, sizes = await waits.in_thread(partial(_differences, self._folder, expected))
+        for copy in missing:
+            self._entry(copy)
         for entry in list(self._entries.values()):
-            scanned_bytes = sizes.pop(entry.name, None)
             if entry.state == "leaving":  # a thread may be renaming it
                 sizes.pop(f"{entry.stem}.leaving", None)
                 sizes.pop(f"{entry.stem}.new", None)
-            if entry.state != "staged":
-                continue
-            try:
-                if scanned_bytes != entry.size:
+            if sizes.pop(entry.name, None) != entry.size and entry.state == "staged":
+                try:
                     self._opened(entry).close()
-                found.copies.append(Copy(entry.copy, entry.file, entry.size))
-            except Corrupt:
-                found.damaged.append(entry.copy)
+                except Corrupt:
+                    found.damaged.append(entry.copy)
+        records = self._table.records()
+        for record in records[among(records["copy"], numbers_in(sizes))].tolist():  # came meanwhile
+            sizes.pop(name_of(record), None)
         strays = {
             name: size for name, size in sizes.items() if os.path.lexists(self._prefix + name)
         }
         found.strays = [ascii(name) for name in strays]
         found.buffer_bytes = sum(strays.values()) + sum(e.size for e in self._entries.values())
-        return found
+        found.buffer_bytes += int(records["size"].sum())
 
     def flush(self) -> None:
         """Send the news, after the event log has it."""
@@ -279,12 +389,22 @@ class Buffer:
         """Their bytes, and then their names. The leader keeps a spare of each until it hears. Only
         it knows whether that spare is still there, so one that cannot be fsynced is left to it.
         """
-        entries = [e for copy in copies if (e := self._entries.get(copy)) and e.state == "staged"]
+        self._syncs += 1
+        try:
+            return await self._sync(
+                [e for c in copies if (e := self._entry(c)) and e.state == "staged"]
+            )
+        finally:
+            self._syncs -= 1
+
+    async def _sync(self, entries: list[Entry]) -> CopiesSynced:
         for first in range(0, len(entries), SYNCS_AT_ONCE):
-            batch = entries[first : first + SYNCS_AT_ONCE]
-            await asyncio.gather(*(self._settling(e) for e in batch if e.suffix == "new"))
-        refused = [entry for entry in entries if entry.state == "staged" and entry.suffix != "ok"]
-        entries = [entry for entry in entries if entry.suffix == "ok"]
+            batch = [e for e in entries[first : first + SYNCS_AT_ONCE] if e.state == "staged"]
+            await asyncio.gather(*(self._check_again(e) for e in batch if e.unchecked))
+            batch = [e for e in batch if e.suffix == "new" and not e.unchecked]
+            await asyncio.gather(*map(self._settling, batch))
+        refused = [e for e in entries if e.state == "staged" and (e.suffix != "ok" or e.unchecked)]
+        entries = [entry for entry in entries if entry.suffix == "ok" and not entry.unchecked]
         try:
             await self._loop.run_in_executor(self._syncers, files.sync, self._folder)
         except OSError as error:
@@ -339,7 +459,7 @@ class Buffer:
         the leader's second word and just before the unlink. If not, the copy comes back.
         """
         for copy in copies:
-            entry = self._entries.get(copy)
+            entry = self._entry(copy)
             if entry is None:
                 self._bury(copy)
             elif unless_whole and (entry.state == "staged" or entry.batched):
@@ -391,12 +511,12 @@ class Buffer:
 
     def _admit(self, entry: Entry) -> Entry | None:
         """None if the copy is staged already."""
-        if (known := self._entries.get(entry.copy)) and known.state == "staged":
+        if (known := self._entry(entry.copy)) and known.state == "staged":
             return None
         if refusal := self._refusal(entry.copy, entry.size):
             self._note("refused", entry)
             raise refusal
-        self._entries[entry.copy] = entry
+        self._enter(entry)
         self.used_bytes += entry.size
         self._arriving_bytes += entry.size
         entry.unwritten = True
@@ -434,7 +554,7 @@ class Buffer:
             self._loop.call_later(self._pace.book(self._loop.time()), self.flush)
 
     def _find(self, copy: int) -> Entry:
-        entry = self._entries.get(copy)
+        entry = self._entry(copy)
         if entry is None or entry.state != "staged":
             raise NotFound("the input is not staged on this node")
         return entry
@@ -617,12 +737,19 @@ def _operating(error: OSError | Corrupt) -> CarouselError:
     return disk.failure(error) if isinstance(error, OSError) else error
 
 
-def _sizes(folder: Path) -> dict[str, int]:
-    sizes = {}
+def _differences(folder: Path, expected: Records) -> tuple[list[int], dict[str, int]]:
+    """Return the copies that are not there as expected, and the size of each other entry."""
+    sizes, missing = {}, []
     for item in os.scandir(folder):
         with contextlib.suppress(FileNotFoundError):
             sizes[item.name] = item.stat().st_size if item.is_file() else _tree_bytes(Path(item))
-    return sizes
+    for first in range(0, len(expected), CHECKED_AT_ONCE):
+        for record in expected[first : first + CHECKED_AT_ONCE].tolist():
+            if sizes.get(name := name_of(record)) == record[2]:
+                del sizes[name]
+            else:
+                missing.append(record[0])
+    return missing, sizes
 
 
 def _tree_bytes(path: Path) -> int:

@@ -19,6 +19,7 @@ from carousel.errors import CarouselError, Conflict, Corrupt, NotFound, Unavaila
 from carousel.eventlog import EventLog
 from carousel.net import http
 from carousel.net.link import LeaderLink
+from carousel.protocol import listing
 from carousel.protocol import storage as m
 from carousel.protocol.base import Message
 from carousel.protocol.delivery import Order
@@ -176,19 +177,24 @@ class StorageNode:
         self.outputs.pacing.follow(m.PaceOutputs([], 1))
         self.outputs.tell_losses()
         self._space.tell_again()
-        return m.StorageHello(
+        staged, arriving = self.buffer.listing()
+        hello = m.StorageHello(
             self._config.name,
             self._site.url(self._config),
             self.incarnation,
             self.buffer.most_bytes,
             self.buffer.share_bytes,
-            *self.buffer.listing(),
+            b"",
+            arriving,
             space.output_bytes,
             space.output_limit_bytes,
             self._last_share.share_bytes,
             self._last_share.sharing,
             rack=self._site.cluster.named_rack(self._config) or "",
         )
+        for page in listing.paged(hello, staged):
+            self._link.send(page)
+        return hello
 
     def _receive(self, message: Message) -> None:
         match message:
@@ -215,8 +221,8 @@ class StorageNode:
                 self._spawn(_logged(self.outputs.pace(message)))
             case m.Readers(digests):
                 self._readers.update(digests)
-            case m.ListCopies(token):
-                self._answer(lambda: self.buffer.survey(token))
+            case m.ListCopies():
+                self._answer(lambda: self.buffer.survey(message))
             case m.ListOutputs():
                 self._answer(lambda: self._list(message))
             case m.CheckOutputs():

@@ -56,7 +56,7 @@ def test_a_hello_overtaken_by_a_newer_connection_is_ignored():
     core.peers += 1
     late = core.peers
     core.join("s1", incarnation=2)
-    core.engine.receive(0, late, [StorageHello("s1", "url/s1", 1, 600, 0, [], [], 0, 100)])
+    core.engine.receive(0, late, [StorageHello("s1", "url/s1", 1, 600, 0, b"", [], 0, 100)])
     assert core.engine.step(0).drops == [late]
     assert core.catalog.site.nodes[0].incarnation == 2
 
@@ -184,7 +184,7 @@ def test_a_twin_that_comes_while_the_node_has_no_link_gives_way():
 
 
 def gets_in(core: Harness, url: str, incarnation: int) -> bool:
-    core.connect("s1", StorageHello("s1", url, incarnation, 600, 0, [], [], 0, 100))
+    core.connect("s1", StorageHello("s1", url, incarnation, 600, 0, b"", [], 0, 100))
     return core.context.nodes[0].peer == core.peer["s1"]
 
 

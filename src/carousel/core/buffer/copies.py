@@ -1,5 +1,8 @@
 """The copies on the storage nodes. A copy's room is set aside when its read is ordered, and is
 given back only when its node says that the bytes are gone.
+
+A staged copy that counts is a row in its node's table. A copy has an object only while something is
+happening to it, and whatever concerns millions is done with arrays, or a portion in each step.
 """
 
 import math
@@ -7,38 +10,36 @@ from collections import Counter, defaultdict
 from collections.abc import Container
 from enum import IntEnum, auto
 
-import msgspec
 import numpy as np
 
+from carousel.core.buffer.store import (
+    DELETING,
+    GONE,
+    MOVES,
+    MOVING,
+    NO_FILES,
+    ORDERED,
+    STAGED,
+    ByFile,
+    Copy,
+    State,
+    Store,
+    staged_copy,
+)
+from carousel.core.buffer.table import UNKNOWN_S, Index
+from carousel.core.buffer.validity import are_known, are_valid, is_valid, look_up
+from carousel.core.catalog.bulk import extended
 from carousel.core.context import Context
 from carousel.core.interface import Peer
-from carousel.core.peers.node import LiveNode
-from carousel.core.plan.demand import Ints
+from carousel.core.plan.demand import Flags, Ints
 from carousel.locality import prefetch
-from carousel.protocol import storage
+from carousel.protocol import listing, storage
+from carousel.protocol.listing import NO_ROWS, Rows, among, bytes_of, without
 from carousel.protocol.room import CopiesSynced, SyncCopies
 
 SHARED_CLAIMS = 8  # a file with so many tasks still to read it is worth a worker's cache
 MAX_DELETES_PER_MESSAGE = 20_000
-
-
-class State(IntEnum):
-    ORDERED = auto()
-    STAGED = auto()
-    DELETING = auto()  # marked for deletion, whether or not the delete has been sent
-    GONE = auto()
-    MOVING = auto()  # from another node, whose copy counts until this one is whole
-
-
-ORDERED, STAGED, DELETING, GONE, MOVING = State
 _UNAWAITED = DELETING, MOVING  # no task waits for such a copy to come
-MOVES = {
-    ORDERED: (STAGED, DELETING, GONE),
-    STAGED: (DELETING, GONE),
-    DELETING: (ORDERED, STAGED, GONE),  # it may be kept, or waited for, after all
-    GONE: (),
-    MOVING: (DELETING, GONE),  # once whole, it is booked anew like any copy that turns up
-}
 
 
 class Verdict(IntEnum):
@@ -50,55 +51,28 @@ class Verdict(IntEnum):
     ABANDONED = auto()  # its read was given up, so the node keeps it if it has come whole after all
 
 
-class Copy:
-    __slots__ = (
-        "file", "gave_way", "id", "since", "size", "staged_at", "state", "store", "synced", "whole",
-    )  # fmt: skip
-
-    def __init__(self, number: int, file: int, size: int, store: "Store", now: float) -> None:
-        self.id, self.file, self.size, self.store = number, file, size, store
-        self.state = ORDERED
-        self.whole = False  # as its node last told
-        self.synced: bool | None = None  # None until its node is asked to fsync it
-        self.gave_way = False  # to another copy while it was ordered, so it may have come unheard
-        self.since = now  # when it was ordered, found or marked for deletion
-        self.staged_at: float | None = None  # unknown for a copy that was found whole
-
-    @property
-    def in_use(self) -> bool:
-        return self.state is ORDERED or self.state is STAGED
-
-
-class Store:
-    """One node's part of the buffer."""
-
-    __slots__ = ("aside", "copies", "marked", "name", "node", "room_bytes", "used_bytes")
-
-    def __init__(self, node: LiveNode) -> None:
-        self.node, self.name = node, node.facts.name
-        self.copies: dict[int, Copy] = {}
-        self.used_bytes = 0
-        self.room_bytes = 0
-        self.marked: dict[int, Copy] = {}  # for deletion, with no delete on this connection yet
-        self.aside: dict[int, storage.Copy] = {}  # its whole copies while it is down, off the books
-
-
 class Buffer:
     def __init__(self, context: Context) -> None:
         self._context, self._files = context, context.catalog.files
+        self.portions = context.settings.portions
         self.stores: list[Store] = []
-        self.by_file: dict[int, Copy] = {}  # the one copy of each file that counts, oldest first
+        self.index = Index()
+        self.ordered: dict[int, Copy] = {}  # by file, the oldest first
+        self.by_file = ByFile(self.stores, self.ordered, self.index)
         self.servable = np.zeros(0, np.bool_)  # by file: workers can get at it
         self.servable_at = self.servable.data
         self.counted = np.zeros(0, np.bool_)  # by file: it is in `by_file`
-        self._counted_at = self.counted.data
+        self.counted_at = self.counted.data
         self.used_bytes = 0
         self.room_bytes = 0  # on the nodes that can take copies now
         self.shares: tuple[int, ...] = ()  # what plans may count on
         self.deleting: dict[int, Copy] = {}
-        self.lost: list[Copy] = []  # this and the next wait for the visits to take them
+        self.lost: list[Copy] = []  # this and the next two wait for the visits to take them
+        self.lost_files: list[Ints] = []  # of copies that had no object
         self.unwanted: list[Copy] = []  # ordered, and no longer claimed
         self.packing = False
+        self._unplanned: list[Ints | list[int]] = []  # files that came to count with no `reserve`
+        self._found: list[Ints] = []  # files that may have become servable, with no object to tell
         self._most_bytes = math.inf  # under the operator's limit, on the books of all nodes
         self._open: list[Store] = []
         self._turn = 0
@@ -107,6 +81,7 @@ class Buffer:
         self._evicted: set[int] = set()  # in this step
         self._spares: dict[int, Copy] = {}  # their deletes have been sent, and have no answer
         self._node_went = False  # since those were last looked at
+        self._surplus_in_doubt = False  # a copy has failed, so one of those may be needed
         self.fit_inventory()
 
     @property
@@ -118,8 +93,28 @@ class Buffer:
         """In rising order, in which a large buffer is many times quicker to list and to look up."""
         return np.flatnonzero(self.counted).astype(np.int32)
 
-    def files_oldest_first(self) -> Ints:
-        return np.fromiter(self.by_file, np.int32, len(self.by_file))
+    @property
+    def taking_in(self) -> bool:
+        """Whether a node has copies that are not on the books yet. No read is ordered meanwhile."""
+        return any(len(store.listed) for store in self.stores)
+
+    @property
+    def busy(self) -> bool:
+        """Whether copies within reach wait to be taken in, or for their turn to be deleted."""
+        return self.taking_in or any(store.untidy and store.node.up for store in self.stores)
+
+    @property
+    def has_losses(self) -> bool:
+        return bool(self.lost or self.lost_files)
+
+    def claimed(self, files: Ints) -> Flags:
+        return np.asarray(self._files.claims[files] > 0)
+
+    def watch(self, file: int) -> Copy:
+        """Return the file's copy as an object whose state follows what becomes of it."""
+        copy = self.by_file[file]
+        copy.store.copies[copy.id] = copy
+        return copy
 
     def leaving(self) -> Ints:
         """The files of copies that are being deleted, and that a new leader could yet keep."""
@@ -128,18 +123,21 @@ class Buffer:
             for copy in self.deleting.values()
             if copy.id >= copy.store.node.facts.copy_floor and 0 <= copy.file < len(self.servable)
         ]
-        return np.array(files, np.int32)
+        parts = [np.array(files, np.int32)]
+        for store in self.stores:
+            for rows in filter(len, (store.listed, store.surplus)):
+                parts.append(rows["file"][are_valid(self._files, store, rows)])
+        return np.concatenate(parts)
 
     def fit_inventory(self) -> None:
-        servable = np.zeros(len(self._files), np.bool_)
-        servable[np.flatnonzero(self.servable)] = True
-        self.servable, self.servable_at = servable, servable.data
-        self.counted = np.zeros(len(self._files), np.bool_)
-        self.counted[self.files_oldest_first()] = True
-        self._counted_at = self.counted.data
+        files = len(self._files)
+        self.servable, self.counted = extended(self.servable, files), extended(self.counted, files)
+        self.servable_at, self.counted_at = self.servable.data, self.counted.data
+        self.index.grow(files)
 
     def store(self, node: int) -> Store:
-        self.stores += map(Store, self._context.nodes[len(self.stores) :])
+        for new in self._context.nodes[len(self.stores) :]:
+            self.stores.append(Store(new, self.index))
         return self.stores[node]
 
     def measure(self) -> bool:
@@ -151,7 +149,7 @@ class Buffer:
         if seen == self._seen:
             return False
         self._seen = seen
-        aside_bytes = sum([row.size for rows in aside for row in rows.values()])
+        aside_bytes = sum(map(bytes_of, aside))
         self._most_bytes = math.inf if limit is None else limit - aside_bytes
         good = [node for node in nodes if not node.given_up and node.target_bytes]
         self.shares = under_limit([node.target_bytes for node in good], limit)
@@ -169,8 +167,18 @@ class Buffer:
         self.packing = packing
 
     def forget_losses(self) -> None:
-        """`lost` and `unwanted` have been accounted for."""
-        self.lost, self.unwanted = [], []
+        """`lost`, `lost_files` and `unwanted` have been accounted for."""
+        self.lost, self.lost_files, self.unwanted = [], [], []
+
+    def take_unplanned(self) -> Ints:
+        """Return the files whose copies have turned up since the last call, perhaps repeatedly."""
+        parts, self._unplanned = self._unplanned, []
+        return np.concatenate(parts) if parts else NO_FILES
+
+    def take_found(self) -> list[Ints]:
+        """Return the files that may have become servable, beside the copies that calls returned."""
+        found, self._found = self._found, []
+        return found
 
     def shun(self, store: Store) -> None:
         """Place nothing on a node that refuses copies, until `forgive`."""
@@ -200,10 +208,10 @@ class Buffer:
         context = self._context
         number = context.next_id
         context.next_id += 1
-        self.by_file[file] = store.copies[number] = copy = Copy(
+        self.ordered[file] = store.copies[number] = copy = Copy(
             number, file, size, store, context.now
         )
-        self._counted_at[file] = True
+        self.counted_at[file] = True
         store.used_bytes += size
         self.used_bytes += size
         return copy
@@ -240,8 +248,9 @@ class Buffer:
             moves = rival.store.node.departing and not store.node.departing
             if moves or not self._serves(file):
                 self._displace(rival)
-        if valid and file not in self.by_file:
-            self.by_file[file], self._counted_at[file] = copy, True
+        if valid and not self.counted_at[file]:
+            self.ordered[file], self.counted_at[file] = copy, True
+            self._unplanned.append([file])
         else:
             self._move(copy, DELETING)
         return copy
@@ -249,22 +258,24 @@ class Buffer:
     def staged(self, store: Store, rows: list[storage.Copy]) -> list[Copy]:
         """Return the copies that have arrived. Those that nobody claims are on their way out."""
         if store.node.given_up:
-            self._put_aside(store, rows)
+            self._put_aside(store, listing.pack(rows))
             return []
         arrived, copies, claims = [], store.copies, self._files.claims.data
         up = store.node.up
         if len(rows) >= prefetch.LEAST_BATCH:
-            prefetch.rows([row.file for row in rows], claims, self.servable_at)
+            files, index = [row.file for row in rows], self.index
+            prefetch.rows(files, claims, self.servable_at, index.holder_at, index.place_at)
+            prefetch.entries(self.ordered, files)
             prefetch.entries(copies, [row.copy for row in rows])
         for row in rows:
-            copy = copies.get(row.copy)
+            copy = copies.get(row.copy) or self.by_file.find(store, row.copy, row.file)
             if copy is not None and copy.state in _UNAWAITED and not copy.whole:  # it is now
                 self.removed(store, [copy.id])
                 copy = None
             if copy is None:
                 copy = self.adopt(store, row.copy, row.file, row.size, whole=True)
             elif copy.state is ORDERED:
-                copy.whole, copy.staged_at = True, self._context.now
+                copy.whole, copy.read_s = True, self._context.now - copy.since
             if copy.state is ORDERED:
                 self._move(copy, STAGED)
             if copy.state is STAGED:
@@ -292,19 +303,46 @@ class Buffer:
                 self.evict(copy)
 
     def removed(self, store: Store, numbers: list[int]) -> None:
-        freed_bytes, copies = 0, store.copies
+        if len(store.aside) or len(store.listed) or len(store.surplus):
+            store.aside, store.listed = (
+                without(store.aside, numbers),
+                without(store.listed, numbers),
+            )
+            self._set_surplus(store, without(store.surplus, numbers))
+        freed_bytes, copies, others = 0, store.copies, []
         prefetch.entries(copies, numbers)
         for number in numbers:
-            if store.aside:
-                store.aside.pop(number, None)
-            copy = copies.pop(number, None)
+            copy = copies.get(number)
             if copy:
                 freed_bytes += copy.size
-                if copy.in_use:
+                if copy.state is not DELETING and copy.in_use:
                     self.lost.append(copy)
+                    self._surplus_in_doubt = True
                 self._move(copy, GONE)
-        store.used_bytes -= freed_bytes
-        self.used_bytes -= freed_bytes
+            else:
+                others.append(number)
+        self._charge(store, -freed_bytes)
+        if others and (gone := among(store.table.column("copy"), others)).any():
+            self._lose(store, store.table.rows()[gone])
+
+    def _lose(self, store: Store, rows: Rows) -> None:
+        """Take copies of the table off the books. None of them has an object."""
+        if len(rows):
+            files = rows["file"].astype(np.intp)
+            store.table.remove_all(files)
+            self.servable[files] = self.counted[files] = False
+            self._charge(store, -bytes_of(rows))
+            self.lost_files.append(files)
+            self._surplus_in_doubt = True
+
+    def _charge(self, store: Store, size_bytes: int) -> None:
+        store.used_bytes += size_bytes
+        self.used_bytes += size_bytes
+
+    def _set_surplus(self, store: Store, rows: Rows) -> None:
+        if rows is not store.surplus:
+            self._charge(store, bytes_of(rows) - bytes_of(store.surplus))
+            store.surplus = rows
 
     def set_aside(self, store: Store) -> None:
         """Carry on without the copies of a node that is down. None is deleted for that."""
@@ -313,32 +351,46 @@ class Buffer:
             if copy.state is ORDERED:
                 self.give_up(copy)
         whole = [storage.Copy(copy.id, copy.file, copy.size) for copy in copies if copy.whole]
-        self._put_aside(store, whole)
-        self._tidy_later(store)
+        self._put_aside(store, listing.pack(whole))
+        staged = store.table.rows()
+        self._lose(store, staged)
+        store.aside = listing.joined(store.aside, staged, store.listed, store.surplus)
+        self._forget_backlog(store)
+        self._tidy_later(store, self._context.durations.garbage_check_s)
 
-    def _put_aside(self, store: Store, whole: list[storage.Copy]) -> None:
+    def _forget_backlog(self, store: Store) -> None:
+        store.listed, store.unclaimed, store.unsearched = NO_ROWS, NO_FILES, False
+        self._set_surplus(store, NO_ROWS)
+
+    def _put_aside(self, store: Store, whole: Rows) -> None:
         """Those whose deletes have been sent stay on the books, until they are answered."""
-        for row in whole:
-            copy = store.copies.get(row.copy)
-            if not (copy and copy.whole and copy.state is DELETING and copy.id not in store.marked):
-                self.removed(store, [row.copy])
-                store.aside[row.copy] = row
+        sent = (c.id for c in store.copies.values() if c.whole and c.state is DELETING)
+        whole = without(whole, [number for number in sent if number not in store.marked])
+        self.removed(store, whole["copy"].tolist())
+        store.aside = listing.joined(store.aside, whole)
 
-    def _tidy_later(self, store: Store) -> None:
-        context = self._context
-        context.timers.set(context.now + context.durations.garbage_check_s, self._tidy, store)
+    def _tidy_later(self, store: Store, pause_s: float) -> None:
+        self._context.timers.set(self._context.now + pause_s, self._tidy, store)
 
     def _tidy(self, store: Store) -> None:
         """A node that is down for others may still hear the leader, and then promise 4 holds."""
-        node, claims = store.node, self._files.claims_at
+        node, durations = store.node, self._context.durations
         if not node.away:
             return
-        self._tidy_later(store)
+        self._tidy_later(store, durations.garbage_check_s)
         if node.peer is None or not node.presence.answers:
             return
-        for row in list(store.aside.values()):
-            if 0 <= row.file < len(self.servable_at) and not claims[row.file]:
-                self.adopt(store, *msgspec.structs.astuple(store.aside.pop(row.copy)), whole=True)
+        files = store.aside["file"]
+        due = np.flatnonzero(
+            are_known(self._files, files) & (look_up(self._files.claims, files) == 0)
+        )
+        if len(due) > (room := self._room_to_delete(store)):
+            self._tidy_later(store, durations.tidy_again_s)
+        rows, store.aside = store.aside[due[:room]], np.delete(store.aside, due[:room])
+        self.removed(store, [n for n in rows["copy"].tolist() if n in store.copies])
+        for number, file, size in rows.tolist():
+            self.adopt(store, number, file, size, whole=True)
+            store.tidied_at = self._context.now
         unclaimed = [c for c in store.marked.values() if self._verdict(c) is Verdict.RELEASED]
         if unclaimed:
             numbers = [store.marked.pop(copy.id).id for copy in unclaimed]
@@ -348,22 +400,115 @@ class Buffer:
         """The last claim on these files has ended. A read that has begun is left to finish. A copy
         on a node out of reach is left until it is back: a new claim would wait for the delete.
         """
-        by_file, servable = self.by_file, self.servable_at
-        prefetch.rows(files, servable, self._counted_at)
-        prefetch.entries(by_file, files)
+        servable, stores, holder = self.servable_at, self.stores, self.index.holder_at
+        prefetch.rows(files, servable, self.counted_at, holder, self.index.place_at)
         for file in files:
-            copy = by_file.get(file)
-            if copy is not None:
-                if servable[file]:
-                    self._move(copy, DELETING)
-                elif copy.state is ORDERED:
-                    self.unwanted.append(copy)
+            if servable[file]:
+                self._move(staged_copy(stores[holder[file] - 1], file), DELETING)
+            elif copy := self.ordered.get(file):
+                self.unwanted.append(copy)
+
+    def release_all(self, files: Ints) -> None:
+        """Do likewise for any number. If they are many, they stay staged until their turn to be
+        deleted has come, and a new claim meanwhile simply keeps them.
+        """
+        if len(files) <= self.portions.deletes:
+            self.release(files.tolist())
+            return
+        self.release([file for file in self.ordered if not self._files.claims_at[file]])
+        for store in self.stores:
+            self._note_untidy(store)
+            store.unsearched = True
+
+    def _note_untidy(self, store: Store) -> None:
+        if not store.untidy:
+            store.untidy_since = self._context.now
+        self._context.wake(self._context.now)
+
+    def advance(self) -> list[Copy]:
+        """Do a step's portion of taking in listings, and of marking copies that wait to be deleted.
+        Return the copies with objects that have arrived.
+        """
+        arrived, context = [], self._context
+        if self._surplus_in_doubt:
+            self._surplus_in_doubt = False
+            for store in self.stores:
+                if len(store.surplus):
+                    store.listed = listing.joined(store.listed, store.surplus)
+                    self._set_surplus(store, NO_ROWS)
+        rows_left, deletes_left = self.portions.files, self.portions.deletes
+        for store in self.stores:
+            if len(store.listed) and rows_left > 0:
+                before = len(store.listed)
+                arrived += self._take_in(store, rows_left)
+                rows_left -= before - len(store.listed)
+            if store.unsearched and store.node.up and rows_left > 0 and not len(store.listed):
+                files = store.table.files()
+                store.unclaimed, store.unsearched = files[self._files.claims[files] == 0], False
+                rows_left -= len(files)
+            if store.node.up and store.untidy:
+                count = min(self._room_to_delete(store), deletes_left)
+                arrived += self._mark_next(store, count)
+                deletes_left -= count
+            if len(store.listed):
+                context.wake(context.now)
+            elif store.node.up and store.untidy:
+                waits = not (store.unsearched or self._room_to_delete(store))
+                context.wake(
+                    store.tidied_at + context.durations.tidy_stuck_s if waits else context.now
+                )
+        return arrived
+
+    def _room_to_delete(self, store: Store) -> int:
+        """A node has a portion of such deletes at a time. Some that never end hold up no others."""
+        most, context = self.portions.deletes, self._context
+        if context.now >= store.tidied_at + context.durations.tidy_stuck_s:
+            return most
+        return most - store.deleting if store.deleting <= most // 2 else 0
+
+    def _mark_next(self, store: Store, count: int) -> list[Copy]:
+        files, store.unclaimed = store.unclaimed[:count], store.unclaimed[count:]
+        rows, store.surplus = np.split(store.surplus, [count - len(files)])
+        if len(files) or len(rows):
+            store.tidied_at = self._context.now
+        self.release(files[self._files.claims[files] == 0].tolist())
+        self._charge(store, -bytes_of(rows))
+        return self.staged(store, listing.unpack(rows))
+
+    def _take_in(self, store: Store, most: int) -> list[Copy]:
+        """Book the next listed copies. Most are the only ones of their files, and join the table.
+        Those that have an object, or take another's place, are judged one by one.
+        """
+        rows = store.listed[:most]
+        files, valid = rows["file"], are_valid(self._files, store, rows)
+        taken = look_up(self.counted, files)
+        singly = valid & taken & ~look_up(self.servable, files) | among(rows["copy"], store.copies)
+        if len(beyond := np.flatnonzero(singly)[self.portions.deletes :]):
+            end = beyond[0]
+            rows, valid, taken, singly = rows[:end], valid[:end], taken[:end], singly[:end]
+        store.listed = store.listed[len(rows) :] if len(rows) < len(store.listed) else NO_ROWS
+        plain = valid & ~taken & ~singly
+        files, numbers = rows["file"][plain].astype(np.intp), np.arange(np.count_nonzero(plain))
+        self.index.place[files] = numbers  # of two copies of one file, only one finds its own there
+        plain[plain] = alone = self.index.place[files] == numbers
+        files, staged = files[alone], rows if plain.all() else rows.compress(plain)
+        store.table.add_all(staged, self._context.now)
+        self.counted[files], self.servable[files] = True, store.node.up
+        self._charge(store, bytes_of(staged))
+        self._found.append(files)
+        self._unplanned.append(files)
+        if len(surplus := rows.compress(~plain & ~singly)):
+            self._note_untidy(store)
+            self._charge(store, bytes_of(surplus))
+            store.surplus = listing.joined(store.surplus, surplus)
+        return self.staged(store, listing.unpack(rows.compress(singly)))
 
     def give_up(self, copy: Copy) -> None:
         """Stop counting on a copy. Its room comes back when its node has answered."""
         if copy.in_use:
             self._move(copy, DELETING)
             self.lost.append(copy)
+            self._surplus_in_doubt = True
 
     def evict(self, copy: Copy) -> None:
         """Give up a copy that is in the way, or unsound. The finding holds for this step only."""
@@ -372,9 +517,15 @@ class Buffer:
 
     def give_up_outdated(self) -> None:
         """Copies from before their file was corrected, wherever they are, must never be served."""
-        floor = self._files.floor.data
-        for copy in [copy for copy in self.by_file.values() if copy.id < floor[copy.file]]:
-            self.give_up(copy)
+        floor = self._files.floor
+        for store in self.stores:
+            for copy in [c for c in store.copies.values() if c.in_use and c.id < floor[c.file]]:
+                self.give_up(copy)
+            if (outdated := store.table.column("copy") < floor[store.table.files()]).any():
+                rows = store.table.rows()[outdated]
+                self._lose(store, rows)
+                self._note_untidy(store)
+                self._set_surplus(store, listing.joined(store.surplus, rows))
 
     def doomed(self) -> list[Copy]:
         """The whole copies of claimed files whose deletes were sent, and have no answer yet."""
@@ -387,12 +538,17 @@ class Buffer:
     def hello(
         self, store: Store, hello: storage.StorageHello, expected: Container[Copy]
     ) -> list[Copy]:
-        """Square the books with a node's listing, and return the copies that it has staged.
-        `expected` are those whose reads are not yet accounted for.
+        """Square the books with a node's listing, and return the copies with objects that it has
+        staged. `expected` are those whose reads are not yet accounted for.
         """
-        whole = {row.copy for row in hello.staged}
+        rows, table = listing.staged_in(hello), store.table
+        store.aside = NO_ROWS
+        self._forget_backlog(store)
+        for row in hello.arriving:
+            if copy := self.by_file.find(store, row.copy, row.file):
+                store.copies[copy.id] = copy
+        whole = set(rows["copy"][among(rows["copy"], store.copies)].tolist())
         listed = whole | {row.copy for row in hello.arriving}
-        store.aside.clear()
         for copy in list(store.copies.values()):
             copy.whole &= copy.id in whole
             copy.synced = None  # the question, or its answer, may have been lost
@@ -403,52 +559,56 @@ class Buffer:
         for row in hello.arriving:
             if row.copy not in store.copies:
                 self.adopt(store, row.copy, row.file, row.size)
-        return self._resume(store, hello.staged)
+        known = table.has(rows)
+        if np.count_nonzero(known) < table.count:
+            self._lose_unlisted(store, rows["file"][known])
+        return self._resume(store, rows.compress(~known) if known.any() else rows)
+
+    def _lose_unlisted(self, store: Store, listed_files: Ints) -> None:
+        rows = store.table.rows()
+        self.counted[listed_files] = False  # for a moment, to tell them from the others
+        gone = self.counted[rows["file"]] & ~among(rows["copy"], store.copies)
+        self.counted[listed_files] = True
+        self._lose(store, rows.compress(gone))
 
     def away(self, store: Store) -> None:
         """The readers of a hot file go on meanwhile, from the workers' caches."""
-        claims, self._node_went = self._files.claims_at, True
+        self._node_went = self._surplus_in_doubt = True
         self._deletes_due = True  # a spare may be waiting for this node's fsync
-        for copy in store.copies.values():
-            if copy.state is STAGED and claims[copy.file] < SHARED_CLAIMS:
-                self.servable_at[copy.file] = False
-            elif copy.state is MOVING:
-                self._move(copy, DELETING)
+        files = store.table.files()
+        self.servable[files[self._files.claims[files] < SHARED_CLAIMS]] = False
+        for copy in [copy for copy in store.copies.values() if copy.state is MOVING]:
+            self._move(copy, DELETING)
 
-    def heated(self) -> list[Copy]:
-        """After new claims: return the copies that have become hot while their nodes were away."""
-        claims, stores = self._files.claims_at, (s for s in self.stores if s.node.away)
-        staged = (c for store in stores for c in store.copies.values() if c.state is STAGED)
-        hot = [
-            c for c in staged if claims[c.file] >= SHARED_CLAIMS and not self.servable_at[c.file]
-        ]
-        for copy in hot:
-            self.servable_at[copy.file] = True
-        return hot
+    def heated(self) -> None:
+        """After new claims: serve the files that have become hot while their nodes were away."""
+        for files in (store.table.files() for store in self.stores if store.node.away):
+            hot = files[(self._files.claims[files] >= SHARED_CLAIMS) & ~self.servable[files]]
+            self.servable[hot] = True
+            self._found.append(hot)
 
     def back(self, store: Store) -> list[Copy]:
-        """Undo `away` and `set_aside`, and return the copies that this makes servable."""
-        aside, store.aside = store.aside, {}
-        whole = [
-            storage.Copy(copy.id, copy.file, copy.size)
-            for copy in store.copies.values()
-            if copy.state is STAGED and not self.servable_at[copy.file]
-        ]
-        return self._resume(store, [*whole, *aside.values()])
+        """Undo `away` and `set_aside`, and return the copies with objects that have arrived."""
+        aside, store.aside = store.aside, NO_ROWS
+        return self._resume(store, aside)
 
     def write_off(self, store: Store) -> None:
-        self.removed(store, [*store.copies, *store.aside])
+        store.aside = NO_ROWS
+        self._forget_backlog(store)
+        self.removed(store, list(store.copies))
+        self._lose(store, store.table.rows())
 
     def count_on_spares(self) -> list[Copy]:
         """Before any read is ordered: a marked copy may by now be the only one of a claimed file.
         If its node is briefly away, the file waits for it. Return those that are within reach.
         """
         kept = []
-        if self._spares and (self.lost or self._node_went):
+        if self._spares and (self.has_losses or self._node_went):
             self._call_deletes_back()
+        self._node_went = False
         for store in self.stores:
             node = store.node
-            if store.marked and not node.given_up and (self.lost or not node.up):
+            if store.marked and not node.given_up and (self.has_losses or not node.up):
                 for copy in list(store.marked.values()):
                     if copy.file in self.by_file:
                         continue
@@ -460,7 +620,6 @@ class Buffer:
 
     def _call_deletes_back(self) -> None:
         """Of spares whose other copy has failed. A delete ends with the connection that bore it."""
-        self._node_went = False
         for copy in [c for c in self._spares.values() if self._verdict(c) is Verdict.KEEP]:
             del self._spares[copy.id]
             if copy.id not in copy.store.marked and copy.store.node.peer is not None:
@@ -497,14 +656,10 @@ class Buffer:
 
     def _serves(self, file: int) -> bool:
         """Whether the file is staged on a node that is up."""
-        return bool(self.servable_at[file]) and self.by_file[file].store.node.up
+        return bool(self.servable_at[file]) and self.stores[self.index.holder_at[file] - 1].node.up
 
     def _is_valid(self, copy: Copy) -> bool:
-        """Whether it has the bytes that the inventory now means by its file."""
-        files, file = self._files, copy.file
-        if not 0 <= file < len(self.servable_at) or files.size.item(file) != copy.size:
-            return False
-        return copy.id >= max(copy.store.node.facts.copy_floor, int(files.floor[file]))
+        return is_valid(self._files, copy)
 
     def _send_deletes(self, store: Store, peer: Peer) -> list[Copy]:
         marked, store.marked = store.marked, {}
@@ -530,7 +685,7 @@ class Buffer:
         """A spare stays until the copy that it goes for would outlive a power cut."""
         if copy.id in self._evicted or not self._is_valid(copy):
             return None
-        other = self.by_file.get(copy.file)
+        other = self.watch(copy.file) if copy.file in self.by_file else None
         return other if other and not other.synced else None
 
     def _ask_to_sync(self, copies: list[Copy]) -> None:
@@ -551,10 +706,22 @@ class Buffer:
             )
             self._context.send(peer, order)
 
-    def _resume(self, store: Store, whole: list[storage.Copy]) -> list[Copy]:
-        """A node is back. What it may keep counts at once, so that no read is ordered for it."""
+    def _resume(self, store: Store, whole: Rows) -> list[Copy]:
+        """A node is back, and has these copies beside those in its table."""
         self._deletes_due = True
-        staged = self.staged(store, whole)
+        if store.node.given_up:
+            self._put_aside(store, whole[singly := among(whole["copy"], store.copies)])
+            store.aside = listing.joined(store.aside, whole.compress(~singly))
+            return []
+        files = store.table.files()
+        self.servable[files] |= store.node.up
+        self._found.append(files)
+        self._note_untidy(store)
+        store.unsearched = True
+        singly = among(whole["copy"], store.copies)
+        staged = self.staged(store, listing.unpack(whole[singly]))
+        if len(whole := whole.compress(~singly) if singly.any() else whole):
+            store.listed = listing.joined(store.listed, whole) if len(store.listed) else whole
         if not store.node.up:
             return staged
         for copy in [c for c in store.copies.values() if c.gave_way and c.state is ORDERED]:
@@ -572,35 +739,56 @@ class Buffer:
         """Count again on a read that gave way, until its node is back or down."""
         if self._is_valid(copy) and self._files.claims_at[copy.file]:
             self._move(copy, ORDERED)
-            self.by_file[copy.file], self._counted_at[copy.file] = copy, True
+            self.ordered[copy.file], self.counted_at[copy.file] = copy, True
+            self._unplanned.append([copy.file])
 
     def _reprieve(self, copy: Copy) -> Copy:
         if rival := self.by_file.get(copy.file):
             self._displace(rival)
         self._move(copy, STAGED)
-        self.by_file[copy.file], self.servable_at[copy.file] = copy, copy.store.node.up
-        self._counted_at[copy.file] = True
+        self.servable_at[copy.file], self.counted_at[copy.file] = copy.store.node.up, True
+        self._unplanned.append([copy.file])
         return copy
 
     def _move(self, copy: Copy, to: State) -> None:
-        """The only place where a copy changes its state."""
+        """The only place where a copy with an object changes its state."""
         was, copy.state = copy.state, to
         if to not in MOVES[was]:
             raise ValueError(f"copy {copy.id} is {was.name}, and cannot become {to.name}")
-        copy.gave_way &= to is ORDERED
+        number, file, store = copy.id, copy.file, copy.store
+        if copy.gave_way:
+            copy.gave_way = to is ORDERED
         if was is DELETING:
-            del self.deleting[copy.id]
-            if self._spares:
-                self._spares.pop(copy.id, None)
-            if copy.store.marked:
-                copy.store.marked.pop(copy.id, None)
-        elif to is not STAGED and self.by_file.get(copy.file) is copy:
-            del self.by_file[copy.file]
-            self.servable_at[copy.file] = self._counted_at[copy.file] = False
+            del self.deleting[number]
+            store.deleting -= 1
+            if self._spares and number in self._spares:
+                del self._spares[number]
+                self._stop_watching(file)
+            if store.marked:
+                store.marked.pop(number, None)
+        elif was is STAGED:
+            store.table.remove(file)
+            self.servable_at[file] = self.counted_at[file] = False
+        elif self.ordered.get(file) is copy:
+            del self.ordered[file]
+            self.counted_at[file] = to is STAGED
         if to is DELETING:
-            copy.since = self._context.now
-            self.deleting[copy.id] = copy.store.marked[copy.id] = copy
+            copy.since, copy.read_s = self._context.now, UNKNOWN_S
+            self.deleting[number] = store.marked[number] = store.copies[number] = copy
+            store.deleting += 1
             self._deletes_due = True
+        elif to is not ORDERED:
+            del store.copies[number]
+            if to is STAGED:
+                store.table.add(number, file, copy.size, copy.since, copy.read_s)
+                if was is DELETING and store.node.departing:  # a move may be watching it
+                    store.copies[number] = copy
+
+    def _stop_watching(self, file: int) -> None:
+        """A spare has gone, so the copy that stands in for it needs its object no more."""
+        other = self.by_file.get(file)
+        if other and other.synced and not other.store.node.departing:
+            del other.store.copies[other.id]
 
 
 def under_limit(shares: list[int], limit_bytes: int | None) -> tuple[int, ...]:

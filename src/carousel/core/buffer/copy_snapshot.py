@@ -6,13 +6,15 @@ then, the ones that it does not list are gone.
 """
 
 import zlib
+from functools import partial
 
 import numpy as np
 
-from carousel.core.buffer.copies import Buffer, Copy
+from carousel.core.buffer.copies import Buffer
+from carousel.core.buffer.store import NO_FILES, ORDERED, Store
 from carousel.core.catalog import records as r
 from carousel.core.context import Context
-from carousel.core.plan.demand import Ints
+from carousel.core.plan.demand import Ints, distinct
 
 
 def unheard(context: Context) -> bool:
@@ -27,9 +29,7 @@ def unheard_bytes(context: Context) -> int:
 
 def aside(buffer: Buffer) -> Ints:
     """The files on nodes that are down. Until a write-off, promise 1 covers them if they return."""
-    files = np.array(
-        [row.file for store in buffer.stores for row in store.aside.values()], np.int32
-    )
+    files = np.concatenate([NO_FILES, *(store.aside["file"] for store in buffer.stores)])
     return files[(files >= 0) & (files < len(buffer.servable))]
 
 
@@ -41,23 +41,45 @@ def take(context: Context, buffer: Buffer) -> bool:
     fenced = all(n.read_floor == floor for n in context.nodes if n.facts.standing == "good")
     listed = fenced and not unheard(context)
     if listed:
-        numbers = [number for store in buffer.stores for number in (*store.copies, *store.aside)]
-        steps = np.diff(np.sort(np.array(numbers, "<i8")), prepend=0)
-        packed = zlib.compress(steps.tobytes(), level=1)
-        context.record(r.CopiesListed(context.now, context.next_id, b"", packed))
+        parts = [np.zeros(0, np.int64), *(it for store in buffer.stores for it in _numbers(store))]
+        floor = context.next_id
+
+        def record(packed: bytes) -> None:
+            latest = context.catalog.site.copies_listed
+            if latest is None or latest.floor <= floor:
+                context.record(r.CopiesListed(context.now, floor, b"", packed))
+
+        if sum(map(len, parts)) <= context.settings.portions.files:
+            record(_packed(parts))
+        else:
+            context.run(partial(_packed, parts), record)
     return listed
 
 
-def returned(context: Context, buffer: Buffer) -> list[Copy]:
-    """The copies within reach that the log has as gone, or as written off with their node."""
+def _numbers(store: Store) -> list[Ints]:
+    waiting = (rows["copy"] for rows in (store.aside, store.listed, store.surplus))
+    return [np.fromiter(store.copies, np.int64), store.table.column("copy"), *waiting]
+
+
+def _packed(parts: list[Ints]) -> bytes:
+    steps = np.diff(distinct(np.concatenate(parts)), prepend=0)
+    return zlib.compress(steps.astype("<i8").tobytes(), level=1)
+
+
+def returned(context: Context, buffer: Buffer) -> dict[int, int]:
+    """The copies within reach that the log has as gone, or as written off with their node: the
+    number of each, by its file.
+    """
     snapshot = context.catalog.site.copies_listed or r.CopiesListed(0, 0, b"")
-    listed = set(np.frombuffer(snapshot.copies, "<i8").tolist())
-    if snapshot.steps:
-        listed.update(np.frombuffer(zlib.decompress(snapshot.steps), "<i8").cumsum().tolist())
-    return [
-        copy
-        for copy in buffer.by_file.values()
-        if copy.store.node.up
-        if copy.id < copy.store.node.facts.write_off_floor
-        or (copy.id < snapshot.floor and copy.id not in listed)
-    ]
+    steps = np.frombuffer(zlib.decompress(snapshot.steps) if snapshot.steps else b"", "<i8")
+    listed = np.r_[np.sort(np.frombuffer(snapshot.copies, "<i8")), steps.cumsum(), snapshot.floor]
+    found: dict[int, int] = {}
+    for store in (store for store in buffer.stores if store.node.up):
+        ordered = [copy for copy in store.copies.values() if copy.state is ORDERED]
+        numbers = np.r_[store.table.column("copy"), np.array([c.id for c in ordered], np.int64)]
+        files = np.r_[store.table.files(), np.array([c.file for c in ordered], np.int32)]
+        earlier = numbers < snapshot.floor
+        earlier[earlier] = listed[np.searchsorted(listed, numbers[earlier])] != numbers[earlier]
+        gone = earlier | (numbers < store.node.facts.write_off_floor)
+        found.update(zip(files[gone].tolist(), numbers[gone].tolist(), strict=True))
+    return found

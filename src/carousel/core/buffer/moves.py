@@ -4,20 +4,13 @@ The old copy stays until the new one is whole, and is then a spare. No proof aga
 the second copy, and none need: either it fails, or the first goes, whatever the tasks do.
 """
 
-import heapq
 from collections import Counter
 from dataclasses import dataclass, field
 
-from carousel.core.buffer.copies import (
-    DELETING,
-    GONE,
-    MOVING,
-    SHARED_CLAIMS,
-    STAGED,
-    Buffer,
-    Copy,
-    Store,
-)
+import numpy as np
+
+from carousel.core.buffer.copies import SHARED_CLAIMS, Buffer
+from carousel.core.buffer.store import DELETING, GONE, MOVING, STAGED, Copy, Store
 from carousel.core.context import Context
 from carousel.protocol.room import TakeCopy
 
@@ -48,7 +41,7 @@ class Mover:
     def advance(self) -> None:
         for store in self._buffer.stores:
             node = store.node
-            if node.departing and node.up and store.copies:
+            if node.departing and node.up and (store.copies or store.table.count):
                 stopping = node.presence.restarting
                 departure = self._departures.setdefault(store, _Departure(stopping))
                 if departure.stopping != stopping:
@@ -86,10 +79,10 @@ class Mover:
         context.wake(departure.due_at)
 
     def _hottest(self, store: Store) -> list[Copy]:
-        claims = self._files.claims_at
-        staged = (copy for copy in store.copies.values() if copy.state is STAGED)
-        hot = (copy for copy in staged if claims[copy.file] >= SHARED_CLAIMS)
-        return heapq.nlargest(MAX_MOVES, hot, key=lambda copy: claims[copy.file])
+        claims, files = self._files.claims, store.table.files()
+        hot = files[claims[files] >= SHARED_CLAIMS]
+        hottest = hot[np.argsort(-claims[hot].astype(np.int64), kind="stable")[:MAX_MOVES]]
+        return list(map(self._buffer.watch, hottest.tolist()))
 
     def _move(self, old: Copy, failures: Counter[Store]) -> Copy | None:
         new = self._buffer.reserve_second(old, failures)

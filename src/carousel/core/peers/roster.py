@@ -11,6 +11,7 @@ from carousel.core.peers import domains, shares
 from carousel.core.peers.barriers import Barriers
 from carousel.core.peers.node import LiveNode, Twin
 from carousel.core.peers.presence import EXPIRED, Kind, Presence
+from carousel.protocol.listing import staged_in
 from carousel.protocol.room import DiskRoom
 from carousel.protocol.storage import (
     Address,
@@ -90,7 +91,7 @@ class Roster:
         """
         context, sharing = self._context, hello.last_sharing
         self._enrol(sharing.nodes)
-        held_bytes = sum([copy.size for copy in hello.staged + hello.arriving])
+        held_bytes = int(staged_in(hello)["size"].sum()) + sum([c.size for c in hello.arriving])
         share_bytes = max(hello.last_share_bytes or 0, held_bytes)
         told = sharing.total_bytes, sharing.edition, sharing.files_edition
         restarted = not hello.share_bytes

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
 from carousel.core.catalog.state import Catalog
 from carousel.core.plan.certificate import Split, fit_by_turn, gap_bytes
-from carousel.core.plan.demand import Demand, Ints, ranks, sums
+from carousel.core.plan.demand import Demand, Ints, distinct, ranks, sums
 from carousel.core.plan.joins import Joins
 
 # An order that needs less of the buffer than this is good enough, and gets the room to outlast the
@@ -140,8 +140,12 @@ class Guard:
         self._head = 0  # no earlier turn is unfinished
         self._seen = min(FRONT_TURNS, len(fallback.task))
         self._front: Ints = np.arange(self._seen)  # holds all unfinished turns before `_seen`
-        early = self._early_among(fallback.on_disk[np.isin(fallback.on_disk, on_disk)])
-        self._early = set(early.tolist())
+        early = self._early_among(
+            fallback.on_disk[np.isin(fallback.on_disk, on_disk, kind="table")]
+        )
+        self._early = np.zeros(len(fallback.due), np.bool_)  # by file: it has been counted
+        self._early[early] = True
+        self._early_at = self._early.data
         self._bytes_due = sums(fallback.due[early], self._files.size[early], len(fallback.task))
         self._early_bytes = int(self._bytes_due.sum())
         self._width = -(-len(fallback.task) // STRETCHES)  # turns in a stretch
@@ -165,6 +169,9 @@ class Guard:
 
     def bars(self, file: int) -> bool:
         return file < len(self._due) and self._due[file] >= self._open_turns
+
+    def bars_any(self, files: Ints) -> bool:
+        return bool((self._fallback.due[files[files < len(self._due)]] >= self._open_turns).any())
 
     def grant(self, file: int, size: int) -> bool:
         """Whether the file may be read now. Call `count` if it is."""
@@ -208,28 +215,37 @@ class Guard:
 
     def count(self, file: int, size: int) -> None:
         if self._is_new_and_early(file):
-            self._early.add(file)
+            self._early_at[file] = True
             self._add(self._due[file], size)
             self._sure_bytes -= size
 
     def catch_up(self, on_disk: Ints) -> bool:
         """Count the copies that came without asking. Say whether the invariant is still sure."""
-        new = [file for file in self._early_among(on_disk).tolist() if file not in self._early]
-        for file in new:
-            self.count(file, self._files.size.item(file))
-        if new and self._sure_bytes < 0:
+        known = on_disk[on_disk < len(self._due)]
+        new = distinct(self._early_among(known[~self._early[known]]))
+        if not len(new):
+            return True
+        self._early[new] = True
+        self._add_all(self._fallback.due[new], sizes := self._files.size[new])
+        self._sure_bytes -= int(sizes.sum())
+        if self._sure_bytes < 0:
             self._measure()
-        return not new or self._sure_bytes >= 0
+        return self._sure_bytes >= 0
 
     def released(self, files: Iterable[int]) -> None:
-        for file in self._early.intersection(files):
-            self._early.remove(file)
-            if (due := self._due[file]) > self._head:
-                self._add(due, -self._files.size.item(file))
+        early = self._early_at
+        for file in files:
+            if file < len(early) and early[file]:
+                early[file] = False
+                if (due := self._due[file]) > self._head:
+                    self._add(due, -self._files.size.item(file))
 
     def forget_unclaimed(self) -> None:
-        claims = self._files.claims.data
-        self.released([file for file in self._early if not claims[file]])
+        files = np.flatnonzero(self._early)
+        files = files[self._files.claims[files] == 0]
+        self._early[files] = False
+        files = self._early_among(files)
+        self._add_all(self._fallback.due[files], -self._files.size[files])
 
     def first_task(self) -> tuple[Campaign, int] | None:
         """The first that is unfinished."""
@@ -247,6 +263,12 @@ class Guard:
         self._stretch_due[due // self._width] += size
         self._early_bytes, self._measured = self._early_bytes + size, False
 
+    def _add_all(self, dues: Ints, sizes: Ints) -> None:
+        if len(dues):
+            np.add.at(self._bytes_due, dues, sizes)
+            np.add.at(self._stretch_due, dues // self._width, sizes)
+            self._early_bytes, self._measured = self._early_bytes + int(sizes.sum()), False
+
     def _measure(self) -> None:
         """An early file takes spare room only until its turn, and is then part of the need."""
         if not self._measured:
@@ -256,7 +278,7 @@ class Guard:
             self._sure_bytes, self._measured = self._headroom.item(-1), True
 
     def _is_new_and_early(self, file: int) -> bool:
-        return file < len(self._due) and self._due[file] > self._head and file not in self._early
+        return file < len(self._due) and self._due[file] > self._head and not self._early_at[file]
 
     def _early_among(self, files: Ints) -> Ints:
         known = files[files < len(self._due)]
@@ -270,8 +292,7 @@ class Guard:
             front, self._seen = np.r_[front, self._unfinished(more)], self._seen + len(more)
         head = int(front[0]) if len(front) else turns
         passed = self._head + 1 + np.flatnonzero(self._bytes_due[self._head + 1 : head + 1])
-        for due in passed.tolist():
-            self._add(due, -self._bytes_due.item(due))
+        self._add_all(passed, -self._bytes_due[passed])
         self._measured &= head == self._head
         self._front, self._head, self._reviewed = front, head, True
 

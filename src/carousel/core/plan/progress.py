@@ -81,14 +81,29 @@ class Progress:
         self._holds_up[lot] += holds_up_bytes
         self.changes += 1
 
-    def give_back(self, file: int) -> None:
-        """For a file of the plan that is done, and must be read after all."""
-        lot, size = self.lot_at[file], self._size[file] or 1
-        self.state_at[file] = UNREAD
-        self._unread[lot] += size
-        self._kind_unread[self.kind_at[lot]] += size
-        self.booked_bytes -= size
-        self.changes += 1
+    def strike_all(self, files: Ints) -> None:
+        """Strike any number of distinct files of the plan."""
+        for file in files[self.state[files] == OWED].tolist():
+            self.strike(file)
+        self._shift(files[self.state[files] == UNREAD], DONE)
+
+    def give_back(self, files: Ints) -> None:
+        """For distinct files of the plan that are done, and must be read after all."""
+        self._shift(files, UNREAD)
+        self.changes += len(files)
+
+    def _shift(self, files: Ints, to: int) -> None:
+        lots, sizes = self.plan.lot[files], np.maximum(self.plan.demand.size[files], 1)
+        sizes = sizes if to == UNREAD else -sizes
+        self.state[files] = to
+        np.add.at(self.unread, lots, sizes.astype(np.float64))
+        np.add.at(self.unread_by_kind, self.plan.lot_kind[lots], sizes.astype(np.float64))
+        self.booked_bytes -= int(sizes.sum())
+
+    def among(self, files: Ints) -> Ints:
+        """Return those of the files that the plan has."""
+        files = files[files < len(self.state)]
+        return files[self.plan.lot[files] >= 0]
 
     def has(self, file: int) -> bool:
         return 0 <= file < len(self.state) and self.lot_at[file] >= 0

@@ -6,10 +6,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from carousel.core.buffer.copies import ORDERED, Buffer
+from carousel.core.buffer.copies import Buffer
+from carousel.core.buffer.store import ORDERED
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
-from carousel.core.plan.demand import Flags, Floats
+from carousel.core.plan.demand import Flags, Floats, Ints
 from carousel.core.plan.guard import Guard
 from carousel.core.plan.planner import PLAIN
 from carousel.core.plan.progress import Progress
@@ -50,7 +51,7 @@ class Admission:
         self._orders = Orders(context, buffer, queues, visits, media)
         self._retries = Retries(context, buffer, visits, media, self._orders)
         self.outlook = Outlook(context, queues)
-        self.budgets = Budgets(queues, buffer, self.outlook)
+        self.budgets = Budgets(context, queues, buffer, self.outlook)
         self._scouts = Scouts(buffer, self.budgets)
         self.progress: Progress | None = None
         self.course: Course | None = None  # once the library has given its timing, too
@@ -65,7 +66,6 @@ class Admission:
         self._bound = False  # the open visits have their routes from this plan
         self._stuck: dict[int, Visit] = {}  # they have too little on order, and may get no more
         self._seen: object = None  # how things stood when those were last tried
-        self._counted_room_bytes = 0  # as it was when copies were last looked for
         self._review_due = self._recount_due = self._reshuffle_due = False
 
     @property
@@ -127,10 +127,15 @@ class Admission:
 
     def _at_rest(self, but: frozenset[int]) -> bool:
         queues = self._queues
-        if queues.searches or any(
-            queue.runs or (queue.id in queues.waiting and queue.open_tasks and not queue.stalled)
-            for queue in queues.live.values()
-            if not (queue.stuck or queue.id in but)
+        if (
+            queues.searching
+            or self._buffer.busy
+            or any(
+                queue.runs
+                or (queue.id in queues.waiting and queue.open_tasks and not queue.stalled)
+                for queue in queues.live.values()
+                if not (queue.stuck or queue.id in but)
+            )
         ):
             return False
         unanswered = chain(self._buffer.deleting.values(), self._visits.strays())
@@ -148,6 +153,12 @@ class Admission:
             self.guard.released(files)
         if self.course and self.course.starter:
             self.course.starter.gone(files)
+
+    def released_all(self, files: Ints) -> None:
+        if self.guard and len(files):
+            self.guard.forget_unclaimed()
+        if self.course and self.course.starter:
+            self.course.starter.gone_all(files)
 
     def follow(self, progress: Progress) -> None:
         self._tangled = self.course.tangled if self.course else self._tangled
@@ -182,8 +193,16 @@ class Admission:
 
     def advance(self) -> None:
         buffer, visits = self._buffer, self._visits
-        if buffer.lost or buffer.unwanted:
+        if buffer.has_losses or buffer.unwanted:
             self._account()
+        if len(unplanned := buffer.take_unplanned()):
+            self.unsure |= bool(
+                self.guard and not self.guard.catch_up(unplanned[buffer.counted[unplanned]])
+            )
+            if self.course:
+                self.course.catch_up(unplanned)
+        if buffer.taking_in:
+            return
         if not self.course and self.progress and visits.timing:
             parts = buffer, self._queues, self.outlook, self.budgets
             self.course = Course(self.progress, visits.timing, parts, self._tangled)
@@ -191,18 +210,25 @@ class Admission:
         if not (course := self.course):
             return
         course.guard = self.guard
+        if not self._keeps_up(course):
+            return
         self._refresh(course)
         if not visits.trusted:
             self._bound = False
             return
-        if not self._bound or buffer.room_bytes != self._counted_room_bytes:
-            self._counted_room_bytes = buffer.room_bytes  # a node that is back may bring copies
-            self.unsure |= bool(self.guard and not self.guard.catch_up(buffer.files()))
-            course.catch_up()
         if not self._bound:
             self._bind(course)
         if not self.unsure and (not self.frozen or self.exempt):
             self._steer(course)
+
+    def _keeps_up(self, course: Course) -> bool:
+        """No read is ordered until the plan has followed every copy that has come or gone."""
+        if course.behind:
+            course.follow_some()
+        if course.behind:
+            self._review_due = True
+            self._context.wake(self._context.now)
+        return not course.behind
 
     def _steer(self, course: Course) -> None:
         visits, orders = self._visits, self._orders
@@ -296,12 +322,13 @@ class Admission:
                 media.note(copy.id, copy.file, visit.cartridge, visit.id)
                 visits.take_back(copy)
                 visits.settle(copy, visit)
-            if self.course and copy.file not in buffer.by_file and self._files.claims[copy.file]:
-                self.course.lost(copy.file, copy.size)
-        if closed := media.unreadable.keys() & {media.cartridge(c.file) for c in buffer.lost}:
+        lost = [np.array([copy.file for copy in buffer.lost], np.int32), *buffer.lost_files]
+        if self.course:
+            self.course.lost(lost)
+        if closed := media.unreadable_among(lost):
             media.check_cartridges(closed)
             self._context.wake(self._context.now)
-        self._review_due |= bool(buffer.lost)
+        self._review_due |= buffer.has_losses
         buffer.forget_losses()
         self.reconsider()
 

@@ -12,14 +12,16 @@ task waits or runs, and whoever else claims it too. Three limits apply.
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog.campaign import LAST_CLAIMING
+from carousel.core.context import Context
 from carousel.core.plan.allotments import FED_FRACTION, backlog_limits
-from carousel.core.plan.demand import Flags, Floats
+from carousel.core.plan.demand import Flags, Floats, Ints
 from carousel.core.plan.planner import Starts
 from carousel.core.plan.progress import Progress
 from carousel.core.recall.outlook import Outlook
@@ -57,7 +59,10 @@ class Account:
 
 
 class Budgets:
-    def __init__(self, queues: TaskQueues, buffer: Buffer, outlook: Outlook) -> None:
+    def __init__(
+        self, context: Context, queues: TaskQueues, buffer: Buffer, outlook: Outlook
+    ) -> None:
+        self._context = context
         self._queues, self._buffer, self._outlook = queues, buffer, outlook
         self.accounts: dict[int, Account] = {}  # of the live campaigns that the plan covers
         self.soft: frozenset[int] = frozenset()  # campaigns that get no new visit
@@ -74,22 +79,66 @@ class Budgets:
         self._reserved: list[Account] = []  # those with a reserve, the largest first
         self._shut_out: frozenset[int] = frozenset()  # others may use their reserves meanwhile
         self._base: dict[int, float] = {}
+        self._counts = 0  # of those on the loop, which outdate one that is under way beside it
+        self._counting = False
+        self._uncounted: Progress | None = None  # it waits for that one to end
         self._booked_bytes = self._used_bytes = 0  # at the last update
 
-    def recount(self, progress: Progress) -> None:
-        """Until the next count, a charge is its base less what is unread or has been committed."""
-        queues, sizes, on_disk = self._queues, progress.plan.demand.size, self._buffer.files()
-        claimed = progress.by_campaign(progress.unread_by_kind + progress.owed_by_kind).tolist()
-        self._base = {
-            campaign: unread_bytes + _committed_bytes(queues.all[campaign])
-            for campaign, unread_bytes in zip(progress.campaigns, claimed, strict=True)
-        }
-        readers, known = queues.readers, on_disk[on_disk < len(sizes)]
-        for campaign, files, tasks in readers.of(known, WIDE_READERS) if readers else ():
-            if campaign in self._base:
-                files = files[queues.all[campaign].campaign.state[tasks] <= LAST_CLAIMING]
-                self._base[campaign] += float(sizes[files[np.diff(files, prepend=-1) != 0]].sum())
+    def recount(self, progress: Progress, on_disk: Ints | None = None) -> None:
+        """Until the next count, a charge is its base less what is unread or has been committed.
+
+        A large buffer is counted beside the loop. Meanwhile each campaign keeps its base, and one
+        that has none gets an estimate.
+        """
+        self._uncounted = None
+        if (stride := -(-len(self._buffer.by_file) // self._buffer.portions.files)) <= 1:
+            self._base = self._count(progress, on_disk, 1)()
+            self._counts += 1
+        else:
+            if not self._base.keys() >= set(progress.campaigns):
+                self._base = self._count(progress, on_disk, stride)() | self._base
+            self._uncounted = progress
+            self._count_later()
         self.reshare(progress)
+
+    def _count_later(self) -> None:
+        if self._counting or not (progress := self._uncounted):
+            return
+        self._counting, self._uncounted, counts = True, None, self._counts
+
+        def counted(base: dict[int, float]) -> None:
+            self._counting = False
+            if counts == self._counts:
+                self._base |= base
+                self._queues.upset()
+            self._count_later()
+
+        self._context.run(self._count(progress, None, 1, later=True), counted)
+
+    def _count(
+        self, progress: Progress, on_disk: Ints | None, stride: int, *, later: bool = False
+    ) -> Callable[[], dict[int, float]]:
+        """Return the work of finding the bases, from every so many of the files on disk."""
+        queues, sizes, readers = self._queues.all, progress.plan.demand.size, self._queues.readers
+        files = (self._buffer.files() if on_disk is None else on_disk)[::stride]
+        claimed = progress.by_campaign(progress.unread_by_kind + progress.owed_by_kind).tolist()
+        base, states = {}, {}
+        for campaign, unread_bytes in zip(progress.campaigns, claimed, strict=True):
+            base[campaign] = unread_bytes + _committed_bytes(queues[campaign])
+            state = queues[campaign].campaign.state
+            states[campaign] = state.copy() if later else state
+
+        def work() -> dict[int, float]:
+            known = files[files < len(sizes)]
+            for campaign, its, tasks in readers.of(known, WIDE_READERS) if readers else ():
+                if campaign in base:
+                    its = its[states[campaign][tasks] <= LAST_CLAIMING]
+                    base[campaign] += stride * float(
+                        sizes[its[np.diff(its, prepend=-1) != 0]].sum()
+                    )
+            return base
+
+        return work
 
     def reshare(self, progress: Progress) -> None:
         self.shared = progress.shared_bytes()
@@ -192,7 +241,7 @@ class Budgets:
             account.soft_limit, hard_limit = limits[queue.stalled]
             account.fullness = queue.backlog_bytes / max(FED_FRACTION * account.soft_limit, 1)
             # While some tasks are accused, more bad files would take the room of the next scout.
-            if backlog_bytes > hard_limit or len(queue.ready) >= MAX_READY or queue.breaker.accused:
+            if backlog_bytes > hard_limit or queue.listed >= MAX_READY or queue.breaker.accused:
                 hard.add(queue.id)
             elif backlog_bytes - queue.held_bytes > account.soft_limit:
                 soft.add(queue.id)

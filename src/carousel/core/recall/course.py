@@ -1,15 +1,15 @@
 """A plan in force: its progress, and what may be read and booked under it at this moment."""
 
 import math
-from collections.abc import Iterable
 
 import numpy as np
 
 from carousel.core.buffer.copies import Buffer
-from carousel.core.plan.demand import Floats
+from carousel.core.buffer.store import NO_FILES
+from carousel.core.plan.demand import Floats, Ints, distinct
 from carousel.core.plan.guard import Guard
 from carousel.core.plan.planner import MINOR, NEVER, PLAIN
-from carousel.core.plan.progress import Progress
+from carousel.core.plan.progress import DONE, Progress
 from carousel.core.recall.budgets import Budgets
 from carousel.core.recall.filters import Filters
 from carousel.core.recall.outlook import Outlook
@@ -48,16 +48,16 @@ class Course:
         self._overtaking = Overtaking(progress, self._budgets, self._outlook)
         self.guard: Guard | None = None
         self.outgrown = False  # a file that the plan took as read has been lost, and fits no node
-        for file in np.setdiff1d(self.plan.demand.on_disk, self._buffer.files()).tolist():
-            if progress.has(file):
-                self._give_back(file)
-        for file in self._not_struck():
-            progress.strike(file)
+        was_on_disk, on_disk = self.plan.demand.on_disk, self._buffer.files()
+        self._give_back(progress.among(was_on_disk[~self._buffer.counted[was_on_disk]]))
+        progress.strike_all(self._not_struck(on_disk))
         self.survey = self._outlook.survey(progress, timing)
         self.router = Router(progress, self.survey.toll_bytes)
         self._resize()
-        self.catch_up(self._buffer.by_file if starts else ())
-        self._budgets.recount(progress)
+        # Files that have come without this plan, and files that have been lost, yet to be followed.
+        self._come, self._gone = on_disk if starts else NO_FILES, NO_FILES
+        self.follow_some()
+        self._budgets.recount(progress, on_disk)
         self._budgets.update(progress, np.zeros(len(progress.campaigns)), self._rate, spill=True)
         self.tangled = tangled & self._budgets.accounts.keys()
         self.filters = Filters(progress, self._budgets, self.tangled)
@@ -77,11 +77,30 @@ class Course:
             cartridges = int(np.count_nonzero(progress.left_bytes()))
             self._early_price = EARLY_FACTOR * cartridges / max(int(early.sum()), 1)
 
-    def catch_up(self, files: Iterable[int] | None = None) -> None:
-        """Allow for copies that this plan did not order."""
-        for file in self._not_struck() if files is None else files:
-            if self.progress.has(file):
-                self.ordered(file)
+    def catch_up(self, files: Ints) -> None:
+        """Allow for copies that this plan did not order, in the next calls of `follow_some`."""
+        self._come = np.r_[self._come, self._not_struck(files)]
+
+    @property
+    def behind(self) -> bool:
+        return bool(len(self._come) or len(self._gone))
+
+    def follow_some(self) -> None:
+        """Follow a portion of the files that have come or gone."""
+        progress, counted, portions = self.progress, self._buffer.counted, self._buffer.portions
+        if len(self._gone):
+            most = portions.deletes if self.starter else portions.files
+            files, self._gone = distinct(progress.among(self._gone[:most])), self._gone[most:]
+            files = files[~counted[files] & (progress.state[files] == DONE)]
+            self._give_back(files := files[self._buffer.claimed(files)])
+            if self.starter:
+                self._want_at_once(self.starter, files)
+        if len(self._come):
+            files, self._come = np.split(self._come, [portions.files])
+            progress.strike_all(files := distinct(progress.among(files[counted[files]])))
+            if self.starter:
+                tight = self.router.are_tight(self.plan.demand.cartridge[files])
+                self.starter.ordered_all(files, tight | (self._outlook.cramp > OFTEN))
 
     def ordered(self, file: int) -> None:
         self.progress.strike(file)
@@ -93,14 +112,17 @@ class Course:
         """Whether room is too short to leave its files as stakes until the sweep comes by."""
         return self._outlook.cramp > OFTEN or self.router.is_tight(cartridge)
 
-    def lost(self, file: int, size: int) -> None:
-        """A task with several inputs has the others on disk, so its file is wanted at once."""
-        progress = self.progress
-        if progress.has(file) and not progress.state_at[file]:
-            self._give_back(file)
-            if self.starter and self.plan.kinds.role[progress.kind_of(file)] != PLAIN:
-                self.starter.gone([file])
-                progress.owe(file, int(RIPE_TOLLS * self.survey.toll_bytes) + size)
+    def lost(self, parts: list[Ints]) -> None:
+        """These files may have to be read again, which `follow_some` sees to."""
+        self._gone = np.concatenate([self._gone, *parts])
+
+    def _want_at_once(self, starter: Starter, files: Ints) -> None:
+        """A task with several inputs has the others on disk, so its lost file is owed."""
+        plan, toll_bytes = self.plan, int(RIPE_TOLLS * self.survey.toll_bytes)
+        files = files[plan.kinds.role[plan.lot_kind[plan.lot[files]]] != PLAIN]
+        starter.gone_all(files)
+        for file, size in zip(files.tolist(), plan.demand.size[files].tolist(), strict=True):
+            self.progress.owe(file, toll_bytes + size)
 
     def review(self, drives: int, *, recount: bool) -> None:
         """Work out the allotments again."""
@@ -218,10 +240,10 @@ class Course:
         self._stakes_bytes += size
         self.spare_stakes_bytes -= size
 
-    def _give_back(self, file: int) -> None:
-        self.progress.give_back(file)
+    def _give_back(self, files: Ints) -> None:
+        self.progress.give_back(files)
         allowed_for_bytes = max((self.plan.largest_bytes, *self._buffer.shares))
-        self.outgrown |= self.plan.demand.size.item(file) > allowed_for_bytes
+        self.outgrown |= int(self.plan.demand.size[files].max(initial=0)) > allowed_for_bytes
 
     def _stopped_since_the_plan(self, campaign: int) -> bool:
         """Whether files have been read for its joined tasks, and now the filters let in no more."""
@@ -241,10 +263,9 @@ class Course:
         room_bytes = self._buffer.room_bytes - self._budgets.tied_bytes
         self.router.resize(WHOLE_FRACTION * room_bytes, self._outlook.drives)
 
-    def _not_struck(self) -> list[int]:
-        files = self._buffer.files()
+    def _not_struck(self, files: Ints) -> Ints:
         files = files[files < len(self.progress.state)]
-        return list(files[self.progress.state[files] > 0].tolist())
+        return files[self.progress.state.take(files) > 0]
 
     def _owed_bytes(self) -> float:
         return float(self.progress.owed_by_kind @ self.filters.debt) if self.progress.debts else 0

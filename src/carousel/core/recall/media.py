@@ -7,16 +7,17 @@ from collections.abc import Iterable, Iterator, Mapping
 
 import numpy as np
 
-from carousel.core.buffer.copies import ORDERED, Copy
+from carousel.core.buffer.store import ORDERED, Copy
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
-from carousel.core.plan.demand import Ints
+from carousel.core.plan.demand import Ints, distinct
 from carousel.core.recall.failing import FailingFiles
 from carousel.core.recall.holding import Holding
 from carousel.core.recall.obstacles import trouble
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.alarms import Alarm
+from carousel.protocol.listing import among
 from carousel.protocol.tape import MAX_NAMED, ReadFailure
 from carousel.units import duration
 
@@ -118,6 +119,16 @@ class Media:
     def check_cartridges(self, cartridges: Iterable[int]) -> None:
         """Copies of files on these unreadable cartridges have been lost."""
         self._unchecked.update(cartridges)
+
+    def unreadable_among(self, parts: list[Ints]) -> set[int]:
+        """Return the unreadable cartridges from which some of these files would be read."""
+        if not self.unreadable:
+            return set()
+        files = np.concatenate(parts)
+        diverted = among(files, self.detours)
+        cartridges = set(distinct(self._files.cartridge[files[~diverted]]).tolist())
+        cartridges.update(map(self.cartridge, files[diverted].tolist()))
+        return self.unreadable.keys() & cartridges
 
     def forget(self, files: Ints | None = None) -> None:
         """Something may have been mended, so these files, or else all, begin anew."""

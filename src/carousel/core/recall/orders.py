@@ -204,7 +204,7 @@ class Orders:
         )
 
     def _order(self, course: Course, visit: Visit, file: int, size: int, reads: list[Read]) -> bool:
-        if file not in self._buffer.by_file:
+        if not self._buffer.counted_at[file]:
             copy = self._buffer.reserve(file, size)
             if copy is None:
                 self.gapless = file if size <= self._buffer.free_bytes else self.gapless

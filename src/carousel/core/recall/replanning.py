@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from carousel.core.buffer import copy_snapshot
-from carousel.core.buffer.copies import Buffer, Copy, under_limit
+from carousel.core.buffer.copies import Buffer, under_limit
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import LAST_CLAIMING
@@ -92,7 +92,7 @@ class Replanner:
         self._admission.review(recount=True)
 
     def advance(self) -> None:
-        if self.busy:
+        if self.busy or self._buffer.taking_in:
             return
         admission, queues = self._admission, self._queues
         if self._media.rerouted:
@@ -389,18 +389,18 @@ class Replanner:
         )
 
     def _proposed(
-        self, then: Callable[[Proposal, list[Copy]], None], sharing: Sharing, proposal: Proposal
+        self, then: Callable[[Proposal, dict[int, int]], None], sharing: Sharing, proposal: Proposal
     ) -> None:
         """If no order fits, find which of the copies that were counted as gone are in the way."""
         plan = proposal.progress.plan
         fits = plan.certified or plan.fallback or sharing.choice.fallback
         if fits or not (returned := self._returned(plan)):
-            then(proposal, [])
+            then(proposal, {})
             return
 
         def weighed(files: Ints) -> None:
             self._stale |= self._returned(plan) != returned
-            then(proposal, [returned[file] for file in files.tolist()])
+            then(proposal, {file: returned[file] for file in files.tolist()})
 
         demand = replace(plan.demand, on_disk=self._buffer.files())
         self._context.run(partial(surplus, demand, np.array(list(returned), np.int32)), weighed)
@@ -411,7 +411,7 @@ class Replanner:
         additions: Additions,
         sharing: Sharing,
         proposal: Proposal,
-        in_the_way: list[Copy],
+        in_the_way: dict[int, int],
     ) -> None:
         self.busy, self.crowded_out = False, {} if self._stale else proposal.crowded_out
         self.choice, self._obstacles = sharing.choice, None
@@ -424,8 +424,9 @@ class Replanner:
         self._blind = counts_on_absent and begun.unheard
         guard = Guard(plan.fallback, self._catalog, on_disk) if plan.fallback else None
         if in_the_way:
-            for copy in () if self._stale else in_the_way:
-                self._buffer.evict(copy)
+            for file, number in () if self._stale else in_the_way.items():
+                if (copy := self._buffer.by_file.get(file)) and copy.id == number:
+                    self._buffer.evict(copy)
             admission.frozen = self._stale = True
             return
         joined = any(w.joined for w in plan.demand.wants if w.campaign in proposal.joiners)
@@ -433,7 +434,7 @@ class Replanner:
         if guard and proposal.sure_turns:
             guard.confine(proposal.sure_turns)
             counted = np.r_[plan.demand.on_disk, plan.demand.leaving]
-            overtaken |= any(map(guard.bars, np.setdiff1d(on_disk, counted).tolist()))
+            overtaken |= guard.bars_any(on_disk[~np.isin(on_disk, counted, kind="table")])
         elif admission.guard:
             admission.guard.confine(None)
         overtaken |= joined and not (self._still_fits(plan) and self._covers(plan))
@@ -475,9 +476,9 @@ class Replanner:
             if sharing.settled:  # as things were when the plan was begun
                 self.review_split()
 
-    def _returned(self, plan: Plan) -> dict[int, Copy]:
+    def _returned(self, plan: Plan) -> dict[int, int]:
         returned = copy_snapshot.returned(self._context, self._buffer)
-        return {copy.file: copy for copy in returned if plan.is_joined(copy.file)}
+        return {file: number for file, number in returned.items() if plan.is_joined(file)}
 
     def _still_fits(self, plan: Plan) -> bool:
         shares = self._buffer.shares

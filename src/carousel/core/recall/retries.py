@@ -1,6 +1,7 @@
 """Orders the tries of files that keep failing, on so few drives that other reads hardly notice."""
 
-from carousel.core.buffer.copies import ORDERED, Buffer
+from carousel.core.buffer.copies import Buffer
+from carousel.core.buffer.store import ORDERED
 from carousel.core.context import Context
 from carousel.core.recall.course import Course
 from carousel.core.recall.media import Media

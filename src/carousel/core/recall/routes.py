@@ -78,7 +78,7 @@ class Router:
         lots = np.flatnonzero(progress.owed > 0)
         lots = lots[filters.debt[plan.lot_kind[lots]] & ~busy[plan.lot_cartridge[lots]]]
         kind, cartridge = plan.lot_kind[lots], plan.lot_cartridge[lots]
-        readers, tight = plan.kinds.readers[kind], self._tight(cartridge)
+        readers, tight = plan.kinds.readers[kind], self.are_tight(cartridge)
         soon = plan.rank[cartridge] - self.turn < 2 * (self._drives + NEAR_RANKS)
         leads, followed = plan.kinds.role[kind] == LEAD, readers @ bid.follows
         is_front = np.zeros(self._count, np.bool_)
@@ -92,7 +92,7 @@ class Router:
             yield from self._debts(bid, lots[errands & followed], is_front, ripe_bytes)
             yield from self._debts(bid, lots[followed & leads & tight], is_front)
             yield from self._fresh(bid, filters, busy, fronts)
-        if len(roomy := fronts[~self._tight(fronts)]):
+        if len(roomy := fronts[~self.are_tight(fronts)]):
             yield self._visit(bid, int(roomy[plan.rank[roomy].argmin()]), filters)
         is_front[cartridge[leads & (tight | soon)]] = True
         yield from self._debts(bid, lots[readers @ bid.kin], is_front)
@@ -129,7 +129,7 @@ class Router:
         starts = self._plan.starts
         return bool(starts and starts.whole_bytes.item(cartridge) > self._room_bytes)
 
-    def _tight(self, cartridges: Ints) -> Flags:
+    def are_tight(self, cartridges: Ints) -> Flags:
         if self._plan.starts is None:
             return np.zeros(len(cartridges), np.bool_)
         return self._plan.starts.whole_bytes[cartridges] > self._room_bytes
@@ -174,7 +174,7 @@ class Router:
         cartridges = np.concatenate([fronts, plan.lot_cartridge[lots]])
         if not len(cartridges):
             return
-        tight = self._tight(cartridges)
+        tight = self.are_tight(cartridges)
         score = np.where(tight, self._spread[cartridges], plan.rank[cartridges] / self._count)
         rounds_bytes = float(progress.unread_by_kind.sum()) / (LAST_ROUNDS * self._drives)
         filtered = not filters.new_visit[progress.unread_by_kind > 0].all()

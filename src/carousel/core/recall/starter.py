@@ -12,7 +12,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from carousel.core.plan.certificate import overlap
-from carousel.core.plan.demand import Flags, Floats, Ints, spans
+from carousel.core.plan.demand import Flags, Floats, Ints, distinct, spans
 from carousel.core.plan.planner import Starts
 from carousel.core.plan.progress import DONE, UNREAD, Progress
 from carousel.core.recall.filters import Filters
@@ -20,6 +20,7 @@ from carousel.core.recall.relief import rank_relief
 from carousel.core.tasks.queues import TaskQueues
 
 MAX_AT_ONCE = 4_096  # tasks of a list, or of one file, that are looked at in one go
+MAX_DUE_SINGLY = 256  # of more tasks that come due at once, those with all inputs start together
 NO_ROOM, BARRED = -1, -2
 
 
@@ -46,7 +47,8 @@ class Starter:
         self.relief: list[int] = []  # to go before those while stakes clog; the best is last
         self._barred: list[int] = []  # due, with an input that may not be read
         self.barred_bytes: dict[int, float] = {}  # by campaign: what those keep on disk
-        self._stakes: dict[int, int] = {}  # file: its kind
+        self._stakes: Flags = np.zeros(len(starts.readers), np.bool_)  # by file
+        self._stakes_at = self._stakes.data
         self.stakes_by_kind: Floats = np.zeros(len(progress.plan.kinds.role))
         self._staked = self.stakes_by_kind.data
         self._lists = dict(starts.listed)
@@ -55,19 +57,64 @@ class Starter:
 
     def ordered(self, file: int, *, visited: bool) -> None:
         awaited = self._awaited
-        if self._readers[file] and file not in self._stakes:
-            self._stakes[file] = kind = self._progress.kind_of(file)
-            self._staked[kind] += self._size[file]
+        if self._readers[file] and not self._stakes_at[file]:
+            self._stakes_at[file] = True
+            self._staked[self._progress.kind_of(file)] += self._size[file]
         for task in self._triggered[self._first[file] : self._first[file + 1]]:
             if awaited[task] > 0:
                 awaited[task] -= self._stride[task] if visited else 1
                 if awaited[task] <= 0:
                     self._make_due(task)
 
+    def ordered_all(self, files: Ints, visited: Flags) -> None:
+        """Do likewise for distinct files. A task that then lacks nothing needs no turn."""
+        starts, awaited = self._starts, np.asarray(self._awaited)
+        self._stake_all(files[(np.asarray(self._readers)[files] > 0) & ~self._stakes[files]], 1)
+        first = starts.triggers.first[files]
+        counts = starts.triggers.first[files + 1] - first
+        tasks, visited = starts.triggers.tasks[spans(first, counts)], np.repeat(visited, counts)
+        waiting = awaited[tasks] > 0
+        tasks, visited = tasks[waiting], visited[waiting]
+        np.subtract.at(
+            awaited, tasks, np.where(visited, starts.stride[tasks], 1).astype(awaited.dtype)
+        )
+        due = distinct(tasks[awaited[tasks] <= 0])
+        if len(due) > MAX_DUE_SINGLY:
+            due = self._start_complete(due[~self._started[due]])
+        for task in due.tolist():
+            self._make_due(task)
+
+    def _start_complete(self, tasks: Ints) -> Ints:
+        """Start those whose inputs have all been ordered, and return the others."""
+        offsets, readers = self._starts.offsets, np.asarray(self._readers)
+        counts = offsets[tasks + 1] - offsets[tasks]
+        inputs = self._starts.inputs[spans(offsets[tasks], counts)]
+        lacking = np.zeros(len(tasks), np.bool_)
+        lacking[np.repeat(np.arange(len(tasks)), counts)[self._progress.state[inputs] != DONE]] = (
+            True
+        )
+        self._started[tasks[~lacking]] = True
+        inputs = inputs[np.repeat(~lacking, counts)]
+        np.subtract.at(readers, inputs, readers.dtype.type(1))
+        self.gone_all(distinct(inputs[readers[inputs] == 0]))
+        return tasks[lacking]
+
     def gone(self, files: Iterable[int]) -> None:
+        stakes = self._stakes_at
         for file in files:
-            if file in self._stakes:
-                self._staked[self._stakes.pop(file)] -= self._size[file]
+            if file < len(stakes) and stakes[file]:
+                stakes[file] = False
+                self._staked[self._progress.kind_of(file)] -= self._size[file]
+
+    def gone_all(self, files: Ints) -> None:
+        files = files[files < len(self._stakes)]
+        self._stake_all(files[self._stakes[files]], -1)
+
+    def _stake_all(self, files: Ints, sign: int) -> None:
+        plan = self._progress.plan
+        self._stakes[files] = sign > 0
+        sizes = plan.demand.size[files].astype(np.float64)
+        np.add.at(self.stakes_by_kind, plan.lot_kind[plan.lot[files]], sign * sizes)
 
     def filters_changed(self) -> None:
         for task in self._barred:
@@ -179,7 +226,7 @@ class Starter:
 
     def _with_stakes(self) -> Ints:
         """The tasks that stakes wait for. A file with very many is left out."""
-        files, found = np.fromiter(self._stakes, np.int32), []
+        files, found = np.flatnonzero(self._stakes), []
         for readership in self._starts.triggers, self._starts.waiters:
             counts = readership.first[files + 1] - readership.first[files]
             counts[counts > MAX_AT_ONCE] = 0
@@ -215,13 +262,13 @@ class Starter:
         self._started_at[task] = True
         for file, _ in inputs:
             self._readers[file] -= 1
-            if not self._readers[file] and file in self._stakes:
-                self._staked[self._stakes.pop(file)] -= size[file]
+            if not self._readers[file] and self._stakes_at[file]:
+                self.gone((file,))
         return cost_bytes
 
     def _bar(self, task: int) -> None:
         files = self._inputs[self._offsets[task] : self._offsets[task + 1]]
-        kept_bytes = sum([self._size[f] / self._readers[f] for f in files if f in self._stakes])
+        kept_bytes = sum([self._size[f] / self._readers[f] for f in files if self._stakes_at[f]])
         campaign = self._campaign[task]
         self.barred_bytes[campaign] = self.barred_bytes.get(campaign, 0) + kept_bytes
         self._barred.append(task)

@@ -4,14 +4,17 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import chain
 
-from carousel.core.buffer.copies import ORDERED, Buffer, Copy, Store
+from carousel.core.buffer.copies import Buffer
+from carousel.core.buffer.store import ORDERED, Copy, Store
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.node import LiveNode
+from carousel.core.plan.demand import Ints
 from carousel.core.recall.failing import mount_cost_s
 from carousel.core.recall.media import Media
 from carousel.core.recall.obstacles import Obstacles
 from carousel.locality import prefetch
+from carousel.protocol.listing import among
 from carousel.protocol.tape import (
     Drive,
     Read,
@@ -137,6 +140,13 @@ class Visits:
                 visit.read_files += 1
                 self.settle(copy, visit)
 
+    def found(self, files: Ints) -> None:
+        """Of these staged files, which no visit was reading, some may have been failing."""
+        media = self._media
+        troubled = chain(self.obstacles.setbacks, media.faults, media.failing.files().tolist())
+        copies = map(self._buffer.by_file.get, files[among(files, troubled)].tolist())
+        self.arrived([copy for copy in copies if copy and copy.state is not ORDERED])
+
     def expect(self, copy: Copy, visit: Visit) -> None:
         self.visit_of[copy], visit.pending[copy.id] = visit, copy
         visit.pending_bytes += copy.size
@@ -242,7 +252,9 @@ class Visits:
             return
         store = self._buffer.store(node)
         # One that its node has just removed is still pending, and must not be counted again.
-        copy = store.copies.get(read.copy) or visit.pending.get(read.copy)
+        copy = self._buffer.by_file.find(store, read.copy, read.file) or visit.pending.get(
+            read.copy
+        )
         copy = copy or self._buffer.adopt(store, read.copy, read.file, read.size)
         if not copy.in_use or not self._files.claims[copy.file]:
             self._take_back.append(copy.id)

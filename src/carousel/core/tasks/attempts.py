@@ -30,8 +30,8 @@ NOT_STARTED = -math.inf
 class TaskQueue(Backlog):
     """A campaign's backlog, and what is known of its attempts and of the workers it can use."""
 
-    def __init__(self, campaign: Campaign, pools: tuple[str, ...]) -> None:
-        super().__init__(campaign.tasks.count)
+    def __init__(self, campaign: Campaign, pools: tuple[str, ...], most_ready: int) -> None:
+        super().__init__(campaign.tasks.count, most_ready)
         self.campaign, self.id = campaign, campaign.id
         spec = campaign.spec
         self.configure(pools)

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog.bulk import extended
 from carousel.core.plan.demand import Ints
+from carousel.core.tasks.overflow import Entry, Overflow
 from carousel.locality import prefetch
 
 MAX_RETRIES_EXAMINED = 8  # for one that need not avoid the worker at hand
@@ -21,7 +22,7 @@ GOLDEN_RATIO = (1 + math.sqrt(5)) / 2  # its multiples spread evenly over any qu
 
 class Place(IntEnum):
     NOWHERE = 0  # it lacks an input, is running, or is not open
-    QUEUED = 1  # in `ready`, `again` or `bulk`
+    QUEUED = 1  # in `ready`, `overflow`, `again` or `bulk`
     RESTING = 2  # until its pause is over, or a worker comes that has time for it
     PARKED = 3  # until it is known whether its failures have used its last retry
 
@@ -43,13 +44,15 @@ class Rest:
 
 
 class Backlog:
-    def __init__(self, tasks: int) -> None:
+    def __init__(self, tasks: int, most_ready: int) -> None:
+        self._most_ready = most_ready
         self.place = np.zeros(tasks, np.uint8)
         self.place_at = self.place.data
-        self.ready: deque[tuple[float, int, int]] = deque()  # since when, task, input bytes
+        self.ready: deque[Entry] = deque()
+        self.overflow = Overflow()  # what follows `ready`, which is never empty unless this is
         self.again: deque[tuple[int, int, str]] = deque()  # task, input bytes, a host to avoid
         self.bulk: deque[Ints] = deque()  # ready too, and yet to be listed one by one
-        self.ready_bytes = 0  # summed over `ready` and `again`
+        self.ready_bytes = 0  # summed over `ready`, `overflow` and `again`
         # How many `take` has given in this step, and how many of the next are prefetched.
         self.taken = self.prefetched = 0
         self.resting: dict[int, Rest] = {}  # by task
@@ -57,13 +60,34 @@ class Backlog:
         self.outlasting: dict[int, None] = {}  # the resting tasks that wait for a lasting worker
         self.parked: set[int] = set()
 
+    @property
+    def listed(self) -> int:
+        """How many tasks are ready, not counting retries and bulks."""
+        return len(self.ready) + self.overflow.count
+
     def ready_tasks(self) -> int:
-        return len(self.ready) + len(self.again) + sum(map(len, self.bulk))
+        return self.listed + len(self.again) + sum(map(len, self.bulk))
 
     def push(self, now: float, task: int, size: int) -> None:
         self._move(task, QUEUED)
-        self.ready.append((now, task, size))
+        if self.overflow.count or len(self.ready) >= self._most_ready:
+            self.overflow.append((now, task, size))
+        else:
+            self.ready.append((now, task, size))
         self.ready_bytes += size
+
+    def push_all(self, now: float, tasks: Ints, sizes: Ints) -> None:
+        self._move_all(tasks, QUEUED)
+        self._list(now, tasks, sizes)
+
+    def _list(self, now: float, tasks: Ints, sizes: Ints) -> None:
+        self.overflow.extend(now, tasks, sizes)
+        self.ready_bytes += int(sizes.sum())
+        self._top_up()
+
+    def _top_up(self) -> None:
+        while self.overflow.count and len(self.ready) < self._most_ready:
+            self.ready += self.overflow.pop(self._most_ready // 16 + 1)
 
     def push_retry(self, task: int, size: int, avoid: str) -> None:
         self._move(task, QUEUED)
@@ -74,15 +98,14 @@ class Backlog:
         self._move_all(tasks, QUEUED)
         self.bulk.append(tasks)
 
-    def unbulk(self, now: float, sizes: list[int]) -> None:
+    def unbulk(self, now: float, sizes: Ints) -> None:
         """List the first tasks of the first bulk, which have these sizes, as ready."""
         tasks = self.bulk.popleft()
         if len(tasks) > len(sizes):
             self.bulk.appendleft(tasks[len(sizes) :])
-        self.ready.extend(zip([now] * len(sizes), tasks[: len(sizes)].tolist(), sizes, strict=True))
-        self.ready_bytes += sum(sizes)
+        self._list(now, tasks[: len(sizes)], sizes)
 
-    def take(self, most: int) -> list[tuple[float, int, int]]:
+    def take(self, most: int) -> list[Entry]:
         """Up to so many of the first entries of `ready`, all of which have waited equally long."""
         ready, place, taken = self.ready, self.place_at, []
         since = ready[0][0]
@@ -93,6 +116,8 @@ class Backlog:
             most -= 1
         self.taken += len(taken)
         self.prefetched -= len(taken)
+        if self.overflow.count:
+            self._top_up()
         return taken
 
     def begin_step(self) -> None:
@@ -135,17 +160,19 @@ class Backlog:
         closed = state.data
         for task in [task for task in self.resting if closed[task]]:
             self.end_rest(task)
-        dropped = [entry[1] for entry in self.ready if closed[entry[1]]]
-        dropped += [entry[0] for entry in self.again if closed[entry[0]]]
-        for tasks in (np.array(dropped, np.int32), *self.bulk):
+        near = [entry[1:] for entry in self.ready if closed[entry[1]]]
+        near += [entry[:2] for entry in self.again if closed[entry[0]]]
+        far = self.overflow.take_out(state)
+        for tasks in (np.array([task for task, _ in near], np.int32), far["task"], *self.bulk):
             self._move_all(tasks[state[tasks] != 0], NOWHERE)
         self.ready = deque(entry for entry in self.ready if not closed[entry[1]])
         self.again = deque(entry for entry in self.again if not closed[entry[0]])
         self.bulk = deque(left for tasks in self.bulk if len(left := tasks[state[tasks] == 0]))
-        self.ready_bytes = sum(e[2] for e in self.ready) + sum(e[1] for e in self.again)
+        self.ready_bytes -= sum(size for _, size in near) + int(far["size"].sum())
+        self._top_up()
 
     def empty(self) -> None:
-        Backlog.__init__(self, len(self.place))
+        Backlog.__init__(self, len(self.place), self._most_ready)
 
     def grow(self, tasks: int) -> None:
         """The campaign now has so many."""
@@ -182,6 +209,9 @@ class Backlog:
         start = int(len(ready) * (len(failed) * GOLDEN_RATIO % 1))
         places = []
         if scout is not None and self.place_at[scout] == QUEUED:
+            if self.overflow.count:
+                (chosen := np.zeros(len(self.place), np.uint8))[scout] = 1
+                ready += self.overflow.take_out(chosen).tolist()
             places += [place for place, entry in enumerate(ready) if entry[1] == scout]
         places += [len(ready) - 1] * (len(failed) % 2)  # by turns, the last to be staged
         places += [(start + n) % len(ready) for n in range(min(len(ready), MAX_PROBES_EXAMINED))]

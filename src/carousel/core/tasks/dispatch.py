@@ -181,7 +181,7 @@ class Dispatcher:
         """Go round the workers, giving each its whole part of what is ready in one message."""
         workers, now = pool.spare if ahead else pool.idle, self._context.now
         keep = int(PREFETCH_BACKLOG * pool.slots) if ahead else 0
-        backlog = sum([len(queue.ready) + len(queue.again) for queue in queues]) - keep
+        backlog = sum([queue.listed + len(queue.again) for queue in queues]) - keep
         if any(queue.bulk for queue in queues):
             backlog = MAX_ASSIGNED_PER_STEP
         ids, some_needs = {queue.id for queue in queues}, any(queue.has_needs for queue in queues)
@@ -276,7 +276,8 @@ class Dispatcher:
         attempt. One that has lost an input is queued again when that is back.
         """
         campaign, context, runs = queue.campaign, self._context, queue.runs
-        by_file, servable, least_s = self._buffer.by_file, self._buffer.servable_at, queue.least_s
+        stores, holder = self._buffer.stores, self._buffer.index.holder_at
+        servable, least_s = self._buffer.servable_at, queue.least_s
         claims, revision = context.catalog.files.claims_at, campaign.revision
         floors = context.catalog.files.floor.data
         find_inputs, shortfalls = queue.find_inputs, campaign.facts.shortfalls
@@ -303,9 +304,9 @@ class Dispatcher:
             for file in campaign.inputs(task):
                 if not servable[file]:
                     break
-                copy = by_file[file]
-                shared, node = claims[file] >= SHARED_CLAIMS, copy.store.name
-                inputs.append(Input(file, copy.id, node, copy.size, shared, "", floors[file]))
+                store, shared = stores[holder[file] - 1], claims[file] >= SHARED_CLAIMS
+                copy = store.table.get(file)
+                inputs.append(Input(file, copy[0], store.name, copy[2], shared, "", floors[file]))
             else:
                 worker.take(attempt, queue, task, size)
                 attempts.append(

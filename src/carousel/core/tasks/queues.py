@@ -3,20 +3,23 @@
 import math
 from bisect import bisect_left, bisect_right
 from collections import deque
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.core.buffer.copies import Buffer, Copy
+from carousel.core.buffer.copies import Buffer
+from carousel.core.buffer.store import Copy
 from carousel.core.catalog.files import parts_of
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints, distinct
 from carousel.core.tasks.attempts import TaskQueue
-from carousel.core.tasks.backlog import PARKED
+from carousel.core.tasks.backlog import PARKED, RESTING
 from carousel.core.tasks.readers import Readers
 from carousel.locality import prefetch
+from carousel.protocol.listing import among
 
 HELD_STATES = (TaskState.HELD, TaskState.UNREADABLE)
 WIDE_READERS = 64  # a file with more is handled with arrays rather than task by task
@@ -24,7 +27,7 @@ WIDE_READERS = 64  # a file with more is handled with arrays rather than task by
 # that other campaigns get their turn.
 BULK_CHUNK = 1_024
 MAX_PREFETCHED = 96  # of the ready tasks of a queue
-MAX_READY = 2**18  # a campaign with this many ready tasks gets no more reads, however small
+MAX_READY = 10**7  # a campaign with this many ready tasks gets no more reads, however small
 MAX_INPUTS_SEARCHED = 2**20  # in one step, for tasks that have them all: about 20 ms
 FEW_HELD = 2**14  # tasks: more are weighed from the files on disk, if those are fewer
 
@@ -35,7 +38,13 @@ class _Search(NamedTuple):
     queue: TaskQueue
     numbers: Ints  # each is a task plus `base`
     base: int
-    at_once: int
+
+
+class _Scan(NamedTuple):
+    """Staged files whose readers may have all their inputs."""
+
+    portions: Iterator[Ints]
+    campaigns: frozenset[int] | None  # None for all
 
 
 class TaskQueues:
@@ -49,16 +58,21 @@ class TaskQueues:
         self.waiting: dict[int, TaskQueue] = {}  # those with tasks in `ready` or `again`
         self.readers: Readers | None = None
         self.churn_bytes = math.inf  # backlog gained or lost since the budgets last looked
-        self.searches: deque[_Search] = deque()  # left for later steps
-        self._allowance = MAX_INPUTS_SEARCHED
+        self._searches: deque[_Search] = deque()  # this and the next are left for later steps
+        self._scans: deque[_Scan] = deque()
+        self._allowance, self._files_left = MAX_INPUTS_SEARCHED, buffer.portions.files
         self._unweighed: set[TaskQueue] = set()  # what their held tasks keep may have changed
         self._maybe_held: dict[TaskQueue, list[Ints]] = {}  # all that are held, while those are few
         self._indexed: list[TaskQueue] = []
         self.add_new()
 
+    @property
+    def searching(self) -> bool:
+        return bool(self._searches or self._scans)
+
     def add_new(self) -> None:
         for campaign in self._context.catalog.campaigns[len(self.all) :]:
-            queue = TaskQueue(campaign, self._context.settings.pools)
+            queue = TaskQueue(campaign, self._context.settings.pools, self._buffer.portions.ready)
             if campaign.facts.failures and campaign.unfinished:
                 deferred = campaign.flags & np.uint8(TaskFlag.WAS_DEFERRED)
                 queue.suspect[np.flatnonzero(campaign.failures | deferred)] = True
@@ -68,8 +82,9 @@ class TaskQueues:
 
     def advance(self) -> None:
         """Once a step, before dispatch."""
+        self._scan_some()
         self._search()
-        self._allowance = MAX_INPUTS_SEARCHED
+        self._allowance, self._files_left = MAX_INPUTS_SEARCHED, self._buffer.portions.files
         while self._unweighed:
             self.weigh_held(self._unweighed.pop())
 
@@ -138,71 +153,118 @@ class TaskQueues:
                     gained_bytes += size
         self.churn_bytes += gained_bytes
 
+    def found(self, files: Ints) -> None:
+        """Do likewise for any number of files, which may take several steps."""
+        if self.readers and len(files):
+            for queue in self.live.values():
+                queue.missing.clear()  # a count that skips a file would be too high
+            most = self._buffer.portions.files
+            self._scans.append(_Scan(iter(np.split(files, range(most, len(files), most))), None))
+            self._scan_some()
+
     def scan(self, queues: list[TaskQueue]) -> None:
-        """Queue every task of these campaigns whose inputs are staged already."""
-        chosen = {queue.id: queue for queue in queues if queue.live}
+        """Queue every task of these campaigns whose inputs are staged already. If those are very
+        many, that takes several steps.
+        """
+        chosen = [queue for queue in queues if queue.live and not queue.campaign.step]
         if not (self.readers and chosen):
             return
-        self._unweighed.update(queue for queue in chosen.values() if queue.held)
-        files = self._buffer.files_oldest_first()
-        wide = self.readers.counts(files) > WIDE_READERS
-        for campaign, _, tasks in self.readers.of(files[~wide]):
-            if queue := chosen.get(campaign):
-                queue.missing.clear()
+        for queue in chosen:
+            queue.missing.clear()
+        self._unweighed.update(queue for queue in chosen if queue.held)
+        most = self._buffer.portions.files
+        if sum(len(q.campaign.tasks.inputs) for q in chosen) < most < len(self._buffer.by_file):
+            for queue in chosen:
+                self._list(queue, np.arange(queue.campaign.tasks.count))
+        else:
+            campaigns = frozenset(queue.id for queue in chosen)
+            self._scans.append(_Scan(self._buffer.by_file.staged_files(most), campaigns))
+            self._scan_some()
+
+    def _scan_some(self) -> None:
+        """The scans take turns."""
+        while self._scans and self._files_left > 0 and self.readers:
+            scan = self._scans.popleft()
+            if (files := next(scan.portions, None)) is not None:
+                self._scans.append(scan)
+                self._files_left -= len(files)
+                self._scan(self.readers, files[self._buffer.servable[files]], scan.campaigns)
+        if self._scans:
+            self._context.wake(self._context.now)
+
+    def _scan(self, readers: Readers, files: Ints, campaigns: frozenset[int] | None) -> None:
+        wide = readers.counts(files) > WIDE_READERS
+        for campaign, _, tasks in readers.of(files[~wide]):
+            queue = self.all[campaign]
+            if queue.live and (campaigns is None or campaign in campaigns):
                 if not queue.single:  # a task comes once for each input
                     tasks = tasks[np.sort(np.unique(tasks, return_index=True)[1])]
-                self.offer(queue, tasks, MAX_READY)
+                if queue.held:
+                    self._unweighed.add(queue)
+                for task in tasks[queue.place[tasks] == RESTING].tolist() if queue.resting else ():
+                    if campaigns is None and queue.resting[task].for_input:
+                        self.wake(queue, task)
+                self._list(queue, tasks)
         for file in files[wide].tolist():
-            for campaign, numbers, base in self.readers.views(file):
-                if queue := chosen.get(campaign):
-                    queue.missing.clear()
-                    self.offer(queue, numbers, base=base)
+            if campaigns is None:
+                self._staged_wide(readers, file)
+            for campaign, numbers, base in readers.views(file) if campaigns else ():
+                if campaign in (campaigns or ()):
+                    self.offer(self.all[campaign], numbers, base=base)
 
-    def offer(
-        self, queue: TaskQueue, tasks: Ints, at_once: int = BULK_CHUNK, *, base: int = 0
-    ) -> None:
+    def _list(self, queue: TaskQueue, tasks: Ints) -> None:
+        """Queue those of these distinct tasks that are open and have their inputs, at once."""
+        if len(tasks := self._with_inputs(queue, tasks)):
+            queue.push_all(self._context.now, tasks, sizes := self._sizes(queue, tasks))
+            self._gained(queue, int(sizes.sum()))
+
+    def _sizes(self, queue: TaskQueue, tasks: Ints) -> Ints:
+        sizes = self._files.size.take(queue.campaign.tasks.inputs_of(tasks))
+        return sizes if len(sizes) == len(tasks) else np.add.reduceat(sizes, _starts(queue, tasks))
+
+    def offer(self, queue: TaskQueue, tasks: Ints, *, base: int = 0) -> None:
         """Queue those of these distinct tasks that are open and have their inputs. If they are
         very many, that takes several steps.
         """
-        self.searches.append(_Search(queue, tasks, base, at_once))
+        self._searches.append(_Search(queue, tasks, base))
         self._search()
 
     def _search(self) -> None:
         """The searches take turns, so that a long one holds up no other."""
-        while self.searches and self._allowance > 0:
-            search = self.searches.popleft()
+        while self._searches and self._allowance > 0:
+            search = self._searches.popleft()
             queue, batch = search.queue, search.queue.campaign.tasks
             if not (queue.live and len(search.numbers)):
                 continue
             count = max(MAX_INPUTS_SEARCHED * batch.count // len(batch.inputs), 1)
             if len(rest := search.numbers[count:]):
-                self.searches.append(search._replace(numbers=rest))
+                self._searches.append(search._replace(numbers=rest))
             if len(tasks := self._with_inputs(queue, search.numbers[:count] - search.base)):
                 queue.push_bulk(tasks)
-                if search.at_once > BULK_CHUNK or len(queue.ready) < BULK_CHUNK:
-                    self.refill(queue, search.at_once)
-        if self.searches:
+                if queue.listed < BULK_CHUNK:
+                    self.refill(queue)
+        if self._searches:
             self._context.wake(self._context.now)
 
     def _with_inputs(self, queue: TaskQueue, tasks: Ints) -> Ints:
         """Those that wait for nothing else. One input of each rules out most."""
         batch, servable = queue.campaign.tasks, self._buffer.servable
         self._allowance -= len(tasks)
-        tasks = tasks[servable[batch.inputs[batch.offsets[tasks]]]]
-        tasks = tasks[servable[batch.inputs[batch.offsets[tasks + 1] - 1]]]
-        tasks = tasks[(queue.campaign.state[tasks] == TaskState.OPEN) & (queue.place[tasks] == 0)]
+        tasks = tasks[(queue.campaign.state.take(tasks) | queue.place.take(tasks)) == 0]
+        tasks = tasks[servable.take(batch.inputs.take(batch.offsets.take(tasks)))]
+        if len(batch.inputs) > batch.count:
+            tasks = tasks[servable[batch.inputs[batch.offsets[tasks + 1] - 1]]]
+            if len(tasks):
+                self._allowance -= len(inputs := batch.inputs_of(tasks))
+                tasks = tasks[np.logical_and.reduceat(servable[inputs], _starts(queue, tasks))]
         if len(tasks):
-            self._allowance -= len(inputs := batch.inputs_of(tasks)) + len(queue.runs)
-            tasks = tasks[np.logical_and.reduceat(servable[inputs], _starts(queue, tasks))]
-            tasks = tasks[~np.isin(tasks, np.fromiter(queue.runs, np.int32))]
+            self._allowance -= len(queue.runs)
+            tasks = tasks[~among(tasks, queue.runs)]
         return np.asarray(tasks)
 
-    def refill(self, queue: TaskQueue, count: int = BULK_CHUNK) -> None:
-        tasks = queue.bulk[0][:count]
-        inputs = queue.campaign.tasks.inputs_of(tasks)
-        sizes = np.add.reduceat(self._files.size[inputs], _starts(queue, tasks)).tolist()
-        queue.unbulk(self._context.now, sizes)
-        self._gained(queue, sum(sizes))
+    def refill(self, queue: TaskQueue) -> None:
+        queue.unbulk(self._context.now, sizes := self._sizes(queue, queue.bulk[0][:BULK_CHUNK]))
+        self._gained(queue, int(sizes.sum()))
 
     def requeue(self, queue: TaskQueue, task: int, avoid: str = "", *, first: bool = True) -> None:
         """Give an open task another attempt. By default it goes ahead: it has waited longest."""
@@ -274,7 +336,7 @@ class TaskQueues:
 
     def settle(self, queue: TaskQueue) -> None:
         """Call after taking tasks from a queue."""
-        if queue.bulk and len(queue.ready) < BULK_CHUNK:
+        if queue.bulk and queue.listed < BULK_CHUNK:
             self.refill(queue)
         if not queue.ready and not queue.again:
             self.waiting.pop(queue.id, None)
@@ -357,8 +419,8 @@ class TaskQueues:
         prefetch.rows(tasks, queue.place_at, queue.failures_at, queue.suspect_at, campaign.state_at)
         inputs = campaign.first_inputs(tasks)
         prefetch.rows(inputs, self._buffer.servable_at, files.claims_at, files.floor)
+        prefetch.rows(inputs, self._buffer.index.holder_at, self._buffer.index.place_at)
         prefetch.entries(queue.runs, tasks)
-        prefetch.entries(self._buffer.by_file, inputs)
 
     def _gained(self, queue: TaskQueue, size: int) -> None:
         self.churn_bytes += size

@@ -8,7 +8,7 @@ from typing import Literal
 
 import numpy as np
 
-from carousel.core.buffer.copies import ORDERED
+from carousel.core.buffer.store import ORDERED
 from carousel.core.catalog.campaign import LAST_CLAIMING
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
@@ -188,8 +188,8 @@ class Figures:
             away = ", which is out of reach" * copy.store.node.away
             when = (
                 f"at or before {moment(copy.since)}"
-                if copy.staged_at is None
-                else f"at {moment(copy.staged_at)}"
+                if np.isnan(copy.read_s)
+                else f"at {moment(copy.since + copy.read_s)}"
             )
             return f"staged {when} on {copy.store.name}{away}; in the buffer for {age}"
         if not self._catalog.files.claims[file]:
@@ -393,19 +393,20 @@ class Figures:
     def _buffer(self, count: _Count) -> s.BufferStatus:
         buffer, now = self._of.buffer, self._context.now
         arriving_bytes = self._of.visits.pending_bytes
-        oldest = next(iter(buffer.by_file.values()), None)
+        oldest = buffer.by_file.oldest()
         deleting = (c for c in buffer.deleting.values() if c.store.node.up)
-        slowest = next(deleting, None)
+        since = [copy.since for copy in islice(deleting, 1)]
+        since += [store.untidy_since for store in buffer.stores if store.untidy and store.node.up]
         return s.BufferStatus(
             cap_bytes=self._context.settings.cap_bytes,
             usable_bytes=buffer.room_bytes,
             staged_bytes=buffer.used_bytes - arriving_bytes,
             arriving_bytes=arriving_bytes,
             shared_bytes=min(count.shared_bytes, buffer.used_bytes - arriving_bytes),
-            files=sum(len(store.copies) for store in buffer.stores),
+            files=sum(store.count() for store in buffer.stores),
             oldest_claim_s=now - oldest.since if oldest else 0.0,
             oldest_claim_inherited=bool(oldest and oldest.id < first_id(self._context.epoch)),
-            release_lag_s=now - slowest.since if slowest else 0.0,
+            release_lag_s=now - min(since, default=now),
         )
 
     def _drives(self) -> list[tuple[float, Drive]]:
