@@ -36,7 +36,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [r36-draft-outlasts-its-node](r36-draft-outlasts-its-node.md) | A draft stays in a destination's folder if its node loses its disk |
 | [r36-pins-stay-at-the-site](r36-pins-stay-at-the-site.md) | Files stay pinned at a tape site after a lost reply, or the loss of the gateway's folder |
 | [refused-file-outlives-the-outage](refused-file-outlives-the-outage.md) | A refused file was never held after an outage of the tape site |
-| [restore-misses-old-redo](restore-misses-old-redo.md) | A restore holds nothing for a redo that was given before the upgrade |
 | [retest-gets-no-room](retest-gets-no-room.md) | A refused file outlives an outage if its pin leaves no room for a test |
 | [roster-there-and-back](roster-there-and-back.md) | With the first `cluster.toml` put back, two old logs outvoted the current one |
 | [sick-hold-half](sick-hold-half.md) | Sick campaigns that held half of a small buffer stopped a healthy one that shared nothing with them |
@@ -403,6 +402,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [restore-lends-room-of-added-node](restore-lends-room-of-added-node.md) | After a restore the room of an absent node that was added since the backup was lent to the others |
 | [restore-lends-share-of-node-added-by-the-manual](restore-lends-share-of-node-added-by-the-manual.md) | After a restore the buffer passed its cap if only the operator's cluster.toml named the absent node |
 | [restore-lends-share-of-rebuilt-node](restore-lends-share-of-rebuilt-node.md) | After a restore the buffer passed its cap if the absent node had been rebuilt since the backup |
+| [restore-misses-old-redo](restore-misses-old-redo.md) | A restore holds nothing for a redo that was given before the upgrade. A head of 0.2.0 now holds all |
 | [restore-revives-cached-content](restore-revives-cached-content.md) | After a restore, a worker served a file's old content from its cache |
 | [restore-says-nothing-is-lost](restore-says-nothing-is-lost.md) | After one restore, `restore` of a longer backup said that nothing was lost |
 | [restore-shrinks-buffer-for-good](restore-shrinks-buffer-for-good.md) | After a restore the nodes gave up most of their shares if one had been drained since the backup |

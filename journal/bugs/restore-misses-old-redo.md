@@ -16,3 +16,7 @@ A restore under 0.2.0 between the backup and the redo can hide it too, since tha
 The tester's script holds on e457525's data, with one coordinator and with three, and so does its control.
 
 **Cost.** It had campaigns [held for redos that the backup has](held-for-a-saved-redo.md). `restore` cannot name such redos. A leader's first entry has some 10 bytes for each redone campaign.
+
+**Cured** since. A head that 0.2.0 wrote lacks the field altogether, which tells it from one that knows of no redo. If it is past the backup, every campaign is held.
+Redos that were taken in from 0.2.0 are judged by their totals alone, since their sequence numbers mean nothing after its restores. Both tests now pass: the first
+writes the head as 0.2.0 did, and the second gives the totals that a real leader gives.

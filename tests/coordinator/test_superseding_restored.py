@@ -5,8 +5,10 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from carousel.client import Client
+from carousel.consensus import term
 from carousel.consensus.frames import KEPT_REDONE, Redone, with_untold
 from carousel.consensus.interface import ANY_CAMPAIGN, Entry, Restored
 from carousel.coordinator import batches, checkpoints
@@ -167,24 +169,20 @@ def test_what_a_head_has_told_of_is_not_put_later_by_a_checkpoint():
     assert with_untold(known := (Redone(0, 5, ANY_CAMPAIGN),), {2: 90}, {2: 4}) == known
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/restore-misses-old-redo.md"
-)
-async def test_so_it_does_if_no_leader_has_begun_since_the_upgrade(tmp_path) -> None:
+async def test_so_it_does_if_no_leader_has_begun_since_the_upgrade(tmp_path, monkeypatch) -> None:
+    def as_0_2_0(head, **fields):
+        return replace(head, **fields | {"redone": None})
+
     async with started(tmp_path, 1) as cluster:
         await carousel(cluster.site, "backup", path := tmp_path / "backup.tar")
         leader, batch = await cluster.leader(), batches.Batch([superseded(0)])
-        # As 0.2.0 appends it: only its data tells of the redo.
-        await leader.term.append(Entry(len(leader.catalog) + 1, batches.encode(batch)))
-        assert await held_by_restoring(cluster, path)
+        with monkeypatch.context() as old_release:  # only the entry's data tells of the redo
+            old_release.setattr(term, "replace", as_0_2_0)
+            await leader.term.append(Entry(len(leader.catalog) + 1, batches.encode(batch)))
+        assert await held_by_restoring(cluster, path) == [ANY_CAMPAIGN]
 
 
-UNDATED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/restore-misses-old-redo.md"
-)
-
-
-@pytest.mark.parametrize("restored", [False, pytest.param(True, marks=UNDATED)])
+@pytest.mark.parametrize("restored", [False, True])
 async def test_so_it_does_if_the_old_release_had_restored_a_backup(tmp_path, restored) -> None:
     early, late = tmp_path / "early", tmp_path / "late"
     async with started(tmp_path, 1) as cluster:
@@ -198,7 +196,7 @@ async def test_so_it_does_if_the_old_release_had_restored_a_backup(tmp_path, res
         # The redo as 0.2.0 appends it, and the first entry of a leader of this release.
         redo = Entry(len(leader.catalog) + 1, batches.encode(batches.Batch([superseded(0)])))
         first = Entry(redo.sequence + 1, batches.encode(batches.Batch()))
-        first.redone_before = {0: redo.sequence}
+        first.redone_before, first.redone_totals = {0: redo.sequence}, {0: 1}
         for entry in (redo, first):
             await leader.term.append(entry)
             leader.catalog.append(entry.data)

@@ -82,7 +82,8 @@ class Head(msgspec.Struct, array_like=True, frozen=True):
     origin: int = 0  # the log has not been restored since this generation; 0 if it is not known
     # The last few, each with its entry. So the witnesses have them too.
     redos: tuple[tuple[int, str], ...] = ()
-    redone: tuple[Redone, ...] = ()  # a restore keeps these, since another may follow
+    # A restore keeps these, since another may follow. None if only releases up to 0.2.0 appended.
+    redone: tuple[Redone, ...] | None = None
     witnesses: tuple[str, ...] | None = None  # of `roster`; releases up to 0.3.0 did not say
 
     @property

@@ -17,7 +17,7 @@ from carousel.consensus import backup, frames, rules
 from carousel.consensus.folder import Folder
 from carousel.consensus.frames import Head
 from carousel.consensus.history import History
-from carousel.consensus.interface import Restored
+from carousel.consensus.interface import ANY_CAMPAIGN, Restored
 from carousel.consensus.peers import Peers, poll
 from carousel.consensus.rules import Unsealed
 from carousel.errors import Conflict, Corrupt
@@ -76,11 +76,12 @@ async def restore(
             redos = (known.mark or max(heads)).redos
             names = (one[1] for one in redos if one not in history.head.redos)
             report.forgotten_redos = list(dict.fromkeys(names))
-            telling = [known.mark] if known.mark else heads
-            redone = frames.latest_redone(one for head in telling for one in head.redone)
+            redone = _redone([known.mark] if known.mark else heads, history.head)
             end = history.head.origin, manifest.sequence
             since = [one.campaign for one in redone if (one.origin, one.sequence) > end]
             report.holds_campaigns = bool(since)
+            # A restore under 0.2.0 numbered entries anew, so the backup's totals decide on these.
+            since += [one.campaign for one in redone if one.total and one.campaign not in since]
             if dry_run:
                 return report
             generation = max(known.floor, history.head.generation) + 1 + skip
@@ -103,6 +104,17 @@ async def restore(
             if len(roster.witnesses) - len(sealed) < roster.marks_needed:
                 folder.record_unsealed(None)  # whoever forms a generation will hear of this one
     return report
+
+
+def _redone(heads: list[Head], saved: Head) -> tuple[frames.Redone, ...]:
+    """Gather what these heads say of redos. Entries that 0.2.0 appended after the backup say
+    nothing, so any campaign may have been redone.
+    """
+    known, last = [one for head in heads for one in head.redone or ()], max(heads)
+    if last.redone is None and last.digest != saved.digest:
+        sequence = max(last.sequence, saved.sequence) + 1
+        known.append(frames.Redone(last.origin, sequence, ANY_CAMPAIGN))
+    return frames.latest_redone(known)
 
 
 def _descends(mark: Head, saved: Head) -> bool:

@@ -40,12 +40,13 @@ class BaseTerm(ABC):
         if entry.redos:
             redos = (*head.redos, *((entry.sequence, name) for name in entry.redos))
             head = replace(head, redos=redos[-frames.KEPT_REDOS :])
+        known = head.redone or ()
         if entry.redone:
             redone = (frames.Redone(head.origin, head.sequence, one) for one in entry.redone)
-            head = replace(head, redone=frames.latest_redone([*head.redone, *redone]))
+            known = frames.latest_redone([*known, *redone])
         if entry.redone_before:
-            known = frames.with_untold(head.redone, entry.redone_before, entry.redone_totals)
-            head = replace(head, redone=known)
+            known = frames.with_untold(known, entry.redone_before, entry.redone_totals)
+        head = replace(head, redone=known)
         self._appending = True
         try:
             await self._secure(entry)
