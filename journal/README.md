@@ -89,7 +89,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [statuses-alone](statuses-alone.md) | judging a command by statuses, `may_fail`, and how strict a `script` is |
 | [containing-commands](containing-commands.md) | leaving no process behind |
 | [hiding-secrets](hiding-secrets.md) | hiding the cluster's secrets from a payload |
-| [cost-of-the-workers-guards](cost-of-the-workers-guards.md) | what tracing and flushing cost a task |
+| [cost-of-the-workers-guards](cost-of-the-workers-guards.md) | what tracing and flushing cost a task. **Replaced** for tracing by [statuses-alone](statuses-alone.md) |
 
 ## Campaigns and the inventory
 

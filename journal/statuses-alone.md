@@ -71,6 +71,22 @@ A child that still runs at its shell's next fork is a job whatever its marks. [W
 The old rule excused any death by PIPE. So `tee >(head -1) | sort` committed: `tee` died of the wrong pipe, and `sort` got half. Now, at each PIPE, the tracer asks whether the process's *output* has a reader, and the same for its
 ancestors. That needs no decoding of `write`, `splice` or a raised signal, and it covers `xargs cat | head` and named pipes.
 
+## Cost
+
+CPU-ms of the shepherd and its command together: `python bench/alternatives/tracing.py`, against 0.3.0 and this, in turn, three times each. The table has the median and the range.
+The machine's 32 cores were at a load of about 50, so trust only the ratios.
+
+| command | untraced | traced, 0.3.0 | traced, now |
+| --- | --- | --- | --- |
+| `true` | 5.2 | 7.2 (7.2 to 7.5) | 6.3 (6.0 to 6.7) |
+| three stages | 10.6 | 16.8 (16.4 to 16.9) | 15.4 (14.6 to 15.4) |
+| 100 programs in turn | 118 | 273 (246 to 310) | 204 (201 to 211) |
+| 2,000 redirections of errors | 18 | 304 (196 to 354) | 22 (22 to 22) |
+| making and removing 1,000 files | 136 | 108 (104 to 132) | 384 (236 to 618) |
+
+Exits, redirections of errors and `prctl` stop a process no more, and only the fields of `/proc/PID/status` that are needed are parsed; those were not timed apart. The stop at each removal is new, and is for
+[lost writes](bugs/lost-temporary-writes.md), not for this rule. The rule still needs a stop at each fork (twice, by `ptrace`'s design), exec, signal, and change of standard input. The last could go, at the price of zsh's last stages and of jobs within jobs.
+
 ## What went
 
 The reading of scripts, the counting of bytes, the watch without `ptrace` (`wait_watcher.py`, which missed trapped signals by design), and the excuse for dying with a parent, whose `KILL` cannot be told from the

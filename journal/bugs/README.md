@@ -17,7 +17,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [lift-offered-for-task-above-the-cap](lift-offered-for-task-above-the-cap.md) | `limit --lift` was offered for a task that the whole cap could not hold |
 | [lone-needs-more-than-16-mb](lone-needs-more-than-16-mb.md) | A single coordinator needed more free room than it said |
 | [long-outage-holds](long-outage-holds.md) | A long outage of a tape site holds tasks, if the inventory has few cartridges |
-| [lost-temporary-writes](lost-temporary-writes.md) | A command that read zeros back from its temporary file committed a wrong result |
 | [lowered-cap-stops-all-work](lowered-cap-stops-all-work.md) | A cap that is lowered below what half-read tasks hold stops all work |
 | [new-gateway-holds-sound-files](new-gateway-holds-sound-files.md) | A spell of wrong bytes holds sound files if the gateway has been served none |
 | [old-failure-spends-the-patience](old-failure-spends-the-patience.md) | One corrupt file used up the patience for a later outage of the tape site |
@@ -244,6 +243,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [loop-over-grep-fails-at-random](loop-over-grep-fails-at-random.md) | A sound loop over `zcat \| grep` failed at random |
 | [lost-election-by-pauses-alone](lost-election-by-pauses-alone.md) | Pauses of the leader alone could leave a lost bid that rolled the catalog back |
 | [lost-election-rolls-back-catalog](lost-election-rolls-back-catalog.md) | After a follower had lost a bid for the lead, the next full restart rolled the catalog back to that moment |
+| [lost-temporary-writes](lost-temporary-writes.md) | A command that read zeros back from its temporary file committed a wrong result |
 | [lower-cap-is-passed](lower-cap-is-passed.md) | A cap that was lowered was passed by new reads |
 | [lowered-cap-blames-bystander](lowered-cap-blames-bystander.md) | After the cap was lowered, `why` told a campaign that held nothing to suspend itself |
 | [maintenance-page-holds-every-task](maintenance-page-holds-every-task.md) | A maintenance page with status 200 in place of each download had every task held |

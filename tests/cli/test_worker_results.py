@@ -1,6 +1,7 @@
 """On a running cluster, no cut-off or empty output is committed."""
 
 import gzip
+import re
 import shutil
 from pathlib import Path
 
@@ -37,6 +38,40 @@ def test_only_whole_outputs_are_committed(tmp_path):
         meant = carousel.campaign("meant", BESIDE, ALL, allow_empty_output=True)
         carousel("submit", meant, "--wait")
         assert carousel.json("status", "meant")["committed"] == 2
+
+
+def test_a_script_with_a_harmless_failure_commits_after_the_command_that_it_prints(tmp_path):
+    carousel, raw = Shell(tmp_path), write_files(tmp_path / "raw", 2, 1_000)
+    carousel.init("--coordinators", 1, "--storage", 2, "--cap", "1MB")
+    carousel("library", "ingest", "raw")
+    lines = "ls *.cfg | sort\ncp {input} {output}/{input_name}\n"
+    (file := tmp_path / "reco.toml").write_text(
+        f"name = 'reco'\nretries = 0\nscript = '''\n{lines}'''\ninputs.datasets = ['raw']"
+    )
+    with carousel.cluster():
+        carousel("inventory", "add", "cluster/raw.csv")
+        carousel("submit", file)
+        eventually(lambda: carousel.json("status", "reco")["held"] == len(raw))
+        told = re.search(
+            r"carousel (amend reco --may-fail [\w:,]+)", str(carousel.json("failures"))
+        )
+        carousel(*told[1].split())
+        carousel("retry", "reco")
+        carousel("wait", "reco")
+        carousel(
+            "redo",
+            "reco",
+            "--name",
+            "again",
+            "--revision",
+            1,
+            "--yes",
+            "--script",
+            lines.replace("cp {input}", "gzip < {input} >"),
+        )
+        carousel("wait", "again")
+        carousel("outputs", "again", "--fetch", "got", "--path", "{file}")
+        assert {n: gzip.decompress((tmp_path / "got" / n).read_bytes()) for n in raw} == raw
 
 
 def test_a_campaign_that_was_accepted_with_empty_outputs_allowed_keeps_that_rule(tmp_path):

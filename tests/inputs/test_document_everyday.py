@@ -13,7 +13,7 @@ from carousel.inputs.resolve import resolve
 from tests.support import campaign_files
 from tests.support.campaign_files import ALL, TOP, archive
 from tests.support.listings import CLEAN, EXPECTED, HEAD, listing, rows
-from tests.worker.test_template import fill
+from tests.support.templates import fill
 
 saved = campaign_files.saved
 

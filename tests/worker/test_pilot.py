@@ -87,13 +87,16 @@ async def test_a_traced_daemon_dies_with_all_its_guards(pilot):
 
 @needs_namespaces
 @pytest.mark.parametrize("wrapper", [AS_USER, []], ids=["user", "as the tests run"])
-async def test_a_command_dies_with_all_its_guards_and_its_daemon_at_the_next_start(pilot, site):
+async def test_a_command_dies_with_all_its_guards_and_its_daemon_at_the_next_start(
+    pilot, site, monkeypatch
+):
     main, daemon = await pilot.start_waiting_command(trace_processes=False)
     strays.sweep(strays.label(site.cluster.id))
     assert alive(main) and alive(daemon)
 
     await kill_with_its_guards(pilot)
     await until(lambda: not alive(main))
+    monkeypatch.delattr(signal, "pidfd_send_signal", raising=False)  # as in conda-forge's Python
     strays.sweep(strays.label("another cluster"))
     assert alive(daemon)
 

@@ -53,9 +53,6 @@ async def test_neither_a_small_temporary_file_nor_a_large_output_hides_the_loss(
         await bench.run("sh", "-c", script, ">", "x")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/lost-temporary-writes.md"
-)
 @pytest.mark.parametrize(
     "writes", ["echo a > t", f"yes | head -c {BYTES} > t; truncate -s {2 * BYTES} sparse"]
 )
@@ -65,9 +62,6 @@ async def test_nor_does_one_outside_the_working_folder(bench, writes):
         await bench.run("sh", "-c", script, ">", "x")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/lost-temporary-writes.md"
-)
 async def test_nor_does_one_on_another_file_system(bench, monkeypatch, tmp_path):
     with tempfile.TemporaryDirectory(dir="/dev/shm") as other:
         if (failing := os.stat(other).st_dev) == tmp_path.stat().st_dev:
@@ -81,6 +75,10 @@ async def test_nor_does_one_on_another_file_system(bench, monkeypatch, tmp_path)
         script = f"cd {other}; head -c {BYTES} /dev/zero > t; cksum t; rm t"
         with pytest.raises(OSError, match="Input/output error"):
             await bench.run("sh", "-c", script, ">", "x")
+        script = f"d={other}/$(printf '\\377'); mkdir -p $d/e; echo a > $d/e/t; rm -r $d; echo"
+        with pytest.raises(OSError, match="Input/output error"):
+            await bench.run("sh", "-c", script, ">", "x")
+        assert await bench.run("sh", "-c", "echo a > t; rm t; echo", ">", "x")
 
 
 async def test_an_output_that_the_disk_has_refused_is_not_stored(bench, monkeypatch):

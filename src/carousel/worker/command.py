@@ -195,17 +195,22 @@ class CommandRunner:
             with self._discarding_on_failure(spare_of(folder)):
                 output, spare_bytes = await self._flush(clear)
                 sizes = [file.size for file in output.files if file.name not in kept]
-                if had_files or writeback.wrote_more(answer.written_bytes, sizes):
-                    await self._check_disk(folder, since)
+                had_files |= writeback.wrote_more(answer.written_bytes, sizes)
+                if had_files or answer.removed_in:
+                    await self._check_disks(folder, since, had_files, answer.removed_in)
         if spare_bytes:
             self._spares.add(spare_of(folder), spare_bytes)
         return output
 
-    async def _check_disk(self, folder: Path, since: int) -> None:
+    async def _check_disks(
+        self, folder: Path, since: int, had_files: bool, removed_in: list[str]
+    ) -> None:
+        where = had_files, [bytes.fromhex(name) for name in removed_in]
         if self._pool:  # a process cannot exit while one of its threads flushes
-            await self._pool.run(partial(writeback.check_all, folder, 0), flushes=True, stdin=since)
+            check = partial(writeback.check_disks, folder, 0, *where)
+            await self._pool.run(check, flushes=True, stdin=since)
         else:
-            await in_thread(partial(writeback.check_all, folder, since))
+            await in_thread(partial(writeback.check_disks, folder, since, *where))
 
     async def _fetch(self, wanted: Input, path: Path, storage: StorageClient) -> None:
         fetch = partial(storage.fetch_to, wanted, path, INPUT_PATIENCE_S)

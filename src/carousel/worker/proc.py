@@ -4,10 +4,19 @@ This file imports only the standard library, as the warden does.
 """
 
 import contextlib
+import ctypes
 import errno
 import os
 import select
 import stat
+import struct
+
+from carousel.worker.seccomp import CALLS
+
+AT_FDCWD, AT_STATX_DONT_SYNC, STATX_TYPE = -100, 0x4000, 1
+STATX_BYTES, PATH_BYTES = 256, 4_096
+
+_libc = ctypes.CDLL(None)
 
 
 class Status:
@@ -78,6 +87,13 @@ def link(pid: int, descriptor: int | str) -> str:
         return ""
 
 
+def folder_named(thread: int, start: int, address: int) -> str:
+    """Give the folder of the path that a call is passed, without asking any file system."""
+    path = os.fsdecode(memory(thread, address, PATH_BYTES).partition(b"\0")[0])
+    base = os.readlink(f"/proc/{thread}/cwd") if start == AT_FDCWD else link(thread, start)
+    return os.path.dirname(os.path.join(base, path))
+
+
 def pipe_ends(pid: int) -> tuple[dict[str, int], dict[str, int]]:
     """Give its descriptors for reading and those for writing, by pipe."""
     reads: dict[str, int] = {}
@@ -92,9 +108,9 @@ def pipe_ends(pid: int) -> tuple[dict[str, int], dict[str, int]]:
 def is_unread(pid: int, descriptor: int) -> bool:
     """Whether a descriptor is of a pipe that has no reader any more."""
     path = f"/proc/{pid}/fd/{descriptor}"
+    if not link(pid, descriptor).startswith("pipe:") and not _is_named_pipe(path):
+        return False
     try:
-        if not stat.S_ISFIFO(os.stat(path).st_mode):
-            return False
         pipe = os.open(path, os.O_WRONLY | os.O_NONBLOCK)
     except OSError as error:
         return error.errno == errno.ENXIO  # which is how a named pipe says so
@@ -102,6 +118,13 @@ def is_unread(pid: int, descriptor: int) -> bool:
     broken = bool(poll.poll(0))
     os.close(pipe)
     return broken
+
+
+def _is_named_pipe(path: str) -> bool:
+    """A plain `stat` may ask a FUSE server, which may be stopped and waiting for this tracer."""
+    about = ctypes.create_string_buffer(STATX_BYTES)
+    _libc.syscall(CALLS.statx, AT_FDCWD, path.encode(), AT_STATX_DONT_SYNC, STATX_TYPE, about)
+    return stat.S_ISFIFO(struct.unpack_from("28xH", about)[0])
 
 
 def children_of(parent: int) -> list[int]:

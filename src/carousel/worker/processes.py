@@ -55,6 +55,7 @@ class Answer(msgspec.Struct):
     signalled: tuple[int, str] | None = None  # a signal from outside the attempt, and to whom
     ends: list[End] = []
     left: list[str] = []  # the processes that the shepherd had to kill
+    removed_in: list[str] = []  # the folders in which it removed files, in hex: any bytes will do
     written_bytes: int = 0  # of the pages that its processes dirtied on any disk
     declined: bool = False  # the shepherd is no longer as good as new, and has started nothing
 

@@ -32,13 +32,22 @@ class Calls(NamedTuple):
     tgkill: int
     dup2: int
     dup3: int
+    unlink: int
+    unlinkat: int
+    statx: int
     pidfd_send_signal: int = 424
 
 
 CALLS = {
-    "x86_64": Calls(0xC000_003E, 317, 62, 128, 289, 0, 3, 252, 129, 200, 234, 33, 292),
-    "aarch64": Calls(0xC000_00B7, 277, 129, 137, 74, 63, 57, 31, 138, 130, 131, -1, 24),
-    "ppc64le": Calls(0xC000_0015, 358, 37, 176, 313, 3, 6, 274, 177, 208, 250, 63, 316),
+    "x86_64": Calls(
+        0xC000_003E, 317, 62, 128, 289, 0, 3, 252, 129, 200, 234, 33, 292, 87, 263, 332
+    ),
+    "aarch64": Calls(
+        0xC000_00B7, 277, 129, 137, 74, 63, 57, 31, 138, 130, 131, -1, 24, -1, 35, 291
+    ),
+    "ppc64le": Calls(
+        0xC000_0015, 358, 37, 176, 313, 3, 6, 274, 177, 208, 250, 63, 316, 10, 292, 383
+    ),
 }.get(os.uname().machine, Calls(*[-1] * len(Calls._fields)))
 
 _libc = ctypes.CDLL(None, use_errno=True)

@@ -7,7 +7,8 @@ when it forks, execs or gets a signal, and otherwise lets it run at full speed.
 A signal says who sent it, except KILL, one that is left pending, and one that `sigwait` takes
 without asking. A seccomp filter therefore shows the shepherd the signals that the command itself
 sends, and any other is the machine's. It also shows each `sigwait` and `signalfd`, which take a
-signal without a stop, and each change of standard input, for `roles`.
+signal without a stop; each change of standard input, for `roles`; and each removal of a file, which
+can then no longer be asked whether its disk has lost any of it.
 
 This file imports only the standard library, as the warden does.
 """
@@ -63,12 +64,15 @@ REQUESTS = (SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM, SIGXCPU)
 SURVIVABLE = {SIGPIPE, SIGUSR1, SIGUSR2}
 # A signal can be taken after its sender has ended, so this many of the ended are remembered.
 REMEMBERED = 1_024
+MOST_FOLDERS = 1_000
 ID_UNUSED_S = 1.0  # after that, an ended process's id may be a stranger's
 
 # The calls that send a signal take it second, except `tgkill`.
 FILTER = seccomp.program(
     *((call, (None, 0), TRACE) for call in (CALLS.dup2, CALLS.dup3)),
     (CALLS.close, (0,), TRACE),
+    (CALLS.unlink, (), TRACE),
+    (CALLS.unlinkat, (None, None, 0), TRACE),
     (CALLS.sigtimedwait, (), TRACE),
     (CALLS.signalfd, (), TRACE),
     *((CALLS.kill, (None, number), ALLOW) for number in (0, *HARMLESS)),
@@ -126,6 +130,7 @@ class Tracer:
 
     def __init__(self, command: int) -> None:
         self.signalled: tuple[int, str] | None = None  # the first signal from outside, and to whom
+        self.removed_in: set[str] = set()  # folders
         self._ends: dict[End, Process] = {}  # each kind once, in order
         self._processes = {command: Process(command, None, self._report)}  # the lately ended too
         self._live = {command}  # threads too
@@ -253,12 +258,20 @@ class Tracer:
         if call in (CALLS.dup2, CALLS.dup3, CALLS.close):
             if process := self._processes.get(thread):
                 process.replaces_input(None if call == CALLS.close else first)
+        elif call == CALLS.unlink:
+            self._removes(thread, proc.AT_FDCWD, first)
+        elif call == CALLS.unlinkat:
+            self._removes(thread, ctypes.c_int(first).value, second)
         elif call == CALLS.signalfd:
             self._opens_signalfd(thread, second)
         elif call != CALLS.sigtimedwait:
             number = ctypes.c_int(third if call == CALLS.tgkill else second).value
             self._sends(thread, call, ctypes.c_int(first).value, number)
         return call
+
+    def _removes(self, thread: int, start: int, address: int) -> None:
+        if len(self.removed_in) < MOST_FOLDERS:
+            self.removed_in.add(proc.folder_named(thread, start, address))
 
     def _stopper(self, fields: proc.Status, status: int) -> Stopper:
         told = self._told.get(fields.process, {})

@@ -249,6 +249,7 @@ def _watch(order: dict[str, Any], channel: socket.socket, woken: int) -> dict[st
         "traced": attempt.traced,
         "signalled": attempt.tracer.signalled or ((min(signals), "the job") if signals else None),
         "ends": attempt.tracer.ends() or list(attempt.orphans),
+        "removed_in": [os.fsencode(folder).hex() for folder in attempt.tracer.removed_in],
         "written_bytes": _dirtied_bytes() - dirtied_before,
         "left": (left[:NAMED_AT_MOST] or ["?"]) if runs else [],
     } | attempt.failure_to_start()

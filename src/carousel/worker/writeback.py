@@ -69,6 +69,26 @@ def watching(folder: Path) -> Iterator[int]:
         os.close(since)
 
 
+def check_disks(folder: Path, since: int, had_files: bool, removed_in: Sequence[bytes]) -> None:
+    """Check the file systems on which a command has had files that are gone: those of the folders
+    `removed_in`, and with `had_files` that of its own `folder`.
+    """
+    scratch, others = os.fstat(since).st_dev, dict[int, Path]()
+    for name in removed_in:
+        path = Path(os.fsdecode(name))
+        # The folder may be gone too, or be one of a container's.
+        for place in (path, *path.parents):
+            with contextlib.suppress(OSError), watching(place) as opened:
+                others[os.fstat(opened).st_dev] = place
+                break
+    if others.pop(scratch, None) or had_files:
+        check_all(folder, since)
+    for other in others.values():
+        # Linux tells a new descriptor of a loss that it has told to nobody yet.
+        with contextlib.suppress(FileNotFoundError), watching(other) as now:
+            check_all(other, now)
+
+
 def check_all(folder: Path, since: int) -> None:
     """Raises OSError if the folder's file system has lost a write to any file since the descriptor
     was opened, even to one that is gone. It is slow: it flushes them all.
