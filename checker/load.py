@@ -4,11 +4,13 @@ import hashlib
 import itertools
 import json
 import random
+import shlex
 import sys
 import tempfile
 import threading
 import time
 import tomllib
+import zlib
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
@@ -36,6 +38,8 @@ STATUS_GAP_S = 0.5
 RETRY_S = 0.5
 # The time that promise 4 allows; also the most that the last campaigns may stand still.
 SETTLE_S = 300
+# A campaign runs the payload by itself, or in a script that exits with 0 even if the payload fails.
+WRAPPERS = (None, "%s | cat", "%s & wait", "cat <(%s)")
 
 
 def draw_tasks(draw: random.Random, shape: str, files: int) -> dict[str, list[int]]:
@@ -85,13 +89,16 @@ class Load:
 
     def submit(self, name: str, tasks: dict[str, list[int]], task_s: float, keys: str = "") -> None:
         self._recorder.add("declared", campaign=name, tasks=tasks, task_s=task_s)
-        command = [sys.executable, "-S", "-m", "checker.payload", str(self._record), str(task_s)]
+        words = [sys.executable, "-S", "-m", "checker.payload", str(self._record), str(task_s)]
+        runs = f"command = {json.dumps([*words, '{inputs}'])}"
+        if script := WRAPPERS[zlib.crc32(name.encode()) % len(WRAPPERS)]:
+            runs = f"script = {json.dumps(script % (shlex.join(words) + ' {inputs}'))}"
         with tempfile.TemporaryDirectory() as folder:
             pairs = [f"{task},{archive.name(n)}" for task, files in tasks.items() for n in files]
             Path(folder, "tasks.csv").write_text("\n".join(["task,file", *pairs]))
             path = Path(folder, "campaign.toml")
             path.write_text(
-                f'name = "{name}"\ncommand = {json.dumps([*command, "{inputs}"])}\n'
+                f'name = "{name}"\n{runs}\n'
                 f"env.PYTHONPATH = {json.dumps(str(Path(__file__).parent.parent))}\n"
                 f'inputs.tasks = "tasks.csv"\n{keys}\n'
             )
