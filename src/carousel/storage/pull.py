@@ -34,6 +34,7 @@ MAX_REDIRECTS = 10
 MAX_TRUSTS = 8
 MAX_DIALS = 256  # at once
 MAX_SKIPPED_BYTES = 1 << 16  # of a redirect's body, to keep its connection
+LONGEST_RETRY_AFTER_S = 3_600
 WANT_DIGEST = {"Want-Digest": "adler32"}
 NO_DIGESTS = 405  # is how an XRootD without checksums answers that header
 _REDIRECTS = (301, 302, 303, 307, 308)
@@ -46,10 +47,18 @@ _diallers = ThreadPoolExecutor(MAX_DIALS, "dial")
 class SourceBroke(Exception):
     """A download failed. Not a CarouselError, so that it is never put down to a storage node."""
 
-    def __init__(self, detail: str, status: int = 0, admitted: bool = False) -> None:
+    def __init__(
+        self, detail: str, status: int = 0, admitted: bool = False, retry_after_s: float = 0
+    ) -> None:
         super().__init__(detail)
         self.status = status  # the source's, if it answered
         self.admitted = admitted  # the node had begun the copy, whose id is now spent
+        self.retry_after_s = retry_after_s
+
+
+def retry_after_s(header: str | None) -> float:
+    """The seconds that an answer's `Retry-After` asks for."""
+    return min(int(header), LONGEST_RETRY_AFTER_S) if header and header.isdecimal() else 0
 
 
 def adler32_in(digests: list[str]) -> int:
@@ -153,7 +162,10 @@ class Puller:
                     continue
                 if status not in _REDIRECTS or "Location" not in answer.headers:
                     hint = token_hint(first, url, status, order.token_hosts)
-                    raise SourceBroke(f"GET {order.url} answered {status}{hint}", status)
+                    after_s = retry_after_s(answer.headers["Retry-After"])
+                    raise SourceBroke(
+                        f"GET {order.url} answered {status}{hint}", status, False, after_s
+                    )
                 url = url.join(URL(answer.headers["Location"], encoded=True))
         except (OSError, HTTPException, ValueError) as error:
             why = error.strerror or error if isinstance(error, OSError) else type(error).__name__

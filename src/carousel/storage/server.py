@@ -305,7 +305,7 @@ class Server:
         try:
             await self._puller.pull(order)
         except SourceBroke as error:
-            return wire.Reply(broke=(str(error), error.status, error.admitted))
+            return wire.Reply(broke=(str(error), error.status, error.admitted, error.retry_after_s))
         return self._receipt
 
     async def _turn(self, pipe: Pipe) -> None:

@@ -142,7 +142,7 @@ class Reply(msgspec.Struct, array_like=True, gc=False):
     error: str = ""  # a code from errors.py
     message: str = ""
     busy: bool = False  # on a stream: a sign of life, and the real reply is still to come
-    broke: tuple[str, int, bool] | None = None  # of a pull: what `SourceBroke` takes
+    broke: tuple[str, int, bool, float] | None = None  # of a pull: what `SourceBroke` takes
 
 
 # In a batch, each request has a number, which its reply repeats.

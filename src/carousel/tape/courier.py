@@ -53,7 +53,7 @@ class Courier:
         except SourceBroke as error:
             detail = f"on storage node {read.node}, {error}"
             if not error.admitted:
-                raise SourceBroke(detail, error.status) from None
+                raise SourceBroke(detail, error.status, False, error.retry_after_s) from None
             return ReadFailure(read.copy, "drive", detail)
         except Corrupt as error:
             return ReadFailure(read.copy, "media", str(error))

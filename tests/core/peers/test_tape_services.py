@@ -123,9 +123,6 @@ def test_one_that_fails_for_good_after_many_changes_is_still_relieved(fault, wit
     assert roles(site)[1 - on_duty] == "on_duty"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/gateways-swap-duty-for-ever.md"
-)
 def test_one_that_hangs_after_many_changes_is_relieved_as_soon_as_ever():
     site, *tapes = two_services()
     stall_in_turn(site, 15, 200)

@@ -7,6 +7,7 @@ import time
 
 import msgspec
 import pytest
+from aiohttp import web
 from OpenSSL import crypto
 
 from carousel import eventlog
@@ -496,3 +497,45 @@ async def test_a_site_without_checksums_is_read(tmp_path, monkeypatch, size, lis
         read.adler32 = read.adler32 if listed else -1
         await rig.check_bytes(rig.recall(1, "T0", [read]))
     assert len(front.refused) == (not listed)
+
+
+@pytest.mark.parametrize("size", [SMALL, LARGE])
+async def test_a_download_waits_as_long_as_a_busy_door_asks(tmp_path, monkeypatch, size):
+    asked_s = []
+
+    def refuse(request):
+        if request.path.startswith("/raw"):
+            asked_s.append(time.monotonic())
+            if len(asked_s) == 1:
+                raise web.HTTPTooManyRequests(headers={"Retry-After": "1"})
+
+    Front(monkeypatch, refuse)
+    async with connected(tmp_path, "dcache", [size]) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+    assert asked_s[1] - asked_s[0] >= 1
+
+
+async def test_a_node_shows_the_token_to_the_server_that_a_door_names(tmp_path, monkeypatch):
+    tls, files = site_tls(make_site(tmp_path / "other"), ask_certificate=False)
+    port = free_port()
+
+    def redirect(request):
+        if request.path.startswith("/raw") and not request.secure:
+            raise web.HTTPTemporaryRedirect(f"https://localhost:{port}{request.raw_path}")
+
+    Front(monkeypatch, redirect)
+    keys = {"authorities": str(files.authority), "token_hosts": ["local*"]}
+    async with (
+        connected(tmp_path, "dcache", [LARGE], **keys) as rig,
+        server.serve(rig.remote, port, tmp_path / "expected", tls),
+        rig.tape(),
+    ):
+        await rig.check_bytes(rig.recall(1, "T0"))
+
+
+async def test_a_command_gives_a_new_token_when_the_site_refuses_the_last(tmp_path):
+    keys = {"token_file": None, "token_command": ["cat", str(tmp_path / "expected")]}
+    async with connected(tmp_path, "dcache", **keys) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+        (tmp_path / "expected").write_text("second")
+        await rig.check_bytes(rig.recall(2, "T1"))

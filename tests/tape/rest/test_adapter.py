@@ -1,12 +1,17 @@
-"""A door may redirect a download to a signed address, whose spelling is part of what is signed."""
+"""Downloads that a door redirects: to a signed address, or to a server that wants the token."""
+
+import contextlib
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from carousel.config import RestConfig
+from carousel.storage.client import SourceBroke
 from carousel.tape.rest.adapter import RestAdapter
 from tests.support.doors import UNQUOTED, door
+from tests.support.sites import make_site
+from tests.support.tape import site_tls
 
 SIGNED = "/pool/a%7Eb?key=a%2Fb%3D&at=1%3A2"
 
@@ -39,3 +44,35 @@ async def test_what_no_request_can_carry_is_quoted(tmp_path, given, asked):
         finally:
             await client.aclose()
     assert seen == [b"/raw/f", asked]
+
+
+@pytest.mark.parametrize(
+    ("host", "secure", "patterns", "said"),
+    [
+        ("localhost", True, [], None),
+        ("127.0.0.1", True, ["127.0.*"], None),
+        ("127.0.0.1", True, ["*.example.org"], "only if .tape. token_hosts names it"),
+        ("localhost", False, ["*"], "403 Forbidden$"),
+    ],
+)
+async def test_the_token_follows_a_redirect_only_where_it_may(
+    tmp_path, host, secure, patterns, said
+):
+    async def answer(request):
+        if request.path == "/raw/f":
+            location = f"{pool.scheme}://{host}:{pool.port}/pool"
+            return web.Response(status=307, headers={"Location": location})
+        return web.Response(status=200 if "Authorization" in request.headers else 403)
+
+    tls, files = site_tls(make_site(tmp_path / "other"), ask_certificate=False)
+    (tmp_path / "token").write_text("opaque")
+    async with contextlib.AsyncExitStack() as stack:
+        front, pool = (RawTestServer(answer, host="127.0.0.1") for _ in range(2))
+        for server, context in ((front, tls), (pool, tls if secure else None)):
+            await server.start_server(ssl=context)
+            stack.push_async_callback(server.close)
+        keys = {"token_file": "token", "token_hosts": patterns, "authorities": str(files.authority)}
+        config = RestConfig(url=f"https://localhost:{front.port}", staged_bytes=1, **keys)
+        site = await stack.enter_async_context(contextlib.aclosing(RestAdapter(config, tmp_path)))
+        with pytest.raises(SourceBroke, match=said) if said else contextlib.nullcontext():
+            await stack.enter_async_context(site.download("/raw/f", checksum=False))

@@ -5,6 +5,7 @@ import time
 
 import aiohttp
 import pytest
+from msgspec.structs import replace
 
 from carousel.config import LibraryConfig, RestConfig
 from carousel.errors import BadInput, Forbidden, Unavailable
@@ -16,7 +17,7 @@ from carousel.tape.rest.adapter import RestAdapter
 from carousel.tape.rest.dialects import DIALECTS
 from carousel.tape.rest.site import TapeSite
 from tests.support.sites import make_site, until
-from tests.support.tape import archive, site_tls
+from tests.support.tape import archive, never_serve, site_tls
 
 
 async def checked(config, folder, name):
@@ -137,3 +138,17 @@ async def test_bad_settings_are_refused_before_any_call(tmp_path, keys, cause):
     with pytest.raises(BadInput, match=cause) as refusal:
         RestAdapter(config, tmp_path)
     assert "secret" not in str(refusal.value)
+
+
+async def test_dcache_runs_only_so_many_requests_and_a_release_is_one(tmp_path, monkeypatch):
+    monkeypatch.setitem(DIALECTS, "dcache", replace(DIALECTS["dcache"], running_requests=1))
+    async with served(tmp_path, "dcache") as (site, _, names):
+        first = site.stage([schema.StageFile(names[0])])
+        await until(site.pinned)
+        relent = never_serve(site, [names[1]])
+        stuck, queued = (site.stage([schema.StageFile(name)]) for name in names[1:3])
+        site.release(first, names[:1])
+        states = [site.status(name).files[0].state for name in (stuck, queued)]
+        assert states == ["STARTED", "SUBMITTED"] and site.pinned() == names[:1]
+        relent()
+        await until(lambda: site.pinned() == names[1:3])

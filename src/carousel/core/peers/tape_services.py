@@ -15,6 +15,10 @@ from carousel.core.peers.presence import DOWN, UP, Kind, Presence
 from carousel.protocol.tape import TakeBack, Tally, TapeHello, TapeReport
 
 TURN_FACTOR = 30  # after a turn of duty so many times `_least_fault_s`, any fault will do
+CALM_MOUNTS, LEAST_CALM_S = (
+    1.5,
+    30,
+)  # with two services up for so long, earlier changes are forgotten
 
 
 class TapeServices:
@@ -24,6 +28,8 @@ class TapeServices:
         self.tallies: dict[str, Tally] = {}  # the latest of each service
         self._relieved_at = -math.inf
         self._least_fault_s = 0.0  # for which one that is still connected is relieved
+        self._calm_s: float = LEAST_CALM_S
+        self._calm_since: float | None = None  # the one on duty and a standby have been up
         names, recorded = context.settings.tape_services, context.catalog.site.tape_service
         expected = [context.presences.expect(Kind.TAPE, name, context.now) for name in names]
         self.on_duty: Presence = expected[names.index(recorded) if recorded in names else 0]
@@ -32,7 +38,8 @@ class TapeServices:
     def hello(self, peer: Peer, hello: TapeHello) -> bool:
         """Whether it is on duty. If not, it gives up what it had queued."""
         context = self._context
-        context.presences.price_a_mount(hello.timing.mount_s + hello.timing.unmount_s)
+        context.presences.price_a_mount(mount_s := hello.timing.mount_s + hello.timing.unmount_s)
+        self._calm_s = max(CALM_MOUNTS * mount_s, LEAST_CALM_S)
         context.presences.put_on_duty(self.on_duty.name)
         if hello.name == self.on_duty.name:
             return True
@@ -58,6 +65,8 @@ class TapeServices:
     def relieve(self) -> tuple[Peer, TapeHello] | None:
         """If the one on duty is down, turn to a standby that is up, and return its hello."""
         context = self._context
+        if self._least_fault_s:
+            self._watch_for_calm()
         for peer in self._standbys if self.on_duty.state is DOWN else ():
             if (relief := context.presences.at[peer]).state is UP and relief.answers:
                 if context.now < (due_at := self._relief_due_at()):
@@ -69,6 +78,16 @@ class TapeServices:
                 context.record(r.TapeRelieved(context.now, relief.name, context.next_id))
                 return peer, self._standbys.pop(peer)
         return None
+
+    def _watch_for_calm(self) -> None:
+        """Reads have had time to finish in such a spell, so the two no longer falter in turn."""
+        now, standbys = self._context.now, map(self._context.presences.at.get, self._standbys)
+        if self._calm_since is not None and now - self._calm_since >= self._calm_s:
+            self._least_fault_s, self._calm_since = 0, None
+        elif self.on_duty.state is not UP or not any(it and it.state is UP for it in standbys):
+            self._calm_since = None
+        elif self._calm_since is None:
+            self._calm_since = now
 
     def _relief_due_at(self) -> float:
         """Each relief takes back every read, so two that falter in turn would never finish one."""

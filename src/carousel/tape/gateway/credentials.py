@@ -14,6 +14,7 @@ from cryptography import x509
 from carousel.config import RestConfig
 from carousel.errors import BadInput
 from carousel.storage import wire
+from carousel.tape.gateway import revocation
 from carousel.units import duration, moment
 
 log = logging.getLogger(__name__)
@@ -213,6 +214,7 @@ class Credentials:
     def _load(self) -> ssl.SSLContext:
         if self._authorities and self._authorities.is_dir():
             context = ssl.create_default_context(capath=self._authorities)
+            revocation.enforce(context, self._authorities)
         else:
             context = ssl.create_default_context(cafile=self._authorities)
         if self._certificate:

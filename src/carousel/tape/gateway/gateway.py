@@ -15,6 +15,7 @@ import math
 import time
 from collections import deque
 from collections.abc import Iterable
+from http import HTTPStatus
 
 from carousel.config import RestConfig
 from carousel.errors import TooLarge
@@ -71,6 +72,7 @@ class Gateway:
         self._holds = Holds(config, self._calls, record, self._turns.wake_starved, tasks)
         self._failures, self._last_error = 0, ""  # since a file was last copied
         self._blocked: dict[Job, str] = {}  # staged, and their download has failed: why
+        self._downloads_at_s = 0.0  # until then, the site has asked for none
         self._reported: list[Obstacle] = []
         self._inherited: dict[str, list[Hold]] = {}
         for hold in self._holds.inherited:
@@ -402,24 +404,30 @@ class Gateway:
 
     async def _try_copying(self, job: Job) -> bool:
         """False if the file has left the site's disk; otherwise the job is over, well or not."""
-        for tries in itertools.count(1):
+        tries = 0
+        while True:
+            await asyncio.sleep(max(self._downloads_at_s - time.monotonic(), 0))
             try:
                 self._copied(job, await self._copier.copy(job.read, job.path))
-                break
+                return True
             except SourceBroke as broke:
-                error = self._blocked[job] = str(broke)
+                error, busy = str(broke), broke.status == HTTPStatus.TOO_MANY_REQUESTS
+                wait_s = max(broke.retry_after_s, self._poll_s * busy)
+            self._blocked[job] = error
+            self._downloads_at_s = max(self._downloads_at_s, time.monotonic() + wait_s * busy)
             self._calls.changed.set()
+            if busy and not job.unwanted:
+                continue
             await self._await_site()
             if job.read.size and await self._is_evicted(job.path):
                 return False
-            if tries == 1:
+            if (tries := tries + 1) == 1:
                 log.warning("a download failed: %s", error)
                 self._count(error)
             if tries >= (MAX_SLOWED_TRIES if self._turns.slowed else MAX_TRIES) or job.unwanted:
                 self._fail(job, "taken_back" if job.unwanted else "media", error)
-                break
-            await asyncio.sleep(PAUSES.after(tries - 1) * self._poll_s)
-        return True
+                return True
+            await asyncio.sleep(max(PAUSES.after(tries - 1) * self._poll_s, wait_s))
 
     async def _is_evicted(self, path: str) -> bool:
         try:

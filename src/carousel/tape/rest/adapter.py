@@ -27,7 +27,6 @@ CALL_TIMEOUT = aiohttp.ClientTimeout(total=300, sock_connect=30)
 COPY_TIMEOUT = aiohttp.ClientTimeout(sock_connect=30, sock_read=pull.SILENCE_S)
 # Less than servers keep an idle connection: a POST on one that is closing is a lost reply.
 KEEPALIVE_S = 4
-LONGEST_RETRY_AFTER_S = 3_600
 # dCache runs 100 requests at once for all its users, oldest first, and releases are among them.
 DCACHE_BASE, DCACHE_OPEN_REQUESTS = "/api/v1/tape", 50
 _DENIED = (401, 403)
@@ -168,7 +167,8 @@ class RestAdapter:
             if response.status != 200:
                 hint = pull.token_hint(url, response.url, response.status, self._config.token_hosts)
                 detail = f"GET {url} answered {response.status} {response.reason}{hint}"
-                raise SourceBroke(detail, response.status)
+                after_s = pull.retry_after_s(response.headers.get("Retry-After"))
+                raise SourceBroke(detail, response.status, False, after_s)
             yield _chunks(response, url), pull.adler32_in(response.headers.getall("Digest", []))
 
     async def _status(self, request: str) -> dict[str, schema.FileStatus]:
@@ -305,9 +305,7 @@ def _failure(response: aiohttp.ClientResponse, detail: str) -> Exception:
     if response.status in _DENIED:
         return NotDone(Forbidden(f"{detail}; check the token or the certificate in [tape]"))
     if response.status == 429:
-        after = response.headers.get("Retry-After", "")
-        after_s = min(int(after), LONGEST_RETRY_AFTER_S) if after.isdecimal() else 0
-        return NotDone(TooFast(detail), after_s)
+        return NotDone(TooFast(detail), pull.retry_after_s(response.headers.get("Retry-After")))
     return ReplyLost(detail) if response.status >= 500 else _Answered(response.status, detail)
 
 

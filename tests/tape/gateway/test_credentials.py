@@ -1,0 +1,113 @@
+"""Tokens from a command, and certificates that run out or are revoked."""
+
+import base64
+import contextlib
+import datetime as dt
+import json
+import shutil
+import time
+from types import SimpleNamespace
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from OpenSSL import crypto
+
+from carousel.config import RestConfig
+from carousel.errors import BadInput
+from carousel.tape.gateway import credentials
+from carousel.tape.gateway.adapter import NotDone, Refused
+from carousel.tape.gateway.credentials import Credentials
+from carousel.tape.rest.adapter import RestAdapter
+from tests.support.sites import make_site
+from tests.support.tape import site_tls
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    it = SimpleNamespace(now=time.time(), time=lambda: it.now)
+    monkeypatch.setattr(credentials, "time", it)
+    return it
+
+
+def with_keys(folder, **keys):
+    return Credentials(RestConfig(url="https://tape.invalid", staged_bytes=1, **keys), folder)
+
+
+def write_token(folder, expiry_s):
+    claims = base64.urlsafe_b64encode(json.dumps({"exp": expiry_s}).encode()).decode()
+    (folder / "next").write_text(token := f"head.{claims.rstrip('=')}.signature")
+    return {"Authorization": f"Bearer {token}"}
+
+
+async def test_a_token_is_renewed_half_way_and_outlasts_a_failing_command(tmp_path, clock):
+    first = write_token(tmp_path, clock.now + 3_600)
+    ours = with_keys(tmp_path, token_command=["cat", "next"])
+    assert await ours.headers() == first
+    second = write_token(tmp_path, clock.now + 7_200)
+    clock.now += 1_700
+    assert await ours.headers() == first
+    clock.now += 200
+    assert await ours.headers() == second and not ours.warning()
+    (tmp_path / "next").unlink()
+    clock.now += 5_000
+    assert await ours.headers() == second and "No such file" in ours.warning()
+    clock.now += 400
+    with pytest.raises(BadInput, match="token_command cat ended with status 1"):
+        await ours.headers()
+
+
+@pytest.mark.parametrize(
+    ("command", "cause"),
+    [
+        (["no-such-program"], "cannot start"),
+        (["echo", "secret words"], "should print a bearer token and nothing else$"),
+        (["sleep", "30"], "has not ended"),
+    ],
+)
+async def test_a_command_that_gives_no_token_is_explained(tmp_path, monkeypatch, command, cause):
+    monkeypatch.setattr(credentials, "COMMAND_TIMEOUT_S", 0.1 if "sleep" in command else 60)
+    with pytest.raises(BadInput, match=cause):
+        await with_keys(tmp_path, token_command=command).headers()
+
+
+def test_a_certificate_gets_a_warning_and_is_never_shown_once_it_has_expired(tmp_path, clock):
+    _, files = site_tls(make_site(tmp_path / "other"), ask_certificate=True)
+    ours = with_keys(tmp_path, certificate_file=str(files.certificate), key_file=str(files.key))
+    assert not ours.warning()
+    certificate = x509.load_pem_x509_certificate(files.certificate.read_bytes())
+    clock.now = certificate.not_valid_after_utc.timestamp() - 600
+    assert ours.context() and "expires at" in ours.warning()
+    clock.now += 600
+    with pytest.raises(BadInput, match="expired at"):
+        ours.context()
+
+
+@pytest.mark.parametrize("revoked", [False, True])
+async def test_a_revoked_server_is_sent_nothing(tmp_path, revoked):
+    tls, files = site_tls(make_site(tmp_path / "other"), ask_certificate=False)
+    theirs = x509.load_pem_x509_certificate(files.certificate.read_bytes())
+    authority = crypto.load_certificate(crypto.FILETYPE_PEM, files.authority.read_bytes())
+    (stem := tmp_path / "hashed" / f"{authority.subject_name_hash():08x}").parent.mkdir()
+    shutil.copy(files.authority, f"{stem}.0")
+    now, calls = dt.datetime.now(dt.UTC), []
+    entry = x509.RevokedCertificateBuilder(theirs.serial_number if revoked else 1, now).build()
+    listed = x509.CertificateRevocationListBuilder(theirs.issuer, now, now, [], [entry])
+    signed = listed.sign(ec.generate_private_key(ec.SECP256R1()), hashes.SHA256())
+    stem.with_suffix(".r0").write_bytes(signed.public_bytes(serialization.Encoding.PEM))
+
+    async def answer(request):
+        calls.append(request.path)
+        return web.Response(status=404)
+
+    server = RawTestServer(answer, host="127.0.0.1")
+    await server.start_server(ssl=tls)
+    url = f"https://localhost:{server.port}"
+    site = RestAdapter(RestConfig(url=url, staged_bytes=1, authorities="hashed"), tmp_path)
+    async with server, contextlib.aclosing(site):
+        with pytest.raises(NotDone if revoked else Refused, match="revoked" if revoked else "404"):
+            await site.connect()
+    assert bool(calls) != revoked
