@@ -79,7 +79,9 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [tape-gateway](tape-gateway.md) | staging and releasing at most once. **Replaced**, in its copying processes, by [nodes-pull-from-tape](nodes-pull-from-tape.md) |
 | [nodes-pull-from-tape](nodes-pull-from-tape.md) | why storage nodes fetch from tape themselves |
 | [mount-rules](mount-rules.md) | keeping pace at a site that chooses its mounts |
-| [site-trouble](site-trouble.md) | telling a site's trouble from a file's |
+| [site-trouble](site-trouble.md) | telling a site's trouble from a file's. **Replaced**, in its verdicts, by [failing-files](failing-files.md) |
+| [failing-files](failing-files.md) | why a file that fails is tried for ever, and how that costs few mounts |
+| [gateway-adapters](gateway-adapters.md) | one gateway for any site; mismatches with dCache and XRootD; parked pins |
 
 ## Workers
 

@@ -8,20 +8,12 @@ Names that begin with `r` and a number were known from earlier entries.
 | entry | about |
 | --- | --- |
 | [absent-share-is-not-lent](absent-share-is-not-lent.md) | Work waits for an absent node whose share leaves too little of the cap |
-| [bad-files-pass-for-an-outage](bad-files-pass-for-an-outage.md) | Ten bad files in a row, with nothing else left to read, pass for an outage of the site |
-| [busy-answer-shields-a-corrupt-file](busy-answer-shields-a-corrupt-file.md) | A corrupt file is never held if the gateway's own downloads always get a 5xx |
 | [crawl-beside-stalled-campaign](crawl-beside-stalled-campaign.md) | Tasks that nothing links to a stalled campaign crawled beside it |
-| [denied-gateway-keeps-a-refused-file](denied-gateway-keeps-a-refused-file.md) | A refused file is never held if the gateway may not download |
 | [drain-waits-with-no-alarm](drain-waits-with-no-alarm.md) | A drain waits with no alarm while no other node can fsync a hot file |
-| [gateways-swap-duty-for-ever](gateways-swap-duty-for-ever.md) | Two gateways whose disks stalled in turn swapped duty for ever |
 | [lift-offered-for-task-above-the-cap](lift-offered-for-task-above-the-cap.md) | `limit --lift` was offered for a task that the whole cap could not hold |
 | [lone-needs-more-than-16-mb](lone-needs-more-than-16-mb.md) | A single coordinator needed more free room than it said |
-| [long-outage-holds](long-outage-holds.md) | A long outage of a tape site holds tasks, if the inventory has few cartridges |
 | [lowered-cap-stops-all-work](lowered-cap-stops-all-work.md) | A cap that is lowered below what half-read tasks hold stops all work |
-| [new-gateway-holds-sound-files](new-gateway-holds-sound-files.md) | A spell of wrong bytes holds sound files if the gateway has been served none |
-| [old-failure-spends-the-patience](old-failure-spends-the-patience.md) | One corrupt file used up the patience for a later outage of the tape site |
 | [one-input-waits-behind-wide-tasks](one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
-| [outage-of-polls-leaks-pins](outage-of-polls-leaks-pins.md) | An outage of a tape site's polls left every pin behind |
 | [paused-step-paces-anothers-campaign](paused-step-paces-anothers-campaign.md) | Another owner's paused step paces a campaign that is later made intermediate, or given `drop` |
 | [r03-old-disk-copies-deleted](r03-old-disk-copies-deleted.md) | Claimed copies that an old disk brings back are deleted |
 | [r04-queued-campaign-has-no-claims](r04-queued-campaign-has-no-claims.md) | A queued campaign is accepted with no claims, and its staged inputs are deleted |
@@ -34,8 +26,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [r34-node-and-leader-lost-together](r34-node-and-leader-lost-together.md) | A storage node that is away for 7 s together with the leader has its files read again |
 | [r36-draft-outlasts-its-node](r36-draft-outlasts-its-node.md) | A draft stays in a destination's folder if its node loses its disk |
 | [r36-pins-stay-at-the-site](r36-pins-stay-at-the-site.md) | Files stay pinned at a tape site after a lost reply, or the loss of the gateway's folder |
-| [refused-file-outlives-the-outage](refused-file-outlives-the-outage.md) | A refused file was never held after an outage of the tape site |
-| [retest-gets-no-room](retest-gets-no-room.md) | A refused file outlives an outage if its pin leaves no room for a test |
 | [roster-there-and-back](roster-there-and-back.md) | With the first `cluster.toml` put back, two old logs outvoted the current one |
 | [sick-hold-half](sick-hold-half.md) | Sick campaigns that held half of a small buffer stopped a healthy one that shared nothing with them |
 | [sizes-that-remain](sizes-that-remain.md) | A cluster's life, a storage node's hello and an upload's cells have limits |
@@ -68,6 +58,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [azure-large-file-panics](azure-large-file-panics.md) | No file of over 8 MiB could be delivered to Azure |
 | [backup-of-large-catalog-times-out](backup-of-large-catalog-times-out.md) | `backup` gave up on a catalog that took its disk over a minute to read |
 | [bad-copy-that-cannot-be-removed-is-never-reported](bad-copy-that-cannot-be-removed-is-never-reported.md) | A bad copy that could not be removed was never reported, and `audit` called the node clean |
+| [bad-files-pass-for-an-outage](bad-files-pass-for-an-outage.md) | Ten bad files in a row, with nothing else left to read, pass for an outage of the site. A file is [never convicted](../failing-files.md) now |
 | [bad-key-stops-all-delivery](bad-key-stops-all-delivery.md) | A key that the store rejected stopped the delivery of good outputs |
 | [bad-sector-keeps-coordinator-down](bad-sector-keeps-coordinator-down.md) | One unreadable bulk file ended a coordinator at every start |
 | [bad-sector-parks-the-task](bad-sector-parks-the-task.md) | A task went on waiting for over a minute after its unreadable input had been replaced |
@@ -76,6 +67,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [broken-cartridge-makes-endless-outage](broken-cartridge-makes-endless-outage.md) | One broken cartridge among the samples made any bad file an outage without end |
 | [broken-joiner-keeps-the-seat](broken-joiner-keeps-the-seat.md) | A coordinator that could not finish joining kept a healthy one out for ever |
 | [buffer-limit-is-passed](buffer-limit-is-passed.md) | New reads passed `limit --buffer` |
+| [busy-answer-shields-a-corrupt-file](busy-answer-shields-a-corrupt-file.md) | A corrupt file is never held if the gateway's own downloads always get a 5xx. A file is [never convicted](../failing-files.md) now |
 | [cached-input-unchecked](cached-input-unchecked.md) | A shared input that had rotted in a worker's cache was given to tasks |
 | [cancel-says-it-frees-nothing](cancel-says-it-frees-nothing.md) | Cancelling one of two steps said that it frees nothing, and deleted the parent's intermediate outputs |
 | [cancelled-redo-splits-first-group](cancelled-redo-splits-first-group.md) | Cancelling a redo split a step's group that had yet to form |
@@ -113,6 +105,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [deep-redirect-kills-workers](deep-redirect-kills-workers.md) | A redirect to a name 1,500 folders deep ended each worker |
 | [degraded-is-zero-with-most-nodes-gone](degraded-is-zero-with-most-nodes-gone.md) | When most storage nodes fell silent together, no output counted as degraded for 15 s |
 | [delivered-counts-superseded](delivered-counts-superseded.md) | Superseded outputs counted as `delivered` |
+| [denied-gateway-keeps-a-refused-file](denied-gateway-keeps-a-refused-file.md) | A refused file is never held if the gateway may not download. A file is [never convicted](../failing-files.md) now |
 | [denied-key-still-leaves-superseded-files](denied-key-still-leaves-superseded-files.md) | A store that denied a node for a moment still left superseded files for good. Cured by [writing each path once](../write-once.md) |
 | [denied-prefix-holds-up-the-rest](denied-prefix-holds-up-the-rest.md) | At an object store, outputs whose own paths were denied kept sound ones out |
 | [deposed-leader-denies-campaign](deposed-leader-denies-campaign.md) | A leader that had been replaced said that a new campaign did not exist |
@@ -176,6 +169,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [full-disk-cannot-be-emptied](full-disk-cannot-be-emptied.md) | A storage node whose disk was full could not delete outputs |
 | [gained-checksum-is-not-checked](gained-checksum-is-not-checked.md) | A checksum that `inventory add` gave to a staged file was never checked |
 | [gateway-stages-from-held-cartridge](gateway-stages-from-held-cartridge.md) | The gateway had the site mount a cartridge that was on hold |
+| [gateways-swap-duty-for-ever](gateways-swap-duty-for-ever.md) | Two gateways whose disks stalled in turn swapped duty for ever. The damping now ends once both have been up for one and a half mounts |
 | [grep-excuses-a-later-exit](grep-excuses-a-later-exit.md) | A `grep` without a match excused a later `exit 3`, and a cut-off output committed |
 | [group-kill-races-with-fork](group-kill-races-with-fork.md) | A command that killed its own group could fail as if killed from outside |
 | [group-never-closes-beside-busy](group-never-closes-beside-busy.md) | Beside a campaign that wanted slots, a step's group never closed for want of room |
@@ -239,6 +233,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [long-estimate-freezes-failures](long-estimate-freezes-failures.md) | A task with no retry left stayed open for hours after a campaign with a long estimate |
 | [long-estimate-stops-rounds](long-estimate-stops-rounds.md) | One campaign's long estimate stopped the probes and verdicts of all others for hours |
 | [long-notice-blocks-command-hook](long-notice-blocks-command-hook.md) | A notice of over 128 KiB blocked a command hook for ever |
+| [long-outage-holds](long-outage-holds.md) | A long outage of a tape site holds tasks, if the inventory has few cartridges. A file is [never convicted](../failing-files.md) now |
 | [long-reboot-fills-output-areas-for-good](long-reboot-fills-output-areas-for-good.md) | A slow reboot of one storage node filled the others' output areas for good |
 | [loop-over-grep-fails-at-random](loop-over-grep-fails-at-random.md) | A sound loop over `zcat \| grep` failed at random |
 | [lost-election-by-pauses-alone](lost-election-by-pauses-alone.md) | Pauses of the leader alone could leave a lost bid that rolled the catalog back |
@@ -263,6 +258,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [new-checksum-spares-staged-copy](new-checksum-spares-staged-copy.md) | A staged copy was served on after its entry had gained a checksum that it did not have |
 | [new-filter-drops-notices](new-filter-drops-notices.md) | `notify add` with another `--only` or `--campaign` dropped the notices that waited |
 | [new-filter-loses-a-clearing](new-filter-loses-a-clearing.md) | A hook whose filter changed as an alarm ended never heard that it cleared |
+| [new-gateway-holds-sound-files](new-gateway-holds-sound-files.md) | A spell of wrong bytes holds sound files if the gateway has been served none. A file is [never convicted](../failing-files.md) now |
 | [new-leader-never-seeks](new-leader-never-seeks.md) | A new leader could fail to look for lost outputs at their destination |
 | [no-alarm-beside-failing](no-alarm-beside-failing.md) | A bad release's probes hid the stall of the campaign that it held up |
 | [no-destination-deletes-undelivered](no-destination-deletes-undelivered.md) | `amend --no-destination` said that undelivered outputs stay, and intermediate ones were deleted at once |
@@ -270,6 +266,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [no-ptrace-misses-signals](no-ptrace-misses-signals.md) | With `--no-require-ptrace`, a trapped signal and a crash under `SA_NOCLDWAIT` go unseen |
 | [no-room-to-test-the-site](no-room-to-test-the-site.md) | A sound file was blamed if `staged_bytes` had no room for a file to test the site with |
 | [old-cancelled-redo-not-taken-up](old-cancelled-redo-not-taken-up.md) | `redo --revision` did not take up what a cancelled redo of 0.1.0 had left |
+| [old-failure-spends-the-patience](old-failure-spends-the-patience.md) | One corrupt file used up the patience for a later outage of the tape site. A file is [never convicted](../failing-files.md) now |
 | [one-bad-file-stops-redo-and-neighbour](one-bad-file-stops-redo-and-neighbour.md) | One file that could not be replaced stopped the rest of its redo, and a campaign beside it |
 | [one-cut-off-coordinator-blocks-the-start](one-cut-off-coordinator-blocks-the-start.md) | One coordinator that was cut off from the witnesses, or from the others' etcd, blocked the start |
 | [one-etcd-member-answers-before-fsync](one-etcd-member-answers-before-fsync.md) | One coordinator on an early etcd answered before its fsync |
@@ -280,6 +277,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [open-parent-keeps-bad-files](open-parent-keeps-bad-files.md) | With an open parent, a dissolved task's bad file stayed beside its heir's |
 | [others-step-removes-intermediates](others-step-removes-intermediates.md) | Another owner's step made a campaign's outputs go, once that was made intermediate |
 | [outage-dissolves-redone-task](outage-dissolves-redone-task.md) | A storage node's outage dissolved a step's waiting task for want of room |
+| [outage-of-polls-leaks-pins](outage-of-polls-leaks-pins.md) | An outage of a tape site's polls left every pin behind. Such pins are [parked](../gateway-adapters.md#pins), and keep their room |
 | [outage-splits-first-group](outage-splits-first-group.md) | A storage node's outage closed a step's half-gathered group |
 | [outdated-misses-redos](outdated-misses-redos.md) | `inventory outdated CAMPAIGN` left out the outputs of its redos |
 | [outdated-misses-steps](outdated-misses-steps.md) | A step went on with the old content of a corrected shared file, and `outdated` denied it |
@@ -367,6 +365,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [refetch-after-write-error](refetch-after-write-error.md) | A repeated fetch verified files in the kernel's cache that the disk had refused |
 | [refused-checkpoint-comes-to-life](refused-checkpoint-comes-to-life.md) | A checkpoint that etcd had refused was taken for real at the next start, which then waited for ever |
 | [refused-debt-is-never-rescued](refused-debt-is-never-rescued.md) | A healthy campaign beside sick ones stopped for good, with room for its next task |
+| [refused-file-outlives-the-outage](refused-file-outlives-the-outage.md) | A refused file was never held after an outage of the tape site. A file is [never convicted](../failing-files.md) now |
 | [refused-gateway-blames-no-file](refused-gateway-blames-no-file.md) | A corrupt large file was never held if the site denied downloads to the gateway's machine |
 | [refused-key-leaves-superseded-files](refused-key-leaves-superseded-files.md) | A store that refused the nodes' key for a moment kept superseded files for good |
 | [refused-name-blocks-its-redo](refused-name-blocks-its-redo.md) | An output whose name the store refused kept its redo from being delivered |
@@ -412,6 +411,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [restore-with-retired-node-freezes-shares](restore-with-retired-node-freezes-shares.md) | After a restore no share could grow again if a node had ever been retired |
 | [restored-notices-unmarked](restored-notices-unmarked.md) | After a restore, notices came a second time without `maybe_repeat` |
 | [resumed-step-never-runs](resumed-step-never-runs.md) | A large step never ran again after `suspend` and `resume` |
+| [retest-gets-no-room](retest-gets-no-room.md) | A refused file outlives an outage if its pin leaves no room for a test. A file is [never convicted](../failing-files.md) now |
 | [retried-task-leaves-step-done](retried-task-leaves-step-done.md) | A step passed for complete while a retried task of its parent waited for room |
 | [reused-pid-hides-outside-signal](reused-pid-hides-outside-signal.md) | A stranger's TERM passed for the command's own, if its sender had the id of an ended process |
 | [revoked-token-finishes-request](revoked-token-finishes-request.md) | A request whose body came after its token was revoked was carried out |

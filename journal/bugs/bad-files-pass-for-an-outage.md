@@ -15,3 +15,5 @@
 **Cost.** A message to the gateway for each test. A gateway that has served nothing now makes one more recall before it reports a bad read. If the inventory has only the damaged cartridge, and the site calls its files `TAPE`, they are blamed 240 polls later.
 
 **Test.** In `tests/tape/test_blame.py`, `bad_files_are_blamed_though_the_site_has_evicted_nothing` and `an_outage_before_the_first_file_holds_nothing` fail without the second fix. `the_last_cartridge_is_blamed_at_a_site_that_evicts_nothing` is the tester's scene, and is expected to fail.
+
+**Since fixed.** A file is [never convicted](../failing-files.md) now.

@@ -11,3 +11,5 @@ A longer limit for a 5xx only moves the old bug. A test by a node would tell the
 
 **Test.** `test_a_corrupt_file_is_blamed_whatever_keeps_the_gateway_out` in `tests/tape/test_never_blamed.py` is expected to fail with 503.
 `test_but_never_while_the_site_is_merely_failing` asks for the opposite where the 503s begin with the wrong bytes. Today the gateway sees the same in both.
+
+**Since fixed.** A file is [never convicted](../failing-files.md) now.

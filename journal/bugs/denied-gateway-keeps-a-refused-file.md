@@ -9,3 +9,5 @@ With a gateway that may download, it was held after 79. The bug is older than th
 So such an outage of over 240 polls would hold sound tasks until a `retry`, where today it ends by itself. A test by a node would tell the two apart, and needs a new kind of order. Neither was built.
 
 **Test.** `test_a_refused_file_is_blamed_though_the_gateway_may_not_download` in `tests/tape/test_never_blamed.py` is expected to fail with 403.
+
+**Since fixed.** A file is [never convicted](../failing-files.md) now.

@@ -11,3 +11,5 @@ A model tester found it on real processes. Each gateway's disk was frozen for 3 
 **Test.** `tests/core/peers/test_tape_services.py`: stalls of 3 and 15 s changed the duty 194 and 40 times in 600 s without the fix. Another test has a service fail for good after many changes. The script holds, and so does its control.
 
 **Open.** That has a cost, which breaks a promise: from the fifth relief in quick succession, a service that hangs is waited for longer than 11 s. A test of that is expected to fail. A new leader starts the count again.
+
+**Since fixed.** The damping now ends once both have been up for one and a half mounts.

@@ -9,3 +9,5 @@
 **Not tried.** Such a site gives the same answers as one whose few cartridges are damaged, so any rule is wrong for one of them. A held task loses nothing, and has an alarm.
 
 **Tests.** `nor_does_a_long_one_at_a_site_with_few_cartridges` in `tests/tape/test_blame.py`, and `an_outage_before_the_first_read_holds_no_file` in `tests/test_remainders.py`, are expected to fail.
+
+**Since fixed.** A file is [never convicted](../failing-files.md) now.

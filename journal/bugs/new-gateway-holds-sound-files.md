@@ -7,3 +7,5 @@
 **Not tried,** for lack of time. Served files could be kept in the gateway's record, which changes its format and would not help a first campaign. Or blame could wait for 240 polls, which would delay the news of a wrong inventory by four hours.
 
 **Test.** `test_a_new_gateway_blames_no_file_while_all_come_wrong` in `tests/tape/test_wrong_bytes.py` is expected to fail.
+
+**Since fixed.** A file is [never convicted](../failing-files.md) now.

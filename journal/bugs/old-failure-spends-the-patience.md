@@ -14,3 +14,5 @@ A reset after 240 polls with no failed test was not built: the tester's cluster 
 
 **Open** where tests are unsure: two outages still count as one, with the time between them, if no file is served meanwhile, and the same files are wanted or the gateway is never idle. Sound tasks can then be held until a `retry`.
 If the same file began the polls anew, a corrupt one that is ordered again after each failure would never be held. `test_the_time_between_two_outages_is_no_outage` in `tests/tape/test_refused_node.py` is expected to fail for it.
+
+**Since fixed.** A file is [never convicted](../failing-files.md) now.

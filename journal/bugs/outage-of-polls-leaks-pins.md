@@ -18,3 +18,5 @@ The first try did not write the changed rows to the record, which the tests show
 **Open.** While the outage lasts, the files that are staged again come on top of `staged_bytes`: only a new request can tell it from the loss of all old ones.
 And a gateway that restarts meanwhile does not ask about those requests again, since their rows look like those of requests that the site has disowned.
 `test_an_outage_of_all_requests_stays_within_staged_bytes` and `test_a_request_that_was_given_up_is_released_after_a_restart` are expected to fail.
+
+**Since fixed.** Such pins are [parked](../gateway-adapters.md#pins), and keep their room.

@@ -20,3 +20,5 @@ A model tester read a third way in the code: a maintenance front that answers a 
 Asking afterwards whether the file is still on disk would not do: a released file may stay there, and a pin may be another user's.
 
 **Test.** Three in `tests/tape/test_left_pins.py` are expected to fail.
+
+**Since narrowed.** A lost release is now made again where that is safe, and a maintenance front is noticed: see [pins](../gateway-adapters.md#pins).

@@ -13,3 +13,5 @@ to accuse the file again, as the tester suggested, would give up its pin, and ho
 
 **Open** for a gateway that has been served no file, and takes the site for failing only by ten failures in a row. It makes no test, because `test_while_every_download_is_refused_no_file_is_staged_again` forbids a stage there.
 This case was found by reading. The second test above is expected to fail for it.
+
+**Since fixed.** A file is [never convicted](../failing-files.md) now.

@@ -9,3 +9,5 @@ The task was not held 400 polls after an outage, twice, and the alarm said that 
 To give up the pin with no charge would stage the file again for each test, and nobody has traced what that does to the count of failures. A test above `staged_bytes` would break that limit. None was built.
 
 **Test.** `test_a_refused_file_leaves_room_to_learn_that_an_outage_is_over` in `tests/tape/test_never_blamed.py` is expected to fail with one byte too little room.
+
+**Since fixed.** A file is [never convicted](../failing-files.md) now.
