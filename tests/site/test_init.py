@@ -7,7 +7,7 @@ from carousel import files
 from carousel.config import ROLES, Site
 from carousel.consensus.folder import Folder
 from carousel.errors import BadInput, Conflict, NotFound, VersionMismatch
-from carousel.net import security
+from carousel.net import renewal, security
 from carousel.site import credentials, init
 from carousel.site.bundle import bundle
 from tests.support.sites import make_site
@@ -40,9 +40,7 @@ def test_renewing_changes_just_the_files_that_it_lists(site, name):
     before = contents(site.folder)
     listed = credentials.renew(site, name)
     assert {path for path, _ in contents(site.folder).items() - before.items()} == set(listed)
-    assert (
-        security.roles_by_digest(site)[security.digest(security.token(site, "worker"))] == "worker"
-    )
+    assert renewal.Roles(site).of(security.token(site, "worker")) == "worker"
 
 
 def test_certificates_hold_on_a_machine_whose_clock_is_years_behind(site):

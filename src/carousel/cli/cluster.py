@@ -233,24 +233,34 @@ def renew(
     name: Annotated[
         str, typer.Argument(help="A role (operator, worker, node, viewer), or a node's name.")
     ],
+    overlap: Annotated[
+        str | None,
+        typer.Option(metavar="TIME", help="Accept the role's old token for so long, such as 3d."),
+    ] = None,
     yes: common.YesOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
-    """Replace a role's token, or a node's certificates. It takes effect as nodes restart."""
+    """Replace a role's token, or a node's certificates. Running nodes take up the new files."""
     from carousel.config import ROLES, Site
     from carousel.site import credentials
 
     site = Site(cluster)
+    overlap_s = units.parse_duration(overlap) if overlap else 0
+    if overlap and name not in ROLES:
+        raise BadInput("--overlap is for a role's token: an old certificate is never revoked")
     common.confirm(f"The secret of {name} will be replaced, in this folder only.", yes)
-    paths = credentials.renew(site, name)
+    paths = credentials.renew(site, name, overlap_s)
     if name not in ROLES and (kept := credentials.own_certificate(site, name)):
         common.warn(kept)
-    whom = "the coordinators and storage nodes, which refuse the new token until then"
-    whom = whom if name in ROLES else name
-    text = "\n  ".join(
-        [f"Copy these to the machines that have them, and restart {whom}:", *map(str, paths)]
-    )
+    advice = f"Copy these to the machine of {name}, which needs no restart:"
+    if name in ROLES:
+        ends = f"in {units.duration(overlap_s)}" if overlap_s else "as soon as they have it"
+        advice = (
+            "Copy the first to the coordinators and storage nodes, which refuse the old token "
+            f"{ends}. Then copy the second to its holders. None needs a restart:"
+        )
+    text = "\n  ".join([advice, *map(str, paths)])
     common.emit({"files": paths}, as_json, text)
 
 

@@ -146,7 +146,7 @@ def replace_coordinator(
         f"{name} is now at {site.url(node)}. Next:\n"
         f"  1. Stop the old {name}, if it still runs.\n"
         f"  2. Copy {site.folder / FILE_NAME} to every machine. Coordinators take it up as they "
-        "run; restart the other nodes in turn.\n"
+        "run. Running nodes and pilots learn the address, and need the file to start again.\n"
         f"  3. Give the new machine its folder with `carousel bundle`, and start {name} there. "
         + (
             "It needs no data."

@@ -28,7 +28,7 @@ from carousel.consensus.peers import (
 from carousel.consensus.spread import ReplicatedBlobs
 from carousel.consensus.store import CLOSED, OPEN, Store, View
 from carousel.errors import Corrupt, Unavailable
-from carousel.net import fair_clock, security
+from carousel.net import fair_clock, renewal, security
 from carousel.waits import first, in_thread
 
 log = logging.getLogger(__name__)
@@ -63,6 +63,10 @@ class Membership:
         self._ssl = security.etcd_ssl(peers.site, name)
 
     async def run(self) -> None:
+        renewing = renewal.keep_etcd_identity(self._peers.site, self._name, self._ssl)
+        await first(self._run_members(), renewing)
+
+    async def _run_members(self) -> None:
         self.process.check_ports()
         async with connect(self._ssl) as session:
             retry_s = RETRY.first_s

@@ -31,6 +31,7 @@ from carousel.net import http, security, wire
 from carousel.net.relay import Relay
 from carousel.net.relay_processes import RelayProcesses
 from carousel.net.security import Identity
+from carousel.protocol.relay import Coordinators
 from carousel.protocol.status import CoordinatorStatus
 from carousel.waits import first
 from carousel.web import page
@@ -45,7 +46,7 @@ RESIGN_TIMEOUT_S = 2
 MAX_WAITING_PROBES = 32
 PROBE_WAIT_S = 1
 VOUCH_EVERY_S = 0.5
-FOLLOWER_PATIENCE_S = 2  # for a silent leader, until those who go through this follower are let go
+ADDRESSES_EVERY_S = 1
 
 
 class Coordinator:
@@ -53,7 +54,7 @@ class Coordinator:
         self.site, self.session, self._name = site, session, name
         self.log = open_log(site, name, data)
         self.watch = Watch(site, name, session)
-        self.relay = Relay(site, FOLLOWER_PATIENCE_S)
+        self.relay = Relay(site, inside=True)
         self.leading: LeaderContext | None = None
         self._leading = asyncio.Event()
         self._waiting_probes = asyncio.Semaphore(MAX_WAITING_PROBES)
@@ -137,6 +138,12 @@ class Coordinator:
 
         await self.watch.certificates.watch(storage_urls)
 
+    async def _tell_addresses(self, leader: Leader) -> None:
+        while True:
+            members = self.site.cluster.coordinator
+            leader.hub.tell_addresses(Coordinators({it.name: (it.host, it.port) for it in members}))
+            await asyncio.sleep(ADDRESSES_EVERY_S)
+
     async def _lead(self, term: Term) -> None:
         log.info("leading", extra={"epoch": term.epoch, "sequence": self._replica.sequence})
         try:
@@ -145,7 +152,11 @@ class Coordinator:
             )
             self.leading = LeaderContext(self.site, leader, self._offload, self._uploads)
             self._leading.set()
-            chores = self.watch.record_history(leader), self.leading.growth.follow()
+            chores = (
+                self._tell_addresses(leader),
+                self.watch.record_history(leader),
+                self.leading.growth.follow(),
+            )
             sequels = superseding.finish_redos(self.leading), samples.cancel_failed(self.leading)
             notifier = Notifier(leader, partial(self.watch.status, leader), self.site.folder)
             await first(leader.run(), notifier.run(), *chores, *sequels, memory.keep_pages_huge())

@@ -17,7 +17,7 @@ from aiohttp.typedefs import Handler
 from carousel import errors, protocol
 from carousel.config import ROLES, Listener, Role, Site
 from carousel.errors import BadInput, CarouselError, Forbidden, Internal, TooFast, VersionMismatch
-from carousel.net import accept_queue, acks, security
+from carousel.net import accept_queue, acks, renewal, security
 from carousel.net.security import Access, Credential, Identity
 
 log = logging.getLogger(__name__)
@@ -110,7 +110,7 @@ def session(
 
     A server can read `mark` in the first bytes of each connection, before any handshake.
     """
-    bearer, context = f"Bearer {security.token(site, role)}", security.client_ssl(site)
+    token, context = renewal.token(site, role), security.client_ssl(site)
     if mark and not isinstance(context, bool):
         context.set_alpn_protocols(["http/1.1", mark])
 
@@ -118,7 +118,7 @@ def session(
     async def sign(
         request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
     ) -> aiohttp.ClientResponse:
-        request.headers.setdefault("Authorization", bearer)
+        request.headers.setdefault("Authorization", f"Bearer {token()}")
         return await send(request)
 
     return aiohttp.ClientSession(
@@ -193,7 +193,7 @@ def application(
     """Handlers find the caller's role in `request[ROLE]`, where an owner or a reader is a viewer,
     and the caller in `request[IDENTITY]`. `person` says who holds a named token, or raises.
     """
-    known = security.roles_by_digest(site)
+    known = renewal.Roles(site)
     viewers = RateLimit("viewers' requests", VIEWER_REQUESTS_PER_S)
     version = str(protocol.VERSION)
 
@@ -202,7 +202,7 @@ def application(
         if allowed is PUBLIC:
             return
         offered = token_of(request)
-        if role := known.get(security.digest(offered)):
+        if role := known.of(offered):
             identity = Identity(role)
         elif person and offered.startswith(security.PERSONAL_PREFIX):
             identity = person(request, offered)
@@ -295,12 +295,13 @@ async def answering(
 ) -> AsyncIterator[Answer]:
     """Yield a call that serves a duplicate of an accepted connection, as the node `name`."""
     runner = web.AppRunner(app, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
-    loop, context = asyncio.get_running_loop(), security.server_ssl(site, name)
+    loop = asyncio.get_running_loop()
+    context = renewal.certificate(site, name, partial(security.server_ssl, site, name))
 
     async def answer(connection: socket.socket, opened_at: float) -> None:
         if server := runner.server:
             handler = partial(Connection, server, read_bufsize, opened_at)
-            await loop.connect_accepted_socket(handler, connection.dup(), ssl=context)
+            await loop.connect_accepted_socket(handler, connection.dup(), ssl=context())
 
     await runner.setup()
     try:

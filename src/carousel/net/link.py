@@ -18,9 +18,10 @@ from carousel.config import Role, Site
 from carousel.errors import CarouselError
 from carousel.net import dialling, epoch, fair_clock, http, wire
 from carousel.net.dialling import Socket
-from carousel.net.search import Search, jittered
+from carousel.net.search import Search, jittered, take_up_addresses
 from carousel.net.worker_route import Owner, WorkerRoute
 from carousel.protocol.base import Message
+from carousel.protocol.relay import Coordinators
 from carousel.protocol.storage import OutOfReach
 
 log = logging.getLogger(__name__)
@@ -58,6 +59,7 @@ class LeaderLink:
         self._route: WorkerRoute | None = None
         self.heartbeat_ticks = self.lease_ticks / wire.HEARTBEATS_PER_LEASE
         self.may_detour = True  # through a follower, if the leader is out of reach
+        self.on_addresses: Callable[[Coordinators], None] = partial(take_up_addresses, site)
         self._socket_id: tuple[int, int | None] = -1, None  # its descriptor and its inode
         self.epoch = self._saved_epoch = 0
         self.connection = 0  # rises just before each call of `hello`
@@ -197,7 +199,10 @@ class LeaderLink:
                 for message in messages:
                     if not self.connected:
                         return
-                    self._receive(message)
+                    if type(message) is Coordinators:
+                        self.on_addresses(message)
+                    else:
+                        self._receive(message)
 
     async def _watch(self, outbox: wire.Outbox, search: Search, url: str) -> str | None:
         """A silent leader keeps its connection until another shows a later epoch, so that one

@@ -15,6 +15,7 @@ from carousel.core.interface import Peer
 from carousel.errors import BadInput, CarouselError, TooLarge, Unavailable
 from carousel.net import fair_clock, http, wire
 from carousel.protocol.base import Message
+from carousel.protocol.relay import Coordinators
 
 log = logging.getLogger(__name__)
 
@@ -42,6 +43,7 @@ class LinkServer(ABC):
         self._connections: dict[Peer, Connection] = {}
         self._ticker: asyncio.Task[None] | None = None
         self._closed = False
+        self._coordinators: Coordinators | None = None
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
         """Carry a link. A plain GET is a node's probe, and gets just the Welcome."""
@@ -59,6 +61,8 @@ class LinkServer(ABC):
             request.transport, outbox, request[http.ROLE], self._first_decoder, detoured
         )
         try:
+            if self._coordinators:
+                self._put(peer, self._coordinators)
             self._opened(peer)
             opened = await self._carry(request, socket, peer, connection)
         finally:
@@ -70,6 +74,13 @@ class LinkServer(ABC):
     @property
     def peers(self) -> int:
         return len(self._connections)
+
+    def tell_addresses(self, coordinators: Coordinators) -> None:
+        """Tell every link, also those to come, unless it is what they were last told."""
+        if coordinators != self._coordinators:
+            self._coordinators = coordinators
+            for peer in list(self._connections):
+                self._put(peer, coordinators)
 
     async def close(self) -> None:
         self._closed = True

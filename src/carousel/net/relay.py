@@ -7,7 +7,6 @@ invites its workers to greet a new leader only as fast as that leader answers th
 
 import asyncio
 import logging
-import math
 import time
 from collections import OrderedDict, deque
 from typing import NoReturn, cast, get_args
@@ -22,6 +21,7 @@ from carousel.net import wire
 from carousel.net.link import LeaderLink
 from carousel.net.link_server import Connection, LinkServer
 from carousel.net.parts import in_parts
+from carousel.net.search import take_up_addresses
 from carousel.protocol import relay as m
 from carousel.protocol.base import Message
 from carousel.protocol.worker import WorkerHello
@@ -30,6 +30,7 @@ log = logging.getLogger(__name__)
 
 REFUSED_PAUSE_S = 10
 HEARTBEAT_TICKS = 2  # to the leader
+INSIDE_LEASE_TICKS = 8
 HEADCOUNT_KEPT_S = 5  # an election takes less; after longer, another leader may have come and gone
 MAX_GREETING = 256  # workers that have been invited, and that the leader has yet to answer
 INVITE_S = 1  # after which a worker that has not said hello no longer counts among those
@@ -44,15 +45,18 @@ _FROM_WORKER = wire.decoder(get_args(m.FromWorker))
 class Relay(LinkServer):
     """Each worker is queued, then invited, then joined. It is queued again if the leader is lost.
 
-    The relay gives up a leader that is silent for `patience_s`, or for the lease of any link.
+    One that is `inside` the coordinator's process leaves the addresses to cluster.toml, and soon
+    gives up a silent leader, since those who take a detour depend on its link.
     """
 
-    def __init__(self, site: Site, patience_s: float = math.inf) -> None:
+    def __init__(self, site: Site, inside: bool = False) -> None:
         super().__init__(site, _FROM_WORKER)
         self._link = LeaderLink(site, "node", self._hello, self._receive, lost=self._lost)
         self._link.may_detour = False  # its link shows that this coordinator is a way to the leader
         self._link.heartbeat_ticks = HEARTBEAT_TICKS
-        self._link.lease_ticks = min(self._link.lease_ticks, patience_s / wire.TICK_S)
+        self._link.on_addresses, self._inside = self._hear_addresses, inside
+        if inside:
+            self._link.lease_ticks = min(self._link.lease_ticks, INSIDE_LEASE_TICKS)
         self._unlinked = asyncio.Event()
         self._unlinked.set()
         self._queued: OrderedDict[Peer, None] = OrderedDict()
@@ -153,6 +157,11 @@ class Relay(LinkServer):
     def _queue_again(self, peer: Peer) -> None:
         self._queued[peer] = None
         self._put(peer, m.LeaderLost())
+
+    def _hear_addresses(self, news: m.Coordinators) -> None:
+        if not self._inside:
+            take_up_addresses(self._site, news)
+        self.tell_addresses(news)
 
     def _hello(self) -> m.RelayHello:
         self._unlinked.clear()

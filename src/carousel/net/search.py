@@ -9,11 +9,13 @@ from typing import NamedTuple
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from carousel import protocol, waits
 from carousel.config import Site
 from carousel.errors import CarouselError, Forbidden, Unavailable, VersionMismatch
 from carousel.net import fair_clock, http, wire
+from carousel.protocol.relay import Coordinators
 
 log = logging.getLogger(__name__)
 
@@ -53,6 +55,18 @@ def read_welcome(site: Site, url: str, data: bytes | str, least_epoch: int) -> w
     return welcome
 
 
+def take_up_addresses(site: Site, news: Coordinators) -> None:
+    """The whole process shares the one Site, and so learns them."""
+    members = list(site.cluster.coordinator)
+    for place, node in enumerate(members):
+        host, port = address = news.addresses.get(node.name, (node.host, node.port))
+        if address != (node.host, node.port):
+            members[place] = replace(node, host=host, port=port)
+            log.info("a coordinator has moved", extra={"url": site.url(members[place])})
+    if members != site.cluster.coordinator:
+        site.cluster = replace(site.cluster, coordinator=members)
+
+
 class _Answer(NamedTuple):
     error: CarouselError | None  # None from a leader
     hint: str | None = None  # the leader's URL
@@ -67,9 +81,12 @@ class Search:
 
     def __init__(self, site: Site, session: aiohttp.ClientSession, may_detour: bool) -> None:
         self._site, self._session, self._may_detour = site, session, may_detour
-        self.urls = [site.url(node) for node in site.cluster.coordinator]
         self._said: dict[str, str] = {}
         self._refusing: set[str] = set()
+
+    @property
+    def urls(self) -> list[str]:
+        return [self._site.url(node) for node in self._site.cluster.coordinator]
 
     async def leader(self, least_epoch: int, silent: str | None = None) -> str:
         """The URL of a leader, or of a detour to one. `silent` is a URL that has stopped working.
@@ -124,11 +141,12 @@ class Search:
         """
         missed: set[str] = set()
 
-        async def watch(name: str, url: str) -> None:
+        async def watch(name: str) -> None:
             misses, due_at = 0, time.monotonic() + random.uniform(0, WATCH_PAUSE_S)
             while True:
                 await asyncio.sleep(max(due_at - time.monotonic(), 0))
                 began = time.monotonic()
+                url = self._site.url(self._site.coordinator(name))
                 misses = 0 if await self._reaches(url) else misses + 1
                 due_at = began + jittered(WATCH_PAUSE_S)
                 if (misses >= MISSES) != (name in missed):
@@ -136,7 +154,7 @@ class Search:
                     tell(sorted(missed))
 
         members = zip(self._site.cluster.coordinator, self.urls, strict=True)
-        await waits.together(watch(node.name, url) for node, url in members if url != besides)
+        await waits.together(watch(node.name) for node, url in members if url != besides)
         await asyncio.Future()  # there is no other
 
     async def way_home(self, url: str) -> str:

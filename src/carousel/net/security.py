@@ -1,13 +1,15 @@
 """Reading a cluster's tokens and certificates."""
 
 import hashlib
+import math
 import os
+import re
 import ssl
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, cast
 
-from carousel.config import ROLES, Role, Site
+from carousel.config import Role, Site
 from carousel.errors import BadInput, Forbidden, NotFound
 from carousel.protocol.commands import PersonRole
 
@@ -17,6 +19,7 @@ AUTHORITY = "ca"
 ETCD_AUTHORITY = "etcd-ca"
 # Named tokens begin so. A server that cannot judge one can then say that, rather than refuse it.
 PERSONAL_PREFIX = "person"
+_DIGEST_ROW = re.compile("[0-9a-f]{64}( [0-9]+)?")
 
 # Which token of a folder to show. The last two stand in for a token on storage nodes.
 Credential = Role | Literal["personal", "fetch:operator", "fetch:personal"]
@@ -88,9 +91,16 @@ def digest(token: str) -> str:
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()
 
 
-def roles_by_digest(site: Site) -> dict[str, Role]:
-    """Servers hold only digests, so a storage machine cannot pose as an operator."""
-    return {_present(digest_path(site, role)).read_text().strip(): role for role in ROLES}
+def accepted(site: Site, role: Role) -> dict[str, float]:
+    """Return the digests of the role's tokens, each with the Unix time at which it ends.
+
+    The file has a line for each: the digest, and for one that has been replaced, that time.
+    """
+    path = _present(digest_path(site, role))
+    rows = [line.split() for line in path.read_text(errors="replace").splitlines() if line.strip()]
+    if not rows or not all(_DIGEST_ROW.fullmatch(" ".join(row)) for row in rows):
+        raise BadInput(f"{path} does not hold digests: copy it again from the cluster's folder")
+    return {row[0]: float(row[1]) if row[1:] else math.inf for row in rows}
 
 
 def server_ssl(site: Site, name: str) -> ssl.SSLContext | None:

@@ -21,9 +21,9 @@ from carousel.backoff import Backoff
 from carousel.config import Site
 from carousel.errors import CarouselError, Unavailable
 from carousel.net import dialling, fair_clock, http, wire
-from carousel.net.search import Search, jittered
+from carousel.net.search import Search, jittered, take_up_addresses
 from carousel.protocol.base import Message
-from carousel.protocol.relay import Beat, Invite, LeaderLost, spread_s
+from carousel.protocol.relay import Beat, Coordinators, Invite, LeaderLost, spread_s
 from carousel.protocol.storage import OutOfReach
 
 log = logging.getLogger(__name__)
@@ -200,6 +200,8 @@ class WorkerRoute:
                 for message in messages:
                     if type(message) is Beat:
                         self._hear(line, message)
+                    elif type(message) is Coordinators:
+                        take_up_addresses(self._site, message)
                     elif type(message) is Invite:
                         if not self._join(line, message.epoch):
                             return

@@ -56,6 +56,15 @@ class ToWorkers(Message):
     drops: list[int] = []
 
 
+class Coordinators(Message):
+    """Where the leader knows each coordinator to be: its host and its port, by its name.
+
+    Every link gets it when it opens and on any change, so no node needs a restart for a move.
+    """
+
+    addresses: dict[str, tuple[str, int]]
+
+
 class Beat(Message):
     """A relay's heartbeat. The next comes within `beat_s(workers)`."""
 

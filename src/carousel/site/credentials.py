@@ -2,6 +2,7 @@
 
 import ipaddress
 import secrets
+import time
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -33,12 +34,15 @@ def create(site: Site) -> None:
         issue(site, node)
 
 
-def renew(site: Site, name: str) -> list[Path]:
-    """Replace the token of a role or the certificates of a node, and list the files."""
+def renew(site: Site, name: str, overlap_s: float = 0) -> list[Path]:
+    """Replace the token of a role or the certificates of a node, and list the files.
+
+    The role's earlier tokens are accepted for `overlap_s` more, at most.
+    """
     for role in ROLES:
         if role == name:
-            new_token(site, role)
-            return [security.token_path(site, role), security.digest_path(site, role)]
+            new_token(site, role, overlap_s)
+            return [security.digest_path(site, role), security.token_path(site, role)]
     for node in site.cluster.listeners:
         if node.name == name:
             if made := issue(site, node):
@@ -47,11 +51,15 @@ def renew(site: Site, name: str) -> list[Path]:
     raise NotFound(f"no role, coordinator or storage node is named {name!r}")
 
 
-def new_token(site: Site, role: Role) -> None:
-    token = secrets.token_hex(TOKEN_BYTES)
-    files.write_atomic(security.token_path(site, role), f"{token}\n".encode(), files.OWNER_ONLY)
-    digest = f"{security.digest(token)}\n".encode()
-    files.write_atomic(security.digest_path(site, role), digest, files.OWNER_ONLY)
+def new_token(site: Site, role: Role, overlap_s: float = 0) -> None:
+    token, now = secrets.token_hex(TOKEN_BYTES), time.time()
+    earlier = security.accepted(site, role) if overlap_s else {}
+    rows = [security.digest(token)]
+    rows += [f"{it} {min(end, now + overlap_s):.0f}" for it, end in earlier.items() if end > now]
+    # The digest goes first, since a running node may show the token as soon as it is there.
+    for path, lines in ((security.digest_path, rows), (security.token_path, [token])):
+        text = "".join(f"{line}\n" for line in lines)
+        files.write_atomic(path(site, role), text.encode(), files.OWNER_ONLY)
 
 
 def own_certificate(site: Site, name: str) -> str:

@@ -7,7 +7,7 @@ import socket
 import time
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from io import FileIO
 from pathlib import Path
 from typing import Self, TypeVar
@@ -117,10 +117,17 @@ class Call:
 
 
 class Caller:
-    def __init__(self, access: Access) -> None:
-        self.access = access
+    def __init__(self, access: Access, token: Callable[[], str] | None = None) -> None:
+        """`token` gives the one to show, in a process that may outlive that of `access`."""
+        self._access, self._token = access, token
         self._tls = Tls.client(access.authority) if access.authority else None
         self._idle: defaultdict[str, deque[tuple[float, Pipe]]] = defaultdict(deque)  # by address
+
+    @property
+    def access(self) -> Access:
+        if self._token and (token := self._token()) != self._access.token:
+            self._access = replace(self._access, token=token)
+        return self._access
 
     @contextlib.asynccontextmanager
     async def call(self, node: str, url: str) -> AsyncIterator[Call]:

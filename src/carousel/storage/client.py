@@ -45,7 +45,7 @@ from carousel.errors import (
     Unavailable,
 )
 from carousel.lane import Lane
-from carousel.net import http
+from carousel.net import http, renewal
 from carousel.net.process_pool import ProcessPool
 from carousel.net.security import Credential, for_storage
 from carousel.protocol.storage import Address, Directory, OutputKey
@@ -119,7 +119,7 @@ class StorageClient:
         """With a `pool`, files are fetched, hashed and stored there, and not in threads."""
         role = for_storage(role)
         self._session = http.session(site, role, DIAL_S)
-        self._caller, self._pool = Caller(Access.of(site, role)), pool
+        self._caller, self._pool = Caller(Access.of(site, role), renewal.token(site, role)), pool
         self._urls = {node.name: site.url(node) for node in site.cluster.storage}
         self._channels: dict[str, Channel] = {}
         self._nodes: dict[str, Address] = {}

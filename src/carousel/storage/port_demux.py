@@ -5,11 +5,12 @@ import contextlib
 import resource
 import socket
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from aiohttp import web
 
 from carousel.config import Listener, Site
-from carousel.net import accept_queue, http, security
+from carousel.net import accept_queue, http, renewal, security
 from carousel.net.line import Line, Tls
 from carousel.storage import wire
 from carousel.storage.pipe import Pipe
@@ -34,6 +35,13 @@ async def _bytes_within(seconds: float, connection: socket.socket) -> None:
         await accept_queue.readable(connection)
 
 
+def _tls_of(site: Site, name: str) -> Tls | None:
+    if not security.server_ssl(site, name):  # which names what is wrong with the files
+        return None
+    identity = security.node_files(site, name)
+    return Tls.server(identity.certificate, identity.key)
+
+
 class _Usher:
     def __init__(self, site: Site, listener: Listener, carry: Carry) -> None:
         self._carry = carry
@@ -41,10 +49,7 @@ class _Usher:
         descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._most_streams = min(MAX_STREAMS, descriptors // DESCRIPTORS_A_STREAM)
         self._starts = asyncio.Semaphore(STARTS_A_TURN)
-        self._tls = None
-        if security.server_ssl(site, listener.name):  # which names what is wrong with the files
-            identity = security.node_files(site, listener.name)
-            self._tls = Tls.server(identity.certificate, identity.key)
+        self._tls = renewal.certificate(site, listener.name, partial(_tls_of, site, listener.name))
 
     async def take_stream(self, connection: socket.socket) -> bool:
         await _bytes_within(FIRST_BYTE_S, connection)
@@ -61,7 +66,7 @@ class _Usher:
         return True
 
     async def _stream(self, connection: socket.socket) -> None:
-        line = Line.accept(connection.dup(), self._tls)
+        line = Line.accept(connection.dup(), self._tls())
         with contextlib.closing(Pipe(line, "the client")) as pipe:
             # Idle connections must leave room for others.
             while await self._carry(pipe) and self._streams < self._most_streams / 2:

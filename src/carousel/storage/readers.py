@@ -9,7 +9,7 @@ from collections.abc import Iterable
 
 from carousel.config import Site
 from carousel.errors import Forbidden, Unavailable
-from carousel.net import security
+from carousel.net import renewal, security
 from carousel.net.security import Identity
 
 # A node that is cut off would not hear of a revocation. This is long enough for a failover.
@@ -22,8 +22,7 @@ def _stand_ins(digests: Iterable[str]) -> frozenset[str]:
 
 class Readers:
     def __init__(self, site: Site) -> None:
-        known = security.roles_by_digest(site)
-        self._operator = _stand_ins(key for key, role in known.items() if role == "operator")
+        self._roles = renewal.Roles(site)
         self._digests: frozenset[str] = frozenset()
         self._lapse_at = -math.inf
 
@@ -36,7 +35,7 @@ class Readers:
     def identify(self, token: str) -> Identity:
         """On a storage node, reading outputs is all that an operator may do."""
         digest = security.digest(token)
-        if digest in self._operator:
+        if digest in _stand_ins(self._roles.digests("operator")):
             return Identity("operator")
         if time.monotonic() > self._lapse_at:
             raise Unavailable("the storage node has not heard from a leader whose tokens are valid")

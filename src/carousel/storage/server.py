@@ -26,7 +26,7 @@ from carousel.errors import (
     Unavailable,
     VersionMismatch,
 )
-from carousel.net import http, security
+from carousel.net import http, renewal, security
 from carousel.protocol.storage import OutputKey
 from carousel.storage import disk, probe, wire
 from carousel.storage.buffer import Buffer
@@ -88,7 +88,7 @@ class Server:
         readers: Readers,
         probes: probe.Answerer,
     ) -> None:
-        self._roles, self._readers = security.roles_by_digest(site), readers
+        self._roles, self._readers = renewal.Roles(site), readers
         self._buffer, self._outputs, self._probes = buffer, outputs, probes
         self._meter, self._races = Meter(), http.RateLimit("races", RACES_PER_S)
         self._puller = Puller(buffer, self._meter)
@@ -250,7 +250,7 @@ class Server:
         return False
 
     def _opened(self, opening: wire.Opening) -> wire.StreamRequest:
-        role = self._roles.get(security.digest(opening.token))
+        role = self._roles.of(opening.token)
         if opening.token.startswith(security.PERSONAL_PREFIX):
             self._readers.identify(opening.token)
             role = "operator"

@@ -27,9 +27,8 @@ def no_fencing():
     """
     from carousel.consensus.leadership import ReplicatedTerm
     from carousel.consensus.store import Store
-    from carousel.coordinator import node
     from carousel.errors import Unavailable
-    from carousel.net import link, worker_route
+    from carousel.net import link, relay, worker_route
 
     beat = Store.beat
 
@@ -44,7 +43,7 @@ def no_fencing():
 
     ReplicatedTerm._store_link, Store.beat = store_link, slow_beat
     ReplicatedTerm._watch_rivals = lambda _: asyncio.Event().wait()
-    link.SUSPECT_TICKS = worker_route.MISSED_BEATS = node.FOLLOWER_PATIENCE_S = float("inf")
+    link.SUSPECT_TICKS = worker_route.MISSED_BEATS = relay.INSIDE_LEASE_TICKS = float("inf")
 
 
 def no_gate():
