@@ -64,6 +64,8 @@ From `strace` of Bash 5.2, dash and zsh. Each sets INT and QUIT to be ignored in
 | zsh makes a pipe for every fork, so each child looked like a `$(...)`, and no job was seen | a pipe does not rule out a job |
 | within a job, both are ignored already | the input from `/dev/null` is then the mark. So Bash's `a < /dev/null` counts there too, which errs on the safe side |
 
+BusyBox and mksh were then run once over the same scripts, and let no further broken one through. In mksh a `$(...)` passes for a `<(...)`, which errs on the safe side.
+
 A child that still runs at its shell's next fork is a job whatever its marks. [What is left](bugs/unmarked-job.md) is narrow.
 
 ## A lost reader
