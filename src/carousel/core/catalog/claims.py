@@ -56,8 +56,8 @@ def live_readers(root: Campaign) -> list[tuple[Campaign, Step]]:
     return [(c, c.step) for c in root.readers if c.step and c.facts.phase != Phase.CANCELLED]
 
 
-def lost(catalog: Catalog, member: Campaign, rows: Ints | slice) -> NDArray[np.bool_]:
-    """Which of these tasks have a valid output that should be on the nodes, and no good copy."""
+def unreadable(catalog: Catalog, member: Campaign, rows: Ints | slice) -> NDArray[np.bool_]:
+    """Which of these tasks have a valid output that should be on the nodes, and none in reach."""
     good = np.array([*(node.standing == "good" for node in catalog.site.nodes), False])
     holders, dropped = member.holders[rows], member.flags[rows] & np.uint8(TaskFlag.DROPPED) > 0
     accounted = good[holders[:, 0]] | good[holders[:, 1]] | dropped

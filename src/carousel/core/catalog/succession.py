@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from carousel.core.catalog.campaign import Campaign, Step
-from carousel.core.catalog.claims import lost
+from carousel.core.catalog.claims import unreadable
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import NONE, Ints, any_in_runs
@@ -42,7 +42,9 @@ def through(
     else:
         rows = step.row.values[tasks]
         done &= (
-            campaign.flags[rows] & DELIVERED > 0 if delivered else ~lost(catalog, campaign, rows)
+            campaign.flags[rows] & DELIVERED > 0
+            if delivered
+            else ~unreadable(catalog, campaign, rows)
         )
         used = done
     complete = not campaign.facts.growing and campaign.facts.phase != Phase.CANCELLED

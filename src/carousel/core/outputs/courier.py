@@ -246,7 +246,7 @@ class Courier:
 
     def _to_seek(self, page: slice) -> Tasks:
         """Find the lost outputs from before a restore, which may have been delivered since."""
-        campaign, tasks = self.campaign, self._needs.needy(self.campaign, page, Need.LOST)
+        campaign, tasks = self.campaign, self._needs.needy(self.campaign, page, Need.MISSING)
         restored = campaign.attempt[tasks] < self._context.catalog.site.restored_floor
         tasks = tasks[restored & owed(campaign, tasks) & ~flagged(campaign, tasks, TaskFlag.DOOMED)]
         return tasks[~np.isin(tasks, list(self._not_there))] if len(tasks) else tasks

@@ -128,7 +128,7 @@ class Deliveries:
         context, waiting_bytes = self._context, 0.0
         for courier in self._of_family(root):
             if courier.destination.drop and courier.owed:
-                gone = self._needs.count(courier.campaign.id, Need.STRANDED, Need.LOST)
+                gone = self._needs.count(courier.campaign.id, Need.STRANDED, Need.MISSING)
                 waiting_bytes += max(courier.owed - gone, 0) * mean_bytes(courier.campaign)
         (self._owing.add if waiting_bytes else self._owing.discard)(root)
         full = waiting_bytes > 0 and fills_its_part(context, waiting_bytes, UNDELIVERED_FRACTION)
@@ -198,7 +198,7 @@ class Deliveries:
         context, campaign, url = self._context, courier.campaign, courier.destination.url
         if manifests_unread(campaign):
             return f"after the restore, its manifests at {url} have yet to be read", False
-        gone, refused_and_gone = courier.without_a_copy(Need.LOST)
+        gone, refused_and_gone = courier.without_a_copy(Need.MISSING)
         stranded, refused_and_stranded = courier.without_a_copy(Need.STRANDED)
         if not (sendable := courier.owed - gone + (gone and courier.unsought())):
             untold = self._clerks[campaign.id].left()
@@ -217,7 +217,9 @@ class Deliveries:
         name, url = courier.campaign.name, courier.destination.url
         amend, alarms = f"carousel amend {shlex.quote(name)}", []
         refused = courier.refused
-        if refused and (refused := refused - courier.without_a_copy(Need.STRANDED, Need.LOST)[1]):
+        if refused and (
+            refused := refused - courier.without_a_copy(Need.STRANDED, Need.MISSING)[1]
+        ):
             task, cause = courier.refusal
             message = (
                 f"{count(refused, 'output')} of {name} cannot be delivered to {url}, and "

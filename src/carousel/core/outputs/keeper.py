@@ -30,7 +30,7 @@ from carousel.protocol.worker import Result
 MAX_LOST_EARLY = 100_000  # past it, the routine pass finds them
 MAX_COLLECTED_BY_NAME = 50_000  # more are found by listing the nodes, a page at a time
 _VOIDING = (r.Phase.CANCELLED, r.Phase.SUSPENDED)
-_ANY_NEED = (Need.MOVE, Need.SPREAD, Need.COPY, Need.STRANDED, Need.LOST)
+_ANY_NEED = (Need.MOVE, Need.SPREAD, Need.COPY, Need.STRANDED, Need.MISSING)
 
 
 class OutputKeeper:
@@ -286,7 +286,7 @@ class OutputKeeper:
             for page in pages(campaign)
         ):
             return True
-        return any(self._count(c.id, Need.STRANDED, Need.LOST) for c in campaigns) and (
+        return any(self._count(c.id, Need.STRANDED, Need.MISSING) for c in campaigns) and (
             self._needs.losses != self._losses_seen
             or self._reconciler.is_listing(node)
             or self._repair.expects(node)

@@ -41,7 +41,9 @@ class Losses:
     def search(self) -> None:
         """Begin anew, because some output has been left with no good copy."""
         campaigns = self._context.catalog.campaigns
-        self._suspects = [c for c in campaigns if self._needs.count(c.id, Need.LOST, Need.REDONE)]
+        self._suspects = [
+            c for c in campaigns if self._needs.count(c.id, Need.MISSING, Need.REDONE)
+        ]
         self._listed_by = None
 
     def advance(self) -> None:
@@ -71,14 +73,14 @@ class Losses:
 
     def out_of_reach(self, campaign: Campaign) -> int:
         """Count the valid outputs that cannot be read now, and are not known to be lost."""
-        if not (unreadable := self._needs.count(campaign.id, Need.STRANDED, Need.LOST)):
+        if not (unreadable := self._needs.count(campaign.id, Need.STRANDED, Need.MISSING)):
             return 0
         gone = r.unpack(campaign.facts.gone)
         unreadable -= int(
             np.count_nonzero(kept(campaign, gone) & (campaign.state[gone] == COMMITTED))
         )
         for page in pages(campaign) if unreadable and campaign.facts.delivered else ():
-            tasks = self._needs.needy(campaign, page, Need.STRANDED, Need.LOST)
+            tasks = self._needs.needy(campaign, page, Need.STRANDED, Need.MISSING)
             delivered = campaign.flags[tasks] & r.TaskFlag.DELIVERED != 0
             unreadable -= int(np.count_nonzero(delivered & ~campaign.is_gone(tasks)))
         return unreadable
@@ -114,7 +116,7 @@ class Losses:
     def _pronounce(self, campaign: Campaign) -> None:
         context, needs = self._context, self._needs
         for page in pages(campaign):
-            tasks: Tasks = needs.needy(campaign, page, Need.LOST, Need.REDONE)
+            tasks: Tasks = needs.needy(campaign, page, Need.MISSING, Need.REDONE)
             unheld = needs.worth[campaign.holders[tasks]].max(axis=1) == Worth.GONE
             if len(tasks := tasks[unheld & ~campaign.is_gone(tasks)]):
                 context.record(r.OutputsGone(context.now, campaign.id, r.pack(tasks)))

@@ -39,8 +39,10 @@ class Need(IntEnum):
     SPREAD = 2  # two good copies, but in one failure domain
     COPY = 3  # one good copy, or only such as are failing
     STRANDED = 4  # none, except on nodes that are written off
-    LOST = 5  # none on any holder. Whether a spare is left elsewhere is for `Losses` to say
-    REDONE = 6  # stranded or lost, and superseded: a spare copy is welcome, and nobody is alarmed
+    MISSING = 5  # none on any holder. Whether a spare is left elsewhere is for `Losses` to say
+    REDONE = (
+        6  # stranded or missing, and superseded: a spare copy is welcome, and nobody is alarmed
+    )
 
 
 def worth_of(node: Node, grace_s: float = np.inf) -> Worth:
@@ -53,7 +55,7 @@ def worth_of(node: Node, grace_s: float = np.inf) -> Worth:
 def _need(first: Worth, second: Worth, together: bool) -> Need:
     worse, better = sorted((first, second))
     if better < Worth.FAILING:
-        return Need.STRANDED if better == Worth.WRITTEN_OFF else Need.LOST
+        return Need.STRANDED if better == Worth.WRITTEN_OFF else Need.MISSING
     if worse < Worth.LEAVING:
         return Need.COPY
     if together:
@@ -151,7 +153,7 @@ class Needs:
         self._unscanned: list[tuple[Campaign, slice]] = []
         self.worth: NDArray[np.uint8] = np.zeros(1, np.uint8)  # by node id; the last is NO_NODE's
         self.domain: NDArray[np.int16] = np.zeros(1, np.int16)  # likewise: a number for each
-        self._by_pair: NDArray[np.uint8] = np.full(1, Need.LOST, np.uint8)  # see `of_pairs`
+        self._by_pair: NDArray[np.uint8] = np.full(1, Need.MISSING, np.uint8)  # see `of_pairs`
         self._harmless = True  # any two nodes would do as an output's holders
         self.changes = 0  # rises whenever a need arises or changes
         self.shortfalls = 0  # rises whenever an output is left with one good copy
