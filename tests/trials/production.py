@@ -267,8 +267,11 @@ class ProductionTrial(Trial):
         discards: bool = True,
     ) -> None:
         rng = self._rng = Random(f"production {seed}")
-        usable = [fault for fault in FAULTS if fault != "releases"]
+        later = FAULTS.index("tape_lost") + 1  # those are drawn apart, so a seed keeps its site
+        usable = [fault for fault in FAULTS[:later] if fault != "releases"]
         drawn = rng.sample(usable, rng.choice([0, 1, 2, 4, 8]))
+        apart, odds = Random(f"production faults {seed}"), len(drawn) / len(usable)
+        drawn += [fault for fault in FAULTS[later:] if apart.random() < odds]
         super().__init__(seed, traits, drawn if faults is None else faults)
         checker, site, meanings = self.checker, self.site, self.owners.meanings
         checker.followers.remove(meanings.durable)
