@@ -3,8 +3,9 @@
 from random import Random
 
 import msgspec
+import pytest
 
-from carousel.core.tasks.blame import MAX_DEATHS
+from carousel.core.tasks.blame import DIED, MAX_DEATHS
 from carousel.protocol.commands import Amend, DrainWorker
 from carousel.protocol.worker import Assign, Resources, WorkerHello
 from tests.support.failing_pilots import broken, starts
@@ -137,6 +138,25 @@ def test_a_task_that_kills_its_workers_is_held_and_its_neighbours_are_not():
         site.dial()
     site.until(lambda: site.status("all").state == "held")
     assert (site.status("all").held, starts(site)[5]) == (1, MAX_DEATHS)
+
+
+@pytest.mark.parametrize(("tasks", "slots", "seconds"), [(2, 2, 5), (16, 4, 2), (40, 8, 600)])
+def test_a_killers_neighbours_are_parted_from_it_and_its_hold_has_a_reason(tasks, slots, seconds):
+    site = Site(tidy(tasks), pools={"grid": (1, slots)})
+    site.submit("all", each(range(tasks)), seconds=seconds)
+    worker = site.nodes.workers[0]
+
+    def killer_runs():
+        return any(run.attempt.task == 1 for run in worker.running.values())
+
+    while site.until(lambda: killer_runs() or site.status("all").state == "held") or killer_runs():
+        site.wait(1)
+        worker.kill(site.now)
+        worker.restart(site.now)
+        site.dial()
+    status = site.status("all")
+    assert (status.held, status.committed) == (1, tasks - 1)
+    assert site.catalog.campaign("all").facts.failure_groups["cause"][DIED].latest.task == 1
 
 
 def test_a_straggler_gets_one_duplicate_on_another_host():

@@ -52,6 +52,7 @@ class TaskQueue(Backlog):
         self.cramped_after: int | None = None  # its commits, when an output last began to wait
         self.comes_last = False  # at a free slot, while such attempts give theirs up
         self.tries: dict[int, int] = {}  # task: attempts that have started and are over
+        self.deaths: dict[int, int] = {}  # task: workers that have died while they ran it
         self.overdue: set[int] = set()  # tasks that may have a second attempt beside the first
         self.held = self.count_held()  # how many wait for their owner, as last counted
         self.held_bytes = 0

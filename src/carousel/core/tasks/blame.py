@@ -19,6 +19,7 @@ from carousel.core.tasks.attempts import FRESH_FRACTION, NOT_STARTED, Host, Run,
 from carousel.core.tasks.breaker import Strike
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.retries import Retries
+from carousel.core.tasks.suspects import SUSPECT_DEATHS
 from carousel.core.tasks.workforce import Workforce
 from carousel.protocol.worker import Ended
 from carousel.units import duration
@@ -36,7 +37,12 @@ MAX_BAR_RUNS = 64
 # out for ever, and a cure goes unnoticed for little of the time that was lost anyway.
 PROBE_AGE_FRACTION = 1 / 64
 PATIENCE_RUNS = 4  # how long a host may take to show that it works
-OUTLASTED = "outlasted its worker"  # the cause that `carousel failures` shows
+OUTLASTED = "outlasted its worker"  # this and the next are causes that `carousel failures` shows
+DIED = "its worker died"
+DIED_ADVICE = (
+    "{} workers have died while they ran it. A batch system may kill a whole pilot when one task "
+    "takes too much memory or disk: see its log, and raise the campaign's `memory` or `scratch`"
+)
 
 
 @dataclass(slots=True)
@@ -53,7 +59,6 @@ class Blame:
         self._context, self._queues = context, queues
         self.workforce = Workforce(context, queues, self._ended, self._died)
         self.doubts: dict[int, dict[int, list[Doubt]]] = {}  # by campaign, then by task
-        self._deaths: dict[int, dict[int, int]] = {}  # of workers, by campaign and task
         self._failures: list[r.Failure] = []
         self._hopeless: list[tuple[TaskQueue, int, str]] = []  # tasks to give up, and why
         self.retries = Retries(context, queues)
@@ -140,7 +145,7 @@ class Blame:
 
     def forget(self, queue: TaskQueue, tasks: list[int] | None) -> None:
         """Some tasks are no longer open, or the campaign is not active. `tasks` may say which."""
-        doubts, deaths = self.doubts.get(queue.id, {}), self._deaths.get(queue.id, {})
+        doubts, deaths = self.doubts.get(queue.id, {}), queue.deaths
         for task in [*doubts, *deaths] if tasks is None else tasks:
             if queue.campaign.state_at[task] or not queue.live:
                 doubts.pop(task, None)
@@ -290,17 +295,19 @@ class Blame:
             self.workforce.recount()
 
     def _died(self, run: Run) -> None:
-        counts = self._deaths.setdefault(run.queue.id, {})
-        deaths = counts[run.task] = counts.get(run.task, 0) + 1
-        if deaths >= MAX_DEATHS:
-            reason = f"{MAX_DEATHS} workers died while they ran it"
-            self._hopeless.append((run.queue, run.task, reason))
-        elif deaths == 1:
+        queue, task = run.queue, run.task
+        if not queue.campaign.can_win(task, run.attempt):
             self.workforce.run_again(run)
-        else:  # tasks that keep dying together are parted, so that only the culprit goes on dying
-            context = self._context
-            pause_s = self._run_s(run.queue) * deaths * (1 + run.serial % BREAKER_TASKS) / 2
-            context.timers.set(context.now + pause_s, self.workforce.run_again, run)
+            return
+        deaths = queue.deaths[task] = queue.deaths.get(task, 0) + 1
+        if deaths >= SUSPECT_DEATHS:
+            names = (queue.id, task, run.attempt, queue.campaign.revision)
+            seconds, advice = max(run.worker.left_at - run.started, 0), DIED_ADVICE.format(deaths)
+            self._failures.append(r.Failure(*names, seconds, run.worker.host.name, DIED, advice))
+        if deaths >= MAX_DEATHS:
+            self._hopeless.append((queue, task, f"{deaths} workers died while they ran it"))
+        else:
+            self.workforce.run_again(run)
 
     def _forgive(self, queue: TaskQueue, host: Host | None) -> None:
         """Drop the doubts about failures on one host, or on all."""

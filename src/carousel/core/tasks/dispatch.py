@@ -14,6 +14,7 @@ from carousel.core.peers import domains
 from carousel.core.tasks.attempts import DEADLINE_MARGIN, NOT_STARTED, Pool, Run, TaskQueue, Worker
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.runtimes import OVERDUE_FACTOR, RunTimes
+from carousel.core.tasks.suspects import set_aside
 from carousel.core.tasks.workforce import Workforce
 from carousel.locality import prefetch
 from carousel.protocol.worker import Assign, Attempt, Input, Payload
@@ -287,6 +288,8 @@ class Dispatcher:
                 continue
             if task in least_s and not worker.lasts(least_s[task], context.now):
                 self._queues.rest(queue, task)
+                continue
+            if task in queue.deaths and set_aside(context, self._queues, queue, task, worker):
                 continue
             number = queue.tries.get(task) or queue.failures_at[task]
             if task in runs:
