@@ -59,6 +59,10 @@ def test_an_edit_reaches_tasks_only_as_a_new_revision_through_redo_step_and_fail
     assert sent[1]["lib"] == sent[2]["lib"]
     assert sent[1]["cuts.txt"] != sent[2]["cuts.txt"]
     assert sent[2]["cuts.txt"].sha256[:8] in carousel("status", "cut")
+    cuts.write_text("1")
+    carousel("amend", "sum", "--send", "cuts.txt")
+    carousel("redo", "sum", "--revision", 1, "--name", "sum-2", "--yes")
+    assert said(carousel, "sum") == ["99" * 4 + "1"]
 
 
 def test_a_sample_and_the_python_client_send_files_and_mistakes_are_refused(carousel):

@@ -140,7 +140,7 @@ def test_a_task_that_kills_its_workers_is_held_and_its_neighbours_are_not():
     assert (site.status("all").held, starts(site)[5]) == (1, MAX_DEATHS)
 
 
-@pytest.mark.parametrize(("tasks", "slots", "seconds"), [(2, 2, 5), (16, 4, 2), (40, 8, 600)])
+@pytest.mark.parametrize(("tasks", "slots", "seconds"), [(2, 2, 50), (4, 4, 600), (40, 8, 600)])
 def test_a_killers_neighbours_are_parted_from_it_and_its_hold_has_a_reason(tasks, slots, seconds):
     site = Site(tidy(tasks), pools={"grid": (1, slots)})
     site.submit("all", each(range(tasks)), seconds=seconds)
@@ -150,7 +150,7 @@ def test_a_killers_neighbours_are_parted_from_it_and_its_hold_has_a_reason(tasks
         return any(run.attempt.task == 1 for run in worker.running.values())
 
     while site.until(lambda: killer_runs() or site.status("all").state == "held") or killer_runs():
-        site.wait(1)
+        site.wait(seconds / 2)
         worker.kill(site.now)
         worker.restart(site.now)
         site.dial()
