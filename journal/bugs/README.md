@@ -224,6 +224,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [leader-keeps-file-lists](leader-keeps-file-lists.md) | Behind a slow destination, the leader kept the file lists of 20,000 outputs in memory |
 | [lift-offered-above-the-cap](lift-offered-above-the-cap.md) | An alarm offered `limit --lift` for a limit above the cap |
 | [linked-folders-lose-outputs](linked-folders-lose-outputs.md) | Two paths of one fetch were one file, and both outputs were deleted as verified |
+| [locale-respells-names](locale-respells-names.md) | Under a Latin-1 locale, delivered and fetched files got other names |
 | [lone-checkpoint-crashes-on-full-disk](lone-checkpoint-crashes-on-full-disk.md) | A checkpoint that met a full disk ended the coordinator |
 | [lone-disk-lacks-one-blob](lone-disk-lacks-one-blob.md) | `backup --from-disk` gave nothing if the last disk lacked one bulk file |
 | [lone-folder-from-before-restore](lone-folder-from-before-restore.md) | A single coordinator served a folder from before a restore |

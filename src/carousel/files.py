@@ -19,6 +19,11 @@ OWNER_ONLY = 0o600
 _MFD_CLOEXEC = 1
 
 
+def in_utf8(name: str) -> str:
+    """Give the path whose bytes on disk are this name in UTF-8, whatever the locale."""
+    return os.fsdecode(name.encode(errors="surrogateescape"))
+
+
 class _Marker(msgspec.Struct):
     kind: str
     version: int

@@ -65,9 +65,11 @@ class Layout:
         if self._needs_ids:
             values["output_id"] = output_id(row["attempt"], row["committed_at"], row["seconds"])
         campaign = campaign or self.campaign
+        values = {key: files.in_utf8(str(value)) for key, value in values.items()}
+        names = (files.in_utf8(file["name"]) for file in row["files"])
         return [
-            self.folder / render(self._template, campaign=campaign, file=file["name"], **values)
-            for file in row["files"]
+            self.folder / render(self._template, campaign=campaign, file=name, **values)
+            for name in names
         ]
 
     def refuse_clashes(self, manifest: Path) -> None:

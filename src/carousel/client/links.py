@@ -5,6 +5,7 @@ import secrets
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
+from carousel import files
 from carousel.client.answers import Linked
 from carousel.client.fetching import MAX_PROBLEMS, Layout, rows_of
 from carousel.errors import Conflict
@@ -22,7 +23,8 @@ def link(layout: Layout, books: Path, places: Sequence[Path], manifest_folder: s
     ours: set[str] = set()
     for place in places:
         for entry in _entries(place, manifest_folder):
-            ours.update((its := {f.name: str(place / f.path) for f in entry.files}).values())
+            its = {f.name: files.in_utf8(str(place / f.path)) for f in entry.files}
+            ours.update(its.values())
             if entry.event == "delivered":
                 targets[entry.attempt] = its
     result, wanted = Linked(), dict[Path, str]()
