@@ -2,11 +2,11 @@
 
 **Problem.** A model tester edited a file of cuts on a shared disk in mid-campaign. 20 of 32 outputs had one cut and 12 the other, all as revision 1. Without a shared disk there was no way to ship a script at all.
 
-**Design.** Each entry of `send` is packed as one *parcel*, and stored as a blob. The campaign's `sent` maps names to checksums, and is treated exactly as `env` is: merged by `amend`, inherited by a redo, and compared for a revision's number. So redos, steps, samples, failover and backups needed almost no code of their own.
+**Design.** Each entry of `send` is packed as one *attachment*, and stored as a blob. The campaign's `sent` maps names to checksums, and is treated exactly as `env` is: merged by `amend`, inherited by a redo, and compared for a revision's number. So redos, steps, samples, failover and backups needed almost no code of their own.
 
 | choice | why |
 | --- | --- |
-| a parcel for each entry, not one archive | `amend --send cuts.json` keeps the rest, and workers keep their cached `lib` |
+| an attachment for each entry, not one archive | `amend --send cuts.json` keeps the rest, and workers keep their cached `lib` |
 | nor one for each file | a checkpoint can name only 55,000 blobs |
 | MessagePack, not tar | the same files always give the same bytes, and there is no link or device to refuse |
 | a copy for each attempt, checked against the checksum | a command may write there, and a cleaner may take the cache |

@@ -10,7 +10,7 @@ from carousel.consensus.blobs import BlobStore
 from carousel.coordinator import api
 from carousel.coordinator import sent as serving
 from carousel.net import http
-from carousel.protocol import parcels
+from carousel.protocol import attachments
 from carousel.protocol.commands import Sent
 from carousel.waits import in_thread
 from carousel.worker import sent as fetching
@@ -37,7 +37,7 @@ class Rig:
 
     async def send(self, data):
         (self.folder / "cuts").write_bytes(data)
-        return await self.store(parcels.pack(self.folder / "cuts"))
+        return await self.store(attachments.pack(self.folder / "cuts"))
 
     def worker(self, name):
         (self.folder / name).mkdir()
@@ -56,7 +56,7 @@ async def rig(tmp_path, monkeypatch):
     monkeypatch.setattr(serving, "MOST_WAITING", 1)
     rig = Rig(tmp_path)
     app = http.application(rig.site, api.roles_for)
-    app.add_routes([web.get(parcels.PATH + "/{sha256}", rig.handle)])
+    app.add_routes([web.get(attachments.PATH + "/{sha256}", rig.handle)])
     async with http.serve(app, rig.site, rig.site.cluster.coordinator[-1]):
         yield rig
 
@@ -78,7 +78,7 @@ async def test_workers_that_a_busy_coordinator_turns_away_come_back(rig, monkeyp
     assert rig.asked > 6
 
 
-async def test_neither_a_damaged_parcel_nor_another_blob_reaches_a_task(rig, monkeypatch):
+async def test_neither_a_damaged_attachment_nor_another_blob_reaches_a_task(rig, monkeypatch):
     monkeypatch.setattr(fetching, "PATIENCE_S", 0.05)
     damaged, other = await rig.send(b"50"), await rig.store(b"an inventory")
     path = rig.blobs.path(damaged.sha256)

@@ -31,7 +31,7 @@ from carousel.errors import (
     Unavailable,
 )
 from carousel.net import security
-from carousel.protocol import api, destination, parcels
+from carousel.protocol import api, attachments, destination
 from carousel.protocol.commands import (
     Amend,
     AnyCommand,
@@ -120,7 +120,7 @@ class AsyncClient:
     async def command(self, command: AnyCommand) -> Outcome:
         """Pause, cancel, retry, limit and the rest: see `carousel.protocol.commands`."""
         if isinstance(command, Amend) and command.settings:
-            settings = await sending.uploaded(command.settings, self._send_parcel)
+            settings = await sending.uploaded(command.settings, self._send_attachment)
             command = msgspec.structs.replace(command, settings=settings)
         return await self._explained(self._post("/v1/commands", Outcome, command))
 
@@ -279,7 +279,7 @@ class AsyncClient:
             )
 
         try:
-            spec = await sending.uploaded(spec, self._send_parcel)
+            spec = await sending.uploaded(spec, self._send_attachment)
             submitting = self._with_upload(selection, "/v1/campaigns", api.Submitted, body)
             submitted = await self._explained(submitting)
         except (BadInput, Conflict, NoRoom, TooLarge) as refusal:
@@ -443,10 +443,12 @@ class AsyncClient:
         headers = reasons.headers() | {CALL_HEADER: next(call)}
         return await self._transport.json("POST", url, kind, data=data, headers=headers)
 
-    async def _send_parcel(self, parcel: bytes) -> Sent:
+    async def _send_attachment(self, attachment: bytes) -> Sent:
         transport = self._transport
         return await transport.with_leader(
-            lambda url: transport.json("POST", url + parcels.PATH, Sent, data=io.BytesIO(parcel))
+            lambda url: transport.json(
+                "POST", url + attachments.PATH, Sent, data=io.BytesIO(attachment)
+            )
         )
 
     async def _send(self, url: str, path: Path) -> str:

@@ -10,7 +10,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from carousel.errors import BadInput
-from carousel.protocol import parcels
+from carousel.protocol import attachments
 from carousel.protocol.commands import CampaignSpec, Sent, SettingsChange
 from carousel.protocol.sizes import require_sendable
 
@@ -22,8 +22,8 @@ async def uploaded(settings: S, upload: Callable[[bytes], Awaitable[object]]) ->
     if not settings.send:
         return settings
     packed, sent = await asyncio.to_thread(_pack, settings.send)
-    for parcel in packed:
-        await upload(parcel)
+    for attachment in packed:
+        await upload(attachment)
     return replace(settings, send=[], sent={**settings.sent, **sent})
 
 
@@ -33,7 +33,7 @@ def _pack(paths: list[str]) -> tuple[list[bytes], dict[str, Sent]]:
         name = os.fsencode(path.name).decode(errors="replace")
         if name in sent:
             raise BadInput(f"two sent files would be {{sent}}/{name}: send their folders")
-        packed.append(parcel := parcels.pack(path))
-        sent[name] = Sent(sha256=hashlib.sha256(parcel).hexdigest(), size=len(parcel))
+        packed.append(attachment := attachments.pack(path))
+        sent[name] = Sent(sha256=hashlib.sha256(attachment).hexdigest(), size=len(attachment))
         require_sendable(sent)
     return packed, sent

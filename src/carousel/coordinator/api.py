@@ -38,7 +38,7 @@ from carousel.net import http, hub, wire
 from carousel.net.forward import forward
 from carousel.net.relay import Relay
 from carousel.net.security import Access
-from carousel.protocol import parcels
+from carousel.protocol import attachments
 from carousel.protocol.api import InventoryQuery, InventoryRequest, ManifestPart, Submission, Upload
 from carousel.protocol.commands import AnyCommand, Redo, SetHook
 from carousel.protocol.status import CoordinatorStatus
@@ -79,13 +79,13 @@ def roles_for(request: web.Request) -> Collection[Access]:
         path = path.removeprefix(wire.THROUGH)
     if path == wire.PATH:
         return hub.LINK_ROLES
-    if path.startswith(f"{parcels.PATH}/"):
+    if path.startswith(f"{attachments.PATH}/"):
         return WORKERS
     if path == BACKUP_PATH:
         return OPERATORS
     if path == "/v1/plan" or path.startswith("/v1/uploads"):
         return PLANNERS
-    if path in ("/v1/campaigns", "/v1/commands", parcels.PATH):
+    if path in ("/v1/campaigns", "/v1/commands", attachments.PATH):
         return SUBMITTERS
     if path.startswith("/v1/consensus/"):
         return NODES
@@ -121,7 +121,7 @@ class Api:
         }
         writes: dict[str, Handler] = {
             "/v1/uploads": _upload,
-            parcels.PATH: sent.receive,
+            attachments.PATH: sent.receive,
             "/v1/inventory": _inventory,
             "/v1/campaigns": _submit,
             "/v1/plan": _droppable(_confirmed(_plan)),
@@ -131,7 +131,7 @@ class Api:
         return [
             web.get(wire.PATH, self._link),
             web.route("*", wire.THROUGH + "/v1/{rest:.*}", self._through),
-            web.get(parcels.PATH + "/{sha256}", sent.Counter(self._host.log.blobs).handle),
+            web.get(attachments.PATH + "/{sha256}", sent.Counter(self._host.log.blobs).handle),
             web.get("/v1/member", self._member),
             web.get("/v1/member/history", self._own_history),
             web.get("/metrics", self._metrics),

@@ -14,8 +14,8 @@ from carousel.core.catalog.records import (
     StepRedone,
     TasksChanged,
     TaskState,
+    attachments_of,
     blobs_of,
-    parcels_of,
 )
 from carousel.errors import VersionMismatch
 
@@ -57,7 +57,7 @@ def to_entries(batch: Batch, data: bytes, after: int) -> list[Entry]:
         entries.append(Entry(sequence, bytes((FORMAT, marks)) + data[start : start + room]))
     entries[-1].blobs = [
         *(blob for record in batch.records for blob in blobs_of(record)),
-        *{blob: None for record in batch.records for blob in parcels_of(record)},
+        *{blob: None for record in batch.records for blob in attachments_of(record)},
         *(blob for segment in batch.sealed for blob in (segment.commits, segment.failures)),
     ]
     entries[-1].redos = [name for record in batch.records if (name := _redo_begun(record))]

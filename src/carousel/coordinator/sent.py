@@ -16,7 +16,7 @@ from carousel.consensus.interface import Blobs
 from carousel.coordinator import checkpoints
 from carousel.coordinator.context import LeaderContext
 from carousel.errors import BadInput, CarouselError, NotFound, TooFast, TooLarge
-from carousel.protocol import parcels
+from carousel.protocol import attachments
 from carousel.protocol.commands import CampaignSpec, Sent, SettingsChange
 from carousel.protocol.sizes import MAX_SENT_BYTES, require_sendable
 from carousel.units import size
@@ -29,24 +29,24 @@ WAIT_S = 30  # for a turn, and for a worker to take a chunk
 
 
 async def receive(leading: LeaderContext, request: web.Request) -> Sent:
-    """Store a parcel on a majority of the coordinators. It stays a day if no campaign names it."""
+    """Store an attachment on a majority of coordinators, for a day if no campaign names it."""
     if (request.content_length or 0) > MAX_SENT_BYTES:
         raise TooLarge(f"a campaign may send {size(MAX_SENT_BYTES)} at most")
     checkpoints.require_room(leading.leader.replica, repair=True)
-    parcel = await request.read()
-    await asyncio.to_thread(parcels.check, parcel)
+    attachment = await request.read()
+    await asyncio.to_thread(attachments.check, attachment)
     with leading.scratch() as path:
-        await asyncio.to_thread(path.write_bytes, parcel)
-        return Sent(sha256=await leading.blobs.publish(path), size=len(parcel))
+        await asyncio.to_thread(path.write_bytes, attachment)
+        return Sent(sha256=await leading.blobs.publish(path), size=len(attachment))
 
 
 @asynccontextmanager
 async def secured(
     blobs: Blobs, settings: CampaignSpec | SettingsChange | None
 ) -> AsyncIterator[None]:
-    """Keep the parcels that a request names on this disk, until the log names them."""
+    """Keep the attachments that a request names on this disk, until the log names them."""
     if settings and settings.send:
-        raise BadInput(f"`send` is for the Python client: POST each file to {parcels.PATH}")
+        raise BadInput(f"`send` is for the Python client: POST each file to {attachments.PATH}")
     named: Mapping[str, Sent | None] = settings.sent if settings else {}
     sent = {name: its for name, its in named.items() if its}
     require_sendable(sent)
@@ -58,14 +58,14 @@ async def secured(
                 raise NotFound(
                     f"the cluster does not have the file {name}: send it again"
                 ) from None
-            parcel = await asyncio.to_thread(checked.read, blobs.path(its.sha256))
-            if len(parcel) != its.size or not parcel.startswith(parcels.MAGIC):
-                raise BadInput(f"{name} is not what was uploaded to {parcels.PATH}")
+            attachment = await asyncio.to_thread(checked.read, blobs.path(its.sha256))
+            if len(attachment) != its.size or not attachment.startswith(attachments.MAGIC):
+                raise BadInput(f"{name} is not what was uploaded to {attachments.PATH}")
         yield
 
 
 class Counter:
-    """Serves parcels to workers, a few at a time and in the order of their asking."""
+    """Serves attachments to workers, a few at a time and in the order of their asking."""
 
     def __init__(self, blobs: Blobs) -> None:
         self._blobs = blobs
@@ -102,7 +102,9 @@ class Counter:
             raise absent
         with path.open("rb") as file:
             chunk = await asyncio.to_thread(file.read, CHUNK_BYTES)
-            if not chunk.startswith(parcels.MAGIC):  # the catalog's own files are not for workers
+            if not chunk.startswith(
+                attachments.MAGIC
+            ):  # the catalog's own files are not for workers
                 raise absent
             response = web.StreamResponse()
             response.content_length = left_bytes = path.stat().st_size

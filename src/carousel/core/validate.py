@@ -47,6 +47,8 @@ def _catalog(context: Context) -> None:
     for campaign in catalog.campaigns:
         counts = np.bincount(campaign.state, minlength=len(TaskState)).tolist()
         _same(f"tasks of {campaign.name} by state", campaign.facts.counts, counts)
+        if counts[TaskState.HELD] and "cause" not in campaign.facts.failure_groups:
+            raise Inconsistent(f"{campaign.name} has held tasks, and no failure to show for it")
     connected = {node.peer: node for node in context.nodes if node.peer is not None}
     _same("nodes by connection", context.node_at, connected)
 

@@ -59,7 +59,7 @@ SUPPLY = ["cp", "{input}", "{output}/copy"]  # that campaign's command
 
 
 class Sent(Strict, frozen=True, kw_only=True):
-    """A file or folder that the coordinators keep for a campaign, packed by `parcels.pack`."""
+    """A file or folder that the coordinators keep for a campaign, packed by `attachments.pack`."""
 
     sha256: Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
     size: Count

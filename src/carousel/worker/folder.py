@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from carousel import streams
-from carousel.protocol import parcels
+from carousel.protocol import attachments
 from carousel.protocol.template import Values
 from carousel.protocol.worker import Input
 from carousel.storage.client import Survey, survey
@@ -41,13 +41,13 @@ def lay_out(folder: Path, inputs: list[Input], values: Values, spare: Path | Non
 
 
 def unpack_if_sound(path: Path, sha256: str, target: Path) -> bool:
-    """Unpack the parcel at `path`, unless it is gone or has another checksum."""
+    """Unpack the attachment at `path`, unless it is gone or has another checksum."""
     try:
-        parcel = path.read_bytes()
+        attachment = path.read_bytes()
     except OSError:
         return False
-    if sound := hashlib.sha256(parcel).hexdigest() == sha256:
-        parcels.unpack(parcel, target)
+    if sound := hashlib.sha256(attachment).hexdigest() == sha256:
+        attachments.unpack(attachment, target)
     return sound
 
 

@@ -16,7 +16,7 @@ from carousel.backoff import Backoff
 from carousel.config import Site
 from carousel.errors import CarouselError, Corrupt, TooFast
 from carousel.net import http
-from carousel.protocol import parcels
+from carousel.protocol import attachments
 from carousel.protocol.commands import Sent
 from carousel.protocol.sizes import MAX_SENT_BYTES
 from carousel.protocol.worker import Input
@@ -59,7 +59,7 @@ class SentFiles:
         self, its: Sent, target: Path, download: Callable[[Path], Awaitable[Path]]
     ) -> None:
         wanted = Input(-1, -1, "", its.size, shared=True, path=its.sha256)
-        own = target.parent.with_name("parcel")
+        own = target.parent.with_name("attachment")
 
         async def load() -> Path:
             return (await download(own)).rename(self._folder / f"sent-{its.sha256}")
@@ -76,7 +76,7 @@ class SentFiles:
         own.unlink()
 
     async def download(self, session: aiohttp.ClientSession, its: Sent) -> bytes:
-        """Fetch a parcel from any coordinator, and wait for as long as they are only busy."""
+        """Fetch an attachment from any coordinator, and wait for as long as they are only busy."""
         pause_s, give_up_at = 0.0, time.monotonic() + PATIENCE_S
         while True:
             for url in list(self._urls):
@@ -95,11 +95,11 @@ class SentFiles:
 
 async def _get(session: aiohttp.ClientSession, url: str, its: Sent) -> bytes:
     try:
-        async with session.get(f"{url}{parcels.PATH}/{its.sha256}") as response:
+        async with session.get(f"{url}{attachments.PATH}/{its.sha256}") as response:
             await http.check(response)
-            parcel = await response.read()
+            attachment = await response.read()
     except http.UNREACHABLE as error:
         raise http.explain(url, error) from None
-    if (await asyncio.to_thread(hashlib.sha256, parcel)).hexdigest() != its.sha256:
+    if (await asyncio.to_thread(hashlib.sha256, attachment)).hexdigest() != its.sha256:
         raise Corrupt(f"{url} has a damaged copy")
-    return parcel
+    return attachment

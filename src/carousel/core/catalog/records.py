@@ -653,7 +653,7 @@ def blobs_of(record: Record) -> list[str]:
     return []
 
 
-def parcels_of(record: Record) -> list[str]:
+def attachments_of(record: Record) -> list[str]:
     """The further bulk files that a record names, which only workers read."""
     sent = record.spec.sent if isinstance(record, Declared | Reconfigured) else {}
     return [its.sha256 for its in sent.values()]

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from carousel.errors import BadInput, TooLarge
-from carousel.protocol import parcels
+from carousel.protocol import attachments
 
 
 def test_a_folder_comes_out_as_it_went_in_and_its_times_and_caches_do_not_count(tmp_path):
@@ -14,12 +14,12 @@ def test_a_folder_comes_out_as_it_went_in_and_its_times_and_caches_do_not_count(
     (lib / "größe.sh").write_bytes(b"\xff")
     (lib / "größe.sh").chmod(0o700)
     (lib / "link").symlink_to("größe.sh")
-    parcel = parcels.pack(lib)
+    attachment = attachments.pack(lib)
     os.utime(lib / "größe.sh", (0, 0))
     (lib / "__pycache__").mkdir()
-    assert parcels.pack(lib) == parcel
-    parcels.check(parcel)
-    parcels.unpack(parcel, out := tmp_path / "out")
+    assert attachments.pack(lib) == attachment
+    attachments.check(attachment)
+    attachments.unpack(attachment, out := tmp_path / "out")
     assert sorted(path.name for path in out.iterdir()) == ["empty", "größe.sh", "link"]
     assert (out / "link").read_bytes() == b"\xff"
     assert os.access(out / "größe.sh", os.X_OK)
@@ -29,18 +29,20 @@ def test_what_cannot_be_sent_is_named(tmp_path):
     with (tmp_path / "big").open("wb") as file:
         file.truncate(10**12)
     with pytest.raises(TooLarge, match="big has over 20"):
-        parcels.pack(tmp_path / "big")
+        attachments.pack(tmp_path / "big")
     os.mkfifo(tmp_path / "pipe")
     (tmp_path / "loop").mkdir()
     (tmp_path / "loop/again").symlink_to(".")
     for name in ("pipe", "loop", "absent"):
         with pytest.raises(BadInput, match=f"{name}.* cannot be sent"):
-            parcels.pack(tmp_path / name)
+            attachments.pack(tmp_path / name)
 
 
 @pytest.mark.parametrize(
     "paths", [[], [["a"]], [[], [".."]], [[], ["/a"]], [[], ["a", "b"]], [[], []]]
 )
-def test_a_parcel_must_be_one_tree_of_plain_names(paths):
-    with pytest.raises(BadInput, match="parcel"):
-        parcels.check(parcels.MAGIC + msgspec.msgpack.encode([[x, False, None] for x in paths]))
+def test_an_attachment_must_be_one_tree_of_plain_names(paths):
+    with pytest.raises(BadInput, match="attachment"):
+        attachments.check(
+            attachments.MAGIC + msgspec.msgpack.encode([[x, False, None] for x in paths])
+        )

@@ -1,4 +1,4 @@
-"""The files that a campaign sends. Each entry of its `send` is one parcel: a file, or a folder."""
+"""Packs each entry of a campaign's `send`, a file or a folder, as one attachment."""
 
 import os
 import stat
@@ -13,8 +13,8 @@ from carousel.protocol.sizes import MAX_SENT_BYTES, SEND_LESS, is_name
 from carousel.units import size
 
 PATH = "/v1/sent"
-MAGIC = b"carousel parcel 1\n"
-MAX_FILES = 2_000  # in a parcel; each attempt gets a copy
+MAGIC = b"carousel attachment 1\n"
+MAX_FILES = 2_000  # in an attachment; each attempt gets a copy
 LEFT_OUT = ("__pycache__", ".git", ".ipynb_checkpoints", ".DS_Store")  # they change by themselves
 
 
@@ -28,7 +28,7 @@ _decode = msgspec.msgpack.Decoder(Annotated[list[_File], msgspec.Meta(max_length
 
 
 def pack(entry: Path) -> bytes:
-    """Read a file or a folder. The same names, bytes and rights to execute give the same parcel."""
+    """Read a file or a folder. Only its names, bytes and rights to execute count."""
     files: list[_File] = []
     total_bytes = 0
     try:
@@ -60,24 +60,24 @@ def _walk(entry: Path) -> Iterator[tuple[Path, os.stat_result]]:
         yield path, status
 
 
-def check(parcel: bytes) -> None:
-    """Raise BadInput unless `unpack` can write this parcel, and only under its own name."""
+def check(attachment: bytes) -> None:
+    """Raise BadInput unless `unpack` can write this attachment, and only under its own name."""
     folders: set[tuple[str, ...]] = set()
     seen: set[tuple[str, ...]] = set()
-    for file in _files(parcel):
+    for file in _files(attachment):
         path = tuple(file.parts)
         placed = path[:-1] in folders if seen else not path
         if not placed or path in seen or not all(map(is_name, path[-1:])):
-            raise BadInput(f"the parcel cannot have {'/'.join(path)[:200]!r} where it does")
+            raise BadInput(f"the attachment cannot have {'/'.join(path)[:200]!r} where it does")
         seen.add(path)
         folders |= {path} if file.data is None else set()
     if not seen:
-        raise BadInput("the parcel is empty")
+        raise BadInput("the attachment is empty")
 
 
-def unpack(parcel: bytes, target: Path) -> None:
-    """Write a parcel that has passed `check` as the file or folder `target`."""
-    for file in _files(parcel):
+def unpack(attachment: bytes, target: Path) -> None:
+    """Write an attachment that has passed `check` as the file or folder `target`."""
+    for file in _files(attachment):
         path = target.joinpath(*file.parts)
         if file.data is None:
             path.mkdir()
@@ -86,10 +86,10 @@ def unpack(parcel: bytes, target: Path) -> None:
             path.chmod(0o755 if file.executable else 0o644)
 
 
-def _files(parcel: bytes) -> list[_File]:
+def _files(attachment: bytes) -> list[_File]:
     try:
-        if parcel.startswith(MAGIC):
-            return list(_decode(memoryview(parcel)[len(MAGIC) :]))
+        if attachment.startswith(MAGIC):
+            return list(_decode(memoryview(attachment)[len(MAGIC) :]))
     except (msgspec.DecodeError, UnicodeError) as error:
-        raise BadInput(f"the parcel is damaged: {error}") from None
-    raise BadInput("this is no parcel of sent files, or it is of a later release")
+        raise BadInput(f"the attachment is damaged: {error}") from None
+    raise BadInput("this is no attachment of sent files, or it is of a later release")
