@@ -54,3 +54,7 @@ failures were the check's own: nodes added during a trial have no rack, and it t
 on real processes: with two of four nodes powered off, wiped, paused for 83 s and wiped again, all 32 checks held over 6,142 commits, and the
 longest time without one was 1.4 s. A cluster of 0.3.0 with two hosts and 3,000 outputs had them all spread at the first look after its upgrade, within 6 s,
 and all were fetched after one host was wiped.
+
+Adding the fault reshuffled the faults of every production trial, so later faults are now drawn apart there too.
+`a_redo_reaches_as_far_in_small_slices` still met no repeated task: its six seeds had met just one in 0.3.0, by chance. No check
+failed. It now plays those six, and then further seeds until it meets one.
