@@ -77,6 +77,10 @@ A copy is known by its file's id and size. An id changes its meaning in three wa
 If that number is no later than the backup's, the node's copies stay. Files that are added after a restore get its floor, so a forgotten file's copy
 never passes for them. A node that was away for a forgotten correction keeps the old bytes. Those are the bytes that the restored inventory means, and the correction
 voids them when it is given again. Kept copies count as returned ones, so the guard against gridlock may evict them.
+No seed has needed that: 60 restores of joined campaigns finished with it and without.
+
+What is left is a backup from before a correction or another restore, which voids all of a node's copies. To keep those from before that event, a node would have to
+remember every such event, and a valid copy would lie in one of several ranges of numbers, where one floor does now. That puts a search in the path of each copy, to save one buffer of tape in a rare case. Not built.
 
 ## The cap
 

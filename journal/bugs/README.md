@@ -26,6 +26,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [r34-node-and-leader-lost-together](r34-node-and-leader-lost-together.md) | A storage node that is away for 7 s together with the leader has its files read again |
 | [r36-draft-outlasts-its-node](r36-draft-outlasts-its-node.md) | A draft stays in a destination's folder if its node loses its disk |
 | [r36-pins-stay-at-the-site](r36-pins-stay-at-the-site.md) | Files stay pinned at a tape site after a lost reply, or the loss of the gateway's folder |
+| [restore-deletes-claimed-files](restore-deletes-claimed-files.md) | A restore deletes the staged files, though they are claimed |
 | [roster-there-and-back](roster-there-and-back.md) | With the first `cluster.toml` put back, two old logs outvoted the current one |
 | [sick-hold-half](sick-hold-half.md) | Sick campaigns that held half of a small buffer stopped a healthy one that shared nothing with them |
 | [sizes-that-remain](sizes-that-remain.md) | A cluster's life, a storage node's hello and an upload's cells have limits |
@@ -393,7 +394,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [restore-believes-rolled-back-share](restore-believes-rolled-back-share.md) | After a restore, a rolled-back disk's old share let the buffer pass its cap |
 | [restore-by-wrong-clock-ruins-ids](restore-by-wrong-clock-ruins-ids.md) | A backup from a clock that was years behind restored into a cluster that could never work |
 | [restore-cannot-destroy-added-node](restore-cannot-destroy-added-node.md) | After a restore, a node that was added since the backup could not be declared destroyed |
-| [restore-deletes-claimed-files](restore-deletes-claimed-files.md) | A restore deletes the staged files, though they are claimed |
 | [restore-exceeds-cap-with-added-node](restore-exceeds-cap-with-added-node.md) | After a restore the buffer passed its cap if the absent node had been added since the backup |
 | [restore-exceeds-the-cap](restore-exceeds-the-cap.md) | After a restore, the room of a node that was away was lent to the others |
 | [restore-freezes-shares-for-retired-node](restore-freezes-shares-for-retired-node.md) | After a restore a retired node let shares shrink, but never grow |

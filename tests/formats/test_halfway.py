@@ -4,26 +4,12 @@ import shutil
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
-from carousel.net import ports
-from carousel.site import credentials, init
 from tests.formats import replacing
 from tests.formats.halfway import FILES, MOST_BYTES, UNREAD_CARTRIDGE
-from tests.support.clusters import Shell, write_files
+from tests.support.clusters import Shell, move_to_free_ports, write_files
 from tests.support.exports import standing, tree
 from tests.support.sites import eventually
-
-
-def move_to_free_ports(carousel: Shell) -> None:
-    cluster, port = carousel.site.cluster, ports.free_port
-    coordinators = [
-        replace(node, port=port(), etcd_client_port=port(), etcd_peer_port=port())
-        for node in cluster.coordinator
-    ]
-    storage = [replace(node, port=port()) for node in cluster.storage]
-    moved = replace(cluster, coordinator=coordinators, storage=storage)
-    credentials.create(init.save(carousel.site.folder, moved))
 
 
 @pytest.mark.parametrize("archive", ["halfway-1", "halfway-0.2"])

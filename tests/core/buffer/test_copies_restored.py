@@ -9,6 +9,7 @@ from carousel.core.catalog import snapshot
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.protocol.base import first_id
 from carousel.protocol.storage import StorageHello
+from tests.support.expected_failures import known
 from tests.support.restores import last_orders
 from tests.support.scheduler import Site, each, inventory, task_table, tidy
 
@@ -82,6 +83,16 @@ def test_they_are_read_again_if_their_ids_may_have_meant_other_bytes(since):
             hello.last_sharing = type(hello.last_sharing)()
     site.wait(2_000)
     assert len(before) == len(site.staged()) == 20 and not before.keys() & site.staged().keys()
+
+
+@known("journal/bugs/restore-deletes-claimed-files.md")
+def test_files_from_before_another_restore_outlast_a_second_one_of_the_same_backup():
+    site, backup = staging()
+    before = site.staged()
+    for _ in range(2):
+        site.restore(backup)
+        site.wait(1_000)
+    assert site.staged() == before
 
 
 @pytest.mark.parametrize("checkpoint", [False, True])
