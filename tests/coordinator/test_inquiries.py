@@ -5,8 +5,10 @@ import asyncio
 import pytest
 
 from carousel.consensus.term import BaseTerm
-from carousel.core.catalog.records import Committed
+from carousel.coordinator.leader import Leader
+from carousel.core.catalog.records import Committed, TaskState
 from tests.support.leaders import playing
+from tests.support.requests import small
 from tests.support.sites import until
 
 READS = {
@@ -36,3 +38,14 @@ async def test_no_answer_comes_while_a_commit_is_not_durable(tmp_path, monkeypat
         disk.set()
         await asyncio.gather(submitting, asking)
     assert not early
+
+
+async def test_a_hold_that_was_stored_with_no_failure_shows_its_reason(tmp_path, monkeypatch):
+    leaders, run, reason = [], Leader.run, "5 workers died while they ran it"
+    monkeypatch.setattr(Leader, "run", lambda self: leaders.append(self) or run(self))
+    async with small(tmp_path) as (_, client):
+        context = leaders[-1].engine.context
+        leaders[-1].feed(lambda _: context.set_tasks(1, [2], TaskState.HELD, reason))
+        assert [(group.cause, group.count) for group in await client.failures("reco")] == [
+            (reason, 1)
+        ]

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from carousel.core.catalog.bulk import TaskBatch
-from carousel.core.catalog.records import TasksChanged, TaskState
+from carousel.core.catalog.records import Failed, Failure, TasksChanged, TaskState
 from carousel.core.recall import holding, media
 from carousel.core.tasks import queues
 from carousel.core.tasks.readers import Readers
@@ -69,6 +69,7 @@ def test_many_missing_files_are_held_with_few_records_and_no_pass_over_the_held(
     context, of = site.engine.context, site.engine.scheduler
     staged = sorted(of.buffer.by_file)
     others = np.setdiff1d(np.arange(6_000), staged)
+    context.record(Failed(site.now, [Failure(0, staged[0], 1, 1, 1, "grid-0", "exit 1", "")]))
     context.set_tasks(0, np.r_[staged[:3], others[:5_000]], TaskState.HELD, "out of retries")
     site.wait(1)
     most, records, missing = most_in_a_step(site, monkeypatch), [], others[5_000:].tolist()

@@ -83,18 +83,13 @@ async def failures(leading: LeaderContext, campaign: Campaign) -> list[FailureGr
         )
     ]
     facts = campaign.facts
+    # Earlier releases held some tasks with no failure, and kept the reason only in the history.
+    if facts.counts[TaskState.HELD] and "cause" not in facts.failure_groups:
+        reasons = [each.what.partition(" held: ")[2] for each in facts.decisions]
+        reason = next(filter(None, reversed(reasons)), "held")
+        groups.insert(0, _holds(campaign, TaskState.HELD, "cause", reason))
     if facts.counts[TaskState.UNREADABLE] and "input" not in facts.failure_groups:
-        # Stored with only the latest cause.
-        task = campaign.tasks.names[int(np.argmax(campaign.state == TaskState.UNREADABLE))]
-        count, at, why = (
-            facts.counts[TaskState.UNREADABLE],
-            facts.decisions[-1].at,
-            facts.unreadable,
-        )
-        latest = FailureGroup(
-            by="input", key=why, count=count, at=at, task=task, host="", cause=why, log_tail=""
-        )
-        groups.insert(0, latest)
+        groups.insert(0, _holds(campaign, TaskState.UNREADABLE, "input", facts.unreadable))
     if hosts := [g for g in groups if g.by == "host" and g.key not in ("", OTHERS)]:
         await leading.leader.confirm()
         pages = leading.ledger.pages([campaign])
@@ -104,6 +99,15 @@ async def failures(leading: LeaderContext, campaign: Campaign) -> list[FailureGr
             group.committed = commits.get(group.key, 0)
             group.failure_rate = group.count / (group.count + group.committed)
     return groups
+
+
+def _holds(campaign: Campaign, state: TaskState, by: FailureKind, why: str) -> FailureGroup:
+    """Show all the tasks in this state as one group."""
+    task, facts = campaign.tasks.names[int(np.argmax(campaign.state == state))], campaign.facts
+    count, at = facts.counts[state], facts.decisions[-1].at
+    return FailureGroup(
+        by=by, key=why, count=count, at=at, task=task, host="", cause=why, log_tail=""
+    )
 
 
 def _by_host(pages: Pages, campaign: int) -> list[dict[str, int]]:
