@@ -307,9 +307,11 @@ def a_redo_counts_its_revisions_from_one(patch):
 
 def a_cancelled_redo_is_taken_over_twice(patch):
     def flagged(real, catalog, record):
-        real(replace(record, flags=record.flags & ~r.TaskFlag.HANDED_ON))
+        if isinstance(record, r.OutputsFlagged):
+            record = replace(record, flags=record.flags & ~r.TaskFlag.HANDED_ON)
+        real(record)
 
-    wrap(patch, Catalog, "_outputs_flagged", flagged)
+    wrap(patch, Catalog, "_delivery_changed", flagged)
 
 
 def a_delete_of_superseded_outputs_takes_all(patch):

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import itertools
 import os
 from dataclasses import replace as changed
 from pathlib import Path
@@ -136,3 +137,17 @@ async def test_trouble_that_lasts_does_not_pass_for_a_removal(rig, bucket, troub
     trouble_from(bucket, ("DELETE", "1-id"), 100, trouble)
     async with bucket.up():
         assert (await rig.ask(lambda token: m.RemoveFiles(token, URL, "", entries))).outage
+
+
+@pytest.mark.parametrize("refusal", [web.HTTPServiceUnavailable, web.HTTPTooManyRequests])
+async def test_a_store_that_throttles_gets_every_file_of_an_output(rig, bucket, refusal):
+    files, requests = {"a": b"1", "b": b"2"}, itertools.count()
+
+    async def before(_: str, key: str) -> None:
+        if key in files and next(requests) % 3 < 2 and "a" in bucket.objects:
+            raise refusal(text="<Error><Code>SlowDown</Code></Error>")
+
+    bucket.before = before
+    async with bucket.up():
+        assert arrived(await deliver(rig, URL, await parcel(rig, 1, files))) == [1]
+    assert bucket.objects == files

@@ -37,7 +37,7 @@ class Clerk:
     ) -> None:
         self._context, self._campaign, self._outlet = context, campaign, outlet
         self._stir = partial(stir, self)
-        self.runner = OrderRunner(context, listeners, self._stir)
+        self.runner = OrderRunner(context, listeners, self._stir, campaign.id)
         self._template = campaign.destinations[-1].path
         self._cursor: int | None = None  # the next task to look at
         self._busy = self._closed = False

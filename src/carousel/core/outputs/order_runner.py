@@ -14,11 +14,14 @@ Listeners = dict[int, Callable[[Any], None]]  # by an order's token: who is to h
 class OrderRunner:
     """Runs one order at a time. After a failure, its owner is stirred to make the order anew."""
 
-    def __init__(self, context: Context, listeners: Listeners, stir: Callable[[], None]) -> None:
+    def __init__(
+        self, context: Context, listeners: Listeners, stir: Callable[[], None], turn: int
+    ) -> None:
+        """`turn` picks the first node, so that campaigns do not all ask the same one."""
         self._context, self._listeners, self._stir = context, listeners, stir
         self.outage = ""  # of the last order, with its node's name
         self._under_way: tuple[int, LiveNode, Callable[[OrderDone], None]] | None = None
-        self._turn = context.next_id  # picks the node
+        self._turn = turn
         self._failures, self._resting = 0, False
         self._limit_s = context.durations.manifest_order_s
 

@@ -51,7 +51,7 @@ class Outlet:
         self._unknown_mounts = unknown_mounts
         self._context, self.root, self.url, self.place = context, root, url, place_of(url)
         self._stir = partial(stir, self)
-        self.runner = OrderRunner(context, listeners, self._stir)
+        self.runner = OrderRunner(context, listeners, self._stir, root.id)
         self.users: list[Callable[[], None]] = []  # each is stirred when the outlet gets ready
         self._opened = self._wanted = False
         self._seen_mark = ""  # it is recorded with the first manifest

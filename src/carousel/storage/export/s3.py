@@ -17,6 +17,7 @@ from botocore.exceptions import BotoCoreError, ClientError
 from botocore.parsers import ResponseParserError
 from msgspec.structs import replace as changed
 
+from carousel.backoff import Backoff
 from carousel.errors import Unavailable
 from carousel.storage.export.place import PathClosed, Write
 from carousel.storage.export.store import BadName, Denied
@@ -24,10 +25,12 @@ from carousel.storage.export.store import BadName, Denied
 PARTS_AT_ONCE = 12  # of all the files on their way to one destination
 READ_BYTES = 1 << 20
 MAX_KEY_BYTES = 1_024
+THROTTLE, THROTTLED_TRIES = Backoff(0.05, 1), 9
 # Without the right to list a bucket, S3 answers 403 for a key that it lacks.
 _ABSENT = (403, 404)
 _DENIED = ("AccessDenied", "403")  # the latter if the answer has no body
 _BAD_REQUEST, TAKEN = 400, 412
+_THROTTLED = (429, 503)
 _BAD_NAME = ("KeyTooLongError", "XMinioInvalidObjectName", "XMinioObjectExistsAsDirectory")
 _QUERY = re.compile(r'\?[^\s"]+')  # that of a signed URL is a credential
 
@@ -63,6 +66,7 @@ class S3:
         parts, self._client = urlsplit(url), client
         self._bucket, self._prefix = parts.netloc, unquote(parts.path).strip("/")
         self._turns = threading.Semaphore(PARTS_AT_ONCE)
+        client.meta.events.register_first("needs-retry.s3", _pause_if_throttled)
 
     def has(self, path: str) -> bool:
         """The answer to a HEAD has no cause in it. The call that follows will get one."""
@@ -169,6 +173,12 @@ class S3:
                 if told.get("Code") in _DENIED:
                     kind = Denied if name == "get_object" else PathClosed
                 raise kind(f"the store answers {cause} of {path}: {told.get('Message')}") from None
+
+
+def _pause_if_throttled(response: Any, attempts: int, **_: object) -> float | None:
+    """Give a throttled call more tries than others, since one that fails ends its whole output."""
+    throttled = response and response[0].status_code in _THROTTLED
+    return THROTTLE.after(attempts - 1) if throttled and attempts < THROTTLED_TRIES else None
 
 
 def _pieces(body: Any) -> Iterator[bytes]:
