@@ -1,8 +1,12 @@
 """The small site in virtual time, with a destination that answers at once."""
 
+from carousel.core.catalog import records as r
+from carousel.core.catalog import snapshot
 from carousel.core.catalog.records import TaskState
 from carousel.protocol import commands as c
 from carousel.protocol import delivery as m
+from carousel.protocol.base import first_id
+from carousel.protocol.worker import OutputFile
 from tests.support.places import Place
 from tests.support.productions import Works
 
@@ -62,3 +66,21 @@ class Delivering(Works):
         """The attempts whose outputs stand in the campaigns that deliver."""
         campaigns = [it for it in self.catalog.campaigns if it.destination]
         return {a for it in campaigns for a in it.attempt[it.state == TaskState.COMMITTED].tolist()}
+
+
+class Restorable(Delivering):
+    def _shape(self, name):
+        """An attempt may outlast the catalog that knew its task."""
+        self.nodes.farm.scripts[name].files = lambda _: [OutputFile("out", 1, bytes(32))]
+
+    def back_up(self):
+        return snapshot.take(self.catalog, whole=True), self.ledger.copy()
+
+    def restore(self, saved):
+        """No witness tells of any redo."""
+        self.ledger = saved[1].copy()
+        self.restart(saved[0])
+        floor = first_id(self.engine.context.epoch + 1)
+        self.catalog.apply(r.RestoredFromBackup(self.now, floor, True))
+        self.restart()
+        self.wait(100)

@@ -2,7 +2,7 @@
 
 import re
 from pathlib import Path
-from urllib.parse import quote, unquote, urlsplit
+from urllib.parse import unquote, urlsplit
 
 from carousel.errors import BadInput
 from carousel.protocol.commands import Destination
@@ -23,10 +23,10 @@ def folder_of(url: str) -> Path | None:
     return Path(url) if is_folder(url) else None
 
 
-def url_of(url: str, path: str) -> str:
-    """Give the URL of one file at the destination `url`."""
+def base_url(url: str) -> str:
+    """Give what the URL of each file at this destination begins with."""
     folder = folder_of(url)
-    return (folder / path).as_uri() if folder else f"{url.rstrip('/')}/{quote(path)}"
+    return (folder.as_uri() if folder else url).rstrip("/") + "/"
 
 
 def check(destination: Destination) -> None:

@@ -2,27 +2,11 @@
 
 import pytest
 
-from carousel.core.catalog import records as r
-from carousel.core.catalog import snapshot
 from carousel.errors import Conflict
 from carousel.protocol import commands as c
-from carousel.protocol.base import first_id
-from tests.support.deliveries import OWN, URL, Delivering
+from tests.support.deliveries import OWN, URL, Restorable
 
 RESUME = c.ChangeCampaign(campaign="reco", verb="resume")
-
-
-class Restorable(Delivering):
-    def back_up(self):
-        return snapshot.take(self.catalog, whole=True)
-
-    def restore(self, saved):
-        """No witness tells of any redo."""
-        self.restart(saved)
-        floor = first_id(self.engine.context.epoch + 1)
-        self.catalog.apply(r.RestoredFromBackup(self.now, floor, True))
-        self.restart()
-        self.wait(100)
 
 
 def forgetting_a_redo(drop: bool, collect: bool) -> Restorable:

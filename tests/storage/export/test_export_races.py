@@ -180,7 +180,7 @@ async def test_azure_drops_an_upload_that_is_overtaken_after_its_last_look(monke
             blobs.write("x", b"theirs")
 
     def upload():
-        return asyncio.to_thread(store.upload, write_of(LARGE[: PART_BYTES + 1]), PART_BYTES, None)
+        return asyncio.to_thread(store.upload, write_of(LARGE[: PART_BYTES + 1]), PART_BYTES)
 
     blobs.before_block, store = slow_block, Azure("az://results")
     async with blobs.up():

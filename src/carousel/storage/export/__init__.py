@@ -218,6 +218,7 @@ class Exporter:
         self._tidy(name, place)
         files = list(zip(paths.paths_of(parcel, template), parcel.files, strict=True))
         _refuse_twins(files)
+        contested = paths.may_clash(template)
         arrival, start = m.Arrival(output.attempt, template), 0
         for path, file in files:
             paths.check_path(path)
@@ -228,7 +229,7 @@ class Exporter:
                 partial(self._pieces, job, output, start, start + file.size),
                 partial(self._drafts.note, job.order.url),
                 parcel.holders,
-                paths.may_clash(template),
+                contested,
                 job.check_wanted,
             )
             arrival.adler32s.append(_send_file(place, write))

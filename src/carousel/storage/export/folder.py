@@ -39,6 +39,7 @@ class Folder:
     def __init__(self, root: Path, own: Sequence[Path] = ()) -> None:
         """Nothing is written or removed within `own`: the cluster's folders, resolved."""
         self.root, self._own, self._marks = root, own, root / MARKS
+        self._made = {""}  # the paths of folders that are known to be durable
         if self._is_own(root):
             raise Unavailable(f"{root} is among the cluster's own files: name another destination")
 
@@ -97,11 +98,7 @@ class Folder:
     def add(self, write: Write) -> bool:
         draft, target = write.draft, self._target(write.draft.path)
         try:
-            folder = self.root
-            for name in Path(draft.path).parts[:-1]:
-                folder /= name
-                folder.mkdir(exist_ok=True)
-                files.sync(folder.parent)
+            self._make_folder(draft.path.rpartition("/")[0])
             if target.is_dir():
                 raise Conflict(f"{target} is a folder")
             added = not os.path.lexists(target) and self._write(write)
@@ -115,6 +112,14 @@ class Folder:
                 raise Conflict(f"{target}: {error.strerror}") from None
             raise
         return added
+
+    def _make_folder(self, path: str) -> None:
+        """Make it durably, once for all the files of an order."""
+        if path not in self._made:
+            self._make_folder(path.rpartition("/")[0])
+            (folder := self.root / path).mkdir(exist_ok=True)
+            files.sync(folder.parent)
+            self._made.add(path)
 
     def _write(self, write: Write) -> bool:
         """The answer is False if another file was in its way."""

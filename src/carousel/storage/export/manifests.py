@@ -3,9 +3,9 @@
 import hashlib
 import re
 from collections.abc import Callable, Iterator
+from urllib.parse import quote
 
 import msgspec
-from msgspec.structs import replace
 
 from carousel.errors import Corrupt, Unavailable
 from carousel.protocol import destination
@@ -24,7 +24,10 @@ def write(
     check_wanted: Callable[[], None],
 ) -> None:
     """Create the order's manifest. Its name has its checksum, so no other has that name."""
-    data = _encoder.encode_lines([_with_urls(entry, order.url) for entry in order.entries])
+    base = destination.base_url(order.url)
+    for file in (file for entry in order.entries for file in entry.files):
+        file.url = base + quote(file.path)
+    data = _encoder.encode_lines(order.entries)
     sha256 = hashlib.sha256(data).digest()
     path = f"{MANIFESTS}/{order.folder}/{order.number:019}-{sha256.hex()[:16]}.jsonl"
 
@@ -48,8 +51,3 @@ def read(place: Place, folder: str, after: int = 0) -> Iterator[tuple[int, list[
             if not hashlib.sha256(data).hexdigest().startswith(match[2]):
                 raise Corrupt(f"{folder}/{name} is damaged: put it back, or move it away")
             yield int(match[1]), _decoder.decode_lines(data)
-
-
-def _with_urls(entry: Entry, url: str) -> Entry:
-    files = [replace(file, url=destination.url_of(url, file.path)) for file in entry.files]
-    return replace(entry, files=files)

@@ -1,0 +1,99 @@
+"""Seeded walks that mix steps, redos, `collect`, restores, outages and late requests."""
+
+from collections import Counter
+from random import Random
+
+import numpy as np
+
+from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.catalog.succession import unvouched
+from carousel.core.outputs.owed import flagged
+from carousel.protocol import commands as c
+from tests.support.deliveries import OWN, URL, Restorable
+
+NAMES = ("reco", "skim")
+MOVES = 25
+
+
+class Walk:
+    def __init__(self, seed: int) -> None:
+        self.rng = rng = Random(seed)
+        self.site = site = Restorable(path=OWN, drop=rng.random() < 0.5, settle=False)
+        path = rng.choice([OWN, "skim/{task}/{attempt}"])
+        site.step("skim", "reco", destination=c.Destination(url=URL, path=path))
+        self.backups, self.seen = [site.back_up()], Counter()
+
+    def redo(self, name: str, keys: list[int]) -> None:
+        root = self.site.catalog.campaign(name)
+        keys = np.array([key for key in keys if key < root.versions.count], np.int64)
+        if len(keys := keys[root.versions.states(keys) == TaskState.COMMITTED]):
+            self.seen["redos"] += 1
+            self.site.redo(name, keys.tolist(), f"fix-{self.seen['redos']}")
+
+    def resume(self) -> None:
+        for name in NAMES:
+            self.site.command(c.ChangeCampaign(campaign=name, verb="resume"))
+
+    def restore(self) -> None:
+        self.seen["restores"] += 1
+        self.site.restore(self.rng.choice(self.backups))
+
+    def land_late(self) -> None:
+        """Any request that was ever sent may reach the destination, once more or at last."""
+        site, self.site.down = self.site, False
+        for order in self.rng.sample(site.orders, min(len(site.orders), 10)):
+            site.carry_out(order)
+
+    def move(self) -> None:
+        site, rng = self.site, self.rng
+        moves = [
+            lambda: self.redo(rng.choice(NAMES), sorted(rng.sample(range(4), 2))),
+            lambda: site.command(c.Collect(campaign=rng.choice(NAMES), unreplaced=True)),
+            lambda: self.backups.append(site.back_up()),
+            lambda: setattr(site, "down", rng.random() < 0.3),
+            self.resume,
+            self.land_late,
+            self.restore,
+            site.restart,
+        ]
+        lost = rng.choice([0, 0, 0.4])
+        site.holds = lambda _: rng.random() < lost
+        rng.choices(moves, [3, 3, 1, 1, 2, 2, 1, 1])[0]()
+        site.wait(rng.choice([1, 30, 300]))
+
+    def check(self) -> None:
+        """What counts as delivered is there."""
+        there = set(self.site.place.files.values())
+        for member in (it for it in self.site.catalog.campaigns if not unvouched(it)):
+            delivered = flagged(member, slice(None), TaskFlag.DELIVERED)
+            assert set(member.attempt[delivered & (member.state == TaskState.COMMITTED)]) <= there
+
+    def end(self) -> None:
+        """With no more faults, the manifests come to list just what counts as delivered."""
+        site = self.site
+        site.down, site.holds = False, lambda _: False
+        site.restart()  # a node answers each order for as long as its connection lasts
+        site.wait(2_000)
+        self.resume()
+        site.wait(2_000)
+        self.check()
+        delivered = {
+            attempt
+            for member in site.catalog.campaigns
+            for attempt in member.attempt[flagged(member, slice(None), TaskFlag.DELIVERED)]
+        }
+        assert site.place.standing() == site.winners() & delivered
+        self.seen["tombstones"] += len(site.place.tombstones)
+
+
+def test_what_counts_as_delivered_is_there_and_the_manifests_say_so():
+    seen = Counter()
+    for seed in range(20):
+        print("seed", seed)
+        walk = Walk(seed)
+        for _ in range(MOVES):
+            walk.move()
+            walk.check()
+        walk.end()
+        seen += walk.seen
+    assert seen["redos"] and seen["restores"] and seen["tombstones"]
