@@ -61,3 +61,32 @@ of replacing, sharing and folders' names in `test_folder.py`, `test_export_races
 | a redo takes another output's file | `test_only_a_path_with_its_outputs_id_is_removed`; `test_folder.py`, behind a link |
 | a part replaces a whole | `test_collection_in_steps.py` |
 | a restore counts removed files, or calls moved ones lost | `test_recap.py` |
+
+Model testers' scripts that gave `--replace-superseded`, or looked for a redo's file at the old path, were run again without the option, and reading the
+manifests: `k04-redo-removes-file-behind-link`, `r10-restore-forgets-redo`, `redo-removes-other-campaigns-file`, `redo-removes-file-shared-meanwhile`,
+`redo-file-replaces-its-sibling`, `paused-node-overwrites-fix` and `step-redo-overwritten-by-old-upload`. All hold, as does `r08-restore-calls-delivered-lost`
+once it leaves the manifests out of its count. Four ask only that files be replaced, and have no meaning now: `replace-superseded-spares-wrong-files`,
+`respelt-destination-keeps-bad-files`, `archived-object-holds-redo` and `redo-removes-anothers-files`.
+
+## What the random walks found
+
+`tests/trials/test_write_once.py` restores any earlier backup, and lands any request again. One seed of the first 100 failed: the catalog took in
+`forgotten` and passed over a later `reinstated`, so the output counted as retracted, and its next redo told the manifests nothing. A lost answer to
+`reinstated` did the same. Reading now follows each output's last event, and superseding clears the flag.
+
+Five of the next 450 failed. In some, a sweep that fell due during a hold was never timed again, so nothing was delivered after `resume` until other news came.
+The rest were [a late manifest](bugs/late-manifest.md), which is open.
+
+## Cost
+
+20,000 small files in 200 outputs, to a folder in memory, on a machine with a load of 50 to 65. Seconds, and CPU-seconds of the cluster without its worker:
+
+| | runs |
+| --- | --- |
+| 0.3.0 | 6.3 (9.7), 8.8 (13.1), 8.9 (14.4), 7.5 (11.4), 11.2 (19.9), 10.6 (17.5) |
+| with manifests | 11.0 (14.2), 10.5 (16.0), 12.0 (17.0) |
+| and each folder made once for an order, and one base for the URLs | 9.5 (14.7), 8.1 (12.1), 9.1 (13.8) |
+
+The last is within the noise of the first. `--link` took 1.6 s for those files, and `collect` 3.7 s. Each task takes one more byte, for its flags.
+The source shrank by only about 100 lines, where 700 had been estimated: manifests, reading them
+after a restore, `collect` and `--link` took far more than the 350 that were foreseen.

@@ -35,7 +35,10 @@ class Walk:
             self.site.command(c.ChangeCampaign(campaign=name, verb="resume"))
 
     def restore(self) -> None:
+        """A manifest that first lands after a restore is a known issue, so all land before."""
         self.seen["restores"] += 1
+        for order in self.site.orders_of("WriteManifest"):
+            self.site.place.run_order(order)
         self.site.restore(self.rng.choice(self.backups))
 
     def land_late(self) -> None:

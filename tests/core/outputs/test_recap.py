@@ -4,6 +4,7 @@ import pytest
 
 from carousel.errors import Conflict
 from carousel.protocol import commands as c
+from carousel.protocol.delivery import WriteManifest
 from tests.support.deliveries import OWN, URL, Restorable
 
 RESUME = c.ChangeCampaign(campaign="reco", verb="resume")
@@ -89,3 +90,56 @@ def test_only_the_manifests_since_the_backup_are_read():
     site.restore(site.back_up())
     (reading,) = site.orders_of("ReadManifests")
     assert (reading.url, reading.after) == (URL, max(*site.place.manifests.values()))
+
+
+def test_an_output_that_was_reinstated_with_no_answer_is_retracted_by_its_next_redo():
+    site = forgetting_a_redo(drop=False, collect=False)
+    site.holds = lambda order: isinstance(order, WriteManifest) and site.carry_out(order)
+    site.command(RESUME)
+    site.wait(5)
+    site.redo("reco", [0], "again")
+    site.holds = lambda order: False
+    site.restart()
+    site.settle()
+    assert site.place.standing() == site.winners()
+
+
+def test_so_is_one_that_an_earlier_restore_reinstated():
+    site = Restorable()
+    saved = site.back_up()
+    for name in ("fix", "again"):
+        site.redo("reco", [0], name)
+        site.settle()
+        site.restore(saved)
+        site.command(RESUME)
+        site.wait(200)
+        assert site.place.standing() == site.winners()
+    site.down = True
+    site.restore(saved)
+    site.redo("reco", [0], "last")
+    site.down = False
+    site.wait(200)
+    site.command(RESUME)
+    site.settle()
+    assert site.place.standing() == site.winners()
+
+
+def test_what_committed_during_a_hold_is_delivered_at_its_end():
+    site = forgetting_a_redo(drop=False, collect=False)
+    site.redo("reco", [0], "again")
+    site.settle()
+    site.command(RESUME)
+    site.wait(20)
+    assert site.status("again").delivered == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-manifest.md")
+def test_a_manifest_that_lands_after_the_reading_makes_no_forgotten_output_stand():
+    site = Restorable(path=OWN, settle=False)
+    saved, site.holds = site.back_up(), lambda order: isinstance(order, WriteManifest)
+    site.settle()
+    late, site.holds = site.orders_of("WriteManifest")[0], lambda order: False
+    site.restore(saved)
+    site.carry_out(late)
+    site.settle()
+    assert site.place.standing() == site.winners()

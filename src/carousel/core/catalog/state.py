@@ -403,6 +403,7 @@ class Catalog:
             facts.counts[COMMITTED] -= valid
             facts.counts[TaskState.SUPERSEDED] += valid
             campaign.state[part] = TaskState.SUPERSEDED
+            campaign.flags[part] &= ~np.uint16(TaskFlag.RETRACTED)  # it may have been reinstated
             campaign.touch(part)
             facts.superseded_input_bytes += self.input_bytes_of(campaign, part)
             deleted = campaign.flags.take(part) & np.uint8(TaskFlag.DELETED)

@@ -117,7 +117,7 @@ class Courier:
 
     def review_hold(self) -> None:
         """A restore's hold on the campaign may have begun or ended."""
-        self._withheld = unvouched(self.campaign)
+        self._withheld, self._sweep_at = unvouched(self.campaign), None
         self.sweep_in(0)
 
     def sweep_soon(self) -> None:

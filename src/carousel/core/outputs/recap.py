@@ -13,12 +13,7 @@ from carousel.core.outputs.needs import Tasks
 from carousel.core.outputs.owed import flagged
 from carousel.protocol.delivery import Entry
 
-_FLAGS = {
-    "delivered": TaskFlag.LISTED,
-    "superseded": TaskFlag.RETRACTED,
-    "forgotten": TaskFlag.RETRACTED,
-    "collected": TaskFlag.RETRACTED | TaskFlag.DOOMED,
-}
+_STANDING = ("delivered", "reinstated")
 
 
 def take_in(
@@ -28,23 +23,37 @@ def take_in(
     those that call an output standing whose commit the catalog does not have.
     """
     family = {member.name: member for member in root.family}
-    rows: defaultdict[tuple[Campaign, str], set[int]] = defaultdict(set)
+    known: defaultdict[Campaign, list[Entry]] = defaultdict(list)
     unknown: dict[str, Entry] = {}
     for entry in entries:
-        if not ((member := family.get(entry.campaign)) and _is_known(member, entry)):
+        if (member := family.get(entry.campaign)) and _is_known(member, entry):
+            known[member].append(entry)
+        else:
             unknown[entry.output_id] = entry
-        elif entry.event in _FLAGS and (member in members or entry.event != "delivered"):
-            rows[member, entry.event].add(entry.task_id)
-    for (member, event), its in rows.items():
-        tasks = np.array(sorted(its))
-        standing = tasks[member.state[tasks] == COMMITTED]
-        if event in ("superseded", "collected") and len(standing):
+    for member, its in known.items():
+        if (member.state[_tasks(its, "superseded", "collected")] == COMMITTED).any():
             context.record(r.RedoForgotten(context.now, root.id))
         if member in members:
-            context.record(r.OutputsFlagged(context.now, member.id, r.pack(tasks), _FLAGS[event]))
-            if event == "collected":
-                undeliver(context, member, standing)
-    return [entry for entry in unknown.values() if entry.event in ("delivered", "reinstated")]
+            _flag(context, member, its)
+    return [entry for entry in unknown.values() if entry.event in _STANDING]
+
+
+def _flag(context: Context, member: Campaign, entries: list[Entry]) -> None:
+    lasts = list({entry.task_id: entry for entry in entries}.values())
+    doomed = _tasks(entries, "collected")
+    for kind, tasks, flags in (
+        (r.OutputsFlagged, _tasks(entries, "delivered"), TaskFlag.LISTED),
+        (r.OutputsUnflagged, _tasks(lasts, *_STANDING), TaskFlag.RETRACTED),
+        (r.OutputsFlagged, _tasks(lasts, "superseded", "forgotten"), TaskFlag.RETRACTED),
+        (r.OutputsFlagged, doomed, TaskFlag.RETRACTED | TaskFlag.DOOMED),
+    ):
+        if len(tasks):
+            context.record(kind(context.now, member.id, r.pack(tasks), flags))
+    _undeliver(context, member, doomed[member.state[doomed] == COMMITTED])
+
+
+def _tasks(entries: list[Entry], *events: str) -> Tasks:
+    return np.unique(np.array([it.task_id for it in entries if it.event in events], np.int64))
 
 
 def _is_known(member: Campaign, entry: Entry) -> bool:
@@ -53,7 +62,7 @@ def _is_known(member: Campaign, entry: Entry) -> bool:
     return made and member.attempt_at[row] == entry.attempt
 
 
-def undeliver(context: Context, member: Campaign, tasks: Tasks) -> None:
+def _undeliver(context: Context, member: Campaign, tasks: Tasks) -> None:
     """Record that the files of these standing outputs are gone, or may go at any moment."""
     delivered = tasks[flagged(member, tasks, TaskFlag.DELIVERED)]
     if len(dropped := delivered[flagged(member, delivered, TaskFlag.DROPPED)]):
