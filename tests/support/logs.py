@@ -126,12 +126,15 @@ class Rig:
 
     async def stop(self, *names: str) -> None:
         tasks = [self._tasks.pop(name) for name in names]
-        for name, task in zip(names, tasks, strict=True):
-            self.keepers.pop(name, None)
+        stopped = [self.keepers.pop(name) for name in names if name in self.keepers]
+        for task in tasks:
             task.cancel()
         for task in tasks:
             with suppress(asyncio.CancelledError):
                 await task
+        for keeper in stopped:  # a probe of the disk would end with a real process
+            if fitness := getattr(keeper.log, "_fitness", None):
+                await asyncio.to_thread(fitness._thread.shutdown)
 
     async def kill(self, *names: str) -> None:
         """Their members die first and together, so that nothing is handed over or flushed."""
