@@ -211,17 +211,13 @@ def bad_tape(lab: Lab, how: str, *files: int) -> None:
         lab.owner.submit(how, tasks, TASK_S, NO_RETRIES)
         until(lambda: not lab.campaign(how).open, "all that can be read", STILL_WITHIN_S)
         look(lab, bad=[n for on_one in bad for n in on_one])
-    waiting = {how}
 
-    def retried() -> bool:
-        campaigns = [c for c in lab.client.status().campaigns if not c.finished_at]
-        for campaign in campaigns:
-            if campaign.unreadable:
-                waiting.add(campaign.name)
-                lab.owner.steer(campaign.name, "retry")
-        return waiting.isdisjoint(campaign.name for campaign in campaigns)
+    def freed() -> bool:
+        """Steps are left out, since no file of tape holds their tasks."""
+        campaigns = [c for c in lab.client.status().campaigns if not (c.finished_at or c.reads)]
+        return not any(campaign.unreadable or campaign.name == how for campaign in campaigns)
 
-    until(retried, "the held tasks to commit", STILL_WITHIN_S)
+    until(freed, "the held tasks to commit by themselves", STILL_WITHIN_S)
 
 
 @by_the_client
