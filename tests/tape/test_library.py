@@ -271,7 +271,7 @@ async def test_a_tape_server_gives_nothing_without_the_token(tmp_path):
     site, files = prepare(tmp_path)
     async with server.servers(site, CONFIG) as servers, aiohttp.ClientSession() as session:
         for name, authorised, status in [(files["file"][1], False, 401), ("../x", True, 404)]:
-            url, headers, _ = servers.source(servers.urls[0], "T0", name, None)
+            url, headers, _, _ = servers.source(servers.urls[0], "T0", name, None)
             answer = await session.get(
                 URL(url, encoded=True), headers=headers if authorised else {}
             )
