@@ -27,7 +27,7 @@ from carousel.errors import CarouselError
 
 GAP_S, STATUS_S, BACK_S = 5, 5, 30  # the targets
 FAULTS = ("kill-leader", "pause-leader", "kill-follower", "pause-follower")
-JOIN_S = 120
+JOIN_S = 60
 ARRIVAL_S = 1  # a pilot that is younger need not be linked yet
 ASK_EVERY_S = 0.5
 
@@ -118,9 +118,9 @@ class HerdRun(Run):
 
     def report(self) -> bool:
         """Return whether every target was met."""
-        returned, arrived, left = (
+        returned, arrived, left, handshakes = (
             np.concatenate([np.load(path) for path in self.site.folder.glob(f"{name}-*.npy")])
-            for name in ("returned", "arrived", "left")
+            for name in ("returned", "arrived", "left", "handshakes")
         )
         met = not self.figures["wrong"]
         for span, (began, ended) in self.spans.items():
@@ -133,6 +133,7 @@ class HerdRun(Run):
             alive = (arrived < asked - ARRIVAL_S).sum() - (left < answered).sum()
             row["missing_at_end"] = max(int(alive - linked), 0)
             row["back_by_s"] = np.percentile(back, [50, 90]).round(1).tolist() if len(back) else []
+            row["handshakes"] = int(((handshakes > began) & (handshakes < ended)).sum())
             row["epochs"] = sorted({epoch for *_, epoch in answers})
             row["met"] = (
                 row.get("longest_gap_ms", np.inf) <= 1e3 * GAP_S
@@ -143,7 +144,7 @@ class HerdRun(Run):
             )
             met &= row["met"]
             print(json.dumps({span: row}, separators=(",", ":")))
-        print(json.dumps(self.figures))
+        print(json.dumps(self.figures | {"pilots": len(arrived), "handshakes": len(handshakes)}))
         return met
 
 
@@ -163,11 +164,11 @@ def main() -> None:
     parser.add_argument("--slots-each", type=int, default=10)
     parser.add_argument("--life-s", type=float, default=3_600)
     parser.add_argument("--task-s", type=float, default=100)
-    parser.add_argument("--ramp-s", type=float, default=20, help="over which the pilots start")
+    parser.add_argument("--ramp-s", type=float, default=25, help="over which the pilots start")
     parser.add_argument("--warm-up", type=float, default=10)
     parser.add_argument("--seconds", type=float, default=35, help="for which each fault lasts")
     parser.add_argument("--files", type=int, default=1_000_000)
-    parser.add_argument("--processes", type=int, default=12, help="that play pilots")
+    parser.add_argument("--processes", type=int, default=16, help="that play pilots")
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
     parser.add_argument("--keep", type=Path, help="a new folder for the cluster and its logs")
     args = parser.parse_args()
@@ -182,7 +183,7 @@ def main() -> None:
             for number, fault in enumerate(args.faults, 1):
                 run.strike(number, fault)
             run.judge()
-    sys.exit(not run.report())
+        sys.exit(not run.report())
 
 
 if __name__ == "__main__":

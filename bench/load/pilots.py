@@ -73,7 +73,7 @@ class Herd(players.Workers):
         super().__init__(site, args.first, [], args.task_s, args.seed)
         self.site, self.args, self.tasks = site, args, asyncio.TaskGroup()
         self.returned = array("d")  # when a leader answered a hello that was not a pilot's first
-        self.arrived, self.left = array("d"), array("d")
+        self.arrived, self.left, self.handshakes = array("d"), array("d"), array("d")
 
     async def fill_place(self, place: int) -> None:
         """The first pilot is at a random point of its life and of its tasks, as in an old pool."""
@@ -92,6 +92,8 @@ class Herd(players.Workers):
                 self.tasks.create_task(self.fill_place(place))
             while True:
                 self.tick()
+                begun = security.client_ssl(self.site).session_stats()["connect"]
+                self.handshakes.extend([time.time()] * (begun - len(self.handshakes)))
                 await asyncio.sleep(TICK_S)
 
 
@@ -103,7 +105,7 @@ async def main(args: argparse.Namespace) -> None:
     try:
         await herd.play()
     finally:
-        for name in ("acknowledged", "begun", "returned", "arrived", "left"):
+        for name in ("acknowledged", "begun", "returned", "arrived", "left", "handshakes"):
             np.save(args.cluster / f"{name}-{args.first}.npy", getattr(herd, name))
 
 

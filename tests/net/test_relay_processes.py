@@ -68,3 +68,21 @@ async def test_more_relays_start_as_each_nears_its_limit_of_descriptors(tmp_path
     async with relaying_leader(site) as leader, follower(site), workers(far, 90):
         await until(lambda: len(leader.peers) == 90)
         assert len(relays()) >= 2
+
+
+async def test_more_relays_start_while_callers_queue(tmp_path, monkeypatch):
+    monkeypatch.setattr(relay_processes, "QUEUE_BYTES", 8_192)
+    monkeypatch.setattr(relay_processes, "PROCESSES_FOR_HANDSHAKES", 2)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0, 1, 2})
+    site = make_site(tmp_path / "site", coordinators=3)
+    far = cut_off(site, tmp_path / "far", "c1")
+    async with relaying_leader(site) as leader, follower(site), workers(far, 1):
+        await until(lambda: leader.peers)
+        os.kill(*relays(), signal.SIGSTOP)
+        async with workers(far, 40, first=1):
+            await until(lambda: {f"w{n}" for n in range(1, 41)} <= names(leader))
+            assert len(relays()) == 2
+
+
+def names(leader):
+    return {hello.worker for hello in leader.peers.values()}

@@ -10,6 +10,7 @@ once, and backs off.
 """
 
 import asyncio
+import fcntl
 import gc
 import logging
 import os
@@ -17,6 +18,7 @@ import resource
 import socket
 import subprocess
 import sys
+import termios
 import time
 from collections import deque
 from collections.abc import Callable
@@ -34,9 +36,13 @@ log = logging.getLogger(__name__)
 OWN_LINKS = 48  # past so many workers, with the latest callers, the processes take all newcomers
 LATELY_S = 0.5
 FIRST_BYTES, FIRST_BYTES_S = 4_096, 60
-QUEUE_BYTES = 2**17  # which hold some 300 descriptors, or a third of a second of handshakes
+QUEUE_BYTES = 2**17  # which hold some 300 descriptors
 MAX_PROCESSES = 64
-MAX_LINKS = 3_000  # of one process. At half as many, it asks for another to be started
+MAX_LINKS = 4_000  # of one process
+NEARLY_FULL = 3 / 4  # of its limit: it asks for another to be started
+# One process manages 300 handshakes a second. While callers queue, more start, up to so many.
+PROCESSES_FOR_HANDSHAKES = 6
+START_S = 0.4  # between two of those
 LINKS_PER_DESCRIPTOR = 0.7  # the rest are for handshakes, probes and the process's own use
 HANDSHAKES_AT_ONCE = 200  # in one process; over a long path, each takes some round trips
 TAKEN_A_TURN = 8
@@ -57,6 +63,7 @@ class RelayProcesses:
         self._queue.setblocking(False)
         self._arrivals: deque[float] = deque(maxlen=OWN_LINKS)
         self._keepers: list[asyncio.Task[None]] = []
+        self._added_at = 0.0
 
     async def __aenter__(self) -> Self:
         return self
@@ -78,11 +85,21 @@ class RelayProcesses:
             if self._own_links() + sum(at > now - LATELY_S for at in self._arrivals) < OWN_LINKS:
                 return False
             self._add_process()
+        elif self._falls_behind():
+            self._add_process()
         with suppress(OSError):
             socket.send_fds(self._queue, [b"."], [connection.fileno()])
         return True
 
+    def _falls_behind(self) -> bool:
+        most = min(PROCESSES_FOR_HANDSHAKES, len(os.sched_getaffinity(0)))
+        if len(self._keepers) >= most or time.monotonic() < self._added_at + START_S:
+            return False
+        unread = fcntl.ioctl(self._queue, termios.TIOCOUTQ, bytes(4))
+        return int.from_bytes(unread, sys.byteorder) > QUEUE_BYTES / 2
+
     def _add_process(self) -> None:
+        self._added_at = time.monotonic()
         if len(self._keepers) < MAX_PROCESSES:
             self._keepers.append(asyncio.create_task(self._keep_running()))
 
@@ -137,7 +154,7 @@ async def _take_connections(queue: socket.socket, relay: Relay, answer: http.Ans
                 await answer(connection, time.monotonic())
 
     while True:
-        if not asked and relay.peers >= most / 2:
+        if not asked and relay.peers >= NEARLY_FULL * most:
             asked = bool(os.write(sys.stdin.fileno(), b"."))
         if relay.peers + 2 * len(handshakes) >= most or len(handshakes) >= HANDSHAKES_AT_ONCE:
             await asyncio.sleep(accept_queue.ACCEPT_RETRY_S)

@@ -110,6 +110,7 @@ def server_ssl(site: Site, name: str) -> ssl.SSLContext | None:
     # Or a node that stops reading an upload answers with an alert, and not with its reason. Every
     # body has its length, so a cut one is noticed anyway. The default varies with Python's version.
     context.options |= ssl.OP_IGNORE_UNEXPECTED_EOF
+    context.num_tickets = 0  # no node resumes a session, and they are a sixth of a handshake
     _load_identity(context, node_files(site, name))
     return context
 

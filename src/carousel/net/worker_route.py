@@ -31,7 +31,7 @@ log = logging.getLogger(__name__)
 MISSED_BEATS = 2  # and the link is in doubt
 # After so long with no leader at one coordinator, the next is called too. A new worker is in no
 # hurry, and may be one of thousands.
-NEXT_CALL_S, FIRST_NEXT_CALL_S = 0.3, 1.5
+NEXT_CALL_S, FIRST_NEXT_CALL_S = 0.3, dialling.OPEN_TIMEOUT_S
 RETRY = Backoff(0.05, 1)
 OVERLOADED = Backoff(1, 8)  # in its place, after a call that may have failed for the crowd
 FEW_WORKERS = 1_000  # overload no coordinator
