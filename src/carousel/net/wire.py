@@ -11,6 +11,7 @@ import logging
 import operator
 from collections import deque
 from collections.abc import Iterable
+from typing import get_args
 
 import msgspec
 from aiohttp import ClientWebSocketResponse, web
@@ -41,7 +42,7 @@ HEARTBEATS_PER_LEASE = 5  # at least, each way
 
 # For each hello: the token it needs, and what may follow it.
 SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
-    worker.WorkerHello: ("worker", (worker.Report, storage.Complaints, storage.OutOfReach)),
+    worker.WorkerHello: ("worker", get_args(relay.AfterHello)),
     relay.RelayHello: ("node", (relay.FromWorkers,)),
     tape.TapeHello: ("node", (tape.TapeReport, tape.Tally, storage.Complaints, storage.OutOfReach)),
     storage.StorageHello: (

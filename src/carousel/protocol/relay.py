@@ -31,7 +31,8 @@ class Detour(Message):
     """
 
 
-FromWorker = WorkerHello | Report | Complaints | OutOfReach
+AfterHello = Report | Complaints | OutOfReach
+FromWorker = WorkerHello | AfterHello
 # By the relay's number for a worker. An empty list of messages: the worker has gone.
 Batches = list[tuple[int, list[FromWorker]]]
 
