@@ -51,3 +51,10 @@ is now `test_a_download_that_fails_in_any_way_counts_against_its_file` and the s
 
 One thing is lost. A site that refuses only one storage node used to be told apart by the gateway's own download. Its files now
 fail, with that node's name in the error, and come when a try picks another node.
+
+## On real processes
+
+A cluster of 0.3.0 with ten convicted tasks was upgraded, and ended within a second of `wait`, with no `retry`. With a cartridge taken away, `wait` gave 3
+after 151 s at a time scale of 100. The hold and its next try outlasted a restore from a backup, and the tasks committed once the cartridge was back.
+The checker's part `reads` no longer retries, and keeps every promise. A tester's script that waits 240 s for 120 dead cartridges to be held
+(`missing-files-depose-every-leader`) now runs out in its set-up, since their mounts are slowed. At a time scale of 1,000 it holds.
