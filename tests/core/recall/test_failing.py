@@ -156,3 +156,11 @@ def test_a_try_that_gets_no_room_takes_the_ordinary_way(monkeypatch, whole_cartr
     site.nodes.tape.bad_files.clear()
     site.nodes.tape.drives.unreadable.clear()
     site.finish()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for the index of readers")
+def test_a_new_leader_shows_a_lasting_hold_at_once():
+    site = spoiled(Site(tidy(20)), [5], each(range(20)))
+    site.wait(DAY_S)
+    site.fail_over()
+    assert site.status("all").state == "held"
