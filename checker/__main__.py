@@ -57,6 +57,7 @@ def parse() -> argparse.Namespace:
     strike.add_argument("seconds", type=float)
     command("judge", "check the record against the promises")
     command("local", "all of it on this machine, with a few faults", folder=Path)
+    command("hoard", "a failover and a restart with so many staged files", folder=Path, files=int)
     lab = command("lab", "as root under unshare: some faults", folder=Path, part=str, seed=int)
     lab.add_argument("faults", nargs="*", help="for `partial`: these, such as storage:hang@30")
     far = command("far", "as root: this machine's share of a lab", folder=Path, part=str, seed=int)
@@ -179,6 +180,11 @@ def main() -> int:
 
             local.run(recorder, args.record, args.folder.resolve())
             return report(args.record)
+        case "hoard":
+            from checker import hoard
+
+            hoard.run(recorder, args.folder.resolve(), args.files)
+            return hoard.report(read(args.record))
         case "lab":
             in_the_lab(recorder, args)
             return report(args.record)

@@ -40,6 +40,7 @@ class Node:
     def __init__(self, site: Site, name: str, found: listing.Rows) -> None:
         self.config, self.url = site.storage(name), site.url(site.storage(name))
         self.link = LeaderLink(site, "node", self.hello, self.receive)
+        self.link.heartbeat_ticks = 1  # like a real one, or it would seem silent while idle
         self.copies: dict[int, s.Copy] = {}
         self.fresh: list[s.Copy] = []
         self.removed: list[int] = []

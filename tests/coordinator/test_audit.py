@@ -4,6 +4,7 @@ import asyncio
 from types import SimpleNamespace
 
 from carousel.coordinator import audit
+from carousel.core.buffer.copies import Buffer
 from carousel.protocol import storage as m
 from tests.support.storage import spoil_output
 from tests.support.stored_outputs import cluster
@@ -15,6 +16,7 @@ async def problems(cluster) -> list[str]:
     leader = SimpleNamespace(
         feed=lambda work, *args: work(cluster.now, *args), confirm=lambda: asyncio.sleep(0)
     )
+    cluster.engine.scheduler.buffer = Buffer(cluster.engine.context)
     leading = SimpleNamespace(engine=cluster.engine, catalog=cluster.catalog, leader=leader)
     return (await audit.audit(leading)).problems
 

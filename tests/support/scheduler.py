@@ -12,6 +12,7 @@ from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.core.catalog.state import Catalog
 from carousel.core.engine import Engine
 from carousel.core.outbox import Outbox
+from carousel.core.portions import Portions
 from carousel.core.scheduler import Scheduler
 from carousel.core.validate import validate
 from carousel.inputs.resolve import TASKS_SCHEMA
@@ -78,6 +79,7 @@ class Site(Observer):
         events=(),
         planning_s=0,
         tapes=("tape",),
+        portions=None,
     ):
         library = Library(
             inventory="",
@@ -108,7 +110,9 @@ class Site(Observer):
             run=lambda job: self._jobs.append((self.now + self.planning_s, job, job.work())),
         )
         self.catalog = Catalog()
-        self.engine = Engine(self.catalog, self.nodes.settings(0), 1, 0.0, Scheduler)
+        self._portions = portions or Portions()
+        settings = replace(self.nodes.settings(0), portions=self._portions)
+        self.engine = Engine(self.catalog, settings, 1, 0.0, Scheduler)
         self.engine.add_files(0.0, 0, ("inventory", FileBatch(table)))
         self.dial()
         self.wait(1)
@@ -153,7 +157,9 @@ class Site(Observer):
         self.nodes.advance(self.now)
         self.nodes.wire.take()
         epoch, self._jobs = self.engine.context.epoch + 1, []
-        settings = replace(self.nodes.settings(0), earlier_workers=earlier_workers)
+        settings = replace(
+            self.nodes.settings(0), earlier_workers=earlier_workers, portions=self._portions
+        )
         self.engine = Engine(self.catalog, settings, epoch, self.now, Scheduler)
         self.dial()
 

@@ -41,7 +41,7 @@ class Watch:
         self._site, self._name, self._session = site, name, session
         self._others: dict[str, CoordinatorStatus] = {}
         self._following_since: dict[str, float] = {}  # on the monotonic clock
-        self._counting = asyncio.Lock()
+        self._counting: dict[Leader, asyncio.Task[None]] = {}
         self._forecasting: asyncio.Task[None] | None = None
         # Empty until it is worked out. It must not keep a deposed leader's catalog alive.
         self._answers: WeakKeyDictionary[Leader, list[Status]] = WeakKeyDictionary()
@@ -178,9 +178,20 @@ class Watch:
             await asyncio.wait([self._forecasting], timeout=FORECAST_WAIT_S)
 
     async def _count_buffer(self, leader: Leader) -> None:
-        async with self._counting:
-            if job := leader.engine_now().scheduler.figures.slow_count():
-                job.then(await asyncio.to_thread(job.work))
+        """Ten million files take some seconds. Meanwhile `status` goes by the last count."""
+
+        async def count(job: Job) -> None:
+            try:
+                with leader.alone("a count of the buffer"):
+                    job.then(await asyncio.to_thread(job.work))
+            finally:
+                del self._counting[leader]
+
+        if leader in self._counting:
+            return
+        if job := leader.engine_now().scheduler.figures.slow_count():
+            self._counting[leader] = counting = asyncio.create_task(count(job))
+            await asyncio.wait([counting], timeout=FORECAST_WAIT_S)
 
     async def _member(self, node: CoordinatorConfig) -> CoordinatorStatus:
         found = await self._get(node, "/v1/member", CoordinatorStatus)

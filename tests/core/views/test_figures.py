@@ -123,6 +123,21 @@ def test_a_large_buffer_can_be_counted_ahead_of_status(monkeypatch):
     assert site.status().buffer == inline and inline.shared_bytes == 10 * FILE_BYTES
 
 
+def test_status_goes_by_the_last_count_until_the_next_is_done(monkeypatch):
+    monkeypatch.setattr("carousel.core.views.figures.FILES_PER_COUNT_S", 1)
+    site = Site(tidy(30))
+    site.submit("all", each(range(30)), seconds=50_000)
+    site.submit("some", each(range(10)), seconds=50_000)
+    site.wait(5_000)
+    job = site.engine.scheduler.figures.slow_count()
+    assert site.status().buffer.shared_bytes == 0
+    job.then(job.work())
+    assert site.status().buffer.shared_bytes == 10 * FILE_BYTES
+    site.tell("all", "cancel")
+    site.wait(1)
+    assert site.engine.scheduler.figures.slow_count()
+
+
 def test_rates_do_not_count_the_rest_before_the_work():
     site = Site(tidy(200, per_cartridge=100))
     site.wait(86_400)

@@ -137,9 +137,7 @@ class Controls:
         outcome = Outcome(changed=True, message=change.what, tasks=change.tasks)
         if change.withdrawn is not None:
             files = self._catalog.files
-            on_disk = np.zeros(len(files), np.bool_)
-            on_disk[self._scheduler.staged(change.withdrawn)] = True
-            staged, ending = np.unique_counts(change.withdrawn[on_disk[change.withdrawn]])
+            staged, ending = np.unique_counts(self._scheduler.staged(change.withdrawn))
             freed = staged[files.claims[staged] == ending]
             outcome.freed_files, outcome.freed_bytes = len(freed), int(files.size[freed].sum())
             outcome.message += (

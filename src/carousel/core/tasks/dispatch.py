@@ -252,6 +252,9 @@ class Dispatcher:
                 if worker.payloads.get(queue.id) != given[0].revision:
                     worker.payloads[queue.id] = given[0].revision
                     self._context.send_eager(peer, _payload(queue))
+            else:  # a node that goes away can leave millions of ready tasks without an input
+                self._allowance -= most
+                count = count if self._allowance > 0 else len(attempts)
             if queue.bulk or not ready:
                 self._queues.settle(queue)
             if not (ready or queue.again):

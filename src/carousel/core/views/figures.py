@@ -1,7 +1,7 @@
 """What the scheduler has to tell operators. Nothing here affects a decision."""
 
 from collections import Counter, deque
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from itertools import islice, pairwise
 from typing import Literal
@@ -36,6 +36,7 @@ MAX_READERS_SAMPLED = 256  # of one file, to see which campaigns claim it
 # Counting the buffer by campaign takes time in proportion to its files, so a count stands for a
 # second for each this many.
 FILES_PER_COUNT_S = 20_000
+RECOUNT_FRACTION = 1 / 16  # of the files: so large a change does not wait for that time
 PHASES: dict[Phase, s.CampaignState] = {
     Phase.QUEUED: "queued",
     Phase.ASIDE: "aside",
@@ -59,6 +60,7 @@ class _Count:
     by_campaign: dict[int, int]  # staged or on the way
     staged_by_campaign: dict[int, int]
     shared_bytes: int
+    files: int = 0  # in the buffer
 
 
 class Figures:
@@ -247,9 +249,19 @@ class Figures:
         return progress.left_bytes().astype(np.int64) if progress else np.zeros(0, np.int64)
 
     def slow_count(self) -> Job | None:
-        """Counting a large buffer would stall a busy leader, so it may do that beforehand."""
-        due = self._context.now >= self._count.until
-        return self._recount() if due and len(self._of.buffer.by_file) > FILES_PER_COUNT_S else None
+        """Return the work of counting a large buffer, if that is due. It would stall a busy leader,
+        so `status` goes by the last count until it is done.
+        """
+        files = len(self._of.buffer.by_file)
+        changed = abs(files - self._count.files) > max(files * RECOUNT_FRACTION, FILES_PER_COUNT_S)
+        if not (changed or self._context.now >= self._count.until):
+            return None
+        if files <= FILES_PER_COUNT_S:
+            self._count = replace(self._count, until=-np.inf)
+            return None
+        until = self._context.now + files // FILES_PER_COUNT_S
+        self._count = replace(self._count, until=until, files=files)
+        return self._recount()
 
     def _counted(self) -> _Count:
         if self._context.now >= self._count.until:
@@ -277,7 +289,7 @@ class Figures:
                     staged_by_campaign[campaign] = int(sizes[claimed[-1]].sum())
             files, campaigns = np.unique_counts(np.concatenate(claimed))
             shared_bytes = int(sizes[files[campaigns > 1]].sum())
-            return _Count(until, by_campaign, staged_by_campaign, shared_bytes)
+            return _Count(until, by_campaign, staged_by_campaign, shared_bytes, len(on_disk))
 
         return Job(count, partial(setattr, self, "_count"))
 
