@@ -2,17 +2,19 @@
 
 import itertools
 import tempfile
+import time
 from pathlib import Path
 
 import msgspec
 
 from carousel.client import Client
 from carousel.protocol.commands import Amend, ChangeCampaign, DestinationChange, Redo
+from carousel.protocol.status import CampaignStatus
 from checker.history import PRODUCED
 from checker.load import fetch
 from checker.local import until
 from checker.poll import winners
-from checker.production import COLUMNS, committed, contents, standing
+from checker.production import COLUMNS, contents, standing
 from checker.record import read
 
 APART = "restored/{attempt}/{task}/{file}"
@@ -28,7 +30,15 @@ def look(client: Client, record: Path) -> dict:
         names = (name for name in (plan["make"], plan["merge"]) if name in known)
         return {name: client.manifest(name).select(COLUMNS).to_pylist() for name in names}
 
-    def settled() -> bool:
+    def from_the_backup(plan: dict) -> list[int]:
+        names = (name for name in (plan["make"], plan["merge"]) if name in known)
+        parts = itertools.product(names, ("committed", "superseded"))
+        rows = (
+            row for name, part in parts for row in client.manifest(name, False, part).to_pylist()
+        )
+        return [row["attempt"] for row in rows if row["committed_at"] < restored_at]
+
+    def settled(resuming: bool = False) -> bool:
         """Meanwhile it does what the manual says of steps and deliveries after a restore."""
         status = client.status()
         for step in (c.name for c in status.campaigns if c.reads and c.unreadable):
@@ -36,13 +46,17 @@ def look(client: Client, record: Path) -> dict:
             client.command(Redo(campaign=step, name=name, missing_inputs=True))
         for name in {a.subject for a in status.alarm_details if a.kind == "delivery_refused"}:
             client.command(Amend(campaign=name, destination=DestinationChange(path=APART)))
-        return not status.buffer.files and all(c.finished_at for c in status.campaigns)
+        held = [a.subject for a in status.alarm_details if a.kind == "redo_unfinished"]
+        # A held step may wait for inputs that are looked for only after `resume`.
+        ended = all(c.finished_at or (held and is_idle(c)) for c in status.campaigns)
+        if ended and held and resuming:
+            client.command(ChangeCampaign(campaign=held[0], verb="resume"))
+            return False
+        return not status.buffer.files and ended
 
     history = read(record)
+    restored_at = time.time()
     plans, productions = [row for row in history if row["kind"] == "production"], {}
-    for plan in plans:
-        rows = itertools.chain(*manifests(plan).values())
-        productions[plan["make"]] = {"first": [row["attempt"] for row in rows if committed(row)]}
     for campaign in client.status().campaigns:
         if campaign.state in ("paused", "suspended"):
             client.command(ChangeCampaign(campaign=campaign.name, verb="resume"))
@@ -50,12 +64,13 @@ def look(client: Client, record: Path) -> dict:
     for row in history:  # the manual: a redo since the backup is forgotten, so give it again
         if row["kind"] == "order" and row["verb"] in ORDERS and row["campaign"] in known:
             client.command(msgspec.convert(row["command"], ORDERS[row["verb"]]))
-    until(settled, "the redos to end", pause_s=PAUSE_S)
+    until(lambda: settled(resuming=True), "the redos to end", pause_s=PAUSE_S)
     problems = msgspec.to_builtins(client.audit().problems)
     for plan in plans:
         # The fetch comes first, since an output may yet be removed and none can appear.
         got = {n: fetched(client, n) for n in (plan["make"], plan["merge"]) if n in known}
-        productions[plan["make"]] |= {
+        productions[plan["make"]] = {
+            "first": from_the_backup(plan),
             "got": got,
             "rows": manifests(plan),
             "listed": {name: standing(to["url"]) for name, to in plan["destinations"].items()},
@@ -64,6 +79,11 @@ def look(client: Client, record: Path) -> dict:
     names = [name for name in known if not name.startswith(PRODUCED)]
     campaigns = {n: {"winners": winners(client.manifest(n)), **fetch(client, n)} for n in names}
     return {"campaigns": campaigns, "productions": productions, "problems": problems}
+
+
+def is_idle(campaign: CampaignStatus) -> bool:
+    waiting = campaign.state == "held" or (campaign.reads and campaign.state != "delivering")
+    return bool(waiting) and not campaign.running
 
 
 def fetched(client: Client, campaign: str) -> list[str]:

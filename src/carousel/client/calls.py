@@ -336,9 +336,11 @@ class AsyncClient:
     async def books(self, campaign: str) -> answers.Books:
         return answers.books(await self.campaign(campaign))
 
-    async def manifest(self, campaign: str, inputs: bool = True) -> "pa.Table":
-        """A row for each task, whatever its state. `save_manifest` needs far less memory."""
-        return await self._table(_manifest_path(campaign, inputs))
+    async def manifest(
+        self, campaign: str, inputs: bool = True, part: api.ManifestPart = "all"
+    ) -> "pa.Table":
+        """A row for each task, or for a `part` of them. `save_manifest` needs far less memory."""
+        return await self._table(_manifest_path(campaign, inputs, part))
 
     async def save_manifest(self, campaign: str, path: Path | str) -> None:
         """As Parquet or CSV, by the path's suffix."""
