@@ -90,3 +90,8 @@ The rest were [a late manifest](bugs/late-manifest.md), which is open.
 The last is within the noise of the first. `--link` took 1.6 s for those files, and `collect` 3.7 s. Each task takes one more byte, for its flags.
 The source shrank by only about 100 lines, where 700 had been estimated: manifests, reading them
 after a restore, `collect` and `--link` took far more than the 350 that were foreseen.
+
+## On real processes
+
+The checker's `backup` part keeps every check, once it resumes the held campaigns, which it never had. Its `productions` part keeps `steps`, `redone`, `delivers`
+and `frees_outputs` under all its faults. In that run, at a load of 50 and more, `resumes` broke 6 times and `no_rereads` 797, which was not looked into.
