@@ -276,12 +276,36 @@ async def test_zsh_has_stages_and_jobs_too(bench, env, script):
     assert await bench.run(*command_for("zsh", "x=$(zcat $IN) || cat absent || (false)"), env=env)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/unmarked-job.md")
 @pytest.mark.parametrize(
-    "script", ["echo 'zcat < $IN > o & wait' > s; bash s & wait", "set -m; zcat $IN > o & wait"]
+    ("shell", "script"),
+    [
+        ("bash", "echo 'zcat < $IN > o & wait' > s; bash s & wait"),
+        ("bash", "set -m; zcat $IN > o & wait"),
+        ("bash", "echo $IN > l; while read f; do ( zcat $f > o ) & done < l; wait"),
+        ("bash", "g() { trap : QUIT; zcat $IN > o; }; g < $IN & wait"),
+        ("bash", "cat $IN | ( zcat > o ) & wait"),
+        ("bash", "( zcat > o ) < $IN & while kill -0 $!; do :; done; sleep 0 & wait"),
+        ("bash", "( sleep 0.1; zcat > o ) < $IN & exec sh -c 'sleep 0.5; echo'"),
+        ("zsh", "( zcat $IN > o & wait ) & wait"),
+    ],
 )
-async def test_a_job_is_seen_even_if_bash_does_not_mark_it(bench, env, script):
-    await bench.fail(*command_for("bash", script), env=env)
+async def test_a_job_is_seen_even_if_its_shell_does_not_mark_it(bench, env, shell, script):
+    if not shutil.which(shell):
+        pytest.skip(f"{shell} is not installed")
+    assert (await bench.fail(*command_for(shell, script), env=env)).cause.endswith("background")
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "( trap '' QUIT; exit 1 ) || true",
+        "( trap '' INT QUIT; /bin/false ) || true",
+        "set -m; /bin/false || true",
+        "( for n in {1..100}; do x=$(exit 1) || true; done; /bin/true ) & wait",
+    ],
+)
+async def test_what_only_looks_like_a_job_of_bash_is_none(bench, env, script):
+    assert await bench.run(*command_for("bash", script), env=env)
 
 
 @pytest.mark.parametrize(

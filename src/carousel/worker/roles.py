@@ -5,8 +5,9 @@ If the next child is born with the reading end, or the shell takes that for its 
 writer is a stage. Otherwise it is a `$(...)`, whose status the script gets. Bash moves the reading
 end of a `<(...)` above the other.
 
-POSIX has a job ignore INT and QUIT, and read /dev/null. The second mark is needed only where the
-shell itself ignores both. And any child that still runs when its shell forks again is a job.
+A child is a job if it still runs when its shell forks again or starts a program, or if the shell's
+`$!` names it. A shell whose `$!` cannot be read leaves the marks that POSIX asks for: its jobs
+ignore INT and QUIT, and read /dev/null. The second counts only where the shell itself ignores both.
 
 Each call is for a process that is stopped, and may raise OSError if that has been killed.
 This file imports only the standard library, as the warden does.
@@ -15,9 +16,9 @@ This file imports only the standard library, as the warden does.
 import os
 import re
 from collections.abc import Callable
-from signal import SIGINT, SIGQUIT
+from signal import SIGCHLD, SIGINT, SIGQUIT
 
-from carousel.worker import proc
+from carousel.worker import last_job, proc
 from carousel.worker.verdict import End, Role
 
 SHELL = re.compile(r"(?:[bd]?a|z|mk)?sh(?:-[\w.]+)?")
@@ -44,6 +45,9 @@ class Process:
         self._may_become_job = False  # a shell has forked it, and it has started no program yet
         self._born_deaf = False  # to INT and QUIT
         self._reads_null = False  # it has replaced its input with /dev/null
+        self._has_marks = False  # of a job
+        self._last_job_at: int | None = parent._last_job_at if parent else None  # once looked up
+        self._doubted_id = 0  # it has failed, and its shell, which knows it so, is yet to be asked
 
     def born(self, status: proc.Status | None) -> None:
         """Look at it before it has run."""
@@ -58,7 +62,7 @@ class Process:
         if earlier and earlier._own_pipes.keys() & (reads.keys() - writes.keys()):
             earlier.becomes("stage")
             earlier.reader = self
-        elif earlier and earlier.runs:
+        elif earlier and (earlier.runs or self._has_last_job(earlier)):
             earlier.becomes("job")
         self._may_become_job = True
         self._born_deaf = _is_deaf(status or proc.Status(self.pid))
@@ -66,7 +70,9 @@ class Process:
     def started_program(self) -> None:
         if self._may_become_job and _is_deaf(proc.Status(self.pid)):
             self._is_marked()
-        self._may_become_job, self._last_child = False, None
+        if (child := self._last_child) and (child.runs or (child._doubted_id and child._has_marks)):
+            child.becomes("job")
+        self._may_become_job, self._last_child, self._last_job_at = False, None, None
         self.program = proc.program_of(self.pid)
         self._is_shell = bool(SHELL.fullmatch(self.program))
         if self._is_shell:  # Make hands a whole pipe to all that it starts
@@ -101,8 +107,26 @@ class Process:
         deaf = _is_deaf(status) if self._own_pipes else status.has(b"SigIgn", SIGQUIT)
         if self._may_become_job and deaf:
             self._is_marked()
+        if self._role == "child" and self.parent and self.parent._shows_last_job():
+            self._doubted_id = (status.ids(b"NStgid") or [self.pid])[-1]
+        elif self._has_marks:
+            self.becomes("job")
         self._end = end._replace(lost_reader=self.lost_reader)
         self._report(self._end._replace(role=self._role), self)
+
+    def asks_after_failed_child(self, call_begins: bool) -> bool:
+        """See if its last child was a job. True if it must be asked again at its next system call.
+
+        Within a job, Bash has `$!` name a `$(...)` from the fork until just after it unblocks CHLD.
+        """
+        if not (child := self._last_child) or not child._doubted_id:
+            return False
+        if self._has_last_job(child):
+            if not call_begins or proc.Status(self.pid).has(b"SigBlk", SIGCHLD):
+                return True
+            child.becomes("job")
+        child._doubted_id = 0
+        return False
 
     def ended(self) -> None:
         self.runs, self.parent, self._last_child = False, None, None
@@ -114,8 +138,18 @@ class Process:
                 self._report(self._end._replace(role=role), self)
 
     def _is_marked(self) -> None:
-        if self._reads_null or not self._born_deaf:
-            self.becomes("job")
+        self._has_marks |= self._reads_null or not self._born_deaf
+
+    def _shows_last_job(self) -> bool:
+        if self._last_job_at is None:
+            self._last_job_at = last_job.address(self.pid, self.program)
+        return bool(self._last_job_at)
+
+    def _has_last_job(self, failed: "Process") -> bool:
+        """Whether `$!` names that process, in this shell or in this new copy of one."""
+        if not (failed._doubted_id and self._last_job_at):
+            return False
+        return last_job.read(self.pid, self._last_job_at) == failed._doubted_id
 
 
 def _is_deaf(status: proc.Status) -> bool:

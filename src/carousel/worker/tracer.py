@@ -143,6 +143,7 @@ class Tracer:
         self._killed_groups: set[int] = set()
         # Threads that may read a signal from a signalfd. They stop at every system call.
         self._stepped: set[int] = set()
+        self._asked: set[int] = set()  # shells that do so until their `$!` can be trusted
 
     def stopped(self, thread: int, status: int) -> None:
         """Look at a stopped thread, and let it go on as if nobody had."""
@@ -164,9 +165,12 @@ class Tracer:
                 waits = self._filtered(thread) == CALLS.sigtimedwait
             elif number == RETURNED:
                 self._at_call(thread)
+            elif not event and number == SIGCHLD:
+                self._ask_shell(thread, call_begins=False)
             elif not event and number not in HARMLESS:
                 self._gets(thread, *_sent(_ask(PTRACE_GETSIGINFO, thread)))
-        onward = PTRACE_SYSCALL if waits or thread in self._stepped else PTRACE_CONT
+        steps = waits or thread in self._stepped or thread in self._asked
+        onward = PTRACE_SYSCALL if steps else PTRACE_CONT
         if event == EVENT_STOP and number != SIGTRAP:
             onward = PTRACE_LISTEN
         _libc.ptrace(onward, thread, 0, 0 if event or number == RETURNED else number)
@@ -215,6 +219,7 @@ class Tracer:
 
     def _gone(self, thread: int) -> None:
         self._live.discard(thread)
+        self._asked.discard(thread)
         self._stepped.discard(thread)
         if process := self._processes.get(thread):
             process.ended()
@@ -300,8 +305,15 @@ class Tracer:
             self._stepped.add(thread)
             _libc.ptrace(PTRACE_INTERRUPT, thread, None, None)  # in case it is running
 
+    def _ask_shell(self, thread: int, call_begins: bool) -> None:
+        self._asked.discard(thread)
+        if (shell := self._processes.get(thread)) and shell.asks_after_failed_child(call_begins):
+            self._asked.add(thread)
+
     def _at_call(self, thread: int) -> None:
         moment, value = struct.unpack_from("B23xq", _ask(PTRACE_GET_SYSCALL_INFO, thread))
+        if thread in self._asked:
+            self._ask_shell(thread, moment == CALL_BEGINS)
         if moment == CALL_BEGINS or value <= 0:
             return
         call, first, address, _ = _call_of(thread)
