@@ -46,6 +46,12 @@ def test_bad_commands_are_refused(command, required, message):
         Template(command, required)
 
 
+def test_a_script_keeps_the_letters_of_any_alphabet():
+    """Encoded, a name of 43 Cyrillic letters would be too long for a file."""
+    call = fill(["{script}", "x {input_name}"], name="/raw/Я+é=1\xa0 $;")
+    assert call.script == "x Я+é=1%C2%A0%20%24%3B"
+
+
 def test_a_task_with_too_few_inputs_is_told_so():
     with pytest.raises(BadInput, match="too few inputs"):
         fill(["x", "{input2}"])

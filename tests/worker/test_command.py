@@ -258,3 +258,16 @@ async def test_a_scripts_pipelines_have_the_same_excuses_as_any(bench):
 async def test_a_scripts_broken_stage_is_seen_even_with_no_trace(bench, trace, cause):
     why = await bench.fail(SCRIPT, "cat absent | wc > {output}/x", trace_processes=trace)
     assert why.cause == cause
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "for hour in 07 08; do echo $((hour + 1)); done",
+        "half() { echo $((1 / $1)); }\nhalf 0",
+        "cat <<EOF\n  never closed\n  EOF",
+    ],
+)
+async def test_a_script_that_bash_runs_only_in_part_does_not_commit(bench, lines):
+    why = await bench.fail(SCRIPT, f"{lines}\necho done", ">", "x")
+    assert why.cause in ("exit 1", "exit 2") and "script: line" in why.log_tail

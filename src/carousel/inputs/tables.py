@@ -78,7 +78,8 @@ class Columns:
             if len(rivals) > 1 and bare[place] != plain(column):
                 return f"{shown(rivals[0])} or {shown(rivals[1])}? Call the right one {column!r}"
         # Other columns are ignored, but a misspelt one would lose its checksums without a word.
-        absent = {plain(column): column for column in self.headings if column not in found}
+        # A placeholder's may be no column at all, and is refused later if it had to be one.
+        absent = {plain(x): x for x in self.headings if x not in found and not x.startswith("{")}
         for place, cell in enumerate(bare):
             close = difflib.get_close_matches(cell, absent, n=1, cutoff=0.85)
             if close and place not in found.values():

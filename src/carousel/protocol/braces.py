@@ -14,15 +14,19 @@ SPELLING_CUTOFF = 0.75  # `{inptu}` is a slip; awk's `{print}` is not
 
 # `${x}` belongs to a shell, and `{{x}}` stands for a literal `{x}`.
 _BRACES = re.compile(r"(?<!\$)(?:\{\{(?P<escaped>[\w.:-]++)\}\}|\{(?P<key>[\w.:-]++)\})")
+_COLUMN = re.compile(r"(?=.*[^\W\d_])\w+(?:[.-]\w+)*")  # it has a letter
 _AWK_STATEMENTS = ("print", "next", "nextfile", "exit", "getline", "break", "continue", "return")
 _THEIRS = re.compile(
-    r"""\b(?:[fF][rR]?|[rR][fF])(?:"{3}.*?"{3}|'{3}.*?'{3}|"[^"\n]*"|'[^'\n]*')"""  # Python
-    r"|(?:%|\\\w++|\$\w++(?:->)?)\{+\w++\}"  # curl's %{x}, a pattern's \p{L}, Perl's $h{x}
+    r"(?<![^\s(\[{,:=+])(?:[fF][rR]?|[rR][fF])"  # Python's f-string, unlike "$f" or -F'x'
+    r"""(?:"{3}.*?"{3}|'{3}.*?'{3}|"[^"\n]*"|'[^'\n]*')"""
+    r"|(?:%|\$\w++(?:->)?)\{+\w++\}"  # curl's %{x}, Perl's $h{x}
+    r"|\\(?![tnr]\{)\w++\{+\w++\}"  # a pattern's \p{L}, unlike a tab and then a placeholder
     r"|\bexec +\{\w++\}(?=[<>])",  # Bash names a file descriptor
     re.DOTALL,
 )
 
-Kind = Literal["placeholder", "unknown", "text"]
+# An `unclear` key is a column's, where it may as well belong to another language.
+Kind = Literal["placeholder", "unknown", "unclear", "text"]
 
 
 class Scope(msgspec.Struct, frozen=True, array_like=True):
@@ -54,6 +58,15 @@ class Scope(msgspec.Struct, frozen=True, array_like=True):
         """List the keys of this kind that the word has in single braces."""
         return [match["key"] for match, its in self._scan(word) if match["key"] and its == kind]
 
+    def possible_columns(self, word: str) -> list[str]:
+        """List the keys whose meaning would change if the task table had such a column."""
+        found = (
+            match["key"] or match["escaped"]
+            for match, kind in self._scan(word)
+            if kind == "text" or (kind == "unknown" and match["key"])
+        )
+        return [key for key in found if _COLUMN.fullmatch(key)]
+
     def fill(self, word: str, value: Callable[[str], str]) -> str:
         """Replace each placeholder. Double braces become single ones wherever single ones would
         not have been text.
@@ -81,10 +94,10 @@ class Scope(msgspec.Struct, frozen=True, array_like=True):
         plain = re.fullmatch(r"\w+", key)
         if self.lenient:
             return "unknown" if plain and self.meant(key) else "text"
-        if foreign:
-            return "text"
+        if foreign or key in _AWK_STATEMENTS:
+            return "unclear" if key in self.columns else "text"
         if key in self.columns:
             return "placeholder"
-        if key[0].isdigit() or key in _AWK_STATEMENTS or ".." in key:  # a{3}, or {a..z}
+        if key[0].isdigit() or ".." in key:  # a{3}, or {a..z}
             return "text"
         return "unknown" if plain or self.meant(re.split(r"[.:]", key)[0]) else "text"

@@ -9,7 +9,7 @@ from carousel.errors import BadInput
 # `script = LINES` is stored as the command [SCRIPT, LINES], so it is amended and redone as any is.
 SCRIPT = "{script}"
 # It goes before a script's first line, since `-e` ends Bash without a word.
-SAY_WHERE = (
+_SAY_WHERE = (
     """trap '(($? * (BASHPID == $$))) && [[ $- = *e* ]] &&"""
     """ echo "the script stopped at line $LINENO: $BASH_COMMAND" >&2' ERR; """
 )
@@ -37,6 +37,15 @@ def strict_bash(file: str, traced: bool) -> list[str]:
     There is no `-u`, since set-up scripts such as ROOT's read variables that are not set.
     """
     return ["bash", "-eE", *(() if traced else ("-o", "pipefail")), "-O", "inherit_errexit", file]
+
+
+def script_file(lines: str) -> str:
+    """Give the text of a script's file, in which its lines are one command.
+
+    After an error in an expansion, as in `$((08))`, even `bash -e` goes on with the next command.
+    Here there is none. A here-document that is never closed becomes a syntax error, too.
+    """
+    return f"{{ {_SAY_WHERE}{lines}\n\n}}\n"
 
 
 def literal(word: str) -> str:

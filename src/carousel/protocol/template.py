@@ -6,6 +6,8 @@ from dataclasses import dataclass, field
 from pathlib import Path, PurePosixPath
 from urllib.parse import quote
 
+from msgspec.structs import replace
+
 from carousel.errors import BadInput
 from carousel.protocol import shell
 from carousel.protocol.braces import NUMBERED, Scope
@@ -16,6 +18,8 @@ NO_COLUMNS = Scope()
 
 _SCRIPT = re.compile(r"""[\s;&|<>()$`'"]""")
 _SENT_NAME = re.compile(r"(?<![${])\{sent\}/([\w.+-]*\w)")
+_COLUMN_VARIABLE = re.compile(r"CAROUSEL_COLUMN_(\w+)", re.ASCII)
+_SHELL_VARIABLE = re.compile(r"\$(\{)?(\w+)(?(1)\})", re.ASCII)  # with no default or check
 INERT = re.compile(r"[\w./+,:@%=\x80-\U0010ffff-]*")
 
 
@@ -56,8 +60,9 @@ class Template:
     def __init__(
         self, command: Sequence[str], required_outputs: Sequence[str], scope: Scope = NO_COLUMNS
     ) -> None:
-        self._scope = scope
         self._is_script = shell.SCRIPT in command[:1]
+        # No earlier release had scripts, so none needs the old rules.
+        self._scope = scope = replace(scope, lenient=False) if self._is_script else scope
         self._words = list(command[self._is_script :])
         for place, word in enumerate((*self._words, *required_outputs)):
             self._check_word(word, is_script=self._is_script and not place)
@@ -90,6 +95,7 @@ class Template:
             check_depth(name)
         for word in (*self._words, self._stdin or ""):
             self._check_sent(word)
+            self._check_variables(word)
 
     def file_name(self, path: str) -> str:
         """What to call an input on the worker's disk."""
@@ -131,7 +137,8 @@ class Template:
         if not name.strip("."):
             return "%2E" * len(name) or "_"
         if self._scripted:
-            return re.sub("^-", "%2D", quote(name, safe="").replace("~", "%7E"))
+            pieces = (x if self._is_script and _stays(x) else quote(x, safe="") for x in name)
+            return re.sub("^-", "%2D", "".join(pieces).replace("~", "%7E"))
         return name.replace("/", "%2F").replace("\0", "%00")
 
     def _fill(self, word: str, values: Values) -> str:
@@ -173,6 +180,29 @@ class Template:
                 f" or write {{{{{key}}}}} for the text itself"
             )
 
+        for key in self._scope.keys(word, "unclear")[:1]:
+            line = next(line for line in word.split("\n") if f"{{{key}}}" in line)
+            raise BadInput(
+                f"{line[:200]!r}: {{{key}}} may be the task table's column, or part of a program."
+                f" Use $CAROUSEL_COLUMN_{key} for the cell, or write {{{{{key}}}}} for the text"
+            )
+
+    def _check_variables(self, word: str) -> None:
+        """Refuse a variable that is meant to hold a task's value, and would read as empty."""
+        for name in {match[2] for match in _SHELL_VARIABLE.finditer(word)}:
+            column = _COLUMN_VARIABLE.fullmatch(name)
+            if column and column[1] not in self._scope.columns:
+                raise BadInput(
+                    f"${name} would be empty: no column {column[1]!r} of a task table was kept at"
+                    " submission"
+                )
+            known = self._scope.is_path(name) or name in self._scope.names + self._scope.columns
+            if self._is_script and known and not _may_set(word, name):
+                raise BadInput(
+                    f"the script never sets ${{{name}}}, so it would be empty. Write {{{name}}} for"
+                    f" the placeholder, or ${{{name}:?}} if the variable comes from elsewhere"
+                )
+
     def _advice(self, key: str) -> str:
         scope = self._scope
         if meant := key != "input_dir" and scope.meant(key):
@@ -204,9 +234,10 @@ def check(
 
 def wanted_columns(words: Sequence[str]) -> list[str]:
     """List the keys in these words that a task table's columns could give a meaning."""
-    wanted = (key for word in words for key in NO_COLUMNS.keys(word, "unknown"))
+    wanted = [key for word in words for key in NO_COLUMNS.possible_columns(word)]
+    wanted += (key for word in words for key in _COLUMN_VARIABLE.findall(word))
     dataset = ["dataset"] * any("dataset" in NO_COLUMNS.keys(word) for word in words)
-    return list(dict.fromkeys([*filter(str.isidentifier, wanted), *dataset]))
+    return list(dict.fromkeys([*wanted, *dataset]))
 
 
 def as_setting(value: str) -> str:
@@ -232,6 +263,16 @@ def unfit_for_a_script(column: str, text: str) -> str:
 def check_depth(name: str) -> None:
     if name.count("/") > MOST_FOLDERS_DEEP:
         raise BadInput(f"{name[:60]!r}... is more than {MOST_FOLDERS_DEEP} folders deep")
+
+
+def _may_set(script: str, variable: str) -> bool:
+    """Whether the script has this name before `=`, or as a word, as `for` and `read` do."""
+    return bool(re.search(rf"(?<![\w-]){variable}\s*\+?=|\s{variable}(?![^\s;<])", script))
+
+
+def _stays(character: str) -> bool:
+    """Whether a `script` gets this character of a name as it is, although a URL would not."""
+    return character in "+=" or (not character.isascii() and character.isprintable())
 
 
 def _inside_output(name: str, written: str) -> str:

@@ -255,7 +255,7 @@ class CommandRunner:
         argv = call.argv
         if call.script is not None:  # in a file, since one argument holds only 128 KiB
             (file := self._folder(job) / SCRIPT_FILE).write_text(
-                shell.SAY_WHERE + call.script, "utf-8"
+                shell.script_file(call.script), "utf-8"
             )
             argv = shell.strict_bash(str(file), job.payload.trace_processes)
         return Order(
