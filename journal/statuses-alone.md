@@ -51,7 +51,8 @@ The first plan was the usual `-euo pipefail`. Both of the others lost.
 - `pipefail`: it knows no excuses, so `zcat x | head` would fail with 141 and `may_fail` would do nothing. The tracer already judges each stage. It is set only where nothing is traced.
 
 A script is stored as the command `["{script}", LINES]`, so revisions, `amend` and `redo` needed no change. Placeholders could have become quoted variables, which keeps odd names as they are.
-But no one spelling works bare, in both kinds of quotes and in a nested `sh -c`, and choosing would mean reading the script. So names are percent-encoded, as they already were within `sh -c`.
+But no one spelling works bare, in both kinds of quotes and in a nested `sh -c`, and choosing would mean reading the script. So names are percent-encoded, as they already were within `sh -c`, but for `+`, `=` and letters beyond ASCII:
+encoded, a name of 43 Cyrillic letters was too long for a file.
 
 ## What a job looks like
 
@@ -66,7 +67,7 @@ From `strace` of Bash 5.2, dash and zsh. Each sets INT and QUIT to be ignored in
 
 BusyBox and mksh were then run once over the same scripts, and let no further broken one through. In mksh a `$(...)` passes for a `<(...)`, which errs on the safe side.
 
-A child that still runs at its shell's next fork is a job whatever its marks. [What is left](bugs/unmarked-job.md) is narrow.
+A child that still runs at its shell's next fork is a job whatever its marks. Bash and zsh proved to leave none in plain use, and [are now asked instead](bugs/unmarked-job.md).
 
 ## A lost reader
 

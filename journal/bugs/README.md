@@ -36,7 +36,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [storage-node-runs-twice](storage-node-runs-twice.md) | A storage node that ran twice swapped its link with its twin, and the buffer passed its cap |
 | [twin-keeps-restarted-node-out](twin-keeps-restarted-node-out.md) | A refused twin kept the real node out after its restart |
 | [unheard-node-stops-joined-reads](unheard-node-stops-joined-reads.md) | Under a new leader, an absent node stops tasks that would fit without it |
-| [unmarked-job](unmarked-job.md) | A failed job commits if its shell has not marked it as one |
 
 ## Fixed
 
@@ -431,6 +430,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [same-file-on-s3-wait-exits-3](same-file-on-s3-wait-exits-3.md) | Outputs that wrote the same file to S3 at the same moment were refused |
 | [saved-status-after-grep](saved-status-after-grep.md) | A script that exits with its failed program's 1 commits, if a `grep` said no in between |
 | [scratch-with-space-splits-paths](scratch-with-space-splits-paths.md) | A space in the scratch's path split `{output}` in a script, and `rm` took a user's folder |
+| [script-goes-on-after-an-error](script-goes-on-after-an-error.md) | A script went on after an error in an expansion, and committed |
 | [second-failover-ends-command](second-failover-ends-command.md) | A long command gave up at once at its second failover |
 | [second-header-differs](second-header-differs.md) | A second header with its optional columns in another order was taken for a repeat |
 | [second-redo-leaves-bad-files](second-redo-leaves-bad-files.md) | A step that was redone twice before a delivery left the first release's files at the destination |
@@ -507,6 +507,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [uncovered-list-drops-hash-names](uncovered-list-drops-hash-names.md) | A list that we wrote lost the names that begin with `#` when it was read back |
 | [unflushed-output-commits-zeros](unflushed-output-commits-zeros.md) | An output that the worker's disk had refused committed with zeros in its place |
 | [unknown-list-overwrites-list](unknown-list-overwrites-list.md) | A refused `submit` wrote its unknown names over the very list that it had read |
+| [unmarked-job](unmarked-job.md) | A failed job committed if its shell had not marked it. Bash and zsh are now asked for `$!` |
 | [unmounted-folder-made-again](unmounted-folder-made-again.md) | A redo, or `amend --drop`, made a missing destination again on a node's own disk |
 | [unmounted-mount-point-unnoticed](unmounted-mount-point-unnoticed.md) | Outputs were delivered into a bare mount point, and dropped |
 | [unquoted-number-respelt](unquoted-number-respelt.md) | An unquoted `+2` or `0o644` in a command was passed on in other digits |
@@ -526,6 +527,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [upgrade-steps-missing](upgrade-steps-missing.md) | Three states that 0.2.0 can leave had no upgrade step |
 | [upgrade-steps](upgrade-steps.md) | Three gaps in the steps of the upgrade |
 | [upload-under-way-is-cancelled](upload-under-way-is-cancelled.md) | An attempt that had found room was stopped in mid-upload |
+| [value-never-reaches-the-script](value-never-reaches-the-script.md) | A column stayed text, or a variable was empty, and the task committed |
 | [variables-not-refused](variables-not-refused.md) | A variable was accepted if other text touched it |
 | [verify-misses-lost-cartridge](verify-misses-lost-cartridge.md) | `library verify` passed a library that had lost a cartridge |
 | [viewer-reads-env](viewer-reads-env.md) | A viewer could read the values of a campaign's `env` |

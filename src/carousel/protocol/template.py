@@ -255,8 +255,8 @@ def as_setting(value: str) -> str:
 
 def unfit_for_a_script(column: str, text: str) -> str:
     return (
-        f"the column {column!r} has {text!r}, which a script would not take as one word. List the"
-        f' column in `inputs.columns`, and have the script use "$CAROUSEL_COLUMN_{column}"'
+        f"the column {column!r} has {text!r}, which a script would not take as one word. Have"
+        f' the script use "$CAROUSEL_COLUMN_{column}"'
     )
 
 
