@@ -1,16 +1,11 @@
 """What fixes have left open. Each test says what should hold, and is expected to fail."""
 
-import asyncio
 from dataclasses import replace
 
-from carousel.coordinator import checkpoints
 from carousel.core.catalog import records as r
-from carousel.errors import TooLarge
-from carousel.protocol import commands as c
 from tests.support.expected_failures import known, need
 from tests.support.live_steps import RUNS, parent, start, writing
 from tests.support.productions import Works
-from tests.support.requests import campaign, small
 from tests.support.scheduler import FILE_BYTES, Site, each, tidy
 
 
@@ -43,18 +38,6 @@ def test_another_owners_paused_step_does_not_stop_a_production():
     site.wait(20_000)
     need(site.status("merge").committed)
     assert site.status("reco").committed == 200
-
-
-@known("the bulk files of ended campaigns are never merged or dropped")
-async def test_ended_campaigns_do_not_use_up_a_cluster(tmp_path, monkeypatch):
-    monkeypatch.setattr(checkpoints, "MAX_BULK_FILES", 20)
-    async with small(tmp_path) as (_, client):
-        for number in range(20):
-            spec, tasks = campaign(tmp_path, f"c{number}")
-            tasks = tasks.slice(number % 5, 1 + number // 5)
-            refusal = await asyncio.gather(client.submit((spec, tasks)), return_exceptions=True)
-            assert not isinstance(refusal[0], TooLarge)
-            await client.command(c.ChangeCampaign(campaign=spec.name, verb="cancel"))
 
 
 @known("a restore names the redos that it loses, and cannot replay them")

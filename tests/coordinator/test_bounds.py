@@ -15,7 +15,7 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from carousel.coordinator import checkpoints, offload, tables
+from carousel.coordinator import offload, tables
 from carousel.core.catalog.bulk import Texts
 from carousel.core.steps.selection import Selection
 from carousel.errors import BadInput, TooLarge
@@ -24,7 +24,7 @@ from carousel.net import security
 from carousel.protocol import commands as c
 from carousel.protocol.forecast import Forecast
 from tests.support.leaders import playing
-from tests.support.requests import PAUSE, campaign, prepare, repeated, small
+from tests.support.requests import campaign, prepare, repeated, small
 
 STEP = c.CampaignSpec(name="step", command=["true"], outputs_of=c.Reading(campaign="reco"))
 
@@ -174,19 +174,6 @@ async def test_every_error_is_json(tmp_path, monkeypatch):
         monkeypatch.setattr("carousel.coordinator.inquiries.detail", lambda *_: 1 / 0)
         status, body = await ask(rig, "GET", "/v1/campaigns/reco")
         assert (status, body["code"]) == (500, "internal")
-
-
-async def test_a_catalog_with_its_limit_of_bulk_files_takes_no_more_and_goes_on(
-    tmp_path, monkeypatch
-):
-    async with small(tmp_path) as (_, client):
-        monkeypatch.setattr(checkpoints, "MAX_BULK_FILES", 5)
-        with pytest.raises(TooLarge, match="limit of 5 bulk files"):
-            await client.submit(campaign(tmp_path, "new"))
-        with pytest.raises(TooLarge, match="limit of 5 bulk files"):
-            await client.add_inventory(tmp_path / "files.csv")
-        assert (await client.submit(campaign(tmp_path, "reco"))).submitted.accepted
-        assert (await client.command(PAUSE)).changed
 
 
 def test_a_file_can_move_in_an_inventory_with_over_2_gib_of_datasets(monkeypatch):

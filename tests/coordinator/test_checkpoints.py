@@ -5,27 +5,15 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from carousel.coordinator import checkpoints, tables
+from carousel.coordinator import tables
 from carousel.core.catalog import records as r
 from carousel.core.catalog import state
 from carousel.core.outputs import route
-from carousel.errors import BadInput, TooLarge
+from carousel.errors import BadInput
 from carousel.protocol import commands as c
 from tests.support.productions import Works
-from tests.support.requests import PAUSE, repeated, small
+from tests.support.requests import repeated
 from tests.support.scheduler import Site, each, tidy
-
-
-async def test_redos_stop_short_of_what_a_checkpoint_can_name(tmp_path, monkeypatch):
-    async with small(tmp_path) as (_, client):
-        monkeypatch.setattr(checkpoints, "MAX_BULK_FILES", 5)
-        await client.command(first := c.Redo(campaign="done", name="fix", tasks=["0"]))
-        monkeypatch.setattr(checkpoints, "REPAIR_BULK_FILES", 0, raising=False)
-        with pytest.raises(TooLarge, match="limit of 5 bulk files"):
-            await client.command(c.Redo(campaign="done", name="again", tasks=["1"]))
-        await client.command(first)
-        assert (await client.campaign("done")).redone == 1
-        assert (await client.command(PAUSE)).changed
 
 
 def test_a_huge_repeated_cell_is_refused_however_many_rows_it_has(tmp_path):

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import polars as pl
 import pytest
 
-from carousel.consensus import term
+from carousel.consensus import rolls
 from carousel.consensus.interface import Lost
 from carousel.coordinator import checkpoints, growth, ledger, lookups, offload
 from carousel.coordinator.batches import Segment
@@ -54,7 +54,7 @@ async def alarmed(client, subjects: list[str]) -> None:
     "owner, name, value, what",
     [
         (ledger, "write_segment", broken, "the checkpoint"),
-        (term, "MAX_NAMED_BLOBS", 2, "the checkpoint"),
+        (rolls, "encode", broken, "the checkpoint"),
         (Scheduler, "sample", panics, "a sample for the charts"),
         (growth, "is_open", broken, "the search for open campaigns' new files"),
     ],

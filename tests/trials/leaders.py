@@ -53,11 +53,19 @@ class Log:
         if from_checkpoint and self._checkpoint:
             position, facts, pages = self._checkpoint
             catalog = snapshot.restore(facts, pages.items(), self.blobs.__getitem__)
+        count = catalog.changes.count
+        before = [msgspec.msgpack.encode(campaign.facts) for campaign in catalog.campaigns]
         for entry in self._entries[position:]:
             record = _DECODER.decode(entry)
             for blob in r.blobs_of(record):
                 catalog.attach(blob, self.blobs[blob])
             catalog.apply(record)
+        changed = set(catalog.changes.since(count))
+        for number in set(range(len(before))) - changed:  # which a checkpoint would not write again
+            campaign = catalog.campaigns[number]
+            assert msgspec.msgpack.encode(campaign.facts) == before[number]
+            assert not campaign.changed_pages
+        assert catalog.unfinished == {c.id: c for c in catalog.campaigns if not c.ended}
         return catalog
 
 

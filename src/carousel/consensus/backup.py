@@ -16,7 +16,7 @@ from aiohttp import web
 
 from carousel import files
 from carousel.config import Site
-from carousel.consensus import checked
+from carousel.consensus import checked, rolls
 from carousel.consensus.blobs import BlobStore
 from carousel.consensus.folder import Folder
 from carousel.consensus.frames import FORMAT, decode_link
@@ -95,7 +95,9 @@ async def _with_blobs(history: History, blobs: BlobStore) -> History | None:
     """As much of the log as this disk has the blobs for. Only a majority needs to have each."""
 
     async def has_all(names: list[str]) -> bool:
-        return all([await blobs.has(name) for name in names])
+        if not all([await blobs.has(roll) for roll in rolls.among(names)]):
+            return False
+        return all([await blobs.has(name) for name in await blobs.unrolled(names)])
 
     if history.base and not await has_all(history.base.checkpoint.blobs):
         return None
@@ -111,26 +113,31 @@ def read(
     """Check every byte of a backup. `keep` is given each blob, once it is found good. It blocks."""
     try:
         with tarfile.open(path, "r:") as tar:
-            manifest = _manifest(site, path, _member(tar, path, MANIFEST).read())
-            history = piece_together([_member(tar, path, LOG).read()]).history
-            if history is None or history.head.sequence != manifest.sequence:
-                raise Corrupt(f"the log in {path} is damaged")
-            for name in history.blobs():
-                blob = _member(tar, path, BLOBS + name)
+            member = partial(_member, tar, {it.name: it for it in tar}, path)
+
+            def good(name: str) -> IO[bytes]:
+                blob = member(BLOBS + name)
                 if hashlib.file_digest(cast(Any, blob), "sha256").hexdigest() != name:
                     raise Corrupt(f"{BLOBS}{name} in {path} does not match its checksum")
+                return member(BLOBS + name)
+
+            manifest = _manifest(site, path, member(MANIFEST).read())
+            history = piece_together([member(LOG).read()]).history
+            if history is None or history.head.sequence != manifest.sequence:
+                raise Corrupt(f"the log in {path} is damaged")
+            for name in rolls.unrolled(history.blobs(), lambda roll: good(roll).read()):
+                blob = good(name)
                 if keep:
-                    keep(name, _member(tar, path, BLOBS + name))
+                    keep(name, blob)
             return manifest, history
     except tarfile.TarError as error:
         raise BadInput(f"{path} is not a whole backup: {error}") from None
 
 
-def _member(tar: tarfile.TarFile, path: Path, name: str) -> IO[bytes]:
-    try:
-        file = tar.extractfile(name)
-    except KeyError:
-        file = None
+def _member(
+    tar: tarfile.TarFile, members: dict[str, tarfile.TarInfo], path: Path, name: str
+) -> IO[bytes]:
+    file = tar.extractfile(members[name]) if name in members else None
     if file is None:
         raise BadInput(f"{path} is not a whole backup: it has no {name}")
     return file
@@ -159,7 +166,7 @@ async def _save(site: Site, pieces: AsyncIterator[bytes], target: Path) -> Manif
 async def _stream(cluster: str, history: History, blobs: BlobStore) -> AsyncGenerator[bytes, None]:
     head = history.head
     manifest = Manifest(FORMAT, cluster, time.time(), head.sequence, head.epoch)
-    names = await asyncio.to_thread(history.blobs)
+    names = await blobs.unrolled(await asyncio.to_thread(history.blobs))
     with blobs.keeping(names):  # a checkpoint may drop them while a slow reader is served
         for name in names:
             await blobs.obtain(name)

@@ -13,7 +13,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from carousel import files
-from carousel.consensus import checked, room
+from carousel.consensus import checked, rolls, room
 from carousel.consensus.interface import Checkpoint
 from carousel.errors import BadInput, CarouselError, Corrupt
 from carousel.streams import consume, sha256_of
@@ -64,10 +64,32 @@ class BlobStore:
 
     async def secure(self, names: Iterable[str], sequence: int) -> None:
         """See that these blobs will be there when the record at `sequence` names them."""
-        async for name in in_turns(names):
+        await self.gather(names, sequence)
+
+    async def gather(self, names: Iterable[str], sequence: int) -> list[str]:
+        """Secure them on this disk only. Return them, with all that any roll among them names."""
+        for roll in rolls.among(names := list(names)):
+            self.hold(roll, sequence)
+        blobs = await self.unrolled(names)
+        for name in blobs:
             self.hold(name, sequence)
+        async for name in in_turns(blobs):
             await self.obtain(name)
             self._published_at.pop(name, None)
+        return blobs
+
+    async def unrolled(self, names: list[str]) -> list[str]:
+        """Return every blob that these names stand for."""
+        read = {roll: await self._read(roll) for roll in rolls.among(names)}
+        return rolls.unrolled(names, read.__getitem__)
+
+    async def _read(self, name: str) -> bytes:
+        """A copy that has rotted since it was last checked is noted, and replaced."""
+        with suppress(checked.Damaged):
+            await self.obtain(name)
+            return await asyncio.to_thread(checked.read, self.path(name))
+        await self.obtain(name)
+        return await asyncio.to_thread(checked.read, self.path(name))
 
     async def obtain(self, name: str) -> None:
         """See that a good copy is on this disk."""
@@ -91,7 +113,7 @@ class BlobStore:
             self.hold(name, sequence)
 
     def names(self) -> list[str]:
-        return [path.name for path in self._folder.iterdir() if checked.NAME.fullmatch(path.name)]
+        return list(filter(checked.NAME.fullmatch, os.listdir(self._folder)))
 
     async def has(self, name: str) -> bool:
         """Whether a good copy is here. One that has passed is trusted until it is suspected."""
@@ -170,11 +192,15 @@ class BlobStore:
 
     async def collect(self, checkpoint: Checkpoint) -> None:
         """Drop what a recorded checkpoint has made needless."""
+        try:
+            named = await self.unrolled(checkpoint.blobs)
+        except CarouselError:
+            return  # without its roll nothing is known to be needless, until the next one
         now = time.monotonic()
         self._holds = {name: s for name, s in self._holds.items() if s > checkpoint.sequence}
         self._read_at = _since(self._read_at, now - READ_GRACE_S)
         self._published_at = _since(self._published_at, now - PUBLISH_GRACE_S)
-        needed = {*checkpoint.blobs, *self._holds, *self._read_at, *self._published_at, *self._kept}
+        needed = {*named, *self._holds, *self._read_at, *self._published_at, *self._kept}
         # Renamed with no pause after the decision, so that no hold can come in between.
         with room.writing(self._folder):
             doomed = [self._place(one).replace(self.scratch()) for one in {*self.names()} - needed]

@@ -19,6 +19,7 @@ import msgspec
 
 from carousel import files
 from carousel.config import Site
+from carousel.consensus import checked, rolls
 from carousel.consensus.frames import FORMAT, Base, Head
 from carousel.consensus.history import Salvage, salvage
 from carousel.consensus.rules import Disk, Unsealed
@@ -87,8 +88,15 @@ class Folder:
     def salvage(self) -> Salvage:
         """Only while nothing writes to the folder."""
 
+        def read(name: str) -> bytes:
+            return checked.read(self.blobs / name)
+
         def at_hand(base: Base) -> bool:
-            return all((self.blobs / name).exists() for name in base.checkpoint.blobs)
+            try:
+                names = rolls.unrolled(base.checkpoint.blobs, read)
+            except checked.Damaged:
+                return False
+            return all((self.blobs / name).exists() for name in names)
 
         paths = {self.seed, *self.live.rglob("*"), *self._damaged.rglob("*")} - {*self._drafts()}
         return salvage((path for path in sorted(paths) if path.is_file()), at_hand)

@@ -30,7 +30,7 @@ class Checkpoint(msgspec.Struct, array_like=True):
 
     sequence: int
     data: bytes
-    blobs: list[str]
+    blobs: list[str]  # which may be rolls: see `rolls`
 
 
 class Restored(msgspec.Struct, array_like=True):

@@ -23,6 +23,7 @@ BLOB_PATH = ROUTES_PREFIX + "blobs/"
 RETRY_S = 0.2
 PUSH_PATIENCE_S = 5  # for a coordinator that fails a push; one that takes bytes has no limit
 FETCH_SILENCE_S = 10
+NAMES_PER_HOLD = 50_000
 
 
 class Hold(msgspec.Struct):
@@ -62,14 +63,9 @@ class ReplicatedBlobs(BlobStore):
 
     async def secure(self, names: Iterable[str], sequence: int) -> None:
         """Others may have dropped a blob since it was published, so they are asked again."""
-        hold = Hold(list(names), sequence)
-        await self.gather(hold.names, sequence)
-        if hold.names:
-            await self._spread(hold)
-
-    async def gather(self, names: Iterable[str], sequence: int) -> None:
-        """`secure`, for this disk only."""
-        await super().secure(names, sequence)
+        blobs = await self.gather(names, sequence)
+        for first in range(0, len(blobs), NAMES_PER_HOLD):
+            await self._spread(Hold(blobs[first : first + NAMES_PER_HOLD], sequence))
 
     async def obtain(self, name: str) -> None:
         if await self.has(name):

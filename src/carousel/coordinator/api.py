@@ -19,7 +19,6 @@ from carousel.coordinator import (
     bounds,
     calls,
     changes,
-    checkpoints,
     detours,
     holdings,
     inquiries,
@@ -40,7 +39,7 @@ from carousel.net.relay import Relay
 from carousel.net.security import Access
 from carousel.protocol import attachments
 from carousel.protocol.api import InventoryQuery, InventoryRequest, ManifestPart, Submission, Upload
-from carousel.protocol.commands import AnyCommand, Redo, SetHook
+from carousel.protocol.commands import AnyCommand, SetHook
 from carousel.protocol.status import CoordinatorStatus
 from carousel.web import metrics, page
 
@@ -50,7 +49,7 @@ NODES: tuple[Role, ...] = ("node",)
 SUBMITTERS: tuple[Access, ...] = ("operator", "owner")
 PLANNERS: tuple[Access, ...] = (*SUBMITTERS, "reader")
 READERS: tuple[Access, ...] = (*PLANNERS, "viewer")
-OPERATOR_REQUESTS_PER_S = 200
+OPERATOR_REQUESTS_PER_S = 1_000
 PARQUET = {"Content-Type": "application/vnd.apache.parquet"}
 
 _encode = msgspec.json.Encoder(enc_hook=lambda number: number.item()).encode  # NumPy's scalars
@@ -375,7 +374,6 @@ async def _inventory(leading: LeaderContext, request: web.Request) -> object:
     await calls.begin(leading, request, access.signature(request, f"inventory {change.verb}"))
     if repeat := await calls.answer_repeat(leading, None):
         return repeat
-    checkpoints.require_room(leading.leader.replica, repair=change.verb != "add")
     return await inventory.change(leading, change, Caller(request))
 
 
@@ -384,8 +382,6 @@ async def _submit(leading: LeaderContext, request: web.Request) -> object:
     name = submission.spec.name
     check = partial(access.check_submission, request, leading.catalog, submission.spec)
     await calls.begin(leading, request, access.signature(request, f"submit {name}", name), check)
-    if name not in leading.catalog.campaign_ids:
-        checkpoints.require_room(leading.leader.replica)
     async with sent.secured(leading.blobs, submission.spec):
         return await changes.submit(leading, submission, Caller(request))
 
@@ -401,8 +397,6 @@ async def _command(leading: LeaderContext, request: web.Request) -> object:
     await calls.begin(leading, request, access.command_signature(request, command), check)
     if isinstance(command, SetHook):
         notifier.check(command)
-    if isinstance(command, Redo) and command.name not in leading.catalog.campaign_ids:
-        checkpoints.require_room(leading.leader.replica, repair=True)
     repeat = await calls.answer_repeat(leading, command)
     async with sent.secured(leading.blobs, getattr(command, "settings", None)):
         return repeat or await changes.command(leading, command, Caller(request))

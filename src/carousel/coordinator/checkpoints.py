@@ -5,49 +5,43 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractContextManager, closing
-from copy import deepcopy
 from dataclasses import dataclass
+from functools import partial
+from itertools import groupby
+from pathlib import Path
 
 import msgspec
 
+from carousel import waits
+from carousel.consensus import rolls
 from carousel.consensus.interface import Checkpoint, Term
-from carousel.coordinator import batches, ledger, tables
+from carousel.coordinator import batches, ledger, tables, volumes
 from carousel.coordinator.batches import Segment
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import CheckpointBody, CheckpointHead, Replica
+from carousel.coordinator.volumes import StoredCampaign, Volume
 from carousel.core.catalog import snapshot
+from carousel.core.catalog.campaign import Facts
 from carousel.core.catalog.snapshot import PageKey, Snapshot
-from carousel.errors import TooLarge
 
 log = logging.getLogger(__name__)
 
 MAX_TAIL_BYTES = 32 * 2**20
 MAX_TAIL_ENTRIES = 20_000
 RETRY_S = 5
-# Short of what a checkpoint can name, since redos, corrections and the ledger must go on.
-MAX_BULK_FILES = 55_000
-REPAIR_BULK_FILES = 4_000  # more, for redos and corrections
+
+_decode_facts = msgspec.msgpack.Decoder(Facts).decode
 
 
 @dataclass
 class _Cut:
     sequence: int
     snapshot: Snapshot
-    blobs: list[str]
     span_sequences: dict[int, list[int]]
 
 
-def require_room(replica: Replica, repair: bool = False) -> None:
-    """For a request that adds bulk files, which every later checkpoint has to name."""
-    catalog = replica.catalog
-    pages = sum(max(len(campaign.used_pages), 1) for campaign in catalog.campaigns)
-    most = MAX_BULK_FILES + REPAIR_BULK_FILES * repair
-    if len(snapshot.blobs_of(catalog)) + pages + 2 * len(replica.ledger.segments) >= most:
-        raise TooLarge(
-            f"the catalog has its limit of {most:,} bulk files: one for each change of "
-            "the inventory there has been, and two or three for each campaign. What it has goes "
-            "on to its end, but further work needs a new cluster"
-        )
+def _volume_of(campaign: int) -> int:
+    return campaign // volumes.VOLUME_CAMPAIGNS
 
 
 class Checkpoints:
@@ -62,8 +56,8 @@ class Checkpoints:
         self._replica, self._term, self._offload, self._seal = replica, term, offload, seal
         self._alone = alone
         self._may_merge = True  # false after a merge of segments has failed, for one checkpoint
-        self._pages: dict[PageKey, str] = {}
-        self._whole = True  # an earlier leader's pages may have been replaced since we read them
+        self._volumes: dict[int, list[str]] = {}  # each one's blob, and then those that it names
+        self._whole = True  # an earlier leader's volumes may have been replaced since we read them
         self._cut: _Cut | None = None
         self._durable = asyncio.Event()
 
@@ -75,8 +69,7 @@ class Checkpoints:
         )
         if due and self._cut is None:
             taken = Snapshot(replica.catalog, whole=self._whole)
-            blobs = snapshot.blobs_of(replica.catalog)
-            self._cut = _Cut(sequence, taken, blobs, deepcopy(replica.span_sequences))
+            self._cut = _Cut(sequence, taken, replica.span_sequences.copy())
 
     def durable(self, sequence: int) -> None:
         if self._cut and self._cut.sequence == sequence:
@@ -86,6 +79,8 @@ class Checkpoints:
         while await self._durable.wait() and self._cut:
             self._durable.clear()
             with self._alone("the checkpoint"):
+                if self._whole:
+                    self._volumes.clear()
                 self._whole = True  # until this one has worked
                 await self._write(self._cut)
                 self._whole = False
@@ -94,37 +89,63 @@ class Checkpoints:
             self._cut = None
 
     async def _write(self, cut: _Cut) -> None:
-        blobs, began = self._replica.blobs, time.monotonic()
-        await self._write_pages(cut.snapshot)
+        began = time.monotonic()
+        await self._write_volumes(cut)
         await self._seal(await self._segment(cut.sequence))
-        pages, segments = sorted(self._pages.items()), self._replica.ledger.segments
-        body = CheckpointBody(cut.snapshot.facts, pages, segments, cut.span_sequences)
-        path = blobs.scratch()
-        await asyncio.to_thread(path.write_bytes, msgspec.msgpack.encode(body))
-        head = CheckpointHead(batches.FORMAT, await blobs.publish(path))
-        named = {head.body, *cut.blobs, *self._pages.values()}
-        named.update(blob for s in segments for blob in (s.commits, s.failures))
+        segments, stored = self._replica.ledger.segments, sorted(self._volumes.items())
+        body = CheckpointBody(segments, cut.snapshot.site, [blobs[0] for _, blobs in stored])
+        head = CheckpointHead(batches.FORMAT, await self._publish(msgspec.msgpack.encode(body)))
+        named = [head.body, *cut.snapshot.site_blobs, *(b for _, its in stored for b in its)]
+        named += [blob for s in segments for blob in (s.commits, s.failures)]
+        roll = await self._publish(await asyncio.to_thread(rolls.encode, named))
         await self._term.checkpoint(
-            Checkpoint(cut.sequence, msgspec.msgpack.encode(head), sorted(named))
+            Checkpoint(cut.sequence, msgspec.msgpack.encode(head), [rolls.MARK + roll])
         )
         log.info("checkpoint", extra={"sequence": cut.sequence, "s": time.monotonic() - began})
 
-    async def _write_pages(self, taken: Snapshot) -> None:
-        """All are written before any is spread, since commits cost more until they are."""
-        paths = {key: self._replica.blobs.scratch() for key in taken.keys}
+    async def _publish(self, data: bytes) -> str:
+        path = self._replica.blobs.scratch()
+        await asyncio.to_thread(path.write_bytes, data)
+        return await self._replica.blobs.publish(path)
 
-        def write(key: PageKey) -> None:
-            tables.write(taken.page(key), paths[key], "zstd")
-
+    async def _write_volumes(self, cut: _Cut) -> None:
+        """All is copied before anything is spread, since commits cost more until it is."""
+        blobs = self._replica.blobs
+        drafts: dict[int, Volume] = {}
+        long_pages: dict[PageKey, Path] = {}
         try:
-            with closing(taken):
-                for key in paths:
-                    await asyncio.to_thread(write, key)
-            for key, path in paths.items():
-                self._pages[key] = await self._replica.blobs.publish(path)
+            with closing(cut.snapshot):
+                for number, ids in groupby(cut.snapshot.campaigns, _volume_of):
+                    draft = partial(self._draft, cut, number, list(ids), long_pages)
+                    drafts[number] = await waits.in_thread(draft)
+            page_blobs = {key: await blobs.publish(path) for key, path in long_pages.items()}
         finally:
-            for path in paths.values():
+            for path in long_pages.values():
                 path.unlink(missing_ok=True)
+        for (campaign, page), blob in page_blobs.items():
+            drafts[_volume_of(campaign)][campaign].refer(page, blob)
+        for number, volume in drafts.items():
+            await asyncio.to_thread(volumes.write, volume, path := blobs.scratch())
+            self._volumes[number] = [await blobs.publish(path), *volumes.blobs_of(volume)]
+
+    def _draft(
+        self, cut: _Cut, number: int, changed: list[int], long_pages: dict[PageKey, Path]
+    ) -> Volume:
+        """Bring a volume up to date, but for its long pages, which go to scratch files."""
+        blobs, taken, earlier = self._replica.blobs, cut.snapshot, self._volumes.get(number)
+        volume = volumes.read(blobs.path(earlier[0])) if earlier else {}
+        for campaign in changed:
+            stored = volume.setdefault(campaign, StoredCampaign())
+            stored.facts = taken.facts(campaign)
+            stored.facts_blobs = snapshot.blobs_of(_decode_facts(stored.facts))
+            stored.span_sequences = cut.span_sequences.get(campaign, [])
+            for page in taken.pages[campaign]:
+                table = taken.page(key := (campaign, page))
+                if len(table) <= volumes.MOST_ENCLOSED_ROWS:
+                    stored.enclose(page, table)
+                else:
+                    tables.write(table, long_pages.setdefault(key, blobs.scratch()), "zstd")
+        return volume
 
     async def _segment(self, through: int) -> Segment:
         blobs = self._replica.blobs

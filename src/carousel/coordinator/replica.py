@@ -3,6 +3,7 @@
 import asyncio
 import time
 from contextlib import aclosing
+from itertools import chain
 from typing import Any, cast
 
 import msgspec
@@ -18,7 +19,7 @@ from carousel.consensus.interface import (
     Restored,
     Term,
 )
-from carousel.coordinator import batches, tables
+from carousel.coordinator import batches, tables, volumes
 from carousel.coordinator.batches import Batch, Segment
 from carousel.coordinator.ledger import Ledger, campaigns_in
 from carousel.core.catalog import records as r
@@ -49,10 +50,26 @@ class CheckpointHead(msgspec.Struct):
 
 
 class CheckpointBody(msgspec.Struct):
-    facts: bytes
-    pages: list[tuple[snapshot.PageKey, str]]
     segments: list[Segment]
-    span_sequences: dict[int, list[int]]
+    site: bytes = b""
+    volumes: list[str] = []
+    # Releases up to 0.3.0 wrote these instead of the last two.
+    facts: bytes = b""
+    pages: list[tuple[snapshot.PageKey, str]] = []
+    span_sequences: dict[int, list[int]] = {}
+
+
+def _open(body: CheckpointBody, blobs: Blobs) -> tuple[Catalog, dict[int, list[int]]]:
+    """Return the checkpoint's catalog, and its campaigns' `span_sequences`. It blocks."""
+    path = blobs.path
+    stored = {n: it for blob in body.volumes for n, it in volumes.read(path(blob)).items()}
+    facts = body.facts or snapshot.joined(body.site, (it.facts for it in stored.values()))
+    pages = chain(
+        ((key, tables.read(path(blob))) for key, blob in body.pages),
+        (((n, page), table) for n, it in stored.items() for page, table in it.pages(path)),
+    )
+    spans = body.span_sequences | {n: it.span_sequences for n, it in stored.items()}
+    return snapshot.restore(facts, pages, lambda blob: tables.load(path(blob))), spans
 
 
 def _lost_a_redo(saved: Campaign, restored: Restored) -> bool:
@@ -107,8 +124,9 @@ class Replica:
         for record in batch.records:
             if isinstance(record, r.Settled | r.PhaseChanged):
                 facts = self.catalog.campaigns[record.campaign].facts
-                edges = self.span_sequences.setdefault(record.campaign, [])
-                edges += [sequence] * (2 * len(facts.spans) - facts.settled - len(edges))
+                edges = self.span_sequences.get(record.campaign, [])
+                more = [sequence] * (2 * len(facts.spans) - facts.settled - len(edges))
+                self.span_sequences[record.campaign] = edges + more  # a checkpoint may share it
 
     def note_durable(self, sequence: int, batch: Batch, data: bytes, campaigns: set[int]) -> None:
         self.sequence = sequence
@@ -148,14 +166,11 @@ class Replica:
         self.catalog = Catalog()  # the old one goes first, so that two are never in memory
         data = await asyncio.to_thread(checked.read, path(head.body))
         body = msgspec.msgpack.decode(data, type=CheckpointBody)
-        pages = ((key, tables.read(path(blob))) for key, blob in body.pages)
-        self.catalog = await asyncio.to_thread(
-            snapshot.restore, body.facts, pages, lambda blob: tables.load(path(blob))
-        )
+        self.catalog, self.span_sequences = await asyncio.to_thread(_open, body, self.blobs)
         self.ledger = Ledger(self.blobs, body.segments)
         self._redone = {
             campaign.id: checkpoint.sequence
             for campaign in self.catalog.campaigns
             if campaign.redone_total
         }
-        self.span_sequences, self.checkpointed = body.span_sequences, checkpoint.sequence
+        self.checkpointed = checkpoint.sequence

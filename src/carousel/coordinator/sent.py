@@ -13,7 +13,6 @@ from aiohttp import web
 
 from carousel.consensus import checked
 from carousel.consensus.interface import Blobs
-from carousel.coordinator import checkpoints
 from carousel.coordinator.context import LeaderContext
 from carousel.errors import BadInput, CarouselError, NotFound, TooFast, TooLarge
 from carousel.protocol import attachments
@@ -32,7 +31,6 @@ async def receive(leading: LeaderContext, request: web.Request) -> Sent:
     """Store an attachment on a majority of coordinators, for a day if no campaign names it."""
     if (request.content_length or 0) > MAX_SENT_BYTES:
         raise TooLarge(f"a campaign may send {size(MAX_SENT_BYTES)} at most")
-    checkpoints.require_room(leading.leader.replica, repair=True)
     attachment = await request.read()
     await asyncio.to_thread(attachments.check, attachment)
     with leading.scratch() as path:

@@ -97,7 +97,8 @@ def test_a_checkpoint_holds_the_list_as_it_was_and_the_tasks_that_wait():
     site.tell("open", "resume")
     growing.finish()
     load = (growing.lists | {"inventory": FileBatch(table)}).__getitem__
-    for pages in ({key: taken.page(key) for key in taken.keys}, early_pages):
-        (restored,) = snapshot.restore(taken.facts, pages.items(), load).campaigns
+    facts, later_pages = taken.everything()
+    for pages in (later_pages, early_pages):
+        (restored,) = snapshot.restore(facts, pages.items(), load).campaigns
         assert (restored.state.tolist(), restored.waiting_tasks) == (before, 2)
         assert restored.facts.growing

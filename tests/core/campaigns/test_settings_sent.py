@@ -12,4 +12,4 @@ def test_a_checkpoint_keeps_the_sent_files_of_every_revision():
     site.submit("all", each(range(4)), sent={"cuts": OLD})
     site.command(Amend(campaign="all", settings=SettingsChange(sent={"cuts": NEW})))
     assert site.catalog.campaign("all").facts.sent == {1: {"cuts": OLD}, 2: {"cuts": NEW}}
-    assert {OLD.sha256, NEW.sha256} <= set(snapshot.blobs_of(site.catalog))
+    assert {OLD.sha256, NEW.sha256} <= set(snapshot.blobs_of(site.catalog.campaigns[0].facts))

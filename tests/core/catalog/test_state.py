@@ -122,7 +122,7 @@ def test_a_snapshot_stays_as_it_was_while_the_catalog_goes_on(seed, monkeypatch)
     for _ in range(5):
         for _ in range(20):
             history.advance()
-        assert (taken.facts, {key: taken.page(key) for key in taken.keys}) == (facts, pages)
+        assert taken.everything() == (facts, pages)
     taken.close()
     assert snapshot.take(history.catalog, whole=False)[1] not in ({}, pages)
 

@@ -1,6 +1,6 @@
 """The catalog as a few small facts and pages of task columns, for checkpoints."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from contextlib import closing
 from typing import Any
 
@@ -42,25 +42,36 @@ def _rows(page: int) -> slice:
 
 
 class Snapshot:
-    """The facts, and the pages changed since the last snapshot or, if `whole`, ever.
+    """The site's facts, and the campaigns that have changed since the last snapshot.
 
-    Copying every page at once would stall the loop, and double the columns' memory. So the catalog
-    goes on, and until `close` each row is put by just before it changes.
+    It has their facts, and those of their pages that have changed. If `whole`, it has everything.
+    Copying all that at once would stall the loop, and double the columns' memory. So the catalog
+    goes on, and until `close` a campaign's facts and rows are put by just before they change.
     """
 
     def __init__(self, catalog: Catalog, *, whole: bool) -> None:
-        self._catalog = catalog
-        small = _Small(catalog.site, [campaign.facts for campaign in catalog.campaigns])
-        self.facts = msgspec.msgpack.encode(small)
-        self.keys: list[PageKey] = []
-        for campaign in catalog.campaigns:
+        self._catalog, changes = catalog, catalog.changes
+        self.site = msgspec.msgpack.encode(catalog.site)
+        self.site_blobs = _site_blobs(catalog.site)
+        self.campaigns = changes.since(0 if whole else changes.saved)
+        changes.saved, self._known = changes.count, len(catalog.campaigns)
+        self.pages: dict[int, list[int]] = {}  # by campaign
+        self._counts: dict[int, int] = {}
+        for number in self.campaigns:
+            campaign = catalog.campaigns[number]
             campaign.used_pages |= campaign.changed_pages
-            pages = campaign.used_pages if whole else campaign.changed_pages
-            self.keys += [(campaign.id, page) for page in sorted(pages)]
+            self.pages[number] = sorted(campaign.used_pages if whole else campaign.changed_pages)
             campaign.changed_pages.clear()
-        self._counts = [campaign.tasks.count for campaign in catalog.campaigns]
-        self._earlier: dict[int, list[Columns]] = {campaign: [] for campaign, _ in self.keys}
+            self._counts[number] = campaign.tasks.count
+        self._facts: dict[int, bytes] = {}
+        self._earlier: dict[int, list[Columns]] = {}
         catalog.before_apply = self._put_by
+
+    def facts(self, campaign: int) -> bytes:
+        """Any thread may call this. What was put by before a change wins over a later encoding."""
+        encoded = self._facts.get(campaign)
+        encoded = encoded or msgspec.msgpack.encode(self._catalog.campaigns[campaign].facts)
+        return self._facts.setdefault(campaign, encoded)
 
     def page(self, key: PageKey) -> pa.Table:
         """Any thread may call this."""
@@ -68,7 +79,7 @@ class Snapshot:
         rows = slice(rows.start, min(rows.stop, self._counts[key[0]]))  # it may have grown since
         page = {name: column[rows].copy() for name, column in _columns(campaign).items()}
         # Listed after the copying, so that it has every change that the copy may have seen.
-        if earlier := self._earlier[campaign.id].copy():
+        if earlier := self._earlier.get(campaign.id, []).copy():
             tasks = np.concatenate([values["task"] for values in earlier])
             here = np.flatnonzero((rows.start <= tasks) & (tasks < rows.stop))
             changed, first = np.unique(tasks[here] - rows.start, return_index=True)
@@ -76,34 +87,46 @@ class Snapshot:
                 column[changed] = np.concatenate([values[name] for values in earlier])[here[first]]
         return pa.table(page | (campaign.step.stored(rows) if campaign.step else {}))
 
+    def everything(self) -> tuple[bytes, dict[PageKey, pa.Table]]:
+        """Return the facts of the site and of all its campaigns, and its pages, all at once."""
+        facts = joined(self.site, map(self.facts, range(self._known)))
+        keys = [(number, page) for number, pages in self.pages.items() for page in pages]
+        return facts, {key: self.page(key) for key in keys}
+
     def close(self) -> None:
         self._catalog.before_apply = None
 
-    def _put_by(self, record: records.Record) -> None:
+    def _put_by(self, record: records.Record, touched: Collection[int]) -> None:
+        for campaign in self.pages.keys() & touched:
+            self.facts(campaign)
         for campaign, tasks in records.tasks_of(record):
-            if campaign in self._earlier:
+            if self.pages.get(campaign):
                 columns = _columns(self._catalog.campaigns[campaign])
                 values = {name: column[tasks] for name, column in columns.items()}
-                self._earlier[campaign].append(values | {"task": tasks})
+                self._earlier.setdefault(campaign, []).append(values | {"task": tasks})
 
 
 def take(catalog: Catalog, *, whole: bool) -> tuple[bytes, dict[PageKey, pa.Table]]:
     """A snapshot with all its pages at once."""
     with closing(Snapshot(catalog, whole=whole)) as snapshot:
-        return snapshot.facts, {key: snapshot.page(key) for key in snapshot.keys}
+        return snapshot.everything()
 
 
-def blobs_of(catalog: Catalog) -> list[str]:
-    """The inventories and task lists that `restore` will ask for, the skipped inputs, and
-    the files that any revision has sent.
-    """
-    named = [*catalog.site.inventory, *(c.facts.declared for c in catalog.campaigns)]
-    later = [blob for c in catalog.campaigns for blob in (c.facts.grown_blob, c.facts.waiting_blob)]
-    sent = (
-        its for c in catalog.campaigns for each in c.facts.sent.values() for its in each.values()
-    )
-    later += dict.fromkeys(its.sha256 for its in sent)
-    return [*(blob for record in named for blob in records.blobs_of(record)), *filter(None, later)]
+def joined(site: bytes, campaigns: Iterable[bytes]) -> bytes:
+    """Make the facts that `restore` takes from those of the site and of every campaign."""
+    parts = {"site": msgspec.Raw(site), "campaigns": list(map(msgspec.Raw, campaigns))}
+    return msgspec.msgpack.encode(parts)
+
+
+def _site_blobs(site: SiteFacts) -> list[str]:
+    return [blob for record in site.inventory for blob in records.blobs_of(record)]
+
+
+def blobs_of(facts: Facts) -> list[str]:
+    """Return a campaign's task lists, its skipped inputs, and the files that it has ever sent."""
+    sent = {its.sha256: None for each in facts.sent.values() for its in each.values()}
+    later = facts.grown_blob, facts.waiting_blob
+    return [*records.blobs_of(facts.declared), *filter(None, later), *sent]
 
 
 def _task_list(blob: str, load: Callable[[str], Bulk]) -> TaskBatch:
@@ -144,5 +167,6 @@ def restore(
             step.restore_dissolved(step.key.values[campaign.flags & DISSOLVED > 0])
     while catalog.site.notes:
         catalog.apply(records.Noted(0, *catalog.site.notes.popitem()))
+    catalog.note_changed(range(len(catalog.campaigns)))
     catalog.files.claims[:] = catalog.derive_claims()
     return catalog

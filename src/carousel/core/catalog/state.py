@@ -2,7 +2,7 @@
 
 import heapq
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Any, get_args
 
 import msgspec
@@ -24,6 +24,7 @@ from carousel.core.catalog.campaign import (
     FailureGroup,
     Step,
 )
+from carousel.core.catalog.changes import Changes
 from carousel.core.catalog.files import PART_ROWS, Files, count_into, parts_of
 from carousel.core.catalog.hooks import HookRecord, Hooks
 from carousel.core.catalog.node import Node
@@ -87,7 +88,10 @@ class Catalog:
         self.campaigns: list[Campaign] = []
         self.campaign_ids: dict[str, int] = {}
         self.node_ids: dict[str, int] = {}
-        self.before_apply: Callable[[r.Record], None] | None = None  # for a snapshot
+        self.unfinished: dict[int, Campaign] = {}  # those that have not ended, in no set order
+        self.changes = Changes()
+        # For a snapshot. It is told which campaigns the record may change.
+        self.before_apply: Callable[[r.Record, Collection[int]], None] | None = None
         self._attached: dict[str, Bulk] = {}
         self._appliers: dict[type, Callable[[Any], Unclaimed | None]] = {
             r.FilesAdded: self._files_changed,
@@ -152,10 +156,31 @@ class Catalog:
 
     def apply(self, record: r.Record) -> Unclaimed:
         """Return the files, without repeats, whose last claim this record ended."""
+        touched = self._touched_by(record)
         if self.before_apply:
-            self.before_apply(record)
+            self.before_apply(record, touched)
         unclaimed = self._appliers[type(record)](record)
+        self.note_changed(touched)
         return () if unclaimed is None else unclaimed
+
+    def _touched_by(self, record: r.Record) -> Collection[int]:
+        """Return the campaigns that are there already, and that the record may change."""
+        if type(record) is r.Committed:
+            return {result.campaign for result in record.results}
+        if type(record) is r.Failed:
+            return {failure.campaign for failure in record.failures}
+        if isinstance(record, r.FilesCorrected | r.RestoredFromBackup | r.SupersededCounted):
+            return range(len(self.campaigns))
+        number = getattr(record, "campaign", None)
+        return {number, self.campaigns[number].root.id} if isinstance(number, int) else ()
+
+    def note_changed(self, campaigns: Collection[int]) -> None:
+        self.changes.note(campaigns)
+        for number in campaigns:
+            if self.campaigns[number].ended:
+                self.unfinished.pop(number, None)
+            else:
+                self.unfinished[number] = self.campaigns[number]
 
     def campaign(self, name: str) -> Campaign:
         if name not in self.campaign_ids:
@@ -207,6 +232,7 @@ class Catalog:
         self._link_supplier(campaign)
         self.campaigns.append(campaign)
         self.campaign_ids[campaign.name] = campaign.id
+        self.note_changed([campaign.id])
         return campaign
 
     def _link_supplier(self, campaign: Campaign) -> None:
