@@ -267,6 +267,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [no-pipeline-refused-as-one](no-pipeline-refused-as-one.md) | Scripts with no pipeline were refused for having one |
 | [no-ptrace-misses-signals](no-ptrace-misses-signals.md) | With `--no-require-ptrace`, a trapped signal and a crash under `SA_NOCLDWAIT` go unseen |
 | [no-room-to-test-the-site](no-room-to-test-the-site.md) | A sound file was blamed if `staged_bytes` had no room for a file to test the site with |
+| [odd-scratch](odd-scratch.md) | A cleaned scratch stopped a worker, a long one broke sockets, and one without locks gave a bare error |
 | [old-cancelled-redo-not-taken-up](old-cancelled-redo-not-taken-up.md) | `redo --revision` did not take up what a cancelled redo of 0.1.0 had left |
 | [old-failure-spends-the-patience](old-failure-spends-the-patience.md) | One corrupt file used up the patience for a later outage of the tape site. A file is [never convicted](../failing-files.md) now |
 | [one-bad-file-stops-redo-and-neighbour](one-bad-file-stops-redo-and-neighbour.md) | One file that could not be replaced stopped the rest of its redo, and a campaign beside it |

@@ -11,7 +11,7 @@ from typing import BinaryIO
 
 import msgspec
 
-from carousel.errors import Conflict, Corrupt, VersionMismatch
+from carousel.errors import BadInput, Conflict, Corrupt, VersionMismatch
 
 LOCK_FILE = "lock"
 MARKER_FILE = "format.json"
@@ -110,13 +110,26 @@ def write_in_place(path: Path, data: bytes) -> None:
         write_atomic(path, data)
 
 
+def take_lock(descriptor: int, folder: Path, wait: bool) -> None:
+    """Take the lock that guards `folder`. Raises BlockingIOError if it would have to wait."""
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if wait else fcntl.LOCK_NB))
+    except BlockingIOError:
+        raise
+    except OSError as error:
+        raise BadInput(
+            f"{folder} cannot be locked ({error.strerror}): put it on a file system with locks."
+            " Lustre needs the mount option `flock`"
+        ) from error
+
+
 @contextmanager
 def locked(folder: Path) -> Iterator[None]:
     """Make the folder if need be, and keep other processes out. The lock dies with its holder."""
     make_folder(folder)
     with open(folder / LOCK_FILE, "ab") as file:
         try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            take_lock(file.fileno(), folder, wait=False)
         except BlockingIOError:
             raise Conflict(f"{folder} is in use by another process: stop that one first") from None
         yield

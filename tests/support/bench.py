@@ -34,10 +34,10 @@ class Bench:
             str(folder), self.scratch, 100, os.environ | {"PIDS": str(self.pids)}
         )
         self.storage = MemoryStorage()
-        self._count = 0
+        self.count = 0
 
     async def run(self, *command, inputs=(), name="t", tries=0, **fields):
-        self._count = number = self._count + 1
+        self.count = number = self.count + 1
         inputs = inputs or [self.storage.stage(b"data")]
         job = Job(attempt(number, *inputs, name=name), payload(*command, **fields))
         job.attempt.number = tries

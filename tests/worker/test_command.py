@@ -179,8 +179,14 @@ async def test_a_cleaner_may_empty_an_idle_workers_scratch(bench):
     hot = bench.storage.stage(b"dark", shared=True)
     await bench.run("echo", ">", "x", inputs=[hot])
     await until(lambda: not list(bench.scratch.glob("*/[0-9]*")))
-    shutil.rmtree(*bench.scratch.iterdir())
+    shutil.rmtree(bench.scratch)
     assert await bench.run("cat", "{input}", ">", "x", inputs=[hot]) == {"x": b"dark"}
+
+
+async def test_the_path_of_tmpdir_does_not_grow_with_the_attempts_number(bench):
+    bench.count = 2**40
+    told = await bench.run("printenv", "TMPDIR", ">", "x")
+    assert len(told["x"].strip()) <= len(str(bench.scratch)) + 25
 
 
 async def test_a_spent_input_is_written_over_unless_the_output_shares_it(bench, monkeypatch):

@@ -6,7 +6,6 @@
 All of it blocks.
 """
 
-import fcntl
 import itertools
 import os
 import re
@@ -41,7 +40,7 @@ def alone(shelf: Shelf) -> Iterator[None]:
     files.make_folder(shelf.folder)
     descriptor = os.open(shelf.folder, os.O_RDONLY)
     try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        files.take_lock(descriptor, shelf.folder, wait=True)
         yield
     finally:
         os.close(descriptor)

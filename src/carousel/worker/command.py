@@ -79,6 +79,8 @@ class CommandRunner:
         self._environment, self._slot_cores = dict(environment), slot_cores
         self._cache = Cache[_Cached](cache_bytes, lambda old: old.path.unlink(missing_ok=True))
         self._cache_names = (self._root / f"cached-{n}" for n in itertools.count())
+        # Shorter than attempts' numbers, since a socket in `TMPDIR` has only 107 bytes of path.
+        self._folders = (self._root / str(n) for n in itertools.count())
         self._processes = Processes(self._root, cluster_id)
         self._sent = site and SentFiles(site, self._root, self._offload)
         self._spares = Spares(self._discard)
@@ -102,9 +104,9 @@ class CommandRunner:
         return self._cache.has(wanted)
 
     async def run(self, job: Job, storage: StorageClient) -> Output:
-        folder, stored = self._folder(job), None
+        folder, stored = next(self._folders), None
         try:
-            output = await self._produce(job, storage)
+            output = await self._produce(job, folder, storage)
             names = [file.name for file in output.files]
             store = partial(storage.store_files, job.key, folder / "out", names)
             stored = await store(known=output)
@@ -151,13 +153,10 @@ class CommandRunner:
         await asyncio.gather(*self._removals)
         await self._processes.close()
 
-    def _folder(self, job: Job) -> Path:
-        return self._root / str(job.attempt.attempt)
-
-    async def _produce(self, job: Job, storage: StorageClient) -> Survey:
+    async def _produce(self, job: Job, folder: Path, storage: StorageClient) -> Survey:
         if job.payload.unfit:
             raise BadInput(job.payload.unfit)
-        folder, inputs = self._folder(job), job.attempt.inputs
+        inputs = job.attempt.inputs
         template = Template(job.payload.command, job.payload.required_outputs, job.payload.scope)
         values = Values(
             campaign=job.payload.name,
@@ -236,7 +235,8 @@ class CommandRunner:
         await self._offload(partial(streams.copy_over, source, path))
 
     def _order(self, job: Job, call: Invocation, values: Values) -> Order:
-        work = str(self._folder(job) / "work")
+        folder = values.output.parent
+        work = str(folder / "work")
         stdout = None if call.stdout is None else values.output / call.stdout
         if call.stdout is not None:
             _make_folders_for(call.stdout, values.output)
@@ -254,9 +254,7 @@ class CommandRunner:
         inherited = self._environment | self._threads(job) | {"PWD": work, "TMPDIR": work}
         argv = call.argv
         if call.script is not None:  # in a file, since one argument holds only 128 KiB
-            (file := self._folder(job) / SCRIPT_FILE).write_text(
-                shell.script_file(call.script), "utf-8"
-            )
+            (file := folder / SCRIPT_FILE).write_text(shell.script_file(call.script), "utf-8")
             argv = shell.strict_bash(str(file), job.payload.trace_processes)
         return Order(
             argv=argv,

@@ -23,8 +23,8 @@ SCRIPT_FILE = "script"
 
 def lay_out(folder: Path, inputs: list[Input], values: Values, spare: Path | None) -> None:
     """The first input is to be written over the file in the folder `spare`."""
-    # A site's cleaner may have removed an idle worker's empty folder.
-    folder.parent.mkdir(mode=0o700, exist_ok=True)
+    # A site's cleaner may have removed an idle worker's empty folder, and those above it.
+    folder.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     for path in (folder, folder / "in", folder / "work", values.output):
         path.mkdir()
     for path in values.inputs:
