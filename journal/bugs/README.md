@@ -496,6 +496,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [task-with-needs-starves](task-with-needs-starves.md) | An urgent campaign that named its memory got no slot beside a lesser one that named nothing |
 | [term-waits-for-the-flush](term-waits-for-the-flush.md) | A worker that got TERM waited for its disk's flush |
 | [tied-helper-killed-from-outside](tied-helper-killed-from-outside.md) | A cut-off output committed if a helper that was to die with its parent was killed from outside |
+| [token-command-holds-up-reads](token-command-holds-up-reads.md) | A `token_command` that hung, or left an agent, stopped all reads. It now runs beside the calls |
 | [too-large-bars-newcomers](too-large-bars-newcomers.md) | One campaign's oversized file kept every campaign with several inputs a task queued |
 | [traded-names-wait-exits-3](traded-names-wait-exits-3.md) | `wait` exited with 3 while two tasks of a redo were trading names |
 | [traded-names-with-drop-deadlock](traded-names-with-drop-deadlock.md) | A redo with `drop` stopped for good, when its first tasks took names that its later ones had |

@@ -1,11 +1,15 @@
 """Tokens from a command, and certificates that run out or are revoked."""
 
+import asyncio
 import base64
 import contextlib
 import datetime as dt
 import json
+import os
 import shutil
+import signal
 import time
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -22,7 +26,7 @@ from carousel.tape.gateway import credentials
 from carousel.tape.gateway.adapter import NotDone, Refused
 from carousel.tape.gateway.credentials import Credentials
 from carousel.tape.rest.adapter import RestAdapter
-from tests.support.sites import make_site
+from tests.support.sites import PATIENCE_S, make_site, until
 from tests.support.tape import site_tls
 
 
@@ -43,21 +47,63 @@ def write_token(folder, expiry_s):
     return {"Authorization": f"Bearer {token}"}
 
 
+async def comes_to_show(ours, headers):
+    async with asyncio.timeout(PATIENCE_S):
+        while await ours.headers() != headers:
+            await asyncio.sleep(0.01)
+
+
 async def test_a_token_is_renewed_half_way_and_outlasts_a_failing_command(tmp_path, clock):
     first = write_token(tmp_path, clock.now + 3_600)
-    ours = with_keys(tmp_path, token_command=["cat", "next"])
+    ours = with_keys(tmp_path, token_command=["sh", "-c", "echo >> runs; cat next"])
     assert await ours.headers() == first
     second = write_token(tmp_path, clock.now + 7_200)
     clock.now += 1_700
     assert await ours.headers() == first
     clock.now += 200
-    assert await ours.headers() == second and not ours.warning()
+    await comes_to_show(ours, second)
+    assert (tmp_path / "runs").read_text() == "\n\n" and not ours.warning()
     (tmp_path / "next").unlink()
     clock.now += 5_000
+    assert await ours.headers() == second
+    await until(ours.warning)
     assert await ours.headers() == second and "No such file" in ours.warning()
     clock.now += 400
-    with pytest.raises(BadInput, match="token_command cat ended with status 1"):
+    with pytest.raises(BadInput, match="token_command sh ended with status 1"):
         await ours.headers()
+
+
+async def test_a_valid_token_serves_while_the_command_hangs(tmp_path, clock):
+    first = write_token(tmp_path, clock.now + 3_600)
+    script = "cat next || { sleep 600 & echo $! > new; mv new helper; wait; }"
+    ours = with_keys(tmp_path, token_command=["sh", "-c", script])
+    assert await ours.headers() == first
+    (tmp_path / "next").unlink()
+    clock.now += 1_900
+    assert await asyncio.wait_for(ours.headers(), 5) == first
+    await until((tmp_path / "helper").exists)
+    helper = Path("/proc", (tmp_path / "helper").read_text().strip(), "cwd")
+    await ours.aclose()
+    await until(lambda: not helper.exists())
+
+
+async def test_a_refused_token_is_not_shown_again_while_a_new_one_is_on_its_way(tmp_path, clock):
+    write_token(tmp_path, clock.now + 3_600)
+    ours = with_keys(tmp_path, token_command=["cat", "next"])
+    await ours.headers()
+    second = write_token(tmp_path, clock.now + 7_200)
+    ours.refused()
+    clock.now += 60
+    assert await ours.headers() == second
+
+
+async def test_a_command_may_leave_an_agent_running(tmp_path):
+    script = "sleep 600 & echo $! > agent; echo opaque"
+    ours = with_keys(tmp_path, token_command=["sh", "-c", script])
+    try:
+        assert await asyncio.wait_for(ours.headers(), 10) == {"Authorization": "Bearer opaque"}
+    finally:
+        os.kill(int((tmp_path / "agent").read_text()), signal.SIGKILL)
 
 
 @pytest.mark.parametrize(

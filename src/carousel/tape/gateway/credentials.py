@@ -14,7 +14,7 @@ from cryptography import x509
 from carousel.config import RestConfig
 from carousel.errors import BadInput
 from carousel.storage import wire
-from carousel.tape.gateway import revocation
+from carousel.tape.gateway import programs, revocation
 from carousel.units import duration, moment
 
 log = logging.getLogger(__name__)
@@ -73,52 +73,38 @@ class _TokenCommand:
 
     def __init__(self, command: list[str], folder: Path, pause_s: float) -> None:
         self._command, self._folder, self._pause_s = command, folder, pause_s
-        self._running = asyncio.Lock()
         self._token, self._due_s, self._ran_s = "", -math.inf, -math.inf
+        self._refused = False  # since the last run
+        self.run: asyncio.Task[None] | None = None
         self.error = ""  # of the last run
 
     def refused(self) -> None:
-        self._due_s = -math.inf
+        self._due_s, self._refused = -math.inf, True
 
     async def token(self) -> str:
-        """If the command fails, its last token serves for as long as that is valid."""
-        async with self._running:
-            if time.time() >= max(self._due_s, self._ran_s + self._pause_s):
-                try:
-                    self._token, self.error = await self._run(), ""
-                    now_s, expiry_s = time.time(), _expiry_s(self._token)
-                    self._due_s = (now_s + expiry_s) / 2 if expiry_s else now_s + RENEW_S
-                except BadInput as error:
-                    log.warning("%s", error)
-                    self.error = str(error)
-                self._ran_s = time.time()
-        if self.error and (not self._token or (_expiry_s(self._token) or math.inf) <= time.time()):
+        """While the command runs or fails, its last token serves for as long as that is valid."""
+        if not self.run and time.time() >= max(self._due_s, self._ran_s + self._pause_s):
+            self.run = asyncio.create_task(self._renew())
+        if self.run and (self._refused or not self._is_valid()):
+            await asyncio.shield(self.run)
+        if self.error and not self._is_valid():
             raise BadInput(self.error)
         return self._token
 
-    async def _run(self) -> str:
-        what, pipe = f"[tape] token_command {self._command[0]}", asyncio.subprocess.PIPE
+    def _is_valid(self) -> bool:
+        return bool(self._token) and (_expiry_s(self._token) or math.inf) > time.time()
+
+    async def _renew(self) -> None:
+        what = f"[tape] token_command {self._command[0]}"
         try:
-            process = await asyncio.create_subprocess_exec(
-                *self._command,
-                stdin=asyncio.subprocess.DEVNULL,
-                stdout=pipe,
-                stderr=pipe,
-                cwd=self._folder,
-            )
-        except OSError as error:
-            raise BadInput(f"{what} cannot start: {error.strerror}") from None
-        try:
-            printed, said = await asyncio.wait_for(process.communicate(), COMMAND_TIMEOUT_S)
-        except TimeoutError:
-            raise BadInput(f"{what} has not ended in {duration(COMMAND_TIMEOUT_S)}") from None
-        finally:
-            if process.returncode is None:
-                process.kill()
-        if process.returncode:
-            last_line = said.decode(errors="replace").strip().rpartition("\n")[2][-200:]
-            raise BadInput(f"{what} ended with status {process.returncode}: {last_line}")
-        return _token_in(printed, f"{what} should print")
+            printed = await programs.run(what, self._command, self._folder, COMMAND_TIMEOUT_S)
+            self._token, self.error = _token_in(printed, f"{what} should print"), ""
+            now_s, expiry_s = time.time(), _expiry_s(self._token)
+            self._due_s = (now_s + expiry_s) / 2 if expiry_s else now_s + RENEW_S
+        except (BadInput, programs.ProgramFailed) as error:
+            log.warning("%s", error)
+            self.error = str(error)
+        self._ran_s, self._refused, self.run = time.time(), False, None
 
 
 class Credentials:
@@ -147,6 +133,11 @@ class Credentials:
         if self._token:
             read_token(self._token)
         self._refresh()
+
+    async def aclose(self) -> None:
+        if self._command and (run := self._command.run):
+            run.cancel()
+            await asyncio.wait([run])
 
     async def headers(self) -> dict[str, str]:
         """An expired token is never sent: EOS would not refuse it, but deny every file."""

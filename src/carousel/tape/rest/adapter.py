@@ -60,6 +60,7 @@ class RestAdapter:
 
     async def aclose(self) -> None:
         await self._session.close()
+        await self._credentials.aclose()
 
     def path_of(self, name: str) -> str:
         return schema.canonical(f"{self._root.path}/{name}")
