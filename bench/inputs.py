@@ -16,6 +16,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from carousel.inputs import inventory, resolve, sample, selection
+from carousel.inputs.archive import Archive
 
 
 def prepare(folder: Path, scratch: Path) -> None:
@@ -57,7 +58,7 @@ def measure(step: str, folder: Path, scratch: Path) -> None:
     elif verb == "compare":
         result = inventory.compare(files if name == "same" else files.slice(0, 0), files)[0]
     elif verb == "sample":
-        result = sample.sample(tasks, files, 100)
+        result = sample.sample(tasks, Archive.of(files), 100)
     else:
         result = resolve.resolve(chosen, files, skip_unknown=False).tasks
     print(

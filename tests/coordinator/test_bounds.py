@@ -16,10 +16,12 @@ import pytest
 from msgspec.structs import replace
 
 from carousel.coordinator import offload, tables
-from carousel.core.catalog.bulk import Texts
+from carousel.core.catalog.texts import Texts
 from carousel.core.steps.selection import Selection
 from carousel.errors import BadInput, TooLarge
 from carousel.inputs import companions, inventory, selection
+from carousel.inputs.archive import Archive
+from carousel.inputs.archive.segment import Segment
 from carousel.net import security
 from carousel.protocol import commands as c
 from carousel.protocol.forecast import Forecast
@@ -69,7 +71,7 @@ async def test_an_inventory_that_is_not_utf8_is_refused(tmp_path):
 
 def test_stored_names_that_are_not_utf8_can_be_read():
     for chunks in 1, 2:
-        names = Texts(pa.chunked_array([latin1(2, pa.large_string())] * chunks))
+        names = Texts([latin1(2, pa.large_string())] * chunks)
         assert [names[1]] == names.take([1]) == ["caf\\xe91"]
 
 
@@ -176,16 +178,15 @@ async def test_every_error_is_json(tmp_path, monkeypatch):
         assert (status, body["code"]) == (500, "internal")
 
 
-def test_a_file_can_move_in_an_inventory_with_over_2_gib_of_datasets(monkeypatch):
-    rows, empty = 65_536, inventory.SCHEMA.empty_table()
+def test_a_file_can_move_in_an_inventory_with_over_2_gib_of_datasets():
+    rows = 65_536
     columns = {f.name: pa.nulls(rows, f.type) for f in inventory.SCHEMA}
-    part = pa.table(columns | {"dataset": pa.repeat("d" * 1_000, rows)}, inventory.SCHEMA)
+    columns |= {"file": pa.repeat("f", rows), "dataset": pa.repeat("d" * 1_000, rows)}
+    part = pa.table(columns, inventory.SCHEMA)
     move = part.slice(0, 1).set_column(2, "position", [[7]]).append_column("id", [[5]])
-    monkeypatch.setattr(tables, "read", lambda table: table)
-    whole = tables.inventory([part] * 33, empty.schema)
-    assert whole.take(np.array([0, 33 * rows - 1]))["dataset"].to_pylist() == ["d" * 1_000] * 2
-    moved = tables.inventory([*[part] * 33, move], empty.schema)
-    assert moved["position"][4:6].to_pylist() == [None, 7]
+    archive = Archive().plus([Segment(lambda: part)] * 33 + [Segment(lambda: move)])
+    assert archive.column("dataset", np.array([0, 33 * rows - 1])).to_list() == ["d" * 1_000] * 2
+    assert archive.column("position", np.array([4, 5])).to_list() == [None, 7]
 
 
 async def test_an_open_campaigns_patterns_are_bounded(tmp_path):

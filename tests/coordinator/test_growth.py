@@ -13,12 +13,11 @@ async def test_the_routine_look_leaves_new_files_to_the_call_that_is_adding_them
     monkeypatch.setattr(growth, "LOOK_EVERY_S", 0)
     leader = SimpleNamespace(alone=lambda _: nullcontext())
     leading = SimpleNamespace(leader=leader, inventory_lock=asyncio.Lock())
-    follower = growth.Growth(leading)
-    follower.catch_up = mock.AsyncMock()
+    monkeypatch.setattr(growth, "catch_up", mock.AsyncMock())
     await leading.inventory_lock.acquire()
-    async with running(follower.follow()):
+    async with running(growth.follow(leading)):
         for _ in range(20):
             await asyncio.sleep(0)
-        follower.catch_up.assert_not_called()
+        growth.catch_up.assert_not_called()
         leading.inventory_lock.release()
-        await until(lambda: follower.catch_up.called)
+        await until(lambda: growth.catch_up.called)

@@ -22,6 +22,6 @@ class Elected:
 async def test_each_term_begins_with_an_entry() -> None:
     log = Elected()
     for sequence in (1, 2):
-        replica = Replica(None)
+        replica = Replica(None, None)
         await replica.follow(log)
         assert log.entries[-1].sequence == replica.sequence == sequence

@@ -30,8 +30,7 @@ def test_a_steps_remainder_has_what_its_lost_output_stems_from():
 
 def test_a_file_whose_output_is_lost_is_not_covered():
     catalog = with_a_lost_output("reco")
-    leading = SimpleNamespace(catalog=catalog, blobs=SimpleNamespace(path=str))
-    coverage = holdings._readers(leading, catalog.campaign("reco")).coverage
+    coverage = holdings._readers(catalog.campaign("reco")).coverage
     assert np.flatnonzero(coverage < holdings.DONE).tolist() == [2]
 
 

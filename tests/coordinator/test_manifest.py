@@ -1,9 +1,10 @@
 import numpy as np
 import pyarrow as pa
 
-from carousel.coordinator.manifest import Books, _take
+from carousel.coordinator.manifest import Books
 from carousel.core.catalog.campaign import NO_NODE
 from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.catalog.texts import Texts
 
 GOOD, WRITTEN_OFF = 0, 1
 TASKS = {
@@ -41,4 +42,4 @@ def test_inputs_are_named_from_whichever_part_of_the_inventory_has_them():
     chunks = [pa.array(part.tolist(), pa.large_string()) for part in np.split(names, [3, 3, 15])]
     for count in (0, 1, 100):
         rows = np.random.default_rng(count).integers(0, len(names), count, np.int32)
-        assert _take(chunks, rows).to_pylist() == names[rows].tolist()
+        assert Texts(chunks).array(rows).to_pylist() == names[rows].tolist()

@@ -10,6 +10,7 @@ import pytest
 from carousel.consensus import backup, blobs
 from carousel.consensus.blobs import BlobStore
 from carousel.coordinator import ledger, tables
+from carousel.coordinator.archive import ArchiveStore
 from carousel.errors import Unavailable
 from carousel.inputs import inventory, selection
 from carousel.net import http
@@ -48,14 +49,15 @@ async def test_what_the_catalog_has_loaded_does_not_change_with_the_disk(tmp_pat
         await publish(store, table)
         for table in (task_list(ROWS), inventory.read(tmp_path / "files.csv"))
     ]
-    tasks, files = map(tables.load, paths)
+    tasks = tables.MappedTasks(paths[0])
+    files = ArchiveStore(store, tmp_path / "index").load(paths[1].name)
     rot(paths[0], b"task-7", b"task-6")
     rot(paths[1], b"file-7", b"file-6")
-    assert (tasks.names[7], files.names[7].as_py()) == ("task-7", "/raw/file-7")
+    assert (tasks.names[7], files.names[7]) == ("task-7", "/raw/file-7")
 
 
 @pytest.mark.parametrize("rows", [10, ROWS])
-@pytest.mark.parametrize("read", [tables.read, tables.load])
+@pytest.mark.parametrize("read", [tables.read, tables.MappedTasks])
 async def test_a_rotten_table_is_refused(tmp_path: Path, rows: int, read) -> None:
     store = BlobStore(tmp_path)
     path = await publish(store, task_list(rows))

@@ -10,7 +10,8 @@ from hypothesis import strategies as st
 from carousel.coordinator import tables
 from carousel.errors import BadInput, VersionMismatch
 from carousel.inputs import campaign, lookup, selection
-from carousel.inputs.resolve import describe_unknown, resolve, resolve_parts
+from carousel.inputs.archive import Archive
+from carousel.inputs.resolve import describe_unknown, in_full, resolve, resolve_parts
 from carousel.inputs.sample import sample
 from tests.support.campaign_files import ALL, TOP, archive
 
@@ -44,7 +45,7 @@ def run(read, request, monkeypatch):
     def run(inputs, listed="", skip=False):
         upload = io.BytesIO()
         pq.write_table(read(f"{TOP}[inputs]\n{inputs}\n", listed)[1], upload)
-        return resolve_parts(tables.upload_parts(upload), ARCHIVE, skip)
+        return in_full(resolve_parts(tables.upload_parts(upload), Archive.of(ARCHIVE), skip))
 
     return run
 
@@ -231,6 +232,6 @@ def test_names_are_found_even_when_their_hashes_collide(monkeypatch):
 def test_a_sample_stays_on_a_few_cartridges(count, cartridges):
     big = archive([(f"f{n}", f"T{n % 20}", 1, "", -1) for n in range(200)])
     tasks = resolve(task_table([(n, f"f{n}") for n in range(200)]), big, False).tasks
-    chosen = [files[0] for files in sample(tasks, big, count)["files"].to_pylist()]
+    chosen = [files[0] for files in sample(tasks, Archive.of(big), count)["files"].to_pylist()]
     assert chosen == sorted(set(chosen))
     assert (len(chosen), len({file % 20 for file in chosen})) == (count, cartridges)

@@ -1,17 +1,21 @@
 """Shared inputs that depend on a task's own, and the further tasks of an open campaign."""
 
+from functools import partial
 from pathlib import PurePosixPath
 
+import numpy as np
 import polars as pl
-import pyarrow as pa
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import Patterns
 from carousel.errors import BadInput
 from carousel.inputs import campaign
-from carousel.inputs.resolve import describe_unknown, further, resolve
+from carousel.inputs.archive import Archive
+from carousel.inputs.archive.segment import Segment
+from carousel.inputs.resolve import TASKS_SCHEMA, describe_unknown, further, resolve
 from tests.support.campaign_files import TOP, archive
 
 NAMES = [
@@ -88,11 +92,13 @@ def test_a_misspelt_placeholder_is_named(run):
 @given(st.permutations(NAMES), st.lists(st.integers(0, len(NAMES))), st.integers(1, 3))
 def test_in_whatever_order_files_arrive_each_is_taken_in_once(names, cuts, per_task):
     patterns = Patterns("files", ["/n*.fits"], per_task, None, ["{input_dir}/calib.fits"])
-    tasks = further(
-        patterns, inventory([]), pa.table({"files": pa.array([], pa.list_(pa.int32()))})
-    ).tasks
+    listed, known, since = TaskBatch(TASKS_SCHEMA.empty_table()), Archive(), None
     for cut in sorted([*cuts, len(names)]):
-        tasks = pa.concat_tables([tasks, further(patterns, inventory(names[:cut]), tasks).tasks])
+        known = known.plus([Segment(partial(inventory, names[len(known) : cut]))])
+        piece = further(patterns, known, listed.inputs, since)
+        listed = listed.plus(TaskBatch(piece.tasks))
+        since = since if len(piece.unknown) else known.version
+    tasks = listed.table(np.arange(listed.count))
     assert tasks["task"].to_pylist() == [str(number) for number in range(len(tasks))]
     own = []
     for *files, calib in map(str.split, inputs(tasks, names)):

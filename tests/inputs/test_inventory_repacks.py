@@ -1,5 +1,6 @@
 """What a later listing says of a known file, through the tables as they are stored."""
 
+import numpy as np
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -8,6 +9,7 @@ import pytest
 from carousel.coordinator import preparation, tables
 from carousel.errors import BadInput, Conflict
 from carousel.inputs import inventory
+from carousel.inputs.archive import Archive
 from carousel.protocol.api import InventoryRequest
 from carousel.protocol.base import as_hex
 
@@ -30,13 +32,18 @@ class Stored:
         pq.write_table(table, upload := self.folder / "upload")
         paths = {x: self.folder / f"{x}-{len(self.blobs)}" for x in inventory.Changes._fields}
         request = InventoryRequest(upload="", verb=verb, unchanged=unchanged)
-        preparation.compare_inventory(self.blobs, upload, request, list(paths.values()))
+        preparation.compare_inventory(self.archive(), upload, request, list(paths.values()))
         made = {kind: path for kind, path in paths.items() if path.exists()}
         self.blobs += made.values()
         return {kind: tables.read(path)["file"].to_pylist() for kind, path in made.items()}
 
     def table(self):
-        return tables.inventory(self.blobs, inventory.SCHEMA)
+        archive = self.archive()
+        files = archive.take(np.arange(len(archive)), inventory.SCHEMA.names)
+        return files.to_arrow().cast(inventory.SCHEMA)
+
+    def archive(self):
+        return Archive.of(*map(tables.read, self.blobs))
 
 
 @pytest.fixture

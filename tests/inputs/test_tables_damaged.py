@@ -9,6 +9,7 @@ import pytest
 
 from carousel.errors import BadInput
 from carousel.inputs import campaign, inventory
+from carousel.inputs.archive import Archive
 from carousel.inputs.resolve import resolve
 from carousel.inputs.sample import sample
 
@@ -54,7 +55,8 @@ def test_a_damaged_file_is_read_or_refused_by_name(tmp_path, name):
                 table, *_ = inventory.compare(inventory.SCHEMA.empty_table(), inventory.read(path))
             else:
                 _, chosen = campaign.read(tmp_path / "campaign.toml")
-                table = sample(resolve(chosen, known, skip_unknown=True).tasks, known, 1)
+                tasks = resolve(chosen, known, skip_unknown=True).tasks
+                table = sample(tasks, Archive.of(known), 1)
         except BadInput as error:
             assert str(tmp_path) in str(error), path.read_bytes()
             outcomes.add("refused")

@@ -44,12 +44,13 @@ class Growing:
         del site.engine.submit
         self.campaign = site.catalog.campaign("open")
 
-    def _list(self, count):
-        blob = f"{count} tasks"
-        return blob, self.lists.setdefault(blob, TaskBatch(task_table(self.tasks[:count])))
+    def _list(self, count, first=0):
+        blob = f"tasks {first} to {count}"
+        return blob, self.lists.setdefault(blob, TaskBatch(task_table(self.tasks[first:count])))
 
     def extend(self, count):
-        return self.site._ask(self.site.engine.extend, self.campaign, *self._list(count))
+        piece = self._list(count, self.campaign.listed)
+        return self.site._ask(self.site.engine.extend, self.campaign, *piece)
 
     def finish(self):
         self.site.tell("open", "close")

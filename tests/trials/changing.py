@@ -77,8 +77,8 @@ class ChangingTrial(Trial):
         if tasks != []:
             self._command(council, command, tasks)
 
-    def _part(self, declared: Declaration, tasks: int) -> tuple[str, TaskBatch]:
-        blob, table = f"{declared.spec.name}: {tasks}", declared.work.tasks.slice(0, tasks)
+    def _part(self, declared: Declaration, tasks: int, first: int = 0) -> tuple[str, TaskBatch]:
+        blob, table = f"{declared.spec.name}: {first} to {tasks}", declared.work.tasks[first:tasks]
         part = replace(declared, inputs=declared.inputs[:tasks])
         self.checker.books.declarations[blob] = part
         return blob, self.council.log.blobs.setdefault(blob, TaskBatch(table))
@@ -120,14 +120,11 @@ class ChangingTrial(Trial):
 
     def _extend(self, declared: Declaration, total: int, term: Term, request: int) -> None:
         context = term.engine.context
-        campaign, (blob, tasks) = (
-            context.catalog.campaign(declared.spec.name),
-            self._part(declared, total),
-        )
-        listed = (campaign.waiting or campaign.tasks).count
-        if listed >= total:
+        campaign = context.catalog.campaign(declared.spec.name)
+        if campaign.listed >= total:
             context.ready.replies.append((request, Outcome(changed=False, message="")))
             return
+        blob, tasks = self._part(declared, total, campaign.listed)
         self.owners._add_files(self.council, term, 1 + int(tasks.inputs.max()))
         term.engine.extend(self.clock.now, request, campaign, blob, tasks)
 

@@ -6,7 +6,7 @@ from itertools import islice
 import numpy as np
 import pytest
 
-from carousel.core.catalog.bulk import Texts
+from carousel.core.catalog.datasets import Datasets
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.durations import Durations
 from carousel.core.steps import cascade, turnover
@@ -61,7 +61,7 @@ def outputs_go_at_their_first_reader_s_commit(patch):
 
 
 def datasets_are_not_told_apart(patch):
-    patch.setattr(Texts, "take", lambda texts, rows: ["d0"] * len(rows))
+    patch.setattr(Datasets, "take", lambda datasets, rows: ["d0"] * len(rows))
 
 
 def a_new_leader_does_not_look_for_outputs(patch):

@@ -106,22 +106,23 @@ def _from_files(
     """The last of `campaigns` is the new one. All pools are taken to be one."""
     from msgspec.structs import replace
 
-    from carousel.core.catalog.bulk import FileBatch, TaskBatch, Texts
+    from carousel.core.catalog.bulk import FileBatch, TaskBatch
     from carousel.core.forecast import step_proposal
     from carousel.core.forecast.proposal import Picture, forecast
     from carousel.core.plan.demand import Demand
     from carousel.inputs import campaign, inventory, resolve
+    from carousel.inputs.archive import Archive
     from carousel.tape.machine import timing_of
 
     read = [campaign.read(toml) for toml in campaigns]
     table = inventory.read(path)
-    files = FileBatch(table)
+    files, archive = FileBatch(table), Archive.of(table)
     shares = (buffer_bytes or int(files.size.sum()),)
     demand = Demand(
         [], files.size, files.first.cartridge, files.first.position, shares, library.drives
     )
     picture = Picture(
-        time.time(), timing_of(library), {ANY_POOL: slots}, demand, Texts(files.names).__getitem__
+        time.time(), timing_of(library), {ANY_POOL: slots}, demand, files.names.__getitem__
     )
     supplies: dict[str, step_proposal.Supply] = {}
     for place, (spec, selection) in enumerate(read, 1):
@@ -135,7 +136,7 @@ def _from_files(
             picture = step_proposal.with_step(*step)
             supplies[spec.name] = step_proposal.Supply(number, 0, picture.steps[number].unstarted)
             continue
-        resolved = resolve.resolve(selection, table, skip_unknown)
+        resolved = resolve.resolve_parts(iter([selection]), archive, skip_unknown)
         if len(resolved.unknown) and not skip_unknown:
             raise BadInput(resolve.describe_unknown(resolved.unknown))
         tasks = TaskBatch(resolved.tasks)

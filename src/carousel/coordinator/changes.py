@@ -7,17 +7,17 @@ files. After that it runs to its end.
 import asyncio
 import difflib
 from dataclasses import replace
-from functools import partial
 from pathlib import Path
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 
-from carousel.coordinator import preparation, steps, superseding, tables
+from carousel.coordinator import growth, preparation, steps, superseding, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.core.campaigns import settings
+from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.forecast import proposal, step_proposal
 from carousel.errors import BadInput, Conflict, NotFound
 from carousel.inputs.resolve import TASKS_SCHEMA
@@ -81,9 +81,8 @@ async def _resolve(
         tables.write(TASKS_SCHEMA.empty_table(), tasks)
         return Submitted(accepted=True, outcome=Outcome(changed=False, message=""))
     upload, unknown = leading.uploads.path(submission.upload), leading.uploads.fresh()
-    rows = await leading.rows_with(upload)
-    work = leading.inventory_paths(), upload, submission, tasks, unknown, left
-    count, news = await leading.offload.run_large(rows, preparation.resolve_tasks, *work)
+    rows, work = await leading.weight(upload), (upload, submission, tasks, unknown, left)
+    count, news = await leading.ask_archive(rows, preparation.resolve_tasks, *work)
     return Submitted(
         accepted=tasks.exists(),
         outcome=Outcome(changed=False, message=news),
@@ -125,13 +124,24 @@ async def _supplier(
     return spec, pa.table(columns, TASKS_SCHEMA)
 
 
+async def _as_first_submitted(leading: LeaderContext, name: str, tasks: TaskBatch) -> str | None:
+    """Return a known campaign's blob if it has these tasks, which 0.3.0 stored in another form."""
+    if name not in leading.catalog.campaign_ids:
+        return None
+    known = leading.catalog.campaign(name)
+    same = await asyncio.to_thread(known.tasks.same_as, tasks)
+    return known.facts.declared.blob if same and not known.step else None
+
+
 async def submit(leading: LeaderContext, submission: Submission, caller: Caller) -> Submitted:
     supplier = await caller.awaits(_supplier(leading, submission.spec))
+    version = (await leading.archive()).version
     with leading.scratch() as tasks, leading.scratch() as left:
         answer = await caller.awaits(_resolve(leading, submission, tasks, left))
         if not answer.accepted:
             return answer
         blob, batch = await leading.publish_tasks(tasks)
+        blob = await _as_first_submitted(leading, submission.spec.name, batch) or blob
         skipped = tables.upload_rows(left) if left.exists() else 0
         skipped_blob = await leading.blobs.publish(left) if skipped else None
     news, upload = answer.outcome.message, leading.uploads.path(submission.upload)
@@ -150,6 +160,8 @@ async def submit(leading: LeaderContext, submission: Submission, caller: Caller)
         answer.outcome = await leading.leader.ask(
             leading.engine.submit, submission.spec, blob, batch, *rest
         )
+    if patterns and answer.outcome.changed and not news:
+        growth.submitted(leading, submission.spec.name, version)
     if news:
         answer.outcome.message += f". {'Awaited' if patterns else 'Skipped'}: {news}"
     return answer
@@ -164,8 +176,6 @@ async def plan(leading: LeaderContext, submission: Submission) -> Forecast:
         engine = leading.leader.engine_now()
         measures = engine.scheduler.figures.forecaster.measures
         picture = proposal.of_cluster(engine.context, engine.scheduler, measures)
-        file_name = partial(preparation.file_name, leading.inventory_paths(moves=False))
-        picture = replace(picture, file_name=file_name)
         if reading := submission.spec.outputs_of:
             return await _plan_step(leading, picture, submission.spec, reading)
         tasks = await asyncio.to_thread(tables.MappedTasks, path)
@@ -207,7 +217,7 @@ async def command(leading: LeaderContext, command: Command, caller: Caller) -> O
         if change.path is not None:
             destination.check_template(change.path)
     if isinstance(command, ChangeCampaign) and command.verb == "close":
-        return await leading.growth.close(command)
+        return await growth.close(leading, command)
     if isinstance(command, Redo):
         if command.replace_superseded:
             raise BadInput(destination.NO_REPLACING)

@@ -3,22 +3,34 @@
 import asyncio
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar, TypeVarTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from carousel.config import Site
 from carousel.coordinator import preparation, steps, tables
-from carousel.coordinator.growth import Growth
 from carousel.coordinator.leader import Leader
 from carousel.coordinator.offload import THREAD_LIMIT_ROWS, Offload
 from carousel.coordinator.uploads import Uploads
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.records import FilesAdded
+from carousel.inputs.archive import Archive, Overrun, Version
 
 B = TypeVar("B")
+Arguments = TypeVarTuple("Arguments")
+
+
+@dataclass(slots=True)
+class Look:
+    """The latest search for one open campaign's new files."""
+
+    version: Version | None = None  # of the inventory
+    complete: Version | None = None  # the latest at which the campaign had all that was due
+    rests_until: float = 0
+    refused_in: object = None  # the room that there was, if its new files did not fit
+    left_out: str = ""  # which matching files it could not take in, and why
 
 
 class LeaderContext:
@@ -27,7 +39,9 @@ class LeaderContext:
         self.catalog, self.engine = leader.catalog, leader.engine
         self.blobs, self.ledger = leader.replica.blobs, leader.replica.ledger
         self.inventory_lock, self.redo_lock = asyncio.Lock(), asyncio.Lock()
-        self.growth = Growth(self)
+        self.growth_lock, self.looks = asyncio.Lock(), dict[int, Look]()  # by campaign
+        self.archives = leader.replica.archives
+        self._archive = 0, Archive()  # after so many changes
 
     @contextmanager
     def scratch(self) -> Iterator[Path]:
@@ -47,31 +61,45 @@ class LeaderContext:
         await asyncio.to_thread(self.catalog.files.tally, tasks)
         return blob, tasks
 
-    async def rows_with(self, upload: Path) -> int:
-        """For `Offload`: how much there is to do with an upload and the inventory."""
-        weight = await self.offload.run(0, tables.upload_weight, upload, THREAD_LIMIT_ROWS)
-        return weight + len(self.catalog.files)
+    async def weight(self, upload: Path) -> int:
+        """For `Offload`: how much there is to do with an upload."""
+        return await self.offload.run(0, tables.upload_weight, upload, THREAD_LIMIT_ROWS)
 
-    def inventory_paths(self, *, moves: bool = True) -> list[Path]:
-        records = self.catalog.site.inventory
-        return [self.blobs.path(x.blob) for x in records if moves or isinstance(x, FilesAdded)]
+    async def archive(self) -> Archive:
+        """Return the inventory as it is now."""
+        changes = self.catalog.site.inventory
+        while self._archive[0] != len(changes):
+            blobs = [record.blob for record in changes]
+            self._archive = len(blobs), await asyncio.to_thread(self.archives.at, blobs)
+        return self._archive[1]
+
+    async def ask_archive(
+        self, rows: int, work: Callable[[Archive, *Arguments], B], *arguments: *Arguments
+    ) -> B:
+        """Run `work` on the inventory: in a thread, unless its own `rows` or its reads are many."""
+        archive = await self.archive()
+        if rows <= THREAD_LIMIT_ROWS:
+            limited = archive.allowing(THREAD_LIMIT_ROWS)
+            for result in await self.offload.run(rows, _unless_overrun, work, limited, arguments):
+                return result
+        return await self.offload.run_large(THREAD_LIMIT_ROWS + 1, work, archive, *arguments)
 
     async def task_ids(self, campaign: Campaign, names: list[str]) -> NDArray[np.int32]:
         if campaign.step:
             return steps.rows_named(campaign, campaign.step, names)
-        paths = [self.blobs.path(campaign.blob)]
-        return await self._find(paths, campaign.tasks.count, "task", names, campaign.name)
+        # A scan allocates little and holds no interpreter lock, so it needs no process of its own.
+        work = campaign.tasks, names, campaign.name
+        return await self.offload.run(0, preparation.tasks_named, *work)
 
     async def file_id(self, name: str) -> int:
         return int((await self.file_ids([name]))[0])
 
     async def file_ids(self, names: list[str]) -> NDArray[np.int32]:
-        paths = self.inventory_paths(moves=False)
-        return await self._find(paths, len(self.catalog.files), "file", names, "the inventory")
+        return await self.ask_archive(len(names), preparation.files_named, names)
 
-    async def _find(
-        self, paths: list[Path], rows: int, column: str, names: list[str], where: str
-    ) -> NDArray[np.int32]:
-        # A scan allocates little and holds no interpreter lock, so it needs no process of its own.
-        work = 0 if len(names) <= preparation.MAX_SCANNED_NAMES else rows
-        return await self.offload.run(work, preparation.find, paths, column, names, where)
+
+def _unless_overrun(work: Callable[..., B], archive: Archive, rest: tuple[Any, ...]) -> list[B]:
+    try:
+        return [work(archive, *rest)]
+    except Overrun:
+        return []

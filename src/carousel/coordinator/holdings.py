@@ -1,20 +1,24 @@
 """`inventory list`: what is on tape, and how far a campaign has covered it."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial, reduce
+from itertools import chain
 from pathlib import Path
 from typing import get_args
 
 import numpy as np
 import polars as pl
-import pyarrow as pa
+import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from carousel.coordinator import tables
 from carousel.coordinator.context import LeaderContext
+from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.errors import BadInput, NotFound
 from carousel.inputs import inventory, matching, values
+from carousel.inputs.archive import Archive, Ids, Spans
 from carousel.inputs.source import Source, shown
 from carousel.protocol.api import Coverage, InventoryQuery
 
@@ -27,7 +31,7 @@ ABSENT, GIVEN_UP, DONE, TO_DO = range(len(COVERAGES))
 class _Readers:
     """A campaign, or one of its redos."""
 
-    tasks: Path
+    tasks: TaskBatch
     coverage: NDArray[np.uint8]  # by task
 
 
@@ -41,13 +45,13 @@ async def write(leading: LeaderContext, query: InventoryQuery, path: Path) -> No
                 f"{campaign.name} --remainder FILE` lists what has not got through it"
             )
         family = campaign.family if campaign is campaign.root else [campaign]
-        readers = [_readers(leading, member) for member in family]
-    known, rows = leading.inventory_paths(), len(leading.catalog.files)
+        readers = [_readers(member) for member in family]
+    rows = sum(len(member.tasks.inputs) for member in readers)
     await leading.leader.confirm()
-    await leading.offload.run_large(rows, _write, known, query, readers, path)
+    await leading.ask_archive(rows, _write, query, readers, path)
 
 
-def _readers(leading: LeaderContext, campaign: Campaign) -> _Readers:
+def _readers(campaign: Campaign) -> _Readers:
     of_state = np.full(len(TaskState), GIVEN_UP, np.uint8)
     if campaign.facts.phase != Phase.CANCELLED:
         of_state[: TaskState.ABANDONED] = TO_DO
@@ -56,55 +60,76 @@ def _readers(leading: LeaderContext, campaign: Campaign) -> _Readers:
     coverage[campaign.lost()] = GIVEN_UP
     waiting = (0, campaign.listed - len(coverage))
     coverage = np.pad(coverage, waiting, constant_values=of_state[TaskState.OPEN])
-    return _Readers(leading.blobs.path(campaign.listed_blob), coverage)
+    return _Readers(campaign.longest, coverage)
 
 
-def _write(known: list[Path], query: InventoryQuery, readers: list[_Readers], path: Path) -> None:
-    held = tables.inventory(known, inventory.SCHEMA)
-    chosen = inventory.listed(held) != query.retired
-    wanted = {"dataset": query.datasets, "file": query.files, "cartridge": query.cartridges}
-    for column, patterns in wanted.items():
-        if patterns:
-            chosen &= _matching(held, column, patterns)
-    columns = inventory.SCHEMA.names if query.by == "file" else ["dataset", "cartridge", "size"]
-    files = pl.DataFrame(held.select(columns))
-    if readers:
-        coverage = _coverage(readers, len(held))
-        words = pl.Series(COVERAGES, dtype=pl.Enum(COVERAGES))
-        files = files.with_columns(coverage=words.gather(coverage))
-        chosen &= (coverage < DONE) | (not query.uncovered)
-    rows = files.lazy().filter(pl.Series(chosen))
+def _write(archive: Archive, query: InventoryQuery, readers: list[_Readers], path: Path) -> None:
+    parts = _files(archive, query, readers)
     if query.by != "file":
-        rows = _summed(rows.with_columns(values.look(files["dataset"]).filter(chosen)), query)
-    rows = rows if query.limit is None else rows.head(query.limit)
-    rows.with_columns(pl.col("^coverage$").cast(pl.String)).sink_parquet(path)
+        parts = iter([_summed(parts, query)])
+    first, left = next(parts), len(archive) if query.limit is None else query.limit
+    oldest = pl.CompatLevel.oldest()
+    with pq.ParquetWriter(path, first.to_arrow(compat_level=oldest).schema) as writer:
+        for part in chain([first], parts):
+            writer.write_table(part.head(left).to_arrow(compat_level=oldest))
+            if (left := left - part.height) <= 0:
+                break
 
 
-def _matching(held: pa.Table, column: str, patterns: list[str]) -> NDArray[np.bool_]:
-    names, rows = pl.Series(held[column]), pl.DataFrame({"name": patterns, "line": 1})
-    if column != "file":
-        names, rows = values.look(names), rows.with_columns(values.look(rows["name"]))
-    distinct = names if column == "file" else names.unique()
-    matched, used = matching.by_pattern(Source("the patterns"), rows, distinct)
+def _files(
+    archive: Archive, query: InventoryQuery, readers: list[_Readers]
+) -> Iterator[pl.DataFrame]:
+    """Yield the chosen files in parts, of which there is at least one."""
+    columns = inventory.SCHEMA.names if query.by == "file" else ["dataset", "cartridge", "size"]
+    coverage = _coverage(readers, len(archive)) if readers else None
+    for ids in chain([np.zeros(0, np.int32)], archive.parts(_chosen(archive, query))):
+        ids = ids[archive.is_listed(ids) != query.retired]
+        if coverage is not None and query.uncovered:
+            ids = ids[coverage[ids] < DONE]
+        files = archive.take(ids[: query.limit] if query.by == "file" else ids, columns)
+        if coverage is not None:
+            words = pl.Series(COVERAGES).gather(coverage[ids[: files.height]])
+            files = files.with_columns(coverage=words)
+        yield files
+
+
+def _chosen(archive: Archive, query: InventoryQuery) -> Spans:
+    wanted = {"dataset": query.datasets, "file": query.files, "cartridge": query.cartridges}
+    found = [_matching(archive, column, its) for column, its in wanted.items() if its]
+    if not found:
+        return archive.everything()
+    ids = reduce(partial(np.intersect1d, assume_unique=True), found)
+    firsts, lasts = np.diff(ids, prepend=-2) != 1, np.diff(ids, append=-2) != 1
+    return Spans(ids[firsts].astype(np.int64), ids[lasts].astype(np.int64) + 1)
+
+
+def _matching(archive: Archive, column: str, patterns: list[str]) -> Ids:
+    asked = Source("the patterns"), pl.DataFrame({"name": patterns, "line": 1}), archive
+    ids, used = matching.by_name(*asked) if column == "file" else matching.by_label(*asked, column)
     if not used.all():
         raise NotFound(f"no {column} in the inventory matches {shown(patterns[used.argmin()])}")
-    return (
-        matched if column == "file" else names.is_in(distinct.filter(matched).implode()).to_numpy()
-    )
+    return ids
 
 
 def _coverage(readers: list[_Readers], count: int) -> NDArray[np.uint8]:
-    coverage = np.full(count, ABSENT, np.uint8)
+    coverage = np.zeros(count, np.uint8)  # ABSENT
     for member in readers:
-        if isinstance(tasks := tables.load(member.tasks), tables.MappedTasks):
-            by_input = np.repeat(member.coverage, np.diff(tasks.offsets))
-            np.maximum.at(coverage, tasks.inputs, by_input)
+        tasks, by_input = member.tasks, member.coverage
+        if not tasks.single:
+            by_input = by_input.repeat(np.diff(tasks.offsets))
+        np.maximum.at(coverage, tasks.inputs, by_input)
     return coverage
 
 
-def _summed(files: pl.LazyFrame, query: InventoryQuery) -> pl.LazyFrame:
+def _summed(parts: Iterator[pl.DataFrame], query: InventoryQuery) -> pl.DataFrame:
     other = "cartridge" if query.by == "dataset" else "dataset"
-    sums = {"files": pl.len(), "size": pl.col("size").sum(), f"{other}s": pl.col(other).n_unique()}
-    if query.campaign is not None:
-        sums |= {word: (pl.col("coverage") == word).sum() for word in reversed(COVERAGES)}
-    return files.group_by(query.by).agg(**sums).sort(query.by)
+    words = list(reversed(COVERAGES)) if query.campaign is not None else []
+    sums = {"files": pl.len(), "size": pl.col("size").sum()}
+    sums |= {word: (pl.col("coverage") == word).sum() for word in words}
+    pairs = pl.concat(
+        files.with_columns(values.look(files["dataset"])).group_by(query.by, other).agg(**sums)
+        for files in parts
+    )
+    others = pl.col(other).n_unique().alias(f"{other}s")
+    totals = pl.col("files", "size").sum(), others, *(pl.col(word).sum() for word in words)
+    return pairs.group_by(query.by).agg(*totals).sort(query.by)

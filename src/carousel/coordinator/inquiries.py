@@ -134,19 +134,17 @@ async def write_manifest(
     wanted = None
     if part == "remainder" and campaign.step:
         wanted, campaign = await steps.remainder(leading.catalog, campaign), head_of(campaign)
-    books = manifest.Books.of(
-        leading.catalog, campaign, leading.engine.outputs.doubted(), leading.blobs.path
-    )
+    books = manifest.Books.of(leading.catalog, campaign, leading.engine.outputs.doubted())
     books = replace(books, wanted=wanted)
     if part == "unreplaced":
         books, part = books.of_only(unreplaced(leading.catalog, campaign.root)), "superseded"
     source = head_of(campaign) if campaign.step else campaign
-    members, tasks = deletion.scope(campaign).copy(), leading.blobs.path(source.listed_blob)
+    members, tasks = deletion.scope(campaign).copy(), source.longest
     await leading.leader.confirm()
     pages = leading.ledger.pages(members)
-    inventory = leading.inventory_paths(moves=False) if with_inputs else []
+    names = leading.catalog.files.names if with_inputs else None
     rows = pages.rows + campaign.tasks.count + len(source.tasks.inputs) * with_inputs
-    await leading.offload.run(rows, manifest.write, books, part, pages, tasks, inventory, path)
+    await leading.offload.run(rows, manifest.write, books, part, pages, tasks, names, path)
 
 
 async def _hear_from_nodes(leading: LeaderContext) -> None:
@@ -226,8 +224,7 @@ async def file_story(leading: LeaderContext, name: str) -> Story:
 
 def _readers(campaign: Campaign, file: int) -> list[int]:
     """Those that still claim the file come first."""
-    rows = np.flatnonzero(campaign.tasks.inputs == file)
-    tasks = np.searchsorted(campaign.tasks.offsets, rows, side="right") - 1
+    tasks = campaign.tasks.tasks_at(campaign.tasks.inputs == file)
     ordered: list[int] = tasks[np.argsort(campaign.state[tasks], kind="stable")].tolist()
     return ordered
 

@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from carousel import waits
-from carousel.coordinator import preparation, tables
+from carousel.coordinator import archive, growth, preparation, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.core.campaigns import corrections
@@ -27,43 +27,46 @@ from carousel.units import count
 async def change(leading: LeaderContext, request: InventoryRequest, caller: Caller) -> Outcome:
     upload = leading.uploads.path(request.upload)
     async with leading.inventory_lock:  # new files are numbered from the inventory that they met
-        rows = await caller.awaits(leading.rows_with(upload))
+        rows = await caller.awaits(leading.weight(upload))
         with ExitStack() as stack:
             paths = [
                 stack.enter_context(leading.scratch()) for _ in ("added", "moved", "corrected")
             ]
-            work = leading.inventory_paths(), upload, request, paths
-            await caller.awaits(
-                leading.offload.run_large(rows, preparation.compare_inventory, *work)
+            work = upload, request, paths
+            counts = await caller.awaits(
+                leading.ask_archive(rows, preparation.compare_inventory, *work)
             )
             if request.dry_run:
-                return await _preview(leading, paths)
-            added, moved, corrected = [await _publish(leading, path) for path in paths]
+                return await _preview(leading, counts, paths[-1])
+            added, moved, corrected = [
+                await _publish(leading, *its) for its in zip(paths, counts, strict=True)
+            ]
         if added:
             await waits.in_thread(partial(leading.catalog.files.prepare, added[1]))
         outcome = await leading.leader.ask(leading.engine.add_files, added, moved, corrected)
     if request.verb == "retire" and not outcome.changed:
         outcome.message = "nothing to change: these files are retired already"
-    outcome.message = "; ".join([outcome.message, *await leading.growth.catch_up()])
+    outcome.message = "; ".join([outcome.message, *await growth.catch_up(leading)])
     return outcome
 
 
-async def _publish(leading: LeaderContext, path: Path) -> tuple[str, FileBatch] | None:
-    if not path.exists():
+async def _publish(leading: LeaderContext, path: Path, rows: int) -> tuple[str, FileBatch] | None:
+    if not rows:
         return None
     blob = await leading.blobs.publish(path)
-    return blob, await asyncio.to_thread(tables.load_files, leading.blobs.path(blob))
+    await leading.offload.run(rows, archive.derive, *leading.archives.place(blob))
+    return blob, await asyncio.to_thread(leading.archives.load, blob)
 
 
-async def _preview(leading: LeaderContext, paths: list[Path]) -> Outcome:
-    added, moved, corrected = (len(tables.read(path)) if path.exists() else 0 for path in paths)
+async def _preview(leading: LeaderContext, counts: list[int], corrections: Path) -> Outcome:
+    added, moved, corrected = counts
     if not added + moved + corrected:
         return Outcome(changed=False, message="nothing to change: the inventory says so already")
     outcome, parts = Outcome(changed=True, message=""), []
     if added or moved:
         parts.append(f"{count(added, 'file')} added and {moved:,} moved")
     if corrected:
-        batch = await asyncio.to_thread(tables.load_files, paths[-1])
+        batch = await asyncio.to_thread(tables.load_files, corrections)
         outcome = leading.engine.corrections.review(batch)
         parts.append(outcome.message)
     outcome.message = f"dry run: {'; '.join(parts)}"
@@ -75,8 +78,8 @@ async def write_outdated(leading: LeaderContext, campaign: Campaign, path: Path)
     catalog, head = leading.catalog, head_of(campaign)
 
     def write(keys: Ints, files: Ints) -> None:
-        tasks = map(str, keys.tolist()) if campaign.step else head.tasks.names.take(keys.tolist())
-        names = {"task": list(tasks), "file": catalog.files.names.take(files.tolist())}
+        tasks = map(str, keys.tolist()) if campaign.step else head.tasks.names.take(keys)
+        names = {"task": list(tasks), "file": catalog.files.names.array(files)}
         pq.write_table(pa.table(names, pa.schema(dict.fromkeys(names, pa.large_string()))), path)
 
     async with leading.inventory_lock:

@@ -1,6 +1,6 @@
 """A campaign's books: a row for each task, with its output if it has one."""
 
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
@@ -10,14 +10,14 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from carousel.coordinator import tables
 from carousel.coordinator.ledger import Pages
 from carousel.coordinator.steps import Lineage
 from carousel.core.catalog import succession
+from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
-from carousel.inputs import lookup
+from carousel.core.catalog.texts import Texts
 from carousel.protocol.api import ManifestPart
 
 PAGE_ROWS = 500_000  # written at a time, which bounds the memory
@@ -37,15 +37,13 @@ class Books:
     doubted: Collection[int] = ()  # nodes whose copies are worth trying, and are not counted
     name: str = ""
     is_redo: bool = False
-    redos: Sequence[tuple["Books", Path]] = ()  # each with its task list, the earliest first
+    redos: Sequence[tuple["Books", TaskBatch]] = ()  # each with its task list, the earliest first
     lineage: Lineage | None = None  # for a step, whose task list is then that of its source
     wanted: NDArray[np.bool_] | None = None  # the rows to write, whatever the part
 
     @classmethod
-    def of(
-        cls, catalog: Catalog, campaign: Campaign, doubted: set[int], path: Callable[[str], Path]
-    ) -> "Books":
-        """`path` says where a blob is. The task list to go with them is `listed_blob`."""
+    def of(cls, catalog: Catalog, campaign: Campaign, doubted: set[int]) -> "Books":
+        """The task list to go with them is the campaign's `longest`."""
         is_redo, waiting = campaign is not campaign.root, campaign.listed - campaign.tasks.count
         return cls(
             campaign.id,
@@ -59,7 +57,7 @@ class Books:
             campaign.name,
             is_redo,
             [
-                (cls.of(catalog, redo, doubted, path), path(redo.blob))
+                (cls.of(catalog, redo, doubted), redo.tasks)
                 for redo in ([] if is_redo else campaign.family[1:])
             ],
             Lineage.of(campaign.step) if campaign.step else None,
@@ -105,15 +103,12 @@ class _Latest:
         self.task = np.arange(len(self.books.state), dtype=np.int32)
 
     @classmethod
-    def of(cls, books: Books, declared: pa.Table) -> "_Latest":
+    def of(cls, books: Books, declared: TaskBatch) -> "_Latest":
         """This writes into the columns of `books`."""
         latest = cls(books, [books])
-        if not books.redos:
-            return latest
-        index = lookup.Index(pl.Series(declared["task"]))
         for redo, tasks in books.redos:
             its = np.flatnonzero((redo.state >= TaskState.COMMITTED) | (not redo.cancelled))
-            rows = index.rows_of(pl.Series(tables.read(tasks)["task"]))[its]
+            rows = tasks.rows_in(declared)[its]
             books.state[rows], books.flags[rows] = redo.state[its], redo.flags[its]
             books.holders[rows], books.gone[rows] = redo.holders[its], redo.gone[its]
             latest.member[rows], latest.task[rows] = len(latest.members), its
@@ -122,10 +117,14 @@ class _Latest:
 
 
 def write(
-    books: Books, part: ManifestPart, pages: Pages, tasks: Path, inventory: list[Path], path: Path
+    books: Books,
+    part: ManifestPart,
+    pages: Pages,
+    tasks: TaskBatch,
+    names: Texts | None,
+    path: Path,
 ) -> None:
-    """`pages` must be no older than `books`. With no inventory, the inputs are left out."""
-    names = [chunk for blob in inventory for chunk in tables.read(blob)["file"].chunks]
+    """`pages` must be no older than `books`. Without the files' `names`, it lists no inputs."""
     sources = [(books, tasks)]
     if part == "superseded":  # every such output, and not only each task's latest
         sources = [(replace(books, redos=()), tasks), *books.redos]
@@ -139,22 +138,17 @@ def write(
 
 
 def _pages(
-    books: Books, tasks: Path, part: ManifestPart, commits: pl.LazyFrame, names: list[pa.Array]
+    books: Books, tasks: TaskBatch, part: ManifestPart, commits: pl.LazyFrame, names: Texts | None
 ) -> Iterator[pa.Table]:
     """There is at least one."""
-    declared = tables.read(tasks)
-    latest = _Latest.of(books, declared)
+    latest = _Latest.of(books, tasks)
     chosen, lineage = books.rows(part), books.lineage
     if lineage and part != "superseded":
         chosen = chosen & lineage.latest
     page_rows = PAGE_ROWS // (lineage.width if lineage else 1) + 1
     for start in range(0, max(len(chosen), 1), page_rows):
         rows = np.flatnonzero(chosen[start : start + page_rows]).astype(np.int32) + start
-        listed = (
-            lineage.declared(rows, tasks, bool(names))
-            if lineage
-            else declared.select(["task", "files"][: 1 + bool(names)]).take(rows)
-        )
+        listed = lineage.declared(rows, tasks, bool(names)) if lineage else tasks.table(rows)
         made = rows[books.state[rows] >= TaskState.COMMITTED]
         wanted = [commits.head(0)]
         for place in np.flatnonzero(np.bincount(latest.member[made])).tolist():
@@ -166,7 +160,7 @@ def _pages(
 
 
 def _tasks(
-    latest: _Latest, declared: pa.Table, rows: NDArray[np.int32], names: list[pa.Array]
+    latest: _Latest, declared: pa.Table, rows: NDArray[np.int32], names: Texts | None
 ) -> pl.DataFrame:
     books, member = latest.books, latest.member[rows]
     state, flags, holders = books.state[rows], books.flags[rows], books.places(books.holders[rows])
@@ -184,7 +178,7 @@ def _tasks(
     if names:
         files = declared["files"].combine_chunks()
         offsets = files.offsets.to_numpy()
-        inputs = _take(names, files.flatten().to_numpy())
+        inputs = names.array(files.flatten().to_numpy())
         columns["inputs"] = pl.Series(pa.LargeListArray.from_arrays(offsets - offsets[0], inputs))
     if "reads" in declared.column_names:
         columns["reads"] = pl.Series(declared["reads"])
@@ -203,16 +197,6 @@ def _tasks(
         deleted=pl.Series(flags & TaskFlag.DELETED != 0),
         delivered=pl.Series(flags & TaskFlag.DELIVERED != 0),
     )
-
-
-def _take(chunks: list[pa.Array], rows: NDArray[np.int32]) -> pa.Array:
-    """Arrow and Polars would each first copy the whole column."""
-    starts = np.cumsum([0, *map(len, chunks)])
-    homes = np.searchsorted(starts, rows, side="right") - 1
-    order = np.argsort(homes, kind="stable")
-    groups = np.split(rows[order], np.searchsorted(homes[order], np.arange(1, len(chunks))))
-    taken = [x.take(its - start) for x, its, start in zip(chunks, groups, starts[:-1], strict=True)]
-    return pa.concat_arrays(taken).take(np.argsort(order, kind="stable"))
 
 
 def _with_outputs(rows: pl.DataFrame, commits: pl.DataFrame) -> pl.DataFrame:

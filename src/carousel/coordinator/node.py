@@ -8,6 +8,7 @@ import time
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from typing import NoReturn
 
 import aiohttp
 from aiohttp import web
@@ -17,7 +18,8 @@ from carousel import files
 from carousel.config import Site
 from carousel.consensus.interface import BACKUP_PATH, Lost, Term
 from carousel.consensus.open import open_log
-from carousel.coordinator import api, calls, memory, samples, superseding
+from carousel.coordinator import api, calls, growth, memory, samples, superseding
+from carousel.coordinator.archive import ArchiveStore
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.leader import Leader
 from carousel.coordinator.notifier import Notifier
@@ -46,7 +48,7 @@ RESIGN_TIMEOUT_S = 2
 MAX_WAITING_PROBES = 32
 PROBE_WAIT_S = 1
 VOUCH_EVERY_S = 0.5
-ADDRESSES_EVERY_S = 1
+ADDRESSES_EVERY_S = INDEX_EVERY_S = 1
 
 
 class Coordinator:
@@ -60,7 +62,8 @@ class Coordinator:
         self._waiting_probes = asyncio.Semaphore(MAX_WAITING_PROBES)
         self._vouching, self._vouched_at = asyncio.Lock(), 0.0
         self._uploads, self._offload = Uploads(data / "uploads"), Offload()
-        self._replica = Replica(self.log.blobs)
+        self._archives = ArchiveStore(self.log.blobs, data / "index")
+        self._replica = Replica(self.log.blobs, self._archives)
 
     def member(self) -> CoordinatorStatus:
         waiting = self.log.waiting_for()
@@ -120,14 +123,26 @@ class Coordinator:
                     await self._leading.wait()
 
     async def take_part(self) -> None:
+        self._archives.tidy()
         while True:
-            chores = self.watch.copy_history(), self.relay.run()
+            chores = self.watch.copy_history(), self.relay.run(), self._keep_indexed()
             try:
                 await self._lead(await first(self._replica.follow(self.log), *chores))
             except Lost as lost:
                 log.warning("reading the log again", extra={"cause": str(lost)})
-            self._replica = Replica(self.log.blobs)
+            self._replica = Replica(self.log.blobs, self._archives)
             gc.collect()  # the old catalog goes before the new one is read
+
+    async def _keep_indexed(self) -> NoReturn:
+        """Keep the inventory's index ready, so that a new leader can answer at once."""
+        count = 0
+        while True:
+            await asyncio.sleep(INDEX_EVERY_S)
+            if count != len(changes := self._replica.catalog.site.inventory):
+                blobs = [record.blob for record in changes]
+                with suppress(Unavailable, OSError):  # a request would be told of it
+                    await asyncio.to_thread(self._archives.at, blobs)
+                    count = len(blobs)
 
     async def watch_certificates(self) -> None:
         """Followers watch too, so that a failover does not clear the alarms."""
@@ -155,7 +170,7 @@ class Coordinator:
             chores = (
                 self._tell_addresses(leader),
                 self.watch.record_history(leader),
-                self.leading.growth.follow(),
+                growth.follow(self.leading),
             )
             sequels = superseding.finish_redos(self.leading), samples.cancel_failed(self.leading)
             notifier = Notifier(leader, partial(self.watch.status, leader), self.site.folder)

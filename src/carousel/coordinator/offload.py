@@ -24,7 +24,7 @@ Arguments = TypeVarTuple("Arguments")
 # A process takes most of a second to start, but shares no interpreter lock with the loop and gives
 # all its memory back.
 THREAD_LIMIT_ROWS = 500_000
-MAX_PROCESSES = MAX_THREADS = 3
+MAX_PROCESSES, MAX_THREADS = 3, 6
 
 
 class Offload:
@@ -41,15 +41,16 @@ class Offload:
     async def run_large(
         self, rows: int, work: Callable[[*Arguments], T], *arguments: *Arguments
     ) -> T:
-        """For work whose memory grows with the whole inventory: one at a time bounds it."""
+        """For work whose memory may be like the whole inventory's: one at a time bounds it."""
         async with self._large if rows > THREAD_LIMIT_ROWS else nullcontext():
             return await self.run(rows, work, *arguments)
 
     async def run(self, rows: int, work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         """`rows` says roughly how much there is to do. The work and its result must pickle.
 
-        A process runs the code that is installed now, which in an upgrade is the next release's.
-        So `work` keeps its name and its arguments, and they gain only fields with defaults.
+        A process runs the code that is installed now, which in a rolling upgrade is the next
+        release's. So within one version of the protocol, `work` keeps its name and its arguments,
+        and they gain only fields with defaults.
         """
         if rows <= THREAD_LIMIT_ROWS:
             async with self._threads:

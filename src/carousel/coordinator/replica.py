@@ -20,6 +20,7 @@ from carousel.consensus.interface import (
     Term,
 )
 from carousel.coordinator import batches, tables, volumes
+from carousel.coordinator.archive import ArchiveStore
 from carousel.coordinator.batches import Batch, Segment
 from carousel.coordinator.ledger import Ledger, campaigns_in
 from carousel.core.catalog import records as r
@@ -59,7 +60,9 @@ class CheckpointBody(msgspec.Struct):
     span_sequences: dict[int, list[int]] = {}
 
 
-def _open(body: CheckpointBody, blobs: Blobs) -> tuple[Catalog, dict[int, list[int]]]:
+def _open(
+    body: CheckpointBody, blobs: Blobs, archives: ArchiveStore
+) -> tuple[Catalog, dict[int, list[int]]]:
     """Return the checkpoint's catalog, and its campaigns' `span_sequences`. It blocks."""
     path = blobs.path
     stored = {n: it for blob in body.volumes for n, it in volumes.read(path(blob)).items()}
@@ -69,7 +72,8 @@ def _open(body: CheckpointBody, blobs: Blobs) -> tuple[Catalog, dict[int, list[i
         (((n, page), table) for n, it in stored.items() for page, table in it.pages(path)),
     )
     spans = body.span_sequences | {n: it.span_sequences for n, it in stored.items()}
-    return snapshot.restore(facts, pages, lambda blob: tables.load(path(blob))), spans
+    loaders = lambda blob: tables.MappedTasks(path(blob)), archives.load_all
+    return snapshot.restore(facts, pages, *loaders), spans
 
 
 def _lost_a_redo(saved: Campaign, restored: Restored) -> bool:
@@ -79,8 +83,8 @@ def _lost_a_redo(saved: Campaign, restored: Restored) -> bool:
 
 
 class Replica:
-    def __init__(self, blobs: Blobs) -> None:
-        self.blobs = blobs
+    def __init__(self, blobs: Blobs, archives: ArchiveStore) -> None:
+        self.blobs, self.archives = blobs, archives
         self.catalog = Catalog()
         self.ledger = Ledger(blobs, [])
         self.sequence = 0  # of the last entry known to be durable
@@ -149,8 +153,11 @@ class Replica:
         batch = batches.decode(data)
         for record in batch.records:
             for blob in r.blobs_of(record)[:1]:
-                bulk = await asyncio.to_thread(tables.load, self.blobs.path(blob))
-                self.catalog.attach(blob, bulk)
+                if isinstance(record, r.FilesAdded | r.FilesMoved | r.FilesCorrected):
+                    self.catalog.attach(blob, await asyncio.to_thread(self.archives.load, blob))
+                else:
+                    tasks = await asyncio.to_thread(tables.MappedTasks, self.blobs.path(blob))
+                    self.catalog.attach(blob, tasks)
             if isinstance(record, _BULKY):
                 await asyncio.to_thread(self.catalog.apply, record)
             else:
@@ -166,7 +173,9 @@ class Replica:
         self.catalog = Catalog()  # the old one goes first, so that two are never in memory
         data = await asyncio.to_thread(checked.read, path(head.body))
         body = msgspec.msgpack.decode(data, type=CheckpointBody)
-        self.catalog, self.span_sequences = await asyncio.to_thread(_open, body, self.blobs)
+        self.catalog, self.span_sequences = await asyncio.to_thread(
+            _open, body, self.blobs, self.archives
+        )
         self.ledger = Ledger(self.blobs, body.segments)
         self._redone = {
             campaign.id: checkpoint.sequence

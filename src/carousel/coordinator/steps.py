@@ -3,15 +3,14 @@
 import asyncio
 import math
 from dataclasses import dataclass
-from pathlib import Path
 
 import numpy as np
 import polars as pl
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from carousel.coordinator import tables
 from carousel.coordinator.ledger import Pages
+from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import Ints, ranges
@@ -108,11 +107,11 @@ class Lineage:
             len(sources) // max(len(starts) - 1, 1) or 1 for starts, sources in self.links
         )
 
-    def declared(self, rows: Ints, source: Path, with_files: bool) -> pa.Table:
+    def declared(self, rows: Ints, tasks: TaskBatch, with_files: bool) -> pa.Table:
         """These rows as a task list. `files` are those on tape that each stems from, and `reads`
-        the names of its parent's tasks. `source` is the task list that reads tape.
+        the names of its parent's tasks. `tasks` is the list that reads tape.
         """
-        keys, on_tape = self.keys[rows], tables.read(source)
+        keys = self.keys[rows]
         columns = {"task": pa.array(keys).cast(pa.large_string())}
         if not with_files:
             return pa.table(columns)
@@ -121,11 +120,10 @@ class Lineage:
             keys, offsets = _follow(keys, offsets, starts, sources)
             if not depth:
                 direct = len(self.links) == 1
-                names = on_tape["task"].take(keys).combine_chunks() if direct else pa.array(keys)
+                names = tasks.names.array(keys) if direct else pa.array(keys)
                 columns["reads"] = pa.LargeListArray.from_arrays(
                     offsets, names.cast(pa.large_string())
                 )
-        tasks = tables.MappedTasks(source)
         files, offsets = _follow(keys, offsets, tasks.offsets, tasks.inputs)
         listed = pl.Series(pa.LargeListArray.from_arrays(offsets, files))
         if self.shared:

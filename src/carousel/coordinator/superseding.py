@@ -12,7 +12,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from carousel.coordinator import preparation, tables
+from carousel.coordinator import tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.ledger import Pages
@@ -20,6 +20,7 @@ from carousel.core.campaigns import reach
 from carousel.core.campaigns.controls import require_at_most
 from carousel.core.campaigns.reach import Part
 from carousel.core.campaigns.redo import Named
+from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import (
     DeleteEnded,
@@ -201,8 +202,8 @@ async def _require_room(leading: LeaderContext, command: Redo, every: list[Part]
             await leading.leader.ask(leading.engine.try_out, spec, batch)
 
 
-def _lists(leading: LeaderContext, parts: list[Part]) -> list[Path]:
-    return [leading.blobs.path(leading.catalog.campaigns[part.campaign].blob) for part in parts]
+def _lists(leading: LeaderContext, parts: list[Part]) -> list[TaskBatch]:
+    return [leading.catalog.campaigns[part.campaign].tasks for part in parts]
 
 
 async def _find(leading: LeaderContext, parent: Campaign, names: list[str]) -> Named:
@@ -211,13 +212,7 @@ async def _find(leading: LeaderContext, parent: Campaign, names: list[str]) -> N
         return {parent.id: np.unique(own)}
     found = {}
     for member in parent.family.copy():
-        rows = await leading.offload.run(
-            member.tasks.count * (len(names) > preparation.MAX_SCANNED_NAMES),
-            preparation.rows_named,
-            [leading.blobs.path(member.blob)],
-            "task",
-            names,
-        )
+        rows = await leading.offload.run(0, member.tasks.rows_named, names)
         found[member.id] = np.unique(rows[rows != lookup.ABSENT])
     return found
 
@@ -237,18 +232,18 @@ async def _declare(leading: LeaderContext, command: Redo, every: list[Part]) -> 
     return await leading.leader.ask(leading.engine.redo, command, every, blob, batch, False)
 
 
-def _write_tasks(parts: list[Part], sources: list[Path], target: Path) -> None:
+def _write_tasks(parts: list[Part], sources: list[TaskBatch], target: Path) -> None:
+    named = not all(tasks.numbered for tasks in sources)  # or else its origin names each task
     taken = [
-        tables.read(path)
-        .select(["task", "files"])
-        .take(part.tasks)
-        .append_column("origin", [part.keys])
-        for part, path in zip(parts, sources, strict=True)
+        tasks.table(part.tasks, named).append_column("origin", [part.keys])
+        for part, tasks in zip(parts, sources, strict=True)
     ]
     tables.write(pa.concat_tables(taken), target)
 
 
-def _copy_tasks(pages: Pages, parts: list[Part], sources: list[Path], target: Path) -> list[int]:
+def _copy_tasks(
+    pages: Pages, parts: list[Part], sources: list[TaskBatch], target: Path
+) -> list[int]:
     """Write the redo's task list. Return the size of each part's outputs."""
     _write_tasks(parts, sources, target)
     outputs = _outputs(pages, [part.campaign for part in parts], None)

@@ -6,13 +6,13 @@ from contextlib import contextmanager
 from itertools import islice
 from pathlib import Path
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from carousel.consensus import checked
 from carousel.core.catalog import bulk
+from carousel.core.catalog.texts import Chunk
 from carousel.errors import BadInput, NotFound, TooLarge
 from carousel.inputs import other_cells
 from carousel.inputs.values import MAX_FILE_NAME_BYTES
@@ -22,7 +22,6 @@ UPLOAD_PART_ROWS = 2**20
 MAX_UPLOAD_COLUMNS = 16
 ROW_BYTES = 200  # of an ordinary row of an upload, unpacked
 MAPPED_BYTES = 2**16  # smaller files are read: a process may have only some 65,000 mappings
-MAX_OFFSET = 2**31 - 1  # within one array of plain strings
 
 
 def write(table: pa.Table, path: Path, compression: str | None = None) -> None:
@@ -60,62 +59,13 @@ def _mapped(path: Path) -> MappedTasks:
     return MappedTasks(path, read(path))
 
 
-def load_files(path: Path) -> bulk.FileBatch:
-    return _files(_in_memory(path))
-
-
-def _files(table: pa.Table) -> bulk.FileBatch:
-    """The catalog keeps only names and datasets. In a buffer of their own, the rest can go."""
-    batch, kept = bulk.FileBatch(table), table.select(["file", "dataset"])
-
-    def copy(sink: pa.NativeFile) -> pa.NativeFile:
-        with pa.ipc.new_stream(sink, kept.schema) as writer:
-            writer.write_table(kept)
-        return sink
-
-    buffer = pa.allocate_buffer(copy(pa.MockOutputStream()).size())
-    copy(pa.FixedSizeBufferWriter(buffer))
-    batch.names, batch.datasets = pa.ipc.open_stream(buffer).read_all().columns
-    return batch
-
-
-def load(path: Path) -> bulk.Bulk:
-    table = _in_memory(path)
-    return MappedTasks(path, table) if "files" in table.column_names else _files(table)
-
-
-def inventory(paths: list[Path], schema: pa.Schema) -> pa.Table:
-    """The inventory as it stands after these changes. If any file is retired, a column says so.
-    It has those columns of `schema` that any change has.
-    """
-    tables, wanted = [read(path) for path in paths], {*schema.names, "id", "retired"}
-    tables = [table.select([x for x in table.column_names if x in wanted]) for table in tables]
-    moves = [table for table in tables if "id" in table.column_names]
-    added = [table for table in tables if "id" not in table.column_names]
-    whole = _joined(added) if added else schema.empty_table()
-    if not moves:
-        return _takable(whole)
-    moved = _joined(moves)
-    rows = np.arange(len(whole))
-    np.maximum.at(rows, moved["id"].to_numpy(), len(whole) + np.arange(len(moved)))
-    facts = moved.select([name for name in schema.names if name in moved.column_names])
-    latest = _takable(_joined([whole, facts])).take(rows)
-    if "retired" not in moved.column_names:
-        return latest
-    retired = np.r_[np.zeros(len(whole), np.bool_), moved["retired"].fill_null(False)][rows]
-    return latest.append_column("retired", pa.array(retired)) if retired.any() else latest
-
-
-def _joined(tables: list[pa.Table]) -> pa.Table:
-    return pa.concat_tables(tables, promote_options="default")
-
-
-def _takable(table: pa.Table) -> pa.Table:
-    """Arrow's `take` first joins a column's chunks."""
-    for place, field in enumerate(table.schema):
-        if field.type == pa.string() and table[place].nbytes > MAX_OFFSET:
-            table = table.set_column(place, field.name, table[place].cast(pa.large_string()))
-    return table
+def load_files(path: Path, names: Chunk | None = None) -> bulk.FileBatch:
+    """Read a change of the inventory. With `names`, its own column of them is left unread."""
+    data = checked.read(path)
+    columns = pa.ipc.open_file(data).schema.names
+    wanted = [place for place, name in enumerate(columns) if names is None or name != "file"]
+    options = pa.ipc.IpcReadOptions(included_fields=wanted)
+    return bulk.FileBatch(pa.ipc.open_file(data, options=options).read_all(), names)
 
 
 @contextmanager

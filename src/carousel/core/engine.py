@@ -197,11 +197,11 @@ class Engine(Generic[S]):
         request: int,
         campaign: Campaign,
         blob: str,
-        tasks: TaskBatch,
+        piece: TaskBatch,
     ) -> None:
-        """`tasks` is the open campaign's longest list so far, with more appended."""
+        """Append tasks to an open campaign's list."""
         with self._answering(now, request):
-            self._growth.extend(request, campaign, blob, tasks)
+            self._growth.extend(request, campaign, blob, piece)
 
     def command(
         self, now: float, request: int, command: Command, tasks: Tasks | None = None

@@ -7,9 +7,11 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from carousel.core.plan.demand import distinct
 from carousel.errors import BadInput
 from carousel.inputs import matching
-from carousel.inputs.lookup import ABSENT, Index, rows_of
+from carousel.inputs.archive import PART_FILES, Archive
+from carousel.inputs.lookup import ABSENT, rows_of
 from carousel.inputs.source import shown
 from carousel.inputs.values import MAX_FILE_NAME_BYTES
 
@@ -18,6 +20,7 @@ Offsets = NDArray[np.int64]
 
 PLACEHOLDER = re.compile(r"\{(input_dir|input_name|input_stem)\}")
 MAX_PARENTS = 50  # each nests an expression, and some hundreds overflow the stack
+DENSE = 64  # with over one file in so many, a table by id is quicker than a search
 _PARENT = r"(^|/)[^/]+/\.\./"
 
 
@@ -79,26 +82,35 @@ def _implied(tasks: Ids, own: Ids, found: Sequence[Ids]) -> NDArray[np.bool_]:
 class Companions:
     """For each of the `own` files, the file that each entry of `shared` stands for."""
 
-    def __init__(self, shared: Sequence[str], own: Ids, files: pl.Series) -> None:
-        self._shared, self._files = shared, files
-        index, names = Index(files), files.gather(own).to_frame("own")
-        self._found = np.zeros((len(shared), len(files)), np.int32)
-        for found, entry in zip(self._found, shared, strict=True):
-            its = names if depends(entry) else names.head(1)
-            found[own] = matching.by_path(its.select(name(entry, pl.col("own")))[:, 0], index)
+    def __init__(self, shared: Sequence[str], own: Ids, archive: Archive) -> None:
+        self._shared, self._archive, self._own = shared, archive, distinct(own)
+        self._table = np.zeros((len(shared), len(self._own)), np.int32)
+        for start in range(0, len(self._own), PART_FILES):
+            part = slice(start, start + PART_FILES)
+            names = archive.names(self._own[part]).to_frame("own")
+            for found, entry in zip(self._table, shared, strict=True):
+                its = (names if depends(entry) else names.head(1)).select(
+                    name(entry, pl.col("own"))
+                )
+                found[part] = matching.by_path(its[:, 0], archive)
+
+    def _found(self, own: Ids) -> Ids:
+        """Return a row for each entry, with the file that it stands for beside each of these."""
+        if len(own) * DENSE > len(self._archive):
+            places = np.zeros(len(self._archive), np.int32)
+            places[self._own] = np.arange(len(self._own), dtype=np.int32)
+            return self._table[:, places[own]]
+        return self._table[:, self._own.searchsorted(own)]
 
     def are_companions(self, own: Ids) -> NDArray[np.bool_]:
         """Which of these files are themselves a shared input of any."""
-        marks = np.zeros(len(self._files) + 1, np.bool_)  # the last is for ABSENT
-        for found in self._found:
-            marks[found[own]] = True
-        return marks[own]
+        return np.isin(own, self._found(own))
 
     def implied(self, tasks: Ids, own: Ids) -> NDArray[np.bool_]:
         """Which of these rows have a file that their task gets anyway, for another of its rows.
         A task's first row never has.
         """
-        return _implied(tasks, own, [found[own] for found in self._found])
+        return _implied(tasks, own, list(self._found(own)))
 
     def implied_by_name(self, tasks: Ids, names: pl.Series) -> NDArray[np.bool_]:
         """The same, where the inventory lacks some of the files."""
@@ -110,33 +122,32 @@ class Companions:
     def lacking(self, own: Ids) -> pl.DataFrame:
         """`row` in `own` and `name`, for each companion that the inventory lacks."""
         parts = []
-        for found, entry in zip(self._found, self._shared, strict=True):
-            rows = np.flatnonzero(found[own] == ABSENT)
-            frame = pl.DataFrame({"row": rows, "own": self._files.gather(own[rows])})
+        for found, entry in zip(self._found(own), self._shared, strict=True):
+            rows = np.flatnonzero(found == ABSENT)
+            frame = pl.DataFrame({"row": rows, "own": self._archive.names(own[rows])})
             parts.append(frame.select("row", name=name(entry, pl.col("own"))))
         return pl.concat(parts).sort("row", maintain_order=True)
 
     def changes(self, own: Ids) -> NDArray[np.bool_]:
         """Where a file's folder has other companions than that of the file before it."""
         changed = np.zeros(len(own), np.bool_)
-        for found, entry in zip(self._found, self._shared, strict=True):
+        for found, entry in zip(self._found(own), self._shared, strict=True):
             if not of_each_file(entry):
-                changed[1:] |= found[own[1:]] != found[own[:-1]]
+                changed[1:] |= found[1:] != found[:-1]
         return changed
 
     def append(self, offsets: Offsets, own: Ids) -> tuple[Offsets, Ids]:
         """Give each task its companions after its own files, entry by entry, and each only once."""
         tasks = len(offsets) - 1
         if tasks == len(own):
-            rows = np.column_stack([own, *(found[own] for found in self._found)])
+            rows = np.column_stack([own, *self._found(own)])
             first = np.ones(rows.shape, np.bool_)
             for column in range(1, rows.shape[1]):
                 first[:, column] = (rows[:, :column] != rows[:, column, None]).all(axis=1)
             return np.r_[0, np.cumsum(first.sum(axis=1))], rows[first]
         task = np.repeat(np.arange(tasks, dtype=np.int32), np.diff(offsets))
         parts = [pl.DataFrame({"task": task, "file": own})]
-        for found in self._found:
-            file = found[own]
+        for file in self._found(own):
             new = np.r_[True, (file[1:] != file[:-1]) | (task[1:] != task[:-1])]
             parts.append(pl.DataFrame({"task": task[new], "file": file[new]}))
         pair = pl.col("task").cast(pl.Int64) * 2**32 + pl.col("file")

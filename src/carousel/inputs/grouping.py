@@ -2,10 +2,11 @@
 
 import numpy as np
 import polars as pl
-import pyarrow as pa
 from numpy.typing import NDArray
 
+from carousel.core.plan.demand import sorting_order
 from carousel.inputs import values
+from carousel.inputs.archive import PART_FILES, Archive
 from carousel.inputs.lookup import ABSENT, rows_of
 from carousel.inputs.selection import Rules
 from carousel.inputs.source import Source, shown
@@ -16,21 +17,23 @@ Offsets = NDArray[np.int64]
 
 
 def by_rules(
-    rules: Rules, ids: Ids, inventory: pa.Table, room: int, breaks: NDArray[np.bool_] | None
-) -> Offsets:
-    """Where each task begins, as one does at each of `breaks`. Tasks never mix two datasets."""
+    rules: Rules, ids: Ids, archive: Archive, room: int, breaks: NDArray[np.bool_] | None
+) -> Offsets | None:
+    """Where each task begins, as one does at each of `breaks`, or None if each file is a task.
+    Tasks never mix two datasets.
+    """
     most = rules.files_per_task or (room if rules.bytes_per_task else 1)
     if most == 1 or not len(ids):
-        return np.arange(len(ids) + 1)
+        return None
     stops = np.minimum(np.arange(len(ids)) + most, len(ids))  # of a task that began at each file
     if rules.kind == "datasets":
-        runs = values.look(pl.Series(inventory["dataset"]).gather(ids)).rle_id().to_numpy()
-        np.minimum(stops, np.cumsum(np.bincount(runs))[runs], out=stops)
+        counts = _dataset_runs(ids, archive)["len"].to_numpy()
+        np.minimum(stops, np.cumsum(counts, dtype=np.int32).repeat(counts), out=stops)
     if breaks is not None:
         runs = np.cumsum(breaks)
         np.minimum(stops, np.cumsum(np.bincount(runs))[runs], out=stops)
     if rules.bytes_per_task:
-        sizes = inventory["size"].take(ids).to_numpy()
+        sizes = np.concatenate([archive.column("size", its).to_numpy() for its in _parts(ids)])
         ends = np.cumsum(sizes)
         full = np.searchsorted(ends, ends - sizes + rules.bytes_per_task, side="right")
         # A file larger than the limit is a task by itself.
@@ -41,6 +44,33 @@ def by_rules(
         marks[start], start = True, following[start]
     begins[-1] = True
     return np.flatnonzero(begins)
+
+
+def in_order_of_names(ids: Ids, archive: Archive, by_dataset: bool) -> Ids:
+    """Sort files by name, or by dataset and name. Then few datasets' names are read at a time."""
+    if not (by_dataset and len(ids)):
+        return np.asarray(ids[archive.names(ids).arg_sort().to_numpy()])
+    runs = _dataset_runs(ids, archive)
+    ranks = runs["value"].rank("dense").to_numpy().astype(np.int32).repeat(runs["len"])
+    order = sorting_order(ranks)
+    ids, ranks = ids[order], ranks[order]
+    cuts = np.unique(ranks.searchsorted(ranks[::PART_FILES]))[1:]
+    for part, its in zip(np.split(ids, cuts), np.split(ranks, cuts), strict=True):
+        keys = pl.DataFrame({"rank": its, "file": archive.names(part)})
+        part[:] = part[keys.select(pl.arg_sort_by("rank", "file")).to_series().to_numpy()]
+    return ids
+
+
+def _parts(ids: Ids) -> list[Ids]:
+    return np.split(ids, range(PART_FILES, len(ids), PART_FILES))
+
+
+def _dataset_runs(ids: Ids, archive: Archive) -> pl.DataFrame:
+    """Return the `len` and `value` of each run of files whose datasets look alike."""
+    runs = pl.concat(archive.column("dataset", its).rle() for its in _parts(ids)).struct.unnest()
+    runs = runs.with_columns(values.look(runs["value"]))
+    alike = runs.group_by(run=pl.col("value").rle_id(), maintain_order=True)
+    return alike.agg(pl.col("len").sum(), pl.col("value").first())
 
 
 def by_table(

@@ -8,7 +8,7 @@ import polars as pl
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from carousel.errors import BadInput, Conflict, NotFound, TooLarge
+from carousel.errors import BadInput, Conflict, NotFound
 from carousel.inputs import cta, layout, values
 from carousel.inputs.lookup import ABSENT, repeated, rows_of
 from carousel.inputs.source import Row, Source, quoted, shown
@@ -338,14 +338,11 @@ def compare(
 
     An entry with no checksum may move or gain one only on the word that its file is `unchanged`.
     """
-    # Estimates from different listings may well overlap, and do no harm.
-    estimated = _ESTIMATED.items() <= (offered.schema.metadata or {}).items()
+    estimated = is_estimated(offered)
     offer = _checked(offered)
     held = _frame(known)
     ids = pl.Series("id", rows_of(offer["file"], held["file"]))
     new = offer.filter(ids == ABSENT)
-    if held.height + new.height > MAX_FILES:
-        raise TooLarge(f"an inventory holds {MAX_FILES:,} files at most")
     offer = offer.with_columns(ids).filter(ids != ABSENT)
     both = offer.hstack(held.select(pl.exclude("file").name.prefix("old_"))[offer["id"]])
     both = both.with_columns(values.look(both["old_dataset"]))
@@ -418,12 +415,21 @@ def _same_place(one: str, other: str) -> pl.Expr:
     return (same("cartridge") & same("order").fill_null(same("position"))).fill_null(False)
 
 
-def _checked(offered: pa.Table) -> pl.DataFrame:
-    """An upload need not have come from `read`."""
+def is_estimated(offered: pa.Table) -> bool:
+    """Say whether its positions are estimates. Those of two listings may harmlessly overlap."""
+    return _ESTIMATED.items() <= (offered.schema.metadata or {}).items()
+
+
+def require_columns(offered: pa.Table) -> None:
     names = [*SCHEMA.names, *(name for name in ORDERS if name in offered.column_names)]
     if not offered.schema.equals(pa.schema(map(WITH_ORDERS.field, names))):
         wanted = ", ".join(f"{field.name} {field.type}" for field in SCHEMA)
         raise BadInput(f"an uploaded inventory must have exactly these columns: {wanted}")
+
+
+def _checked(offered: pa.Table) -> pl.DataFrame:
+    """An upload need not have come from `read`."""
+    require_columns(offered)
     source = Source("the uploaded inventory", "row")
     offer = _frame(offered).with_row_index("line", offset=1)
     copies = _copies(source, offer, "position").head(offer.height)

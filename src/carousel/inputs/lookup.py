@@ -11,7 +11,9 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-ABSENT = -1
+from carousel.core.catalog import texts
+
+ABSENT = texts.ABSENT
 _BATCH_ROWS = 1 << 18
 _THREADS = 4
 # The low bits of a sort key hold the row, and the high bits the hash.

@@ -1,27 +1,35 @@
 """Matches the names in a selection to rows of the inventory."""
 
 import re
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
+from typing import TypeVar
 from urllib.parse import unquote
 
 import numpy as np
 import polars as pl
-import pyarrow as pa
 from numpy.typing import NDArray
 
+from carousel.core.plan.demand import distinct
 from carousel.errors import BadInput
 from carousel.inputs import listings, values
-from carousel.inputs.lookup import ABSENT, Index, repeated, rows_of
+from carousel.inputs.archive import Archive, Ids, Spans
+from carousel.inputs.lookup import ABSENT, repeated, rows_of
 from carousel.inputs.source import Source, shown
 from carousel.protocol.base import NO_CHECKSUM
 
-# Each one is a pass over every name.
-MAX_WILDCARD_PATTERNS = 100
+T = TypeVar("T")
+
+MAX_WILDCARD_PATTERNS = 100  # each may be a pass over every name
+THREADS = 4
 
 _WILDCARD = re.compile(r"(\*|\?|\[!?[\w.-]+\])")
+_MAYBE_WILD = r"[*?\[]"
 _URL_START = r"^[A-Za-z][A-Za-z0-9+.-]*://(?:[^?]*\?SFN=/*|[^/]*/+)"  # SRM's path follows SFN=
 
 
-def by_path(names: pl.Series, files: Index) -> NDArray[np.int32]:
+def by_path(names: pl.Series, files: Archive) -> NDArray[np.int32]:
     """A URL stands for its path, unless the inventory has the URL itself."""
     ids = files.rows_of(names)
     missed = np.flatnonzero(ids == ABSENT)
@@ -31,7 +39,7 @@ def by_path(names: pl.Series, files: Index) -> NDArray[np.int32]:
     return ids
 
 
-def _by_url(urls: pl.Series, files: Index) -> NDArray[np.int32]:
+def _by_url(urls: pl.Series, files: Archive) -> NDArray[np.int32]:
     """Some tools write a space in a URL as `%20`, and others leave a name's own `%20` as it is."""
     plain = paths(urls)
     ids = files.rows_of(plain)
@@ -51,10 +59,11 @@ def paths(names: pl.Series) -> pl.Series:
     return names.str.replace(_URL_START, "/")
 
 
-def by_basename(
-    source: Source, rows: pl.DataFrame, files: pl.Series, inventory: pa.Table
-) -> NDArray[np.int32]:
-    ids, ambiguous = _by_ending(rows["name"].str.strip_chars_start("/"), files)
+def by_basename(source: Source, rows: pl.DataFrame, archive: Archive) -> NDArray[np.int32]:
+    names = rows["name"].str.strip_chars_start("/")
+    near = archive.ending_in(names.str.extract(r"([^/]*)$"))
+    places, ambiguous = _by_ending(names, archive.names(near))
+    ids = np.append(near, np.int32(ABSENT))[places]
     source.refuse(
         rows,
         pl.lit(pl.Series(ambiguous)),
@@ -65,8 +74,8 @@ def by_basename(
     if "scope" in rows.columns:
         found, its = rows.filter(ids != ABSENT), ids[ids != ABSENT]
         listings.refuse_namesakes(source, found, found["name"])
-        held = pl.DataFrame(inventory.select(["size", "adler32", "dataset"]).take(its))
-        held = held.select(pl.all().name.prefix("held_"), path=files.gather(its))
+        held = archive.take(its, ["size", "adler32", "dataset"])
+        held = held.select(pl.all().name.prefix("held_"), path=archive.names(its))
         _refuse_other_scopes(source, found.hstack(held))
     return ids
 
@@ -108,28 +117,108 @@ def _refuse_other_scopes(source: Source, rows: pl.DataFrame) -> None:
     )
 
 
-def by_pattern(
+def by_label(
+    source: Source,
+    rows: pl.DataFrame,
+    archive: Archive,
+    column: str,
+    scope: Callable[[Ids], NDArray[np.bool_]] | None = None,
+    among: Spans | None = None,
+) -> tuple[Ids, NDArray[np.bool_]]:
+    """Return the files whose dataset or cartridge a pattern matches, and which patterns match any.
+
+    Only files `among` some are looked at, and only those count for which `scope` holds.
+    """
+    rows = rows.with_columns(values.look(rows["name"]))
+    labels = rows["name"].unique()
+    if column != "dataset" or labels.str.contains(_MAYBE_WILD).any():
+        looks = values.look(known := archive.labels(column))
+        matched = _by_pattern(source, rows, once := looks.unique())[0]
+        labels = known.filter(looks.is_in(once.filter(matched).implode()))
+    wanted = values.look(labels).implode()
+
+    def choose(ids: Ids) -> tuple[Ids, pl.Series]:
+        ids = ids[scope(ids)] if scope else ids
+        runs = archive.column(column, ids).rle()
+        its = values.look(runs.struct["value"])
+        chosen = its.is_in(wanted).fill_null(False)
+        return ids[chosen.to_numpy().repeat(runs.struct["len"])], its.filter(chosen).unique()
+
+    found = _in_parts(choose, archive, among or archive.labelled(column, labels))
+    seen = pl.concat([labels.clear(), *(its for _, its in found)]).unique()
+    return _all([ids for ids, _ in found]), _by_pattern(source, rows, seen)[1]
+
+
+def by_name(
+    source: Source,
+    rows: pl.DataFrame,
+    archive: Archive,
+    scope: Callable[[Ids], NDArray[np.bool_]] | None = None,
+    among: Spans | None = None,
+) -> tuple[Ids, NDArray[np.bool_]]:
+    """Return the same as `by_label`, for the files' own names. A whole name is found anywhere."""
+    literal = archive.rows_of(rows["name"]) if scope else archive.ids_of(rows["name"])
+    used = literal != ABSENT
+    whole, wild = literal[used], _wild(source, rows, used)
+    starts = (archive.starting_with(_WILDCARD.split(pattern)[0]) for pattern in wild.values())
+
+    def choose(ids: Ids) -> Ids:
+        ids = ids[scope(ids)] if scope else ids
+        return ids[_matches(wild, archive.names(ids), used)]
+
+    ids = (
+        _all(_in_parts(choose, archive, among or Spans.joined(list(starts)))) if wild else _all([])
+    )
+    return (distinct(np.r_[ids, whole]).astype(np.int32) if len(whole) else ids), used
+
+
+def _in_parts(work: Callable[[Ids], T], archive: Archive, files: Spans) -> list[T]:
+    parts, found = archive.parts(files), list[T]()
+    while len(some := list(islice(parts, THREADS))) > 1:
+        with ThreadPoolExecutor(THREADS) as pool:
+            found += pool.map(work, some)
+    return found + list(map(work, some))
+
+
+def _all(parts: list[Ids]) -> Ids:
+    return np.concatenate([np.zeros(0, np.int32), *parts])
+
+
+def _by_pattern(
     source: Source, rows: pl.DataFrame, names: pl.Series
 ) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
     """Which of the distinct `names` any pattern matches, and which patterns match something."""
-    literal = rows_of(rows["name"], names)
-    used = literal != ABSENT
-    chosen = np.zeros(len(names), dtype=np.bool_)
-    chosen[literal[used]] = True
-    wild = np.flatnonzero(~used & rows["name"].str.contains(r"[*?\[]").to_numpy())
+    used = rows["name"].is_in(names.implode()).to_numpy(writable=True)
+    chosen = names.is_in(rows["name"].implode()).to_numpy()
+    return chosen | _matches(_wild(source, rows, used), names, used), used
+
+
+def _wild(source: Source, rows: pl.DataFrame, whole: NDArray[np.bool_]) -> dict[int, str]:
+    """Return by row the patterns that have wildcards, and are not `whole` names."""
+    wild = np.flatnonzero(~whole & rows["name"].str.contains(_MAYBE_WILD).to_numpy())
     if len(wild) > MAX_WILDCARD_PATTERNS:
         cause = f"{len(wild):,} patterns, but the limit is {MAX_WILDCARD_PATTERNS}; use a list"
         raise source.error(rows["line"][0], cause)
-    names, patterns = (values.look(x) if len(wild) else x for x in (names, rows["name"]))
-    for index in wild.tolist():
-        pattern = patterns[index]
+    if not len(wild):
+        return {}
+    patterns = dict(zip(wild.tolist(), values.look(rows["name"].gather(wild)), strict=True))
+    for row, pattern in patterns.items():
         try:
-            matches = names.str.contains(_regex(pattern)).to_numpy()
+            pl.Series([""]).str.contains(_regex(pattern))
         except pl.exceptions.ComputeError as error:
-            raise source.error(rows["line"][index], f"bad pattern {shown(pattern)}") from error
-        chosen |= matches
-        used[index] = matches.any()
-    return chosen, used
+            raise source.error(rows["line"][row], f"bad pattern {shown(pattern)}") from error
+    return patterns
+
+
+def _matches(wild: dict[int, str], names: pl.Series, used: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Say which names any pattern matches, and mark in `used` each pattern that matches one."""
+    chosen, names = np.zeros(len(names), np.bool_), values.look(names) if wild else names
+    for row, pattern in wild.items():
+        matches = names.str.contains(_regex(pattern)).to_numpy()
+        if matches.any():
+            chosen |= matches
+            used[row] = True
+    return chosen
 
 
 def _regex(pattern: str) -> str:

@@ -10,14 +10,15 @@ import polars as pl
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from carousel.core.catalog.bulk import FIELD
+from carousel.core.catalog.bulk import FIELD, TaskBatch
 from carousel.core.catalog.records import Patterns
+from carousel.core.plan.demand import distinct
 from carousel.errors import BadInput
-from carousel.inputs import companions, grouping, matching, other_cells, values
+from carousel.inputs import companions, grouping, matching, other_cells
+from carousel.inputs.archive import PART_FILES, Archive, Spans, Version
 from carousel.inputs.companions import Companions
 from carousel.inputs.grouping import Ids
-from carousel.inputs.inventory import listed
-from carousel.inputs.lookup import ABSENT, Index
+from carousel.inputs.lookup import ABSENT
 from carousel.inputs.selection import Rules, more_inputs, unpack
 from carousel.inputs.source import Source, shown
 from carousel.protocol.base import NO_CHECKSUM
@@ -31,40 +32,52 @@ UNKNOWN_SCHEMA = pa.schema(
 SKIPPED_SCHEMA = pa.schema(
     [*UNKNOWN_SCHEMA, ("task", pa.large_string()), ("inputs", pa.large_list(pa.large_string()))]
 )
+_NONE_UNKNOWN, _NONE_SKIPPED = UNKNOWN_SCHEMA.empty_table(), SKIPPED_SCHEMA.empty_table()
 _UNKNOWN_SHOWN = 3
 
 
 class Resolved(NamedTuple):
-    tasks: pa.Table  # empty if there are unknown inputs that may not be skipped
+    tasks: pa.Table  # for TaskBatch; empty if there are unknown inputs that may not be skipped
     unknown: pa.Table  # every name or pattern that the inventory lacks, once
     # The tasks that are left out, since one never runs with only some of its inputs.
-    skipped: pa.Table = SKIPPED_SCHEMA.empty_table()
+    skipped: pa.Table = _NONE_SKIPPED
 
 
 def resolve(selection: pa.Table, inventory: pa.Table, skip_unknown: bool) -> Resolved:
-    return resolve_parts(iter([selection]), inventory, skip_unknown)
+    """Resolve against a table in memory."""
+    return in_full(resolve_parts(iter([selection]), Archive.of(inventory), skip_unknown))
 
 
-def resolve_parts(parts: Iterator[pa.Table], inventory: pa.Table, skip_unknown: bool) -> Resolved:
+def in_full(resolved: Resolved) -> Resolved:
+    """Give each task its name, and a list of its files."""
+    if "task" in resolved.tasks.column_names:
+        return resolved
+    tasks = TaskBatch(resolved.tasks)
+    return resolved._replace(tasks=tasks.table(np.arange(tasks.count)))
+
+
+def resolve_parts(parts: Iterator[pa.Table], archive: Archive, skip_unknown: bool) -> Resolved:
     """Of a list of whole names, only one part at a time is in memory."""
     rules, source, rows = unpack(next(parts))
     frames = chain([rows], (unpack(part)[2] for part in parts))
-    draft = _Draft(rules, source, inventory)
+    draft = _Draft(rules, source, archive)
     if rules.kind in ("patterns", "datasets"):
         rows = pl.concat(frames)
-        ids, known = _expand(rules, source, rows, inventory)
+        ids, known = _expand(rules, source, rows, archive)
+        ids = _ordered(rules, ids, archive)
         missing = rows.filter(~known)
     else:
-        ids, rows, missing = _look_up(source, _matched(rules, source, frames, inventory), inventory)
+        ids, rows, missing = _look_up(source, _matched(rules, source, frames, archive), archive)
+        ids = ids if rules.kind == "tasks" else _first_mentions(ids[ids != ABSENT])
     if rules.kind == "tasks":
         draft.from_table(rows, ids, missing)
     else:
-        draft.from_files(ids[ids != ABSENT], missing)
+        draft.from_files(ids, missing)
     del rows, ids
     unknown = draft.unknown()
     if len(unknown) and not skip_unknown:
         return Resolved(TASKS_SCHEMA.empty_table(), unknown)
-    if not len(draft.names):
+    if not draft.count:
         cause = describe_unknown(unknown, advise=False) if len(unknown) else source.name
         raise BadInput(f"{cause}; no task is left to run")
     if rules.open:  # what it lacks now is not given up, but awaited
@@ -72,8 +85,13 @@ def resolve_parts(parts: Iterator[pa.Table], inventory: pa.Table, skip_unknown: 
     return Resolved(draft.tasks(), unknown, draft.skipped())
 
 
-def further(patterns: Patterns, inventory: pa.Table, tasks: pa.Table) -> Resolved:
-    """The tasks that an open campaign has yet to list. A file waits for its shared inputs."""
+def further(
+    patterns: Patterns, archive: Archive, taken: Ids, since: Version | None = None
+) -> Resolved:
+    """The tasks that an open campaign has yet to list. A file waits for its shared inputs.
+
+    `taken` are its tasks' inputs. It has them for all files that were due at the version `since`.
+    """
     rules = Rules(
         kind="datasets" if patterns.of == "datasets" else "patterns",
         source="[inputs]",
@@ -83,32 +101,37 @@ def further(patterns: Patterns, inventory: pa.Table, tasks: pa.Table) -> Resolve
         shared=patterns.shared,
     )
     source, rows = Source(rules.source), pl.DataFrame({"name": patterns.names, "line": 1})
-    untaken = np.ones(len(inventory), np.bool_)
-    for chunk in tasks["files"].chunks:
-        untaken[chunk.flatten().to_numpy()] = False
-    ids = _expand(rules, source, rows, inventory, untaken)[0]
+    ids = _expand(rules, source, rows, archive, since and archive.changed_since(since))[0]
+    ids = _ordered(rules, _without(ids, taken), archive)
     if not len(ids):
-        return Resolved(TASKS_SCHEMA.empty_table(), UNKNOWN_SCHEMA.empty_table())
-    draft = _Draft(rules, source, inventory)
+        return Resolved(TASKS_SCHEMA.empty_table(), _NONE_UNKNOWN)
+    draft = _Draft(rules, source, archive)
     draft.from_files(ids, rows.clear())
-    draft.names += len(tasks)
     return Resolved(draft.tasks(), draft.unknown())
 
 
 class _Draft:
     """Tasks with their own inputs, and the inputs of those that must be left out."""
 
-    def __init__(self, rules: Rules, source: Source, inventory: pa.Table) -> None:
-        self._rules, self._source, self._inventory = rules, source, inventory
-        self._fixed = _shared_ids(rules, inventory)
+    def __init__(self, rules: Rules, source: Source, archive: Archive) -> None:
+        self._rules, self._source, self._archive = rules, source, archive
+        self._fixed = _shared_ids(rules, archive)
         self._companions: Companions | None = None
         self._left_out: list[pl.DataFrame] = []
+        self._offsets: grouping.Offsets | None = None  # while each task has one input of its own
+        self._task_names: pl.Series | None = None  # unless they are numbered
         self._fields: list[pl.Series] = []  # the columns that are placeholders
 
+    @property
+    def count(self) -> int:
+        return len(self._ids) if self._offsets is None else len(self._offsets) - 1
+
     def from_files(self, ids: Ids, missing: pl.DataFrame) -> None:
+        """`ids` are distinct."""
         rules, breaks = self._rules, None
-        self._leave_out(missing.with_columns(task="skipped:" + pl.col("name")), known=False)
-        ids = _first_mentions(ids[~np.isin(ids, self._fixed)])
+        if len(missing):
+            self._leave_out(missing.with_columns(task="skipped:" + pl.col("name")), known=False)
+        ids = ids[~np.isin(ids, self._fixed)] if len(self._fixed) else ids
         if found := self._find_companions(ids):
             ids = ids[~found.are_companions(ids)]
             lacking = found.lacking(ids)
@@ -121,8 +144,7 @@ class _Draft:
             breaks = found.changes(ids)
         each = sum(map(companions.of_each_file, rules.shared))
         room = (MAX_INPUTS_PER_TASK - len(rules.shared) + each) // (1 + each)
-        self._ids, self._offsets = ids, grouping.by_rules(rules, ids, self._inventory, room, breaks)
-        self.names = pl.int_range(len(self._offsets) - 1, eager=True)
+        self._ids, self._offsets = ids, grouping.by_rules(rules, ids, self._archive, room, breaks)
 
     def from_table(self, rows: pl.DataFrame, ids: Ids, missing: pl.DataFrame) -> None:
         absent, implied = ids == ABSENT, np.zeros(len(ids), np.bool_)
@@ -150,11 +172,14 @@ class _Draft:
         beside = beside & (owned if found else ids != ABSENT)  # a fixed file has no companions
         self._leave_out(rows.filter(beside).with_columns(name=self._names(ids[beside])), known=True)
         heads, self._offsets, self._ids = grouping.by_table(self._source, rows, whole, self._fixed)
-        self.names = rows["task"].gather(heads)
+        self._task_names = rows["task"].gather(heads)
         self._fields = [rows[x].gather(heads) for x in rows.columns if x.startswith(FIELD)]
 
     def tasks(self) -> pa.Table:
-        offsets, ids, fixed, count = self._offsets, self._ids, self._fixed, len(self.names)
+        ids, fixed, count = self._ids, self._fixed, self.count
+        if self._offsets is None and not self._rules.shared:
+            return pa.table({"files": ids})
+        offsets = np.arange(count + 1) if self._offsets is None else self._offsets
         if self._companions and count:
             self._refuse(np.diff(offsets) == 0, "has no input of its own")
             offsets, ids = self._companions.append(offsets, ids)
@@ -163,18 +188,23 @@ class _Draft:
         elif len(fixed):
             ids = np.insert(ids, np.repeat(offsets[1:], len(fixed)), np.tile(fixed, count))
             offsets = offsets + np.arange(len(offsets)) * len(fixed)
-        names = self.names.to_arrow().cast(pa.large_string())
-        table = pa.table([names, pa.LargeListArray.from_arrays(offsets, ids)], schema=TASKS_SCHEMA)
+        table = pa.table({"files": pa.LargeListArray.from_arrays(offsets, ids)})
+        if self._task_names is not None:
+            table = table.add_column(0, "task", self._task_names.to_arrow().cast(pa.large_string()))
         for cells in self._fields:
             table = table.append_column(cells.name, cells.to_arrow().cast(pa.large_string()))
         return table
 
     def unknown(self) -> pa.Table:
+        if not self._left_out:
+            return _NONE_UNKNOWN
         rows = pl.concat(self._left_out).filter(~pl.col("known"))
         rows = rows.unique("name", keep="first", maintain_order=True)
         return rows.select(UNKNOWN_SCHEMA.names).to_arrow().cast(UNKNOWN_SCHEMA)
 
     def skipped(self) -> pa.Table:
+        if not any(map(len, self._left_out)):
+            return _NONE_SKIPPED
         rows = pl.concat(self._left_out).sort("listed_at", maintain_order=True)
         unknown = pl.col("name", "source", "line").filter(~pl.col("known")).first()
         own = pl.col("name").filter("own")
@@ -187,12 +217,11 @@ class _Draft:
 
     def _find_companions(self, own: Ids) -> Companions | None:
         if any(map(companions.depends, self._rules.shared)):
-            files = _strings(self._inventory, "file")
-            self._companions = Companions(self._rules.shared, own, files)
+            self._companions = Companions(self._rules.shared, own, self._archive)
         return self._companions
 
     def _names(self, ids: Ids) -> pl.Series:
-        return pl.Series(self._inventory["file"].take(ids) if len(ids) else [], dtype=pl.String)
+        return self._archive.names(ids).alias("")
 
     def _leave_out(self, rows: pl.DataFrame, known: bool) -> None:
         line, source = pl.col("line").cast(pl.Int64), pl.lit(self._source.name)
@@ -210,7 +239,8 @@ class _Draft:
 
     def _refuse(self, tasks: NDArray[np.bool_], cause: str) -> None:
         for task in np.flatnonzero(tasks)[:1].tolist():
-            raise BadInput(f"{self._rules.shared_place}: task {shown(self.names[task])} {cause}")
+            name = task if self._task_names is None else self._task_names[task]
+            raise BadInput(f"{self._rules.shared_place}: task {shown(name)} {cause}")
 
 
 def describe_unknown(unknown: pa.Table, advise: bool = True) -> str:
@@ -228,19 +258,7 @@ def describe_unknown(unknown: pa.Table, advise: bool = True) -> str:
     return text + ". Correct the inputs, or submit with --skip-unknown" * advise
 
 
-def _strings(inventory: pa.Table, column: str) -> pl.Series:
-    """A retired file has no name to be found by."""
-    texts = pl.Series(inventory[column]).cast(pl.String)
-    if column == "dataset":
-        return values.look(texts)
-    return (
-        texts.set(pl.Series(~listed(inventory)), "")
-        if "retired" in inventory.column_names
-        else texts
-    )
-
-
-def _shared_ids(rules: Rules, inventory: pa.Table) -> Ids:
+def _shared_ids(rules: Rules, archive: Archive) -> Ids:
     """Those that are the same for all. They are never skipped, since every task needs them."""
     each = sum(map(companions.of_each_file, rules.shared))
     if len(rules.shared) - each + (rules.files_per_task or 1) * (1 + each) > MAX_INPUTS_PER_TASK:
@@ -249,7 +267,7 @@ def _shared_ids(rules: Rules, inventory: pa.Table) -> Ids:
     fixed = [entry for entry in rules.shared if not companions.depends(entry)]
     if not fixed:
         return np.empty(0, dtype=np.int32)
-    ids = matching.by_path(pl.Series(fixed), Index(_strings(inventory, "file")))
+    ids = matching.by_path(pl.Series(fixed), archive)
     if ABSENT in ids:
         name = fixed[int(ids.argmin())]
         cause = f"shared file {shown(name)} is not in the inventory"
@@ -259,27 +277,23 @@ def _shared_ids(rules: Rules, inventory: pa.Table) -> Ids:
 
 
 def _matched(
-    rules: Rules, source: Source, frames: Iterable[pl.DataFrame], inventory: pa.Table
+    rules: Rules, source: Source, frames: Iterable[pl.DataFrame], archive: Archive
 ) -> Iterator[tuple[pl.DataFrame, Ids]]:
-    files = _strings(inventory, "file")
     if rules.kind == "basenames":
         rows = pl.concat(frames)
-        yield rows, matching.by_basename(source, rows, files, inventory)
+        yield rows, matching.by_basename(source, rows, archive)
     else:
-        index = Index(files)
         for rows in frames:
-            cells = other_cells.of(rows)
-            for place in np.flatnonzero(matching.by_path(cells["text"], index) != ABSENT)[:1]:
-                line, heading, text = cells.row(int(place))
-                raise source.error(line, more_inputs(heading, text))
-            yield (
-                rows.drop(other_cells.COLUMNS, strict=False),
-                matching.by_path(rows["name"], index),
-            )
+            if other_cells.COLUMNS.keys() & rows.columns:
+                cells, rows = other_cells.of(rows), rows.drop(other_cells.COLUMNS, strict=False)
+                for place in np.flatnonzero(matching.by_path(cells["text"], archive) != ABSENT)[:1]:
+                    line, heading, text = cells.row(int(place))
+                    raise source.error(line, more_inputs(heading, text))
+            yield rows, matching.by_path(rows["name"], archive)
 
 
 def _look_up(
-    source: Source, matched: Iterable[tuple[pl.DataFrame, Ids]], inventory: pa.Table
+    source: Source, matched: Iterable[tuple[pl.DataFrame, Ids]], archive: Archive
 ) -> tuple[Ids, pl.DataFrame, pl.DataFrame]:
     """Each row's file, the rows with only their line and task, and the rows that name no file."""
     found, kept, missing = [], [], []
@@ -290,7 +304,7 @@ def _look_up(
         whole = pl.concat_str(pl.col("^scope$"), "name", separator=":").alias("name")
         missing.append(rows.filter(ids == ABSENT).with_columns(whole))
         for column in filter(rows.columns.__contains__, ("size", "adler32")):
-            held = pl.Series("held", inventory[column].take(ids[ids != ABSENT]))
+            held = archive.column(column, ids[ids != ABSENT]).alias("held")
             both = rows.filter(ids != ABSENT).with_columns(held)
             listed, known = pl.col(column), pl.col("held")
             differs = (listed != known) & (listed != NO_CHECKSUM) & (known != NO_CHECKSUM)
@@ -314,32 +328,34 @@ def _verify(source: Source, rows: pl.DataFrame, column: str) -> None:
 
 
 def _expand(
-    rules: Rules,
-    source: Source,
-    rows: pl.DataFrame,
-    inventory: pa.Table,
-    among: NDArray[np.bool_] | bool = True,
+    rules: Rules, source: Source, rows: pl.DataFrame, archive: Archive, among: Spans | None = None
 ) -> tuple[Ids, NDArray[np.bool_]]:
-    """The files that patterns match, and which patterns match any."""
+    """The files that patterns match, in rising order, and which patterns match any."""
     if rules.kind == "datasets":
-        datasets = _strings(inventory, "dataset")
-        distinct = datasets.filter(listed(inventory)).unique()
-        patterns = rows.with_columns(values.look(rows["name"]))
-        matched, used = matching.by_pattern(source, patterns, distinct)
-        chosen = datasets.is_in(distinct.filter(matched).implode()).to_numpy()
-    else:
-        chosen, used = matching.by_pattern(source, rows, _strings(inventory, "file"))
-    chosen = chosen & listed(inventory) & among
-    ids = np.flatnonzero(chosen).astype(np.int32)
+        return matching.by_label(source, rows, archive, "dataset", archive.is_listed, among)
+    return matching.by_name(source, rows, archive, archive.is_listed, among)
+
+
+def _ordered(rules: Rules, ids: Ids, archive: Archive) -> Ids:
+    """Files are grouped by name rather than by place, so that a repack does not regroup them."""
     if rules.bytes_per_task or (rules.files_per_task or 1) > 1:
-        # By name rather than by place, so that a repack does not regroup a repeated submission.
-        keys = ["dataset", "file"] if rules.kind == "datasets" else ["file"]
-        names = pl.DataFrame({key: _strings(inventory, key).filter(chosen) for key in keys})
-        ids = ids[names.select(pl.arg_sort_by(keys)).to_series().to_numpy()]
-    return ids, used
+        return grouping.in_order_of_names(ids, archive, by_dataset=rules.kind == "datasets")
+    return ids
+
+
+def _without(ids: Ids, taken: Ids) -> Ids:
+    """Leave the taken files out of some that rise."""
+    if not len(ids):
+        return ids
+    untaken = np.ones(int(ids[-1] - ids[0]) + 1, np.bool_)
+    for start in range(0, len(taken), PART_FILES):
+        part = taken[start : start + PART_FILES]
+        if part.max() >= ids[0]:
+            untaken[part[(ids[0] <= part) & (part <= ids[-1])] - ids[0]] = False
+    return np.asarray(ids[untaken[ids - ids[0]]])
 
 
 def _first_mentions(ids: Ids) -> Ids:
-    if not len(ids) or np.bincount(ids).max() == 1:
+    if len(distinct(ids)) == len(ids):
         return ids
     return pl.Series(ids).unique(maintain_order=True).to_numpy()

@@ -145,11 +145,11 @@ class Recorder(Observer):
         names = self._files.names
         drive, file, start_s, end_s, copy = reads
         times = {"start_s": start_s, "end_s": end_s}
-        trace.add("reads", {"drive": drive, "file": names.take(file), "copy": copy} | times)
+        trace.add("reads", {"drive": drive, "file": names.array(file), "copy": copy} | times)
         file, at_s, lost, copy = removals
         reasons = pa.array(_REASONS).take(lost)
         trace.add(
-            "removals", {"file": names.take(file), "at_s": at_s, "reason": reasons, "copy": copy}
+            "removals", {"file": names.array(file), "at_s": at_s, "reason": reasons, "copy": copy}
         )
         for script in self._scripts:
             its = np.flatnonzero(attempts[0] == script.number)

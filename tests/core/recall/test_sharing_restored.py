@@ -171,7 +171,7 @@ async def test_a_restore_that_an_earlier_release_made_leaves_the_shares_as_they_
         async def follow(self, after):
             yield msgspec.convert([1, 3], Restored)
 
-    replica = Replica(None)
+    replica = Replica(None, None)
     replica.catalog = site.catalog
     with pytest.raises(RuntimeError, match="the log ended"):
         await replica.follow(Log())

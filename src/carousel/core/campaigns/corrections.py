@@ -138,7 +138,7 @@ class Corrections:
         rows = np.arange(len(batch.size))[batch.rewritten]
         for row in rows[batch.size[rows] > most_bytes][:1].tolist():
             raise NoRoom(
-                f"{batch.names[row].as_py()} would be {size(int(batch.size[row]))}, and no storage "
+                f"{batch.names[row]} would be {size(int(batch.size[row]))}, and no storage "
                 f"node stages more than {size(most_bytes)}: abandon the tasks that read it first"
             )
 

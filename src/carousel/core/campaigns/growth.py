@@ -32,26 +32,28 @@ class Growth:
         self._context, self._scheduler, self._intake = context, scheduler, intake
         self._waiters: list[_Waiter] = []
 
-    def extend(self, request: int, campaign: Campaign, blob: str, tasks: TaskBatch) -> None:
-        """`tasks` is the campaign's longest list so far, with more appended.
+    def extend(self, request: int, campaign: Campaign, blob: str, piece: TaskBatch) -> None:
+        """Append these tasks to the campaign's list.
 
-        It is reviewed whole: parts that each fit the buffer may have no order together.
+        A list with several inputs a task is reviewed whole: pieces that each fit the buffer may
+        have no order together.
         """
-        context, listed = self._context, (campaign.waiting or campaign.tasks).count
+        context, listed, tasks = self._context, campaign.listed, campaign.longest.plus(piece)
 
         def reviewed(refusal: CarouselError | None) -> None:
-            if not is_open(campaign) or listed != (campaign.waiting or campaign.tasks).count:
+            if not is_open(campaign) or listed != campaign.listed:
                 self._reply(request, Outcome(changed=False, message=""))
             elif refusal:
                 context.ready.replies.append((request, refusal))
             else:
-                context.catalog.attach(blob, tasks)
-                context.record(r.TasksListed(context.now, campaign.id, blob))
+                context.catalog.attach(blob, piece)
+                context.record(r.TasksListed(context.now, campaign.id, blob, piece=True))
                 until = context.now + context.durations.start_wait_s
-                added = tasks.count - listed
-                self._waiters.append(_Waiter(request, campaign, added, tasks.count, until))
+                self._waiters.append(_Waiter(request, campaign, piece.count, tasks.count, until))
 
-        self._scheduler.review(campaign.spec, tasks, reviewed)
+        self._scheduler.review(
+            campaign.spec, tasks.tail(listed) if tasks.single else tasks, reviewed
+        )
 
     def answer(self) -> None:
         """Once the new claims bind every node, or the tasks are known to wait."""

@@ -1,16 +1,20 @@
 """Inventories and task lists as columns. Building these is slow and pure: do it off the loop."""
 
 import contextlib
-from bisect import bisect_right
+from functools import cached_property
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from carousel.core.catalog.texts import ABSENT, Chunk, Numerals, Texts, decoded
+
 NO_CARTRIDGE = -1
 FIELD = "field:"  # before the name of a column whose cells are placeholders
-LARGE_ROWS, ROOM_ROWS = 1 << 20, 1 << 27
+LARGE_ROWS, ROOM_ROWS = 1 << 20, 1 << 29
+
+_counting = np.zeros(0, np.int32)  # 0, 1, 2 and so on: the offsets of every list of single inputs
 
 
 def extended(column: NDArray[Any], count: int) -> NDArray[Any]:
@@ -43,66 +47,58 @@ def _numbers(column: pa.ChunkedArray) -> NDArray[Any]:
     return numbers
 
 
-def _decoded(texts: pa.Array) -> list[str]:
-    """A stored table may have names that are not UTF-8."""
-    try:
-        return list(texts.to_pylist())
-    except UnicodeDecodeError:
-        raw = texts.cast(pa.large_binary()).to_pylist()
-        return [name.decode(errors="backslashreplace") for name in raw]
+def _counted(count: int) -> NDArray[np.int32]:
+    global _counting
+    numbers = _counting
+    if (known := len(numbers)) < count:
+        numbers = extended(numbers, count)
+        for start in range(known, count, LARGE_ROWS):
+            stop = min(start + LARGE_ROWS, count)
+            numbers[start:stop] = np.arange(start, stop, dtype=np.int32)
+        _counting = numbers
+    return numbers[:count]
 
 
-class Texts:
-    """Names by row, read in place. Arrow's own `take` would first join the chunks into a copy."""
+def _appended(column: NDArray[Any], more: NDArray[Any]) -> NDArray[Any]:
+    longer = extended(column, len(column) + len(more))
+    if len(more):  # or it is the column itself, which may be read-only
+        longer[len(column) :] = more
+    return longer
 
-    def __init__(self, column: pa.ChunkedArray | None = None) -> None:
-        self._firsts = [0]
-        self._chunks: list[pa.Array] = []
-        if column is not None:
-            self.extend(column)
 
-    def extend(self, column: pa.ChunkedArray) -> None:
-        for chunk in filter(len, column.chunks):
-            self._chunks.append(chunk)
-            self._firsts.append(self._firsts[-1] + len(chunk))
+class Ranges:
+    """Rows with the same label. Range `n` begins at row `starts[n]`, and has `names[labels[n]]`."""
 
-    def column(self) -> pa.ChunkedArray:
-        return pa.chunked_array(self._chunks)
-
-    def __getitem__(self, row: int) -> str:
-        chunk = bisect_right(self._firsts, row) - 1
-        return _decoded(self._chunks[chunk].slice(row - self._firsts[chunk], 1))[0]
-
-    def take(self, rows: list[int]) -> list[str]:
-        """Five times quicker than one at a time, since the waits for memory overlap."""
-        wanted = np.array(rows, np.int64)
-        if len(self._chunks) == 1:
-            return _decoded(self._chunks[0].take(wanted))
-        names = np.empty(len(rows), object)
-        chunks = np.searchsorted(self._firsts, wanted, "right") - 1
-        for chunk in np.unique(chunks).tolist():
-            its = chunks == chunk
-            names[its] = _decoded(self._chunks[chunk].take(wanted[its] - self._firsts[chunk]))
-        return list(names)
+    def __init__(self, column: pa.ChunkedArray) -> None:
+        encoded = _whole(column.fill_null("").dictionary_encode())
+        labels = encoded.indices.to_numpy()
+        self.count, self.names = len(labels), decoded(encoded.dictionary)
+        self.starts = np.flatnonzero(np.r_[self.count > 0, labels[1:] != labels[:-1]])
+        self.labels: NDArray[np.int32] = labels[self.starts]
 
 
 class Places:
     """Where files are on tape, with cartridges numbered within one batch."""
 
     def __init__(self, cartridge: pa.ChunkedArray, position: pa.ChunkedArray) -> None:
-        encoded = _whole(cartridge).dictionary_encode()
+        encoded = _whole(cartridge.dictionary_encode())
         self.names: list[str] = encoded.dictionary.to_pylist()
         self.cartridge: NDArray[np.int32] = encoded.indices.fill_null(NO_CARTRIDGE).to_numpy()
         self.position: NDArray[np.int64] = _numbers(position.fill_null(0))
 
 
 class FileBatch:
-    """Rows of the inventory: new ones, or with `ids` known ones that have changed."""
+    """Rows of the inventory: new ones, or with `ids` known ones that have changed.
 
-    def __init__(self, table: pa.Table) -> None:
-        self.names = table["file"]
+    With `names`, which a coordinator keeps on disk, the table needs no column `file`.
+    """
+
+    def __init__(self, table: pa.Table, names: Chunk | None = None) -> None:
+        self.names = Texts(table["file"].chunks if names is None else [names])
         known = "dataset" in table.column_names
-        self.datasets = table["dataset"] if known else pa.chunked_array([pa.repeat("", len(table))])
+        self.datasets = Ranges(
+            table["dataset"] if known else pa.chunked_array([pa.repeat("", len(table))])
+        )
         self.ids = _numbers(table["id"]) if "id" in table.column_names else None
         # One batch retires all its files or none.
         self.retired = "retired" in table.column_names and bool(table["retired"][0].as_py())
@@ -119,36 +115,130 @@ class FileBatch:
 
 
 class TaskBatch:
-    """A campaign's tasks. Task `t` reads the files `inputs[offsets[t]:offsets[t + 1]]`."""
+    """A campaign's tasks. Task `t` reads the files `inputs[offsets[t]:offsets[t + 1]]`.
+
+    The table's column `files` has a list for each task, or its one file. With no column `task`, a
+    task is named by its row, or in a redo by its `origin`.
+    """
 
     def __init__(self, table: pa.Table) -> None:
-        files = _whole(table["files"].cast(pa.large_list(pa.int32())))
-        offsets: NDArray[np.int64] = files.offsets.to_numpy()
         self.count = len(table)
-        self.names = Texts(table["task"])
         self.columns = {
-            name.removeprefix(FIELD): Texts(table[name])
+            name.removeprefix(FIELD): Texts(table[name].chunks)
             for name in table.column_names
             if name.startswith(FIELD)
         }
         # For a redo: each task's row in its root.
         self.origins = _numbers(table["origin"]) if "origin" in table.column_names else None
-        self.offsets = offsets - offsets[0] if offsets[0] else offsets
-        self.inputs: NDArray[np.int32] = files.flatten().to_numpy()
+        self.numbered = "task" not in table.column_names
+        numerals = Numerals(range(self.count) if self.origins is None else self.origins)
+        self.names = Texts([numerals] if self.numbered else table["task"].chunks)
+        self.inputs: NDArray[np.int32]
+        if pa.types.is_integer(table["files"].type):
+            self.inputs = _numbers(table["files"].cast(pa.int32()))
+        else:
+            files = _whole(table["files"].cast(pa.large_list(pa.int32())))
+            offsets = files.offsets.to_numpy()
+            self.offsets = offsets - offsets[0] if offsets[0] else offsets
+            self.inputs = files.flatten().to_numpy()
         # Known only after `Files.tally`. The readers of each file are kept until they are claims.
         self.input_bytes: int | None = None
         self.readers: NDArray[np.integer] | None = None
+        self._longer: tuple[TaskBatch, TaskBatch] | None = None
+
+    @cached_property
+    def offsets(self) -> NDArray[Any]:
+        """Where each task has one input, they are made only if somebody asks."""
+        return _counted(self.count + 1)
+
+    def __getstate__(self) -> dict[str, Any]:
+        unsent = {"offsets"} if self.single else set()
+        return {key: vars(self)[key] for key in vars(self).keys() - unsent} | {"_longer": None}
+
+    @property
+    def single(self) -> bool:
+        """Whether each task has one input."""
+        return len(self.inputs) == self.count
+
+    def plus(self, piece: "TaskBatch") -> "TaskBatch":
+        """Return this list with the piece's tasks after it. Numbered ones are numbered on.
+
+        They are written into spare rows, so a list that was made with another piece is void. Only
+        the first call may be slow, and a thread may make it beforehand.
+        """
+        if not (self._longer and self._longer[0] is piece):
+            longer = self.head(self.count)
+            longer.count += piece.count
+            longer.inputs = _appended(self.inputs, piece.inputs)
+            if not longer.single:
+                offsets = self.offsets.astype(np.int64, copy=False)
+                longer.offsets = _appended(offsets, piece.offsets[1:] + np.int64(len(self.inputs)))
+            longer.numbered = self.numbered and piece.numbered
+            if longer.numbered:
+                longer.names = Texts([Numerals(range(longer.count))])
+            elif piece.numbered:
+                longer.names += Texts([Numerals(range(self.count, longer.count))])
+            else:
+                longer.names += piece.names
+            self._longer = piece, longer
+        return self._longer[1]
+
+    def head(self, count: int) -> "TaskBatch":
+        """Return the first so many tasks of an open campaign's list, without copying them."""
+        part = TaskBatch.__new__(TaskBatch)
+        vars(part).update(self.__getstate__(), count=count, input_bytes=None, readers=None)
+        part.inputs = self.inputs[: count if self.single else self.offsets[count]]
+        if not self.single:
+            part.offsets = self.offsets[: count + 1]
+        return part
+
+    def tail(self, first: int) -> "TaskBatch":
+        """Return the tasks from `first` on, under their names here."""
+        return TaskBatch(self.table(np.arange(first, self.count)))
+
+    def table(self, tasks: NDArray[Any], names: bool = True) -> pa.Table:
+        """Return these tasks with a list of `files` for each, and their `names` as `task`."""
+        counts = np.ones(len(tasks), np.int64)
+        if not self.single:
+            counts = self.offsets[tasks + 1] - self.offsets[tasks]
+        files = pa.LargeListArray.from_arrays(np.r_[0, counts.cumsum()], self.inputs_of(tasks))
+        return pa.table(({"task": self.names.array(tasks)} if names else {}) | {"files": files})
+
+    def rows_named(self, names: list[str]) -> NDArray[np.int32]:
+        """Return the row of the task with each name, or ABSENT."""
+        rows = self.names.rows_of(names)
+        rows[rows >= self.count] = ABSENT
+        return rows
+
+    def rows_in(self, root: "TaskBatch") -> NDArray[Any]:
+        """Return the row of each task of a redo in its root. An early list has only their names."""
+        if self.origins is not None:
+            return self.origins
+        return root.rows_named(self.names.take(range(self.count)))
+
+    def same_as(self, other: "TaskBatch") -> bool:
+        """Say whether the two have the same tasks, in whichever form each was stored."""
+        same = self.count == other.count and self.columns.keys() == other.columns.keys()
+        if not (same and np.array_equal(self.inputs, other.inputs)):
+            return False
+        if not (self.single or np.array_equal(self.offsets, other.offsets)):
+            return False
+        pairs = [(cells, other.columns[name]) for name, cells in self.columns.items()]
+        pairs += [(self.names, other.names)] * (not (self.numbered and other.numbered))
+        starts = range(0, self.count, LARGE_ROWS)
+        parts = (np.arange(start, min(start + LARGE_ROWS, self.count)) for start in starts)
+        return all(a.array(rows).equals(b.array(rows)) for rows in parts for a, b in pairs)
 
     def tasks_at(self, chosen: NDArray[np.bool_]) -> NDArray[np.int32]:
         """The task of each chosen entry of `inputs`."""
         rows = np.flatnonzero(chosen)
-        if len(self.inputs) != self.count:
+        if not self.single:
             rows = np.searchsorted(self.offsets, rows, "right") - 1
         return rows.astype(np.int32)
 
     def inputs_of(self, tasks: NDArray[Any]) -> NDArray[np.int32]:
         """The inputs of these tasks, one task's after another's."""
-        if len(self.inputs) == self.count:
+        if self.single:
             return self.inputs.take(tasks)
         starts = self.offsets[tasks]
         counts = self.offsets[tasks + 1] - starts

@@ -5,7 +5,6 @@ from typing import Any
 
 import msgspec
 import numpy as np
-import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from carousel.core.catalog.bulk import TaskBatch, extended
@@ -84,8 +83,8 @@ class Facts(msgspec.Struct):
     shortfalls: dict[int, tuple[int, int]] = {}
     redone_as: list[StepRedone] = []
     growing: bool = False  # it may get more tasks, until it is closed
-    grown_blob: str | None = None  # its task list, if that is longer than the declared one
-    waiting_blob: str | None = None  # a longer list still, whose further tasks wait to be let in
+    grown_blob: str | None = None  # a longer task list than the declared one, stored whole
+    waiting_blob: str | None = None  # the latest list or piece, if its tasks wait to be let in
     swept: bool = False  # its deferred tasks have had their later sweep
     split: dict[str, int] = {}  # of the cap, before any of its tasks gave up their claims
     # Others' steps from before it became intermediate. Their reading makes no output go.
@@ -104,6 +103,8 @@ class Facts(msgspec.Struct):
     manifests_read: list[str] | None = None
     mount_known: bool = False  # of a root: the site has the mount point of a folder of its family
     collects: bool = False  # its owner has given `collect`
+    # The blobs that follow the whole list, each with the number of tasks up to its end.
+    pieces: dict[str, int] = {}
 
 
 class Campaign:
@@ -121,16 +122,16 @@ class Campaign:
         self.readers: list[Campaign] = []  # the steps that read its outputs
         self.supplies: Campaign | None = None  # the step whose shared files are its outputs
         self.step = tasks if isinstance(tasks, Step) else None
-        self.state: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # a TaskState
-        self.failures: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # that count
-        self.flags: NDArray[np.uint16] = np.zeros(tasks.count, np.uint16)  # TaskFlags
+        self.state: NDArray[np.uint8] = np.zeros(0, np.uint8)  # a TaskState
+        self.failures: NDArray[np.uint8] = np.zeros(0, np.uint8)  # that count
+        self.flags: NDArray[np.uint16] = np.zeros(0, np.uint16)  # TaskFlags
         # The winner of a committed task. For any other, a floor: attempts below it cannot win.
-        self.attempt: NDArray[np.int64] = np.zeros(tasks.count, np.int64)
+        self.attempt: NDArray[np.int64] = np.zeros(0, np.int64)
         # The two storage nodes that hold a committed task's output, or NO_NODE.
-        self.holders: NDArray[np.int16] = np.zeros((tasks.count, 2), np.int16)
+        self.holders: NDArray[np.int16] = np.zeros((0, 2), np.int16)
         self.changed_pages: set[int] = set()  # since the last snapshot
         self.used_pages: set[int] = set()  # before it
-        self.waiting: TaskBatch | None = None  # the content of `facts.waiting_blob`
+        self.waiting: TaskBatch | None = None  # a longer list, whose further tasks wait
         self.fit_columns()
 
     def fit_columns(self) -> None:
@@ -144,13 +145,9 @@ class Campaign:
         self.state_at = self.state.data
         self.attempt_at = self.attempt.data
         self.holder_at = self.holders.reshape(-1).data
-        self._offset_at, self._input_at = tasks.offsets.data, tasks.inputs.data
-        self.single = len(tasks.inputs) == tasks.count and not self.step  # each task has one input
-
-    @property
-    def blob(self) -> str:
-        """Of its task list."""
-        return self.facts.grown_blob or self.facts.declared.blob
+        self.single = tasks.single and not self.step  # each task has one input
+        self._input_at = tasks.inputs.data
+        self._offset_at = self._input_at[:0] if self.single else tasks.offsets.data
 
     @property
     def waiting_tasks(self) -> int:
@@ -160,11 +157,12 @@ class Campaign:
     @property
     def listed(self) -> int:
         """How many tasks it has, with those that were never let in."""
-        return (self.waiting or self.tasks).count
+        return self.longest.count
 
     @property
-    def listed_blob(self) -> str:
-        return self.facts.waiting_blob or self.blob
+    def longest(self) -> TaskBatch:
+        """Its task list, with the tasks that were never let in."""
+        return self.waiting or self.tasks
 
     @property
     def ended(self) -> bool:
@@ -403,16 +401,13 @@ class Versions:
         step, tasks = self._root.step, self._root.tasks
         if step:
             return step.parent.versions.first_files(step.sources.values[step.starts.values[keys]])
-        return np.asarray(tasks.inputs[tasks.offsets[keys]])
+        return np.asarray(tasks.inputs[keys if tasks.single else tasks.offsets[keys]])
 
     def _catch_up(self) -> None:
         root = self._root
         places, rows = self._place.reach(self.count), self._row.reach(self.count)
         for place in range(len(self._origins) + 1, len(root.family)):
-            tasks = root.family[place].tasks
-            origins = tasks.origins
-            if origins is None:  # its list was stored without them
-                origins = pc.index_in(tasks.names.column(), root.tasks.names.column()).to_numpy()
+            origins = root.family[place].tasks.rows_in(root.tasks)
             for first in range(0, len(origins), PART_ROWS):
                 part = origins[first : first + PART_ROWS]
                 places[part], rows[part] = place, np.arange(first, first + len(part))

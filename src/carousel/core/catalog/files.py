@@ -5,11 +5,11 @@ from copy import copy
 from typing import Any, NamedTuple
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
 from numpy.typing import ArrayLike, NDArray
 
-from carousel.core.catalog.bulk import NO_CARTRIDGE, FileBatch, Places, TaskBatch, Texts, extended
+from carousel.core.catalog.bulk import NO_CARTRIDGE, FileBatch, Places, TaskBatch, extended
+from carousel.core.catalog.datasets import Datasets
+from carousel.core.catalog.texts import Texts
 
 PART_ROWS = 2**16  # at a time: a thread gives up the interpreter lock in between
 TALLIED_FRACTION = (
@@ -39,7 +39,7 @@ class Files:
     """Adding files replaces every array here, so take views of them anew after a FilesAdded."""
 
     def __init__(self) -> None:
-        self.names, self.datasets = Texts(), Texts()
+        self.names, self.datasets = Texts(), Datasets()
         self.size: NDArray[np.int64] = np.zeros(0, np.int64)
         self.adler32: NDArray[np.int64] = np.zeros(0, np.int64)
         self.cartridge: NDArray[np.int32] = np.zeros(0, np.int32)
@@ -89,7 +89,10 @@ class Files:
         It writes into spare rows, or into new arrays. Only `claims` may change meanwhile.
         """
         grown, rows = copy(self), slice(len(self), len(self) + len(batch.size))
-        grown.cartridge_names, grown.cartridge_ids = [*self.cartridge_names], {**self.cartridge_ids}
+        names = [*batch.first.names, *(batch.second.names if batch.second else ())]
+        if not all(name in self.cartridge_ids for name in names):
+            grown.cartridge_names = self.cartridge_names.copy()
+            grown.cartridge_ids = self.cartridge_ids.copy()
         grown.size = extended(self.size, rows.stop)
         grown.adler32 = extended(self.adler32, rows.stop)
         grown.cartridge = extended(self.cartridge, rows.stop)
@@ -113,7 +116,7 @@ class Files:
             self.floor[len(self) - len(batch.size) :] = floor
         self.claims = extended(self.claims, len(self))
         self.claims_at = self.claims.data
-        self.names.extend(batch.names)
+        self.names += batch.names
         self.datasets.extend(batch.datasets)
 
     def move(self, batch: FileBatch) -> None:
@@ -122,7 +125,7 @@ class Files:
         self._prepared = None
         self.replaced += (self.entries(batch.ids),)
         self._place(batch.ids, batch)
-        self._name_datasets(batch.ids, batch.datasets)
+        self.datasets = self.datasets.renamed(batch.ids, batch.datasets)
 
     def correct(self, batch: FileBatch, floor: int) -> None:
         """`size` becomes a new array, since a plan that is being made may be reading it."""
@@ -137,22 +140,6 @@ class Files:
         listed = np.ones(len(self), np.bool_)
         listed[self.retired] = False
         self.largest_bytes = int(self.size.max(initial=0, where=listed))
-
-    def _name_datasets(self, ids: NDArray[Any], names: pa.ChunkedArray) -> None:
-        """A file never loses its dataset. If any gets another, `datasets` is a new object."""
-        chunks, end, changed = self.datasets.column().chunks, 0, False
-        for place, chunk in enumerate(chunks):
-            start, end = end, end + len(chunk)
-            its = np.flatnonzero((start <= ids) & (ids < end))
-            rows, new = ids[its] - start, names.take(its).cast(chunk.type).combine_chunks()
-            other = pc.and_(pc.not_equal(new, ""), pc.not_equal(new, chunk.take(rows)))
-            if pc.any(other).as_py():
-                rows, latest = rows[other.to_numpy(zero_copy_only=False)], np.arange(len(chunk))
-                latest[rows] = len(chunk) + np.arange(len(rows))
-                chunks[place] = pa.concat_arrays([chunk, new.filter(other)]).take(latest)
-                changed = True
-        if changed:
-            self.datasets = Texts(pa.chunked_array(chunks))
 
     def _place(self, rows: slice | NDArray[Any], batch: FileBatch) -> None:
         self.adler32[rows] = batch.adler32

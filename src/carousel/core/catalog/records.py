@@ -138,11 +138,12 @@ class TasksListed(Record):
     """An open campaign has found more tasks. They wait, with no claims, to be let in."""
 
     campaign: int
-    blob: str  # its task list so far, with these appended
+    blob: str
+    piece: bool = False  # the blob has only these. In older logs, it has the whole list
 
 
 class TasksAdded(Record):
-    """A list that was waiting is now the campaign's own. The further tasks are OPEN.
+    """The tasks that were waiting, up to the end of this blob, are let in, and are OPEN.
 
     Attempts below `floor` cannot win them: a deposed leader may have had other tasks in those rows.
     """

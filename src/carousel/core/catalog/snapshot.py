@@ -125,7 +125,7 @@ def _site_blobs(site: SiteFacts) -> list[str]:
 def blobs_of(facts: Facts) -> list[str]:
     """Return a campaign's task lists, its skipped inputs, and the files that it has ever sent."""
     sent = {its.sha256: None for each in facts.sent.values() for its in each.values()}
-    later = facts.grown_blob, facts.waiting_blob
+    later = facts.grown_blob, *facts.pieces
     return [*records.blobs_of(facts.declared), *filter(None, later), *sent]
 
 
@@ -136,21 +136,35 @@ def _task_list(blob: str, load: Callable[[str], Bulk]) -> TaskBatch:
     return tasks
 
 
+def task_lists(facts: Facts, load: Callable[[str], Bulk]) -> tuple[TaskBatch, TaskBatch | None]:
+    """Return a campaign's tasks, and the longer list if further ones wait to be let in."""
+    if facts.waiting_blob and not facts.pieces:  # it was stored whole
+        facts.grown_blob = facts.waiting_blob
+    longest = _task_list(facts.grown_blob or facts.declared.blob, load)
+    for blob in facts.pieces:
+        longest = longest.plus(_task_list(blob, load))
+    return (longest.head(sum(facts.counts)), longest) if facts.waiting_blob else (longest, None)
+
+
 def restore(
-    facts: bytes, pages: Iterable[tuple[PageKey, pa.Table]], load: Callable[[str], Bulk]
+    facts: bytes,
+    pages: Iterable[tuple[PageKey, pa.Table]],
+    load: Callable[[str], Bulk],
+    load_inventory: Callable[[list[str]], Iterable[Bulk]] | None = None,
 ) -> Catalog:
+    """Open a snapshot. `load_inventory` stands in for `load`, and may read several at a time."""
     small = msgspec.msgpack.decode(facts, type=_Small)
     catalog = Catalog()
-    for record in small.site.inventory:
-        catalog.attach(record.blob, load(record.blob))
+    blobs = [record.blob for record in small.site.inventory]
+    batches = load_inventory(blobs) if load_inventory else map(load, blobs)
+    for record, batch in zip(small.site.inventory, batches, strict=True):
+        catalog.attach(record.blob, batch)
         catalog.apply(record)
     catalog.site = small.site
     catalog.node_ids = {node.name: node.id for node in small.site.nodes}
     for campaign_facts in small.campaigns:
-        blob = campaign_facts.grown_blob or campaign_facts.declared.blob
-        campaign = catalog.add_campaign(campaign_facts, _task_list(blob, load))
-        if campaign_facts.waiting_blob:
-            campaign.waiting = _task_list(campaign_facts.waiting_blob, load)
+        tasks, waiting = task_lists(campaign_facts, load)
+        catalog.add_campaign(campaign_facts, tasks).waiting = waiting
     for (campaign_id, page), table in pages:
         campaign = catalog.campaigns[campaign_id]
         campaign.used_pages.add(page)

@@ -291,14 +291,20 @@ class Catalog:
         self.site.hooks.reopened(campaign.root.name)
 
     def _tasks_listed(self, record: r.TasksListed) -> None:
-        campaign = self.campaigns[record.campaign]
-        campaign.waiting, campaign.facts.waiting_blob = self._task_list(record.blob), record.blob
+        campaign, tasks = self.campaigns[record.campaign], self._task_list(record.blob)
+        if record.piece:
+            tasks = campaign.longest.plus(tasks)
+            campaign.facts.pieces[record.blob] = tasks.count
+        else:
+            campaign.facts.grown_blob = record.blob
+        campaign.waiting, campaign.facts.waiting_blob = tasks, record.blob
 
     def _tasks_added(self, record: r.TasksAdded) -> None:
         campaign, tasks = self.campaigns[record.campaign], self._task_list(record.blob)
+        tasks = campaign.longest.head(campaign.facts.pieces.get(record.blob, tasks.count))
         facts, added = campaign.facts, tasks.count - campaign.tasks.count
         inputs = tasks.inputs[len(campaign.tasks.inputs) :]
-        campaign.tasks, facts.grown_blob = tasks, record.blob
+        campaign.tasks = tasks
         campaign.fit_columns()
         campaign.attempt[tasks.count - added :] = record.floor
         campaign.touch(np.arange(tasks.count - added, tasks.count))

@@ -16,7 +16,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from carousel.core.catalog.bulk import TaskBatch, Texts, extended
+from carousel.core.catalog.bulk import TaskBatch, extended
+from carousel.core.catalog.texts import Rows, Texts
 
 Ints = NDArray[Any]
 NONE = -1
@@ -61,8 +62,8 @@ class _Numbers(Texts):
     def __getitem__(self, row: int) -> str:
         return str(self._keys.values[row])
 
-    def take(self, rows: list[int]) -> list[str]:
-        return list(map(str, self._keys.values[rows].tolist()))
+    def take(self, rows: Rows) -> list[str]:
+        return list(map(str, self._keys.values[np.asarray(rows, np.int64)].tolist()))
 
 
 class FormedTasks(TaskBatch):

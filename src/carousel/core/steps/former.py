@@ -7,11 +7,10 @@ from dataclasses import dataclass, field
 from functools import partial
 
 import numpy as np
-import pyarrow as pa
 
 from carousel.core.catalog import records as r
-from carousel.core.catalog.bulk import Texts
 from carousel.core.catalog.campaign import Campaign, Step
+from carousel.core.catalog.datasets import Datasets
 from carousel.core.catalog.files import parts_of
 from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.steps import NONE, Column, Ints
@@ -37,14 +36,13 @@ class _Group:
 class _Datasets:
     """The parent's keys by dataset. Building this is slow and pure."""
 
-    def __init__(self, names: pa.ChunkedArray, first_files: Ints) -> None:
-        coded = names.dictionary_encode().unify_dictionaries()
-        ids = np.concatenate([chunk.indices.to_numpy() for chunk in coded.chunks])[first_files]
-        self.keys = np.argsort(ids, kind="stable").astype(np.int32)
-        counts = np.bincount(ids, minlength=len(coded.chunk(0).dictionary))
-        ends = np.cumsum(counts)
-        spans = zip((ends - counts).tolist(), ends.tolist(), strict=True)
-        self.spans = dict(zip(coded.chunk(0).dictionary.to_pylist(), spans, strict=True))
+    def __init__(self, datasets: Datasets, first_files: Ints) -> None:
+        numbers = datasets.numbers(first_files)
+        self.keys = np.argsort(numbers, kind="stable").astype(np.int32)
+        counts = np.bincount(numbers)
+        ends, present = np.cumsum(counts), np.flatnonzero(counts)
+        spans = zip((ends - counts)[present].tolist(), ends[present].tolist(), strict=True)
+        self.spans = dict(zip(map(datasets.names.__getitem__, present), spans, strict=True))
 
 
 class Former:
@@ -232,7 +230,7 @@ class Former:
         if self._datasets is None or len(self._datasets.keys) != count:
             if not self.indexing:
                 self.indexing, versions = True, self._versions
-                names = self._names.column()
+                names = self._names
                 self._context.run(
                     lambda: _Datasets(
                         names, versions.first_files(np.arange(count, dtype=np.int32))
@@ -244,14 +242,14 @@ class Former:
         for name in filter(partial(self._complete, self._datasets), stirred):
             self._close(name)
 
-    def _indexed(self, names: Texts, datasets: _Datasets) -> None:
+    def _indexed(self, names: Datasets, datasets: _Datasets) -> None:
         self._datasets, self.indexing = datasets if names is self._names else None, False
         self.parent_changed()
 
     def _complete(self, datasets: _Datasets, name: str) -> bool:
         if name not in self._groups:
             return False
-        start, end = datasets.spans[name]
+        start, end = datasets.spans.get(name, (0, 0))
         at, look = self._awaited.get(name, start), FIRST_LOOK_KEYS
         seen = self._seen.reach(self._versions.count)
         if name in self._awaited and at < end and not seen[datasets.keys[at]]:

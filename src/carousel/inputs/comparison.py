@@ -1,0 +1,83 @@
+"""Compares a listing with the part of the inventory that it touches."""
+
+from collections.abc import Callable
+
+import numpy as np
+import polars as pl
+import pyarrow as pa
+
+from carousel.core.plan.demand import distinct
+from carousel.errors import TooLarge
+from carousel.inputs import inventory
+from carousel.inputs.archive import Archive, Ids
+from carousel.inputs.inventory import Changes
+from carousel.inputs.lookup import ABSENT
+
+_COPIES = ("", "second_")  # before the names of each copy's columns
+_PLACES = ["size", *(copy + column for copy in _COPIES for column in ("cartridge", "position"))]
+
+
+def compare(
+    archive: Archive, offered: pa.Table, correct: bool = False, unchanged: bool = False
+) -> Changes:
+    """Do as `inventory.compare` would with the whole inventory."""
+    inventory.require_columns(offered)
+    ids = _named(archive, offered)
+    if not inventory.is_estimated(offered):
+        places = pl.concat([pl.DataFrame(offered.select(_PLACES)), archive.take(ids, _PLACES)])
+        ids = distinct(np.concatenate([ids, *_near(archive, places)])).astype(np.int32)
+    changes = _on(archive, ids, lambda known: inventory.compare(known, offered, correct, unchanged))
+    if len(archive) + len(changes.added) > inventory.MAX_FILES:
+        raise TooLarge(f"an inventory holds {inventory.MAX_FILES:,} files at most")
+    return changes
+
+
+def retire(archive: Archive, offered: pa.Table) -> Changes:
+    """Do as `inventory.retire` would with the whole inventory."""
+    ids = _named(archive, offered) if "file" in offered.column_names else np.zeros(0, np.int32)
+    return _on(archive, ids, lambda known: inventory.retire(known, offered))
+
+
+def _named(archive: Archive, offered: pa.Table) -> Ids:
+    ids = archive.ids_of(pl.Series(offered["file"]).cast(pl.String).fill_null(""))
+    return distinct(ids[ids != ABSENT]).astype(np.int32)
+
+
+def _near(archive: Archive, places: pl.DataFrame) -> list[Ids]:
+    """Find the files that lie within the stretch that these places take on each cartridge."""
+    cartridge, start, end = pl.col("cartridge"), pl.col("start"), pl.col("end")
+
+    def copies(files: pl.DataFrame) -> pl.DataFrame:
+        both = (
+            files.select(pl.col("^id$"), cartridge=f"{copy}cartridge", start=f"{copy}position")
+            for copy in _COPIES
+        )
+        # A correction may give a file's old place the largest size that is offered.
+        return pl.concat(its.with_columns(end=start + files["size"]) for its in both)
+
+    stretches = (
+        copies(places)
+        .drop_nulls("cartridge")
+        .group_by("cartridge")
+        .agg(first=start.min(), last=pl.max_horizontal(end.max(), start.max() + _most(places)))
+    )
+    found = []
+    for ids in archive.parts(archive.labelled("cartridge", stretches["cartridge"])):
+        near = copies(archive.take(ids, _PLACES).with_columns(id=ids)).join(stretches, cartridge)
+        found.append(near.filter(end >= pl.col("first"), start <= pl.col("last"))["id"].to_numpy())
+    return found
+
+
+def _most(places: pl.DataFrame) -> pl.Expr:
+    return pl.lit(places["size"].max(), pl.Int64)
+
+
+def _on(archive: Archive, ids: Ids, change: Callable[[pa.Table], Changes]) -> Changes:
+    """Work out the change on these files alone, and give them their own ids again."""
+    known = archive.take(ids, inventory.WITH_ORDERS.names)
+    known = known.with_columns(retired=~archive.is_listed(ids))
+    added, *changed = change(known.to_arrow(compat_level=pl.CompatLevel.oldest()))
+    for place, table in enumerate(changed):
+        if len(table):
+            changed[place] = table.set_column(0, "id", [ids[table["id"].to_numpy()]])
+    return Changes(added, *changed)
