@@ -75,7 +75,13 @@ class History:
         for row in self.rows["started"]:
             self.runs[row["campaign"], row["task"]].append(row | {"end": ended.get(row["nonce"])})
         self.closed_at = min((row["at"] for row in self.rows["audit"]), default=math.inf)
-        self._commit_times = self._true_commit_times()
+        self._date_offsets = {0, *(row["offset_s"] for row in self.rows["date"])}
+        self._shown_at = self._first_shown()
+        self._commit_times = {
+            (campaign, task): self.true_time(winner, final["at"])
+            for campaign, final in self.final.items()
+            for task, winner in final["winners"].items()
+        }
         self._produced = self._productions_claims()
         self.faults = self._faults()
         self.copies = self._copies()
@@ -83,14 +89,25 @@ class History:
         for copy in self.copies:
             self.copies_of[copy.file].append(copy)
 
-    def _true_commit_times(self) -> dict[tuple[str, str], float]:
-        """The leader's date may have been set, by far more than a run lasts."""
-        offsets, times = {0, *(row["offset_s"] for row in self.rows["date"])}, {}
-        for campaign, final in self.final.items():
-            for task, winner in final["winners"].items():
-                guesses = (winner["committed_at"] - offset_s for offset_s in offsets)
-                _, times[campaign, task] = min((abs(at - final["at"]), at) for at in guesses)
-        return times
+    def _first_shown(self) -> dict[int, float]:
+        """Give the time of the first answer that showed each attempt as a winner."""
+        found: dict[int, float] = {}
+        for row in sorted(self.rows["manifest"] + self.rows["progress"], key=lambda r: r["at"]):
+            attempts = [winner["attempt"] for winner in row.get("changed", {}).values() if winner]
+            attempts += [n for its in row.get("shown", {}).values() for n, _ in its.values()]
+            for attempt in attempts:
+                found.setdefault(attempt, row["at"])
+        return found
+
+    def true_time(self, winner: dict, shown_at: float) -> float:
+        """Give a commit's time by the record's clock. `shown_at` is when this row of it was read.
+
+        A leader stamps commits by the date, which may have jumped. Of the times that a stamp can
+        then mean, this is the latest that is possible, under which the claims last longest.
+        """
+        shown_at = min(shown_at, self._shown_at.get(winner["attempt"], math.inf))
+        guesses = [winner["committed_at"] - offset_s for offset_s in self._date_offsets]
+        return max((at for at in guesses if at <= shown_at + SLACK_S), default=min(guesses))
 
     def redo(self, plan: dict) -> dict | None:
         orders = (r for r in self.rows["order"] if r["campaign"] in (plan["make"], plan["merge"]))
@@ -105,14 +122,17 @@ class History:
         first_run = {}
         for row in reversed(self.rows["made"]):
             first_run[row["campaign"], row["task"]] = row["at"]
-        last = {row["make"]: row["rows"] for row in self.rows["progress"] if "rows" in row}
+        last = {row["make"]: row for row in self.rows["progress"] if "rows" in row}
         found = defaultdict(list)
         for plan in self.rows["production"]:
             name, redo = plan["make"], self.redo(plan)
             submit = next((row for row in self.rows["order"] if row["campaign"] == name), None)
-            ends = {row["task"]: row["committed_at"] for row in last.get(name, {}).get(name, [])}
+            rows = last[name]["rows"][name] if name in last else []
+            ends = {
+                r["task"]: self.true_time(r, last[name]["at"]) for r in rows if r["committed_at"]
+            }
             for task, file in plan["tasks"].items():
-                end = ends.get(task) or math.inf
+                end = ends.get(task, math.inf)
                 sure = [(submit["at"], first_run.get((name, task), 0))] if submit else []
                 sure += [(redo["at"], end)] if redo else []
                 found[file].append(((name, task), (plan["at"], end), sure))
@@ -190,8 +210,8 @@ class History:
         for restore in self.rows["restore"]:
             for campaign, task in self.readers[file]:
                 winner = restore["campaigns"].get(campaign, {"winners": {}})["winners"].get(task)
-                if winner and winner["committed_at"] > self.closed_at:
-                    spans.append((self.closed_at, winner["committed_at"]))
+                if winner and (at := self.true_time(winner, restore["at"])) > self.closed_at:
+                    spans.append((self.closed_at, at))
         return spans
 
     def during(self, start: float, end: float, *kinds: str) -> list[Fault]:

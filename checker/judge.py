@@ -551,6 +551,7 @@ def figures(h: History) -> Found:
         f"{sum(len(row['got']) for row in h.rows['fetch']):,} outputs fetched"
     )
     yield from lineage.figures(h)
+    yield from (f"{r['at']:.1f} the date is {r['offset_s']:+.1f} s out" for r in h.rows["date"])
     slowest_s = max((unclaimed_s(h, copy) for copy in h.copies), default=0)
     yield f"peak buffer {peak_bytes(h):,} bytes; slowest removal {slowest_s:.1f} s"
     answer_s = max((row["at"] - row["asked"] for row in h.rows["request"]), default=0)

@@ -99,6 +99,7 @@ class Poller:
         async with asyncio.TaskGroup() as group:
             group.create_task(self.manifests())
             for node in itertools.cycle(self._urls):
+                self._recorder.note_date()
                 group.create_task(self._status(node))
                 group.create_task(self._member(node))
                 await asyncio.sleep(STATUS_GAP_S)

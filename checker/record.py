@@ -6,6 +6,8 @@ import time
 from pathlib import Path
 
 FORMAT = 1
+# The least change of the date that is noted.
+JUMP_S = 0.05
 
 
 class Recorder:
@@ -15,6 +17,7 @@ class Recorder:
         folder.mkdir(parents=True, exist_ok=True)
         host = os.uname().nodename
         self._origin = _origin(folder / f"{host}.clock")
+        self._date_offset_s = 0.0
         flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
         self._file = os.open(folder / f"{source}.{host}.v{FORMAT}.jsonl", flags, 0o644)
 
@@ -25,6 +28,13 @@ class Recorder:
     def add(self, kind: str, **fields: object) -> None:
         row = {"kind": kind, "at": self.now(), **fields}
         os.write(self._file, json.dumps(row, separators=(",", ":")).encode() + b"\n")
+
+    def note_date(self) -> None:
+        """Add a row if the date has jumped, as it does when a virtual machine is resumed."""
+        before, date, after = self.now(), time.time(), self.now()
+        if after - before < JUMP_S < abs(date - before - self._date_offset_s):
+            self._date_offset_s = round(date - before, 3)
+            self.add("date", offset_s=self._date_offset_s)
 
 
 def _origin(path: Path) -> float:

@@ -113,7 +113,7 @@ def a_wait_that_only_the_hot_file_links(rows):
 def a_crawl_that_ends_before_the_look(rows):
     tasks = {f"t{n}": [n] for n in range(100, 101 + judge.FREE_TASKS)}
     declared, request = (row | {"campaign": "c"} for row in rows if row.get("campaign") == "b")
-    winners = {task: {"committed_at": LOOK_AT / 2} for task in tasks}
+    winners = {task: {"attempt": n, "committed_at": LOOK_AT / 2} for n, task in enumerate(tasks)}
     final = {"kind": "final", "at": LOOK_AT, "campaign": "c", "winners": winners}
     rows[:0] = [declared | {"tasks": tasks}, request, final]
 
