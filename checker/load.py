@@ -31,6 +31,11 @@ AT_ONCE = 5
 AT_MOST, FURTHER_AFTER_S = 8, 20
 SHAPES = ["single", "several", "single", "shared", "long"]
 SCRIPTS = [[], ["suspend", "resume"], ["cancel"], ["pause", "resume", "abandon"]]
+# Beside those, so many owners each submit one small campaign after another.
+SMALL_AT_ONCE, SMALL_GAP_S = 3, 8
+SMALL_SHAPES = ["few", "pairs", "few", "chain", "common"]
+# Half of the small campaigns keep to so many files, and so share inputs with each other.
+POPULAR_FILES = 12
 # Longer than a failover, so that some attempts run right through each one.
 LONG_TASK_S = 6.0
 FETCH_GAP_S = 5
@@ -51,6 +56,19 @@ def draw_tasks(draw: random.Random, shape: str, files: int) -> dict[str, list[in
     if shape == "shared":
         return {f"t{n}": [n, archive.SHARED_FILE] for n in numbers}
     return {f"t{n}": [n] for n in numbers[:: 25 if shape == "long" else 1]}
+
+
+def draw_small_tasks(draw: random.Random, shape: str, files: int) -> dict[str, list[int]]:
+    """Draw a campaign on 2 to 5 scattered files. Most such take under 1/64 of the lab's buffer."""
+    spacing = draw.choice([1, files // POPULAR_FILES])
+    numbers = draw.sample(range(1, files, spacing), draw.randint(2, 5))
+    if shape == "pairs":
+        return {f"t{n}": [n, m] for n, m in zip(numbers[::2], numbers[1::2], strict=False)}
+    if shape == "chain":
+        return {f"t{n}": [n, m] for n, m in itertools.pairwise(numbers)}
+    if shape == "common":
+        return {f"t{n}": [n, archive.SHARED_FILE] for n in numbers[1:]}
+    return {f"t{n}": [n] for n in numbers}
 
 
 def fetch(client: Client, campaign: str) -> dict:
@@ -119,12 +137,29 @@ class Load:
         shape = SHAPES[number % len(SHAPES)]
         name, tasks = f"{shape}{number}", draw_tasks(draw, shape, self._files)
         self.submit(name, tasks, LONG_TASK_S if shape == "long" else draw.choice([0.2, 0.5, 1.0]))
+        self._see_through(name, SCRIPTS[number % len(SCRIPTS)], list(tasks)[-5:], draw)
+
+    def small_campaigns(self, seed: int, owner: int) -> None:
+        """Submit one after another, until the load ends."""
+        for number in itertools.count(owner, SMALL_AT_ONCE):
+            draw = random.Random(f"{seed} small {number}")
+            if self.ending.wait(draw.uniform(0, SMALL_GAP_S)):
+                return
+            shape = SMALL_SHAPES[number % len(SMALL_SHAPES)]
+            name, tasks = f"{shape}{number}", draw_small_tasks(draw, shape, self._files)
+            self.submit(name, tasks, draw.choice([0.2, 1.0, LONG_TASK_S]))
+            self._see_through(name, SCRIPTS[number % len(SCRIPTS)], list(tasks)[-1:], draw)
+
+    def _see_through(
+        self, name: str, script: list[str], unwanted: list[str], draw: random.Random
+    ) -> None:
+        """Steer the campaign by the script, and wait for its end."""
         verb = "submit"
-        for following in SCRIPTS[number % len(SCRIPTS)]:
+        for following in script:
             # A long pause would stall those that share its inputs, and look like a slow failover.
             time.sleep(0.5 if verb == "pause" else draw.uniform(0.2, self._files / 300))
             verb = following
-            self.steer(name, verb, list(tasks)[-5:] if verb == "abandon" else None)
+            self.steer(name, verb, unwanted if verb == "abandon" else None)
         while not self.given_up.is_set():
             try:
                 self._client.wait([name], timeout_s=5)
@@ -212,15 +247,14 @@ def run(
         load = Load(recorder, client, record, files)
         readers, owners = [*map(pool.submit, (load.fetch_now_and_then, load.ask_now_and_then))], []
         productions = production.Productions(recorder, client, load, record, destinations or ())
-        producers = []
+        others = []
         if destinations is not None:
             productions.add_hook()
-            producers = [
-                pool.submit(productions.run, seed, files) for _ in range(production.AT_ONCE)
-            ]
+            others += [pool.submit(productions.run, seed, files) for _ in range(production.AT_ONCE)]
+        others += [pool.submit(load.small_campaigns, seed, n) for n in range(SMALL_AT_ONCE)]
         numbers, added_at = itertools.count(), time.monotonic()
         while not (record / "stop").exists():
-            if any(owner.done() and owner.exception() for owner in owners + producers):
+            if any(owner.done() and owner.exception() for owner in owners + others):
                 break
             most = AT_MOST if time.monotonic() > added_at + FURTHER_AFTER_S else AT_ONCE
             if sum(not owner.done() for owner in owners) < most:
@@ -228,8 +262,8 @@ def run(
                 added_at = time.monotonic()
             time.sleep(0.5)
         load.ending.set()
-        load.settle(owners + producers)
-        for future in [*readers, *owners, *producers]:
+        load.settle(owners + others)
+        for future in [*readers, *owners, *others]:
             if error := future.exception():
                 recorder.add("error", message=repr(error))
         load.close_books()
