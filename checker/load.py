@@ -10,6 +10,7 @@ import tempfile
 import threading
 import time
 import tomllib
+import traceback
 import zlib
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -265,6 +266,6 @@ def run(
         load.settle(owners + others)
         for future in [*readers, *owners, *others]:
             if error := future.exception():
-                recorder.add("error", message=repr(error))
+                recorder.add("error", message="".join(traceback.format_exception(error)))
         load.close_books()
         productions.close_books()

@@ -3,6 +3,7 @@
 import hashlib
 import itertools
 import json
+import os
 import random
 import sys
 import tempfile
@@ -48,9 +49,9 @@ COLUMNS = ["task", "state", "attempt", "committed_at", "files", "inputs", "outpu
 def _readers(url: str) -> dict[str, tuple[object, Callable[[], bytes]]]:
     """By path: what tells this version of a file from others, if anything, and its reader."""
     if not url.startswith("s3://"):
-        return {
-            str(path.relative_to(url)): (None, path.read_bytes) for path in Path(url).rglob("*")
-        }
+        # `collect` may remove a folder meanwhile, which `rglob` cannot bear.
+        paths = (Path(parent, name) for parent, _, names in os.walk(url) for name in names)
+        return {str(path.relative_to(url)): (None, path.read_bytes) for path in paths}
     store = S3Store.from_url(url, client_options={"allow_http": True})
 
     def read(path: str) -> bytes:
@@ -63,7 +64,7 @@ def contents(url: str, known: dict) -> dict[str, str]:
     """The SHA-256 of each file at a destination. `known` saves reading an object twice."""
     found = {}
     for path, (tag, read) in _readers(url).items():
-        with suppress(FileNotFoundError, IsADirectoryError):
+        with suppress(FileNotFoundError):
             if not path.startswith(MANIFESTS):
                 if tag is None or (url, path, tag) not in known:
                     known[url, path, tag] = hashlib.sha256(read()).hexdigest()
