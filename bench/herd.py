@@ -28,7 +28,7 @@ from carousel.errors import CarouselError
 GAP_S, STATUS_S, BACK_S = 5, 5, 30  # the targets
 FAULTS = ("kill-leader", "pause-leader", "kill-follower", "pause-follower")
 JOIN_S = 60
-ARRIVAL_S = 1  # a pilot that is younger need not be linked yet
+ARRIVAL_S = 8  # a new pilot may first call the coordinator that is paused
 ASK_EVERY_S = 0.5
 
 
@@ -118,11 +118,13 @@ class HerdRun(Run):
 
     def report(self) -> bool:
         """Return whether every target was met."""
-        returned, arrived, left, handshakes = (
+        begun, returned, started, arrived, left, handshakes = (
             np.concatenate([np.load(path) for path in self.site.folder.glob(f"{name}-*.npy")])
-            for name in ("returned", "arrived", "left", "handshakes")
+            for name in ("begun", "returned", "started", "arrived", "left", "handshakes")
         )
-        met = not self.figures["wrong"]
+        tasks = begun.reshape(-1, 3)[:, 1:]
+        self.figures["repeated"] = len(tasks) - len(np.unique(tasks, axis=0))
+        met = not (self.figures["wrong"] or self.figures["repeated"])
         for span, (began, ended) in self.spans.items():
             answers = [row for row in self.answers if row[1] > began and row[0] < ended]
             back = returned[(returned > began) & (returned < ended)] - began
@@ -130,7 +132,8 @@ class HerdRun(Run):
             row["status_s"] = round(max((b - a for a, b, *_ in answers), default=ended - began), 2)
             row["hellos"], row["back_s"] = len(back), round(float(back.max(initial=0)), 1)
             asked, answered, linked, _ = answers[-1] if answers else (ended, ended, 0, 0)
-            alive = (arrived < asked - ARRIVAL_S).sum() - (left < answered).sum()
+            due = max((arrived < asked).sum(), (started < asked - ARRIVAL_S).sum())
+            alive = due - (left < answered).sum()
             row["missing_at_end"] = max(int(alive - linked), 0)
             row["back_by_s"] = np.percentile(back, [50, 90]).round(1).tolist() if len(back) else []
             row["handshakes"] = int(((handshakes > began) & (handshakes < ended)).sum())

@@ -25,7 +25,7 @@ class Pilot(players.Worker):
     def __init__(self, team: "Herd", site: Site, name: str, slots: int, life_s: float) -> None:
         super().__init__(team, site, name, slots)
         self.herd, self.deadline = team, time.time() + life_s
-        self.draining = self.greeting = False
+        self.draining = self.greeting = self.has_arrived = False
         self.half_done = 0  # of its next tasks
 
     def hello(self) -> w.WorkerHello:
@@ -35,6 +35,9 @@ class Pilot(players.Worker):
         return hello
 
     def receive(self, message: object) -> None:
+        if not self.has_arrived:
+            self.has_arrived = True
+            self.herd.arrived.append(time.time())
         if self.greeting:
             self.greeting = False
             self.herd.returned.append(time.time())
@@ -55,7 +58,7 @@ class Pilot(players.Worker):
     async def live(self) -> None:
         """Return when it drains. It then finishes its tasks, so that none is rightly run again."""
         link = self.herd.tasks.create_task(self.link.run())
-        self.herd.arrived.append(time.time())
+        self.herd.started.append(time.time())
         await asyncio.sleep(self.deadline - time.time() - 2 * self.herd.task_s)
         self.draining = self.herd.report(self).draining = True
         self.herd.tasks.create_task(self.leave(link))
@@ -73,7 +76,7 @@ class Herd(players.Workers):
         super().__init__(site, args.first, [], args.task_s, args.seed)
         self.site, self.args, self.tasks = site, args, asyncio.TaskGroup()
         self.returned = array("d")  # when a leader answered a hello that was not a pilot's first
-        self.arrived, self.left, self.handshakes = array("d"), array("d"), array("d")
+        self.started, self.arrived, self.left, self.handshakes = (array("d") for _ in range(4))
 
     async def fill_place(self, place: int) -> None:
         """The first pilot is at a random point of its life and of its tasks, as in an old pool."""
@@ -105,7 +108,15 @@ async def main(args: argparse.Namespace) -> None:
     try:
         await herd.play()
     finally:
-        for name in ("acknowledged", "begun", "returned", "arrived", "left", "handshakes"):
+        for name in (
+            "acknowledged",
+            "begun",
+            "returned",
+            "started",
+            "arrived",
+            "left",
+            "handshakes",
+        ):
             np.save(args.cluster / f"{name}-{args.first}.npy", getattr(herd, name))
 
 
