@@ -9,7 +9,7 @@ from carousel.net import wire
 from carousel.protocol.relay import Detour
 from carousel.protocol.storage import Address, Directory
 from carousel.protocol.worker import Report, Verdicts, WorkerHello
-from tests.support.links import cut_off, relay, relaying_leader, workers
+from tests.support.links import cut_off, moved, relay, relaying_leader, valve, workers
 from tests.support.sites import make_site, until
 
 
@@ -140,6 +140,26 @@ async def test_the_core_is_told_of_a_silent_relay_while_it_still_has_its_workers
         monkeypatch.setattr(carrier._link._outbox, "tick", lambda _: None)
         await until(lambda: carried <= excused(leader))
         assert set(leader.peers) == carried
+
+
+async def test_a_worker_that_has_left_a_silent_relay_is_excused_after_its_late_words(
+    site, far, tmp_path
+):
+    async with (
+        relaying_leader(site) as leader,
+        valve(site.coordinator("c1").port) as (port, is_open),
+        relay(moved(site, tmp_path / "view", c1=port)),
+    ):
+        async with workers(far, 1) as (worker,):
+            await until(lambda: leader.peers)
+            is_open.clear()
+            await until(lambda: excused(leader))
+            worker.link.send(Report([1]))
+            await worker.link.flush()
+        is_open.set()
+        await until(lambda: not leader.peers)
+    said = [message for _, message in leader.heard if isinstance(message, Report | Detour)]
+    assert said[-2:] == [Report([1]), Detour()]
 
 
 async def test_a_follower_knows_how_many_workers_its_last_leader_had(site, monkeypatch):

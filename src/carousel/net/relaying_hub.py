@@ -30,6 +30,8 @@ from carousel.protocol.storage import Directory
 
 log = logging.getLogger(__name__)
 
+DOUBTED_TICKS = 20  # after a relay's silence, the workers that leave it do so for that reason
+
 _encode = msgspec.msgpack.Encoder().encode
 _decode_batches = msgspec.msgpack.Decoder(Batches).decode
 
@@ -41,6 +43,7 @@ class _Relay:
     unsent: ToWorkers | None = None
     shared: Message | None = None  # as it was last told
     headcount: int = 0  # likewise
+    doubted_ticks: int = 0
     broken: bool = False  # it has sent what cannot be read, so the rest has a gap before it
 
 
@@ -94,6 +97,8 @@ class RelayingHub(Hub):
         super()._ticked(counts)
         for relay in self._relays.values() if counts else ():
             link = self._connections.get(relay.peer)
+            is_silent = link and link.silent_ticks > SILENT_TICKS
+            relay.doubted_ticks = DOUBTED_TICKS if is_silent else max(relay.doubted_ticks - 1, 0)
             if link and link.silent_ticks == SILENT_TICKS + 1:
                 self._in_turn(partial(self._excuse, relay))
 
@@ -139,6 +144,8 @@ class RelayingHub(Hub):
                 peer = relay.peers[number] = new_peer()
                 self._relayed[peer] = relay, number
             if not messages:
+                if relay.doubted_ticks:  # its last words have come late, and ended its first excuse
+                    self._deliver(peer, [Detour()])
                 self._relayed.pop(relay.peers.pop(number), None)
                 self._report_gone(peer)
             elif peer in self._relayed:
