@@ -72,7 +72,7 @@ A clock that leaves out the loop's own work was considered for every timeout. On
 ## What it costs
 
 With 12 workers, one run each, old and then new: the leader killed, 1.0 and 0.5 s without a commit; paused, 3.0 and 2.9 s.
-A small cluster's workers now use followers too. So a follower that is paused holds up its own for about 1.5 s, and one run with all 12 on a killed follower had a gap of 1.2 s, for 0.1.
+A small cluster's workers now use followers too. So a follower that is paused should hold up its own for about 1.5 s, which was not measured, and one run with all 12 on a killed follower had a gap of 1.2 s, for 0.1.
 The alarm for a worker that cannot reach the leader takes up to 10 s. `net/` has more lines than before, not fewer.
 
 Tests of the old contract went with it: being sent on to a follower, asking to stay, and evening out. `tests/net/test_worker_route.py` guards what they did. The checker's

@@ -1,7 +1,9 @@
 """A leader's lease is renewed while its loop is busy, and not while it hangs."""
 
 import asyncio
+import operator
 import time
+from functools import partial
 
 import pytest
 
@@ -28,7 +30,7 @@ def block():
     time.sleep(0.05)
 
 
-async def test_no_amount_of_work_starves_the_lease(tmp_path):
+async def test_a_long_turn_of_work_does_not_starve_the_lease(tmp_path):
     async with started(tmp_path) as cluster:
         leader = await cluster.leader()
         term = leader.term
@@ -45,3 +47,13 @@ async def test_a_loop_that_hangs_is_not_vouched_for(tmp_path, monkeypatch, hang)
         await asyncio.sleep(lease.BEAT_S)
         beats_in_one_turn(term, 3 * lease.BEAT_S, hang)
         assert beats_in_one_turn(term, 10 * lease.BEAT_S, hang) <= 1  # that was on its way
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lease's thread needs the lock")
+async def test_a_long_call_that_holds_the_interpreters_lock_does_not_starve_the_lease(tmp_path):
+    async with started(tmp_path) as cluster:
+        last_beat = partial(getattr, (await cluster.leader()).term._lease, "beaten_at")
+        began = time.monotonic()
+        # Nothing between the call and the look lets another thread run.
+        _, beaten_at = map(operator.call, [partial(sum, range(10**8)), last_beat])
+        assert beaten_at > (began + time.monotonic()) / 2
