@@ -64,7 +64,7 @@ a new leader gave up on absent workers after 15 s. [performance.md](../docs/perf
 ## The lease
 
 A beat took several turns of the loop within 0.4 s. It now has a thread and a connection to etcd of its own. The thread beats while the loop has turned
-in the last 0.2 s, or is using a tenth of a core and has turned in the last 10 s. So a blocked leader is replaced as soon as before, and one that spins 10 s later.
+in the last 0.2 s, or is using a tenth of a core and has turned in the last 10 s. On real processes, `status` was answered by a new leader 3.1 s after the loop was blocked, and 12.9 s after it began to spin. After 7 s of work the old one answered.
 One call into C that holds the interpreter's lock for a whole lease still stops it. A process of its own would cure that, and was not built.
 
 A clock that leaves out the loop's own work was considered for every timeout. On a full loop it would stand still, and no dead peer would be noticed.
