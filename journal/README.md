@@ -38,7 +38,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [consensus](consensus.md) | etcd for the log, and little else |
 | [start-gate](start-gate.md) | why etcd is never restarted on its old disk; witnesses |
 | [restores-and-rosters](restores-and-rosters.md) | a change of witnesses is handed over; one rule for a single coordinator; what a restore keeps |
-| [link](link.md) | how nodes leave a silent leader |
+| [link](link.md) | how nodes leave a silent leader. **Replaced**, for workers, by [herds](herds.md) |
 | [presence](presence.md) | judging a peer by its work, and carrying on without it |
 | [slow-nodes](slow-nodes.md) | telling a slow node from a busy one; a slow leader; a follower that callers cannot reach |
 | [written-off-deletes](written-off-deletes.md) | promise 1 beside a node that does not answer, with no clock; restarts in turn |
@@ -50,12 +50,13 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 
 | entry | about |
 | --- | --- |
-| [leader-throughput](leader-throughput.md) | how many commits one leader can make |
+| [leader-throughput](leader-throughput.md) | how many commits one leader can make. Its moving of workers between followers is **Replaced** by [herds](herds.md) |
 | [cost-of-a-task](cost-of-a-task.md) | what a task costs the core and the simulator |
 | [full-size](full-size.md) | a coordinator with 20 million files |
 | [finding-names](finding-names.md) | finding 20 million names among 20 million |
 | [abandoned-requests](abandoned-requests.md) | dropping bulk requests whose callers have left |
 | [overloaded-nodes](overloaded-nodes.md) | a storage node that is late must not get more to do |
+| [herds](herds.md) | a failover with 20,000 pilots: relays, the lease's thread, and waits that grow; renewing secrets and addresses |
 | [separate-machines](separate-machines.md) | a thousand workers on separate machines |
 
 ## Storage and transfers
