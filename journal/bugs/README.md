@@ -188,7 +188,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [held-outputs-are-dropped](held-outputs-are-dropped.md) | Outputs that a restore held were dropped on the strength of deliveries that the forgotten redo had replaced |
 | [held-step-tasks-halt-the-site](held-step-tasks-halt-the-site.md) | A step's held tasks let its intermediate parent fill the output area |
 | [helper-dies-with-its-thread](helper-dies-with-its-thread.md) | A helper that asked to die with a threaded launcher fails a sound attempt |
-| [herd-of-pilots-keeps-cluster-down](../herds.md) | With some thousands of busy pilots, a failover never ended. Workers now keep their links at relays, and the lease has a thread |
 | [hook-calls-partial-step-complete](hook-calls-partial-step-complete.md) | A hook was told that a step was complete, though it lacked an input |
 | [hook-error-shows-address](hook-error-shows-address.md) | A failing command hook showed its secret address to every viewer |
 | [hook-misses-end-of-idle-campaign](hook-misses-end-of-idle-campaign.md) | A new hook missed the end of an idle campaign that was closed at once |
