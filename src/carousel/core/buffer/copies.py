@@ -5,13 +5,14 @@ A staged copy that counts is a row in its node's table. A copy has an object onl
 happening to it, and whatever concerns millions is done with arrays, or a portion in each step.
 """
 
-import math
 from collections import Counter, defaultdict
 from collections.abc import Container
 from enum import IntEnum, auto
 
 import numpy as np
 
+from carousel.core.buffer.room import Room
+from carousel.core.buffer.room import under_limit as under_limit
 from carousel.core.buffer.store import (
     DELETING,
     GONE,
@@ -24,9 +25,8 @@ from carousel.core.buffer.store import (
     Copy,
     State,
     Store,
-    staged_copy,
 )
-from carousel.core.buffer.table import UNKNOWN_S, Index
+from carousel.core.buffer.table import UNKNOWN_S
 from carousel.core.buffer.validity import are_known, are_valid, is_valid, look_up
 from carousel.core.catalog.bulk import extended
 from carousel.core.context import Context
@@ -51,43 +51,32 @@ class Verdict(IntEnum):
     ABANDONED = auto()  # its read was given up, so the node keeps it if it has come whole after all
 
 
-class Buffer:
+_RELEASED = Verdict.RELEASED  # the usual one, which is quicker to reach here
+
+
+class Buffer(Room):
     def __init__(self, context: Context) -> None:
-        self._context, self._files = context, context.catalog.files
+        super().__init__(context)
+        self._files = context.catalog.files
         self.portions = context.settings.portions
-        self.stores: list[Store] = []
-        self.index = Index()
         self.ordered: dict[int, Copy] = {}  # by file, the oldest first
         self.by_file = ByFile(self.stores, self.ordered, self.index)
         self.servable = np.zeros(0, np.bool_)  # by file: workers can get at it
         self.servable_at = self.servable.data
         self.counted = np.zeros(0, np.bool_)  # by file: it is in `by_file`
         self.counted_at = self.counted.data
-        self.used_bytes = 0
-        self.room_bytes = 0  # on the nodes that can take copies now
-        self.shares: tuple[int, ...] = ()  # what plans may count on
         self.deleting: dict[int, Copy] = {}
         self.lost: list[Copy] = []  # this and the next two wait for the visits to take them
         self.lost_files: list[Ints] = []  # of copies that had no object
         self.unwanted: list[Copy] = []  # ordered, and no longer claimed
-        self.packing = False
         self._unplanned: list[Ints | list[int]] = []  # files that came to count with no `reserve`
         self._found: list[Ints] = []  # files that may have become servable, with no object to tell
-        self._most_bytes = math.inf  # under the operator's limit, on the books of all nodes
-        self._open: list[Store] = []
-        self._turn = 0
-        self._seen: object = None
         self._deletes_due = False
         self._evicted: set[int] = set()  # in this step
         self._spares: dict[int, Copy] = {}  # their deletes have been sent, and have no answer
         self._node_went = False  # since those were last looked at
         self._surplus_in_doubt = False  # a copy has failed, so one of those may be needed
         self.fit_inventory()
-
-    @property
-    def free_bytes(self) -> int:
-        free_bytes = sum([max(store.room_bytes - store.used_bytes, 0) for store in self._open])
-        return int(max(min(free_bytes, self._most_bytes - self.used_bytes), 0))
 
     def files(self) -> Ints:
         """In rising order, in which a large buffer is many times quicker to list and to look up."""
@@ -135,37 +124,6 @@ class Buffer:
         self.servable_at, self.counted_at = self.servable.data, self.counted.data
         self.index.grow(files)
 
-    def store(self, node: int) -> Store:
-        for new in self._context.nodes[len(self.stores) :]:
-            self.stores.append(Store(new, self.index))
-        return self.stores[node]
-
-    def measure(self) -> bool:
-        """Follow the nodes' shares and the operator's limit. Say whether anything has changed."""
-        nodes, limit = self._context.nodes, self._context.catalog.site.buffer_limit_bytes
-        aside = [store.aside for store in self.stores] if limit is not None else []
-        rooms = [(n.usable_bytes, n.target_bytes, n.given_up) for n in nodes]
-        seen = (limit, rooms, list(map(len, aside)))
-        if seen == self._seen:
-            return False
-        self._seen = seen
-        aside_bytes = sum(map(bytes_of, aside))
-        self._most_bytes = math.inf if limit is None else limit - aside_bytes
-        good = [node for node in nodes if not node.given_up and node.target_bytes]
-        self.shares = under_limit([node.target_bytes for node in good], limit)
-        self._open = []
-        for node, share_bytes in zip(good, self.shares, strict=True):
-            store = self.store(node.facts.id)
-            store.room_bytes = min(share_bytes, node.usable_bytes)
-            if store.room_bytes:
-                self._open.append(store)
-        self.room_bytes = sum(store.room_bytes for store in self._open)
-        return True
-
-    def pack(self, packing: bool) -> None:
-        """Put each copy on the fullest node that has room, which keeps the largest gaps whole."""
-        self.packing = packing
-
     def forget_losses(self) -> None:
         """`lost`, `lost_files` and `unwanted` have been accounted for."""
         self.lost, self.lost_files, self.unwanted = [], [], []
@@ -180,31 +138,10 @@ class Buffer:
         found, self._found = self._found, []
         return found
 
-    def shun(self, store: Store) -> None:
-        """Place nothing on a node that refuses copies, until `forgive`."""
-        if store in self._open:
-            self._open.remove(store)
-
-    def forgive(self, store: Store) -> None:
-        self._seen = None
-
     def reserve(self, file: int, size: int) -> Copy | None:
-        """On the emptier of the next two nodes, which spreads both the bytes and the traffic."""
-        stores = self._open
-        if not stores or self.used_bytes + size > self._most_bytes:
+        """Set room aside for a read, if some node has it."""
+        if (store := self._choose(size)) is None:
             return None
-        self._turn = turn = (self._turn + 1) % len(stores)
-        store, other = stores[turn], stores[turn - 1]
-        if self.packing:
-            store = min(
-                stores, key=lambda s: ((left := s.room_bytes - s.used_bytes - size) < 0, left)
-            )
-        elif other.used_bytes * store.room_bytes < store.used_bytes * other.room_bytes:
-            store = other
-        if store.used_bytes + size > store.room_bytes:
-            store = max(stores, key=lambda store: store.room_bytes - store.used_bytes)
-            if store.used_bytes + size > store.room_bytes:
-                return None
         context = self._context
         number = context.next_id
         context.next_id += 1
@@ -260,13 +197,13 @@ class Buffer:
         if store.node.given_up:
             self._put_aside(store, listing.pack(rows))
             return []
-        arrived, copies, claims = [], store.copies, self._files.claims.data
-        up = store.node.up
+        copies, claims, up = store.copies, self._files.claims_at, store.node.up
         if len(rows) >= prefetch.LEAST_BATCH:
             files, index = [row.file for row in rows], self.index
             prefetch.rows(files, claims, self.servable_at, index.holder_at, index.place_at)
             prefetch.entries(self.ordered, files)
             prefetch.entries(copies, [row.copy for row in rows])
+        arrived, rows = self._staged_as_ordered(store, rows)
         for row in rows:
             copy = copies.get(row.copy) or self.by_file.find(store, row.copy, row.file)
             if copy is not None and copy.state in _UNAWAITED and not copy.whole:  # it is now
@@ -275,7 +212,7 @@ class Buffer:
             if copy is None:
                 copy = self.adopt(store, row.copy, row.file, row.size, whole=True)
             elif copy.state is ORDERED:
-                copy.whole, copy.read_s = True, self._context.now - copy.since
+                copy.whole = True
             if copy.state is ORDERED:
                 self._move(copy, STAGED)
             if copy.state is STAGED:
@@ -285,6 +222,23 @@ class Buffer:
                 else:
                     self._move(copy, DELETING)
         return arrived
+
+    def _staged_as_ordered(
+        self, store: Store, rows: list[storage.Copy]
+    ) -> tuple[list[Copy], list[storage.Copy]]:
+        """Do what `_move` would for the usual rows, and return their copies and the other rows."""
+        arrived, others, copies, ordered = [], [], store.copies, self.ordered
+        claims, servable, up = self._files.claims_at, self.servable_at, store.node.up
+        for row in rows:
+            copy = copies.get(row.copy)
+            if copy is not None and copy.state is ORDERED and claims[file := copy.file]:
+                copy.state, copy.whole, servable[file] = STAGED, True, up
+                del copies[row.copy], ordered[file]
+                arrived.append(copy)
+            else:
+                others.append(row)
+        store.table.add(arrived, self._context.now)
+        return arrived, others
 
     def synced(self, store: Store, answer: CopiesSynced) -> None:
         for number in answer.copies:
@@ -310,17 +264,23 @@ class Buffer:
             )
             self._set_surplus(store, without(store.surplus, numbers))
         freed_bytes, copies, others = 0, store.copies, []
+        deleting, usual = self.deleting, not (self._spares or store.marked)
         prefetch.entries(copies, numbers)
         for number in numbers:
             copy = copies.get(number)
-            if copy:
-                freed_bytes += copy.size
-                if copy.state is not DELETING and copy.in_use:
-                    self.lost.append(copy)
-                    self._surplus_in_doubt = True
-                self._move(copy, GONE)
-            else:
+            if copy is None:
                 others.append(number)
+                continue
+            freed_bytes += copy.size
+            if usual and copy.state is DELETING:  # as `_move` would
+                copy.state = GONE
+                del copies[number], deleting[number]
+                store.deleting -= 1
+                continue
+            if copy.in_use:
+                self.lost.append(copy)
+                self._surplus_in_doubt = True
+            self._move(copy, GONE)
         self._charge(store, -freed_bytes)
         if others and (gone := among(store.table.column("copy"), others)).any():
             self._lose(store, store.table.rows()[gone])
@@ -402,11 +362,19 @@ class Buffer:
         """
         servable, stores, holder = self.servable_at, self.stores, self.index.holder_at
         prefetch.rows(files, servable, self.counted_at, holder, self.index.place_at)
+        counted, deleting, now = self.counted_at, self.deleting, self._context.now
         for file in files:
-            if servable[file]:
-                self._move(staged_copy(stores[holder[file] - 1], file), DELETING)
-            elif copy := self.ordered.get(file):
-                self.unwanted.append(copy)
+            if servable[file]:  # as `_move` would
+                store = stores[holder[file] - 1]
+                number, _, size, _, _ = store.table.pop(file)
+                copy = store.copies.get(number) or Copy(number, file, size, store, now, UNKNOWN_S)
+                copy.state, copy.since = DELETING, now
+                deleting[number] = store.marked[number] = store.copies[number] = copy
+                servable[file] = counted[file] = False
+                store.deleting += 1
+                self._deletes_due = True
+            elif ordered := self.ordered.get(file):
+                self.unwanted.append(ordered)
 
     def release_all(self, files: Ints) -> None:
         """Do likewise for any number. If they are many, they stay staged until their turn to be
@@ -649,7 +617,7 @@ class Buffer:
         if not copy.whole:
             return Verdict.ABANDONED
         if 0 <= file < len(self.servable_at) and not self._files.claims_at[file]:
-            return Verdict.RELEASED
+            return _RELEASED
         if not self._is_valid(copy) or self._serves(file) or copy.id in self._evicted:
             return Verdict.LOST
         return Verdict.KEEP
@@ -667,7 +635,9 @@ class Buffer:
         kept, unsynced = [], []
         for copy in marked.values():
             verdict = self._verdict(copy)
-            if verdict is Verdict.KEEP:
+            if verdict is _RELEASED:
+                numbers[verdict].append(copy.id)
+            elif verdict is Verdict.KEEP:
                 kept.append(self._reprieve(copy))
             elif verdict is Verdict.LOST and (other := self._unsynced_stand_in(copy)):
                 store.marked[copy.id] = copy
@@ -751,7 +721,7 @@ class Buffer:
         return copy
 
     def _move(self, copy: Copy, to: State) -> None:
-        """The only place where a copy with an object changes its state."""
+        """Change a copy's state. The three changes of its usual life have quicker twins above."""
         was, copy.state = copy.state, to
         if to not in MOVES[was]:
             raise ValueError(f"copy {copy.id} is {was.name}, and cannot become {to.name}")
@@ -767,20 +737,20 @@ class Buffer:
             if store.marked:
                 store.marked.pop(number, None)
         elif was is STAGED:
-            store.table.remove(file)
+            store.table.pop(file)
             self.servable_at[file] = self.counted_at[file] = False
         elif self.ordered.get(file) is copy:
             del self.ordered[file]
             self.counted_at[file] = to is STAGED
         if to is DELETING:
-            copy.since, copy.read_s = self._context.now, UNKNOWN_S
+            copy.since = self._context.now
             self.deleting[number] = store.marked[number] = store.copies[number] = copy
             store.deleting += 1
             self._deletes_due = True
         elif to is not ORDERED:
             del store.copies[number]
             if to is STAGED:
-                store.table.add(number, file, copy.size, copy.since, copy.read_s)
+                store.table.add([copy], UNKNOWN_S)
                 if was is DELETING and store.node.departing:  # a move may be watching it
                     store.copies[number] = copy
 
@@ -789,11 +759,3 @@ class Buffer:
         other = self.by_file.get(file)
         if other and other.synced and not other.store.node.departing:
             del other.store.copies[other.id]
-
-
-def under_limit(shares: list[int], limit_bytes: int | None) -> tuple[int, ...]:
-    """An operator's limit shrinks every node's share alike."""
-    total_bytes = sum(shares)
-    if limit_bytes is None or limit_bytes >= total_bytes:
-        return tuple(shares)
-    return tuple(share * limit_bytes // total_bytes for share in shares)

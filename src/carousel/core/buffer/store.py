@@ -85,6 +85,9 @@ class Store:
         """Whether some of its copies may be waiting for their turn to be deleted."""
         return self.unsearched or bool(len(self.unclaimed) or len(self.surplus))
 
+    def resize(self, room_bytes: int) -> None:
+        self.room_bytes = room_bytes
+
     def count(self) -> int:
         """How many copies it has on the books."""
         staged = sum([copy.state is STAGED for copy in self.copies.values()])
@@ -107,7 +110,7 @@ class ByFile(Mapping[int, Copy]):
     def __getitem__(self, file: int) -> Copy:
         holder = self._index.holder_at
         if 0 <= file < len(holder) and holder[file]:
-            return staged_copy(self._stores[holder[file] - 1], file)
+            return _staged_copy(self._stores[holder[file] - 1], file)
         return self._ordered[file]
 
     def __len__(self) -> int:
@@ -147,6 +150,6 @@ def _part_of_each(columns: list[Ints], part: int, parts: int) -> Ints:
     )
 
 
-def staged_copy(store: Store, file: int) -> Copy:
+def _staged_copy(store: Store, file: int) -> Copy:
     number, _, size, since, read_s = store.table.get(file)
     return store.copies.get(number) or Copy(number, file, size, store, since, read_s)

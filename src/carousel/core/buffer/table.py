@@ -5,6 +5,8 @@ Each node has a table of its own, so that its loss or return costs what it holds
 
 import math
 import struct
+from collections.abc import Sequence
+from typing import Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,6 +23,13 @@ LEAST_ENTRIES = 64
 
 _ENTRY, _FILE = struct.Struct("<qiqdf"), struct.Struct("<i")
 _ENTRY_BYTES, _FILE_AT = _ENTRY.size, 8
+
+
+class Entrant(Protocol):
+    id: int
+    file: int
+    size: int
+    since: float
 
 
 class Index:
@@ -46,23 +55,31 @@ class Table:
         self.count = self._end = 0
         self._use(np.zeros(LEAST_ENTRIES, ENTRY), 0)
 
-    def add(self, number: int, file: int, size: int, since: float, read_s: float) -> None:
-        if self._end == len(self._entries):
-            self._make_room(1)
-        index, end = self._index, self._end
-        _ENTRY.pack_into(self._data, end * _ENTRY_BYTES, number, file, size, since, read_s)
-        index.holder_at[file], index.place_at[file] = self._holder, end
-        self._end, self.count = end + 1, self.count + 1
+    def add(self, copies: Sequence[Entrant], staged_at: float) -> None:
+        """`staged_at` is UNKNOWN_S if they were found whole."""
+        if self._end + len(copies) > len(self._entries):
+            self._make_room(len(copies))
+        holder_at, place_at, holder = self._index.holder_at, self._index.place_at, self._holder
+        pack, data = _ENTRY.pack_into, self._data
+        for place, copy in enumerate(copies, self._end):
+            file, since = copy.file, copy.since
+            pack(data, place * _ENTRY_BYTES, copy.id, file, copy.size, since, staged_at - since)
+            holder_at[file], place_at[file] = holder, place
+        self._end += len(copies)
+        self.count += len(copies)
 
     def get(self, file: int) -> tuple[int, int, int, float, float]:
-        """Return what `add` was given for a file that is in this table."""
+        """Return the fields of ENTRY for a file that is in this table."""
         return _ENTRY.unpack_from(self._data, self._index.place_at[file] * _ENTRY_BYTES)
 
-    def remove(self, file: int) -> None:
-        index = self._index
-        _FILE.pack_into(self._data, index.place_at[file] * _ENTRY_BYTES + _FILE_AT, VACANT)
+    def pop(self, file: int) -> tuple[int, int, int, float, float]:
+        """Remove a file, and return what `get` would have."""
+        index, data = self._index, self._data
+        entry = _ENTRY.unpack_from(data, at := index.place_at[file] * _ENTRY_BYTES)
+        _FILE.pack_into(data, at + _FILE_AT, VACANT)
         index.holder_at[file] = 0
         self.count -= 1
+        return entry
 
     def add_all(self, rows: Rows, since: float) -> None:
         if self._end + len(rows) > len(self._entries):

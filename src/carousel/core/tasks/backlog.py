@@ -69,7 +69,9 @@ class Backlog:
         return self.listed + len(self.again) + sum(map(len, self.bulk))
 
     def push(self, now: float, task: int, size: int) -> None:
-        self._move(task, QUEUED)
+        if self.place_at[task]:
+            self._move(task, QUEUED)  # which refuses
+        self.place_at[task] = QUEUED
         if self.overflow.count or len(self.ready) >= self._most_ready:
             self.overflow.append((now, task, size))
         else:

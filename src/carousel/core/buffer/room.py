@@ -1,0 +1,94 @@
+"""How much room each storage node has in the buffer, and which node gets the next copy."""
+
+import math
+
+from carousel.core.buffer.store import Store
+from carousel.core.buffer.table import Index
+from carousel.core.context import Context
+from carousel.protocol.listing import bytes_of
+
+
+class Room:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self.stores: list[Store] = []
+        self.index = Index()
+        self.used_bytes = 0
+        self.room_bytes = 0  # on the nodes that can take copies now
+        self.shares: tuple[int, ...] = ()  # what plans may count on
+        self.packing = False
+        self._most_bytes = math.inf  # under the operator's limit, on the books of all nodes
+        self._open: list[Store] = []
+        self._turn = 0
+        self._seen: object = None
+
+    @property
+    def free_bytes(self) -> int:
+        free_bytes = sum([max(store.room_bytes - store.used_bytes, 0) for store in self._open])
+        return int(max(min(free_bytes, self._most_bytes - self.used_bytes), 0))
+
+    def store(self, node: int) -> Store:
+        for new in self._context.nodes[len(self.stores) :]:
+            self.stores.append(Store(new, self.index))
+        return self.stores[node]
+
+    def measure(self) -> bool:
+        """Follow the nodes' shares and the operator's limit. Say whether anything has changed."""
+        nodes, limit = self._context.nodes, self._context.catalog.site.buffer_limit_bytes
+        aside = [store.aside for store in self.stores] if limit is not None else []
+        rooms = [(n.usable_bytes, n.target_bytes, n.given_up) for n in nodes]
+        seen = (limit, rooms, list(map(len, aside)))
+        if seen == self._seen:
+            return False
+        self._seen = seen
+        aside_bytes = sum(map(bytes_of, aside))
+        self._most_bytes = math.inf if limit is None else limit - aside_bytes
+        good = [node for node in nodes if not node.given_up and node.target_bytes]
+        self.shares = under_limit([node.target_bytes for node in good], limit)
+        self._open = []
+        for node, share_bytes in zip(good, self.shares, strict=True):
+            store = self.store(node.facts.id)
+            store.resize(min(share_bytes, node.usable_bytes))
+            if store.room_bytes:
+                self._open.append(store)
+        self.room_bytes = sum(store.room_bytes for store in self._open)
+        return True
+
+    def pack(self, packing: bool) -> None:
+        """Put each copy on the fullest node that has room, which keeps the largest gaps whole."""
+        self.packing = packing
+
+    def shun(self, store: Store) -> None:
+        """Place nothing on a node that refuses copies, until `forgive`."""
+        if store in self._open:
+            self._open.remove(store)
+
+    def forgive(self, store: Store) -> None:
+        self._seen = None
+
+    def _choose(self, size: int) -> Store | None:
+        """Choose the emptier of the next two nodes, which spreads the bytes and the traffic."""
+        stores = self._open
+        if not stores or self.used_bytes + size > self._most_bytes:
+            return None
+        self._turn = turn = (self._turn + 1) % len(stores)
+        store, other = stores[turn], stores[turn - 1]
+        if self.packing:
+            store = min(
+                stores, key=lambda s: ((left := s.room_bytes - s.used_bytes - size) < 0, left)
+            )
+        elif other.used_bytes * store.room_bytes < store.used_bytes * other.room_bytes:
+            store = other
+        if store.used_bytes + size > store.room_bytes:
+            store = max(stores, key=lambda store: store.room_bytes - store.used_bytes)
+            if store.used_bytes + size > store.room_bytes:
+                return None
+        return store
+
+
+def under_limit(shares: list[int], limit_bytes: int | None) -> tuple[int, ...]:
+    """An operator's limit shrinks every node's share alike."""
+    total_bytes = sum(shares)
+    if limit_bytes is None or limit_bytes >= total_bytes:
+        return tuple(shares)
+    return tuple(share * limit_bytes // total_bytes for share in shares)
