@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from carousel.core.buffer.copies import Buffer, Verdict
-from carousel.core.buffer.store import DELETING, STAGED
+from carousel.core.buffer.store import STAGED
 from carousel.core.campaigns import revisions
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
@@ -160,11 +160,12 @@ def every_node_gets_all_it_can_hold(patch):
 
 
 def space_is_credited_twice(patch):
-    def move(real, buffer, copy, to):
-        copy.store.used_bytes -= copy.size * (to is DELETING)
-        real(copy, to)
+    def release(real, buffer, files):
+        for copy in (buffer.by_file[file] for file in files if buffer.servable[file]):
+            copy.store.used_bytes -= copy.size
+        real(files)
 
-    wrap(patch, Buffer, "_move", move)
+    wrap(patch, Buffer, "release", release)
 
 
 def a_failed_recall_leaks_its_space(patch):
@@ -272,11 +273,11 @@ def any_plan_counts_as_certified(patch):
 
 
 def the_census_forgets_the_copies_of_an_absent_node(patch):
-    patch.setattr(
-        Buffer,
-        "_put_aside",
-        lambda buffer, store, rows: buffer.removed(store, [x.copy for x in rows]),
-    )
+    def set_aside(real, buffer, store):
+        real(store)
+        store.aside = store.aside[:0]
+
+    wrap(patch, Buffer, "set_aside", set_aside)
 
 
 def everything_is_refused(patch):
