@@ -20,6 +20,7 @@ FILE_NAME = "cluster.toml"
 Port = Annotated[int, Meta(ge=1, le=65_535)]
 Host = Annotated[str, Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9_.:-]{0,252}\Z")]
 Positive = Annotated[int, Meta(ge=1)]
+Words = Annotated[list[str], Meta(min_length=1)]  # of a command
 Wait = Annotated[float, Meta(ge=0, le=1e9)]
 Wraps = Annotated[int, Meta(ge=4, le=100_000, multiple_of=4)]  # in four bands
 Role = Literal["operator", "worker", "node", "viewer"]
@@ -99,26 +100,51 @@ class LibraryConfig(TapeConfig, frozen=True, kw_only=True, tag="library"):
     server: list[Listener] | None = None  # they send its large files; default: the tape service
 
 
-class RestConfig(TapeConfig, frozen=True, kw_only=True, tag="rest"):
-    """A site's tape system, through the WLCG Tape REST API. Its costs are estimates, for planning.
+class GatewayConfig(TapeConfig, frozen=True, kw_only=True):
+    """A site's tape system, behind the gateway. Its costs are estimates, for planning.
 
     Files are named relative to the cluster's folder.
     """
 
-    url: str  # of the WebDAV host; a path in it goes before each file's name
     staged_bytes: Positive  # the most that we keep requested at the site and not yet released
-    token_file: str | None = None  # a bearer token, read again for each call
-    token_command: Annotated[list[str], Meta(min_length=1)] | None = None  # or one that prints it
-    token_hosts: list[str] = []  # patterns: where else a redirect may take the token
-    certificate_file: str | None = None  # PEM: an X.509 client certificate or proxy
-    key_file: str | None = None  # if the key is not in `certificate_file`
-    authorities: str | None = None  # a PEM file or a hashed folder; default: the system's
-    activity: str | None = None  # passed to the site as `targetedMetadata`
     mount_age_s: Wait | None = SITE_MOUNT_AGE_S
     request_files: Positive = 200
     open_requests: Positive | None = None  # unfinished at the site; the default is the adapter's
     poll_s: Seconds = 60  # at full scale
     disk_lifetime_s: Positive = 14_400  # a copy waits minutes; a pin that we lost stays this long
+
+
+class DoorConfig(GatewayConfig, frozen=True, kw_only=True):
+    """A site whose staged files are fetched over HTTPS."""
+
+    url: str  # of the WebDAV host; a path in it goes before each file's name
+    token_file: str | None = None  # a bearer token, read again for each call
+    token_command: Words | None = None  # or one that prints it
+    token_hosts: list[str] = []  # patterns: where else a redirect may take the token
+    certificate_file: str | None = None  # PEM: an X.509 client certificate or proxy
+    key_file: str | None = None  # if the key is not in `certificate_file`
+    authorities: str | None = None  # a PEM file or a hashed folder; default: the system's
+
+
+class RestConfig(DoorConfig, frozen=True, kw_only=True, tag="rest"):
+    """A site that speaks the WLCG Tape REST API."""
+
+    activity: str | None = None  # passed to the site as `targetedMetadata`
+
+
+class S3Config(GatewayConfig, frozen=True, kw_only=True, tag="s3"):
+    """An S3 store whose archived objects need `RestoreObject`."""
+
+    url: str  # s3://BUCKET/PREFIX; the prefix goes before each file's name
+    endpoint: str
+    region: str | None = None
+    profile: str | None = None  # of the AWS settings on the tape service's machine
+    authorities: str | None = None  # a PEM file
+    restore_tier: Literal["Bulk", "Standard", "Expedited"] | None = None
+
+
+AnyGatewayConfig = RestConfig | S3Config
+AnyTapeConfig = LibraryConfig | AnyGatewayConfig
 
 
 class Timers(Strict, frozen=True, kw_only=True):
@@ -148,7 +174,7 @@ class Cluster(Strict, frozen=True, kw_only=True):
     tape_services: Annotated[list[Name], Meta(min_length=1)] = msgspec.field(
         default_factory=lambda: [TAPE]
     )
-    tape: LibraryConfig | RestConfig
+    tape: AnyTapeConfig
     timers: Timers = msgspec.field(default_factory=Timers)
 
     @property

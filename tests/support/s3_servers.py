@@ -42,6 +42,7 @@ class Server:
         words = {
             "minio": f"server data --address {address} --certs-dir certs",
             "rclone": f"serve s3 data --addr {address} --auth-key {KEY},{SECRET}",
+            "moto_server": f"--host 127.0.0.1 --port {self.port}",
         }[program].split()
         tethered = [sys.executable, "-I", die_with_parent.__file__, str(os.getpid())]
         self._command = [*tethered, shutil.which(program), *words]

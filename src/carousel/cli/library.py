@@ -17,7 +17,7 @@ from carousel.cli.common import (
     JournalOption,
     JsonOption,
 )
-from carousel.config import LibraryConfig, RestConfig, Site
+from carousel.config import AnyGatewayConfig, LibraryConfig, Site
 from carousel.errors import BadInput
 
 if TYPE_CHECKING:
@@ -126,14 +126,14 @@ def check(
     import asyncio
     import contextlib
 
+    from carousel.tape.adapters import adapter_for
     from carousel.tape.gateway import check as checking
-    from carousel.tape.rest.adapter import RestAdapter
 
     site = Site(cluster)
-    wait_s, tape = units.parse_duration(wait), _rest(site)
+    wait_s, tape = units.parse_duration(wait), _gateway(site)
 
     async def try_out() -> checking.Outcome:
-        async with contextlib.aclosing(RestAdapter(tape, site.folder)) as adapter:
+        async with contextlib.aclosing(adapter_for(tape, site.folder)) as adapter:
             poll_s = tape.poll_s / tape.time_scale
             return await checking.check(adapter, file, poll_s, wait_s, common.warn)
 
@@ -155,7 +155,7 @@ def pins(
     from carousel.tape.gateway import record
 
     site = Site(cluster)
-    _rest(site)
+    _gateway(site)
     folder = data or site.data(site.cluster.tape_services[0])
     if not folder.is_dir():
         raise BadInput(f"{folder} does not exist: run this where the tape service runs")
@@ -200,7 +200,7 @@ def _library(site: Site) -> LibraryConfig:
     return site.cluster.tape
 
 
-def _rest(site: Site) -> RestConfig:
-    if not isinstance(site.cluster.tape, RestConfig):
-        raise BadInput(f'{site.folder} uses the simulated library: [tape] needs kind = "rest"')
+def _gateway(site: Site) -> AnyGatewayConfig:
+    if not isinstance(site.cluster.tape, AnyGatewayConfig):
+        raise BadInput(f"{site.folder} uses the simulated library: [tape] needs a site's `kind`")
     return site.cluster.tape

@@ -10,10 +10,10 @@ import msgspec
 
 from carousel import config, files
 from carousel.config import (
+    AnyTapeConfig,
     Cluster,
     CoordinatorConfig,
     LibraryConfig,
-    RestConfig,
     Site,
     StorageConfig,
     Timers,
@@ -41,7 +41,7 @@ def create(
     pools: Sequence[str] = (),
     buffer_bytes: int | None = None,
     output_bytes: int = OUTPUT_BYTES,
-    tape: LibraryConfig | RestConfig | None = None,
+    tape: AnyTapeConfig | None = None,
     tape_services: int | None = None,
     timers: Timers | None = None,
     tls: bool = False,

@@ -76,6 +76,11 @@ def target_of(url: URL, encoding: str) -> str:
     )
 
 
+def shown(url: URL | str) -> str:
+    """The address for an error: without its query, which may be a signature."""
+    return str(url).partition("?")[0]
+
+
 def may_see_token(first: URL, url: URL, token_hosts: Sequence[str]) -> bool:
     """Whether a redirect may take the token there. To leave its origin, it needs TLS."""
     host = (url.host or "").lower()
@@ -164,13 +169,13 @@ class Puller:
                     hint = token_hint(first, url, status, order.token_hosts)
                     after_s = retry_after_s(answer.headers["Retry-After"])
                     raise SourceBroke(
-                        f"GET {order.url} answered {status}{hint}", status, False, after_s
+                        f"GET {shown(order.url)} answered {status}{hint}", status, False, after_s
                     )
                 url = url.join(URL(answer.headers["Location"], encoded=True))
         except (OSError, HTTPException, ValueError) as error:
             why = error.strerror or error if isinstance(error, OSError) else type(error).__name__
-            raise SourceBroke(f"GET {order.url} failed at {url.raw_host}: {why}") from None
-        raise SourceBroke(f"GET {order.url} is redirected without end, or not to HTTP")
+            raise SourceBroke(f"GET {shown(order.url)} failed at {url.raw_host}: {why}") from None
+        raise SourceBroke(f"GET {shown(order.url)} is redirected without end, or not to HTTP")
 
     async def _get(self, place: _Place, request: bytes) -> tuple[Pipe, HTTPResponse]:
         """A kept connection may have been closed just now, so its failure counts for nothing."""
@@ -262,7 +267,7 @@ def _pour(line: Line, answer: HTTPResponse, order: wire.PullCopy, sink: streams.
             sink(start)
             line.pour(answer.length, sink)
         except Broken:
-            raise SourceBroke(f"GET {order.url} broke off", admitted=True) from None
+            raise SourceBroke(f"GET {shown(order.url)} broke off", admitted=True) from None
         answer.close()
         return order.size
     size_bytes = 0
@@ -271,7 +276,7 @@ def _pour(line: Line, answer: HTTPResponse, order: wire.PullCopy, sink: streams.
             try:
                 count = answer.readinto(space)
             except (OSError, HTTPException, ValueError):
-                detail = f"GET {order.url} broke off after {size_bytes:,} bytes"
+                detail = f"GET {shown(order.url)} broke off after {size_bytes:,} bytes"
                 raise SourceBroke(detail, admitted=True) from None
             size_bytes += count
             if size_bytes > order.size:

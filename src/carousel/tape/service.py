@@ -7,7 +7,7 @@ import secrets
 from pathlib import Path
 
 from carousel import files
-from carousel.config import LibraryConfig, RestConfig, Site
+from carousel.config import AnyGatewayConfig, LibraryConfig, Site
 from carousel.errors import CarouselError
 from carousel.eventlog import EventLog
 from carousel.net.link import LeaderLink
@@ -17,6 +17,7 @@ from carousel.protocol.tape import TAPE, Recall, TakeBack, Tally, TapeReport
 from carousel.storage.client import StorageClient
 from carousel.storage.probe import OwnDisk
 from carousel.tape import server
+from carousel.tape.adapters import adapter_for
 from carousel.tape.backend import Backend
 from carousel.tape.courier import Courier
 from carousel.tape.gateway.copying import Copier
@@ -24,7 +25,6 @@ from carousel.tape.gateway.gateway import Gateway
 from carousel.tape.gateway.record import Record
 from carousel.tape.library import Library
 from carousel.tape.logs import GATEWAY_LOG, LIBRARY_LOG
-from carousel.tape.rest.adapter import RestAdapter
 
 FORMAT = 1
 FLUSH_S = 1.0
@@ -79,9 +79,9 @@ class _Service:
         if isinstance(tape, LibraryConfig) and servers:
             folder = site.folder / tape.path
             self._backend = Library(tape, folder, events, courier, servers, send, tasks)
-        elif isinstance(tape, RestConfig):
+        elif isinstance(tape, AnyGatewayConfig):
             events.add("data", str(data.resolve()))
-            remote = RestAdapter(tape, site.folder)
+            remote = adapter_for(tape, site.folder)
             stack.push_async_callback(remote.aclose)
             record = stack.enter_context(contextlib.closing(Record(data)))
             disk = stack.enter_context(contextlib.closing(OwnDisk(data, durable=True)))

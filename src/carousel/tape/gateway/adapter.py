@@ -48,6 +48,7 @@ class Adapter(Protocol):
     name: str  # of the site, once it is connected
     endpoint: str
     open_requests: int | None  # the most that the site should have unfinished for us, by default
+    stages_empty_files: bool  # otherwise they are downloaded at once
 
     def path_of(self, name: str) -> str:
         """The site's path for a file of the inventory."""

@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 from cryptography import x509
 
-from carousel.config import RestConfig
+from carousel.config import DoorConfig
 from carousel.errors import BadInput
 from carousel.storage import wire
 from carousel.tape.gateway import programs, revocation
@@ -108,7 +108,7 @@ class _TokenCommand:
 
 
 class Credentials:
-    def __init__(self, config: RestConfig, folder: Path) -> None:
+    def __init__(self, config: DoorConfig, folder: Path) -> None:
         self._token, self._certificate, self._key, self._authorities = (
             None if name is None else folder / Path(name).expanduser()
             for name in (

@@ -17,7 +17,7 @@ from collections import deque
 from collections.abc import Iterable
 from http import HTTPStatus
 
-from carousel.config import RestConfig
+from carousel.config import GatewayConfig
 from carousel.errors import TooLarge
 from carousel.eventlog import EventLog
 from carousel.protocol.tape import (
@@ -54,7 +54,7 @@ OVERDUE_FRACTION = 1 / 2  # of the bytes and the requests: overdue ones past thi
 class Gateway:
     def __init__(
         self,
-        config: RestConfig,
+        config: GatewayConfig,
         site: Adapter,
         record: Record,
         events: EventLog,
@@ -105,9 +105,9 @@ class Gateway:
             job = self._jobs[read.copy] = Job(read, self._site.path_of(read.path), visit)
             if read.size > self._config.staged_bytes:
                 self._fail(job, "missing", f"{read.size} bytes are more than [tape] staged_bytes")
-            elif read.size:
+            elif read.size or self._site.stages_empty_files:
                 visit.waiting.append(job)
-            else:  # sites refuse to stage an empty file
+            else:
                 self._start_copy(job, None, named=False)
         visit.wake.set()
         self._turns.assign()
@@ -419,7 +419,7 @@ class Gateway:
             if busy and not job.unwanted:
                 continue
             await self._await_site()
-            if job.read.size and await self._is_evicted(job.path):
+            if await self._is_evicted(job.path):
                 return False
             if (tries := tries + 1) == 1:
                 log.warning("a download failed: %s", error)

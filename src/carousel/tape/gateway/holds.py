@@ -17,7 +17,7 @@ from functools import partial
 import msgspec
 
 from carousel.backoff import Backoff
-from carousel.config import RestConfig
+from carousel.config import GatewayConfig
 from carousel.errors import TooLarge
 from carousel.tape.gateway.adapter import News, NotDone, Refused, ReplyLost
 from carousel.tape.gateway.calls import Calls, GaveWay
@@ -43,7 +43,7 @@ class Hold(msgspec.Struct, eq=False):
 class Holds:
     def __init__(
         self,
-        config: RestConfig,
+        config: GatewayConfig,
         calls: Calls,
         record: Record,
         freed: Callable[[], None],

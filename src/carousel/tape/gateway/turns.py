@@ -14,7 +14,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from carousel.config import RestConfig
+from carousel.config import GatewayConfig
 from carousel.protocol.tape import Drive, MountRule, Read, TapeReport, Timing
 from carousel.tape.backend import Send
 from carousel.tape.gateway.holds import Hold
@@ -70,7 +70,7 @@ class Visit:
 
 class Turns:
     def __init__(
-        self, config: RestConfig, timing: Timing, send: Send, begin: Callable[[Visit], None]
+        self, config: GatewayConfig, timing: Timing, send: Send, begin: Callable[[Visit], None]
     ) -> None:
         self._timing, self._send, self._begin = timing, send, begin
         self._staged_bytes, self._poll_s = config.staged_bytes, config.poll_s / config.time_scale

@@ -2,7 +2,7 @@
 
 import contextlib
 import uuid
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import Sequence
 from datetime import timedelta
 from pathlib import Path
 from typing import TypeVar
@@ -12,25 +12,20 @@ import aiohttp
 import msgspec
 from yarl import URL
 
-from carousel.config import Listener, RestConfig
+from carousel.config import RestConfig
 from carousel.errors import BadInput, Forbidden, TooFast, TooLarge, Unavailable
 from carousel.net import http
 from carousel.storage import pull
-from carousel.storage.client import Source, SourceBroke
-from carousel.tape.gateway.adapter import Download, News, NotDone, Refused, ReplyLost
-from carousel.tape.gateway.credentials import Credentials
+from carousel.tape.gateway.adapter import News, NotDone, Refused, ReplyLost
+from carousel.tape.gateway.door import Door, canonical, checked_url
 from carousel.tape.rest import schema
 
 T = TypeVar("T")
 
 CALL_TIMEOUT = aiohttp.ClientTimeout(total=300, sock_connect=30)
-COPY_TIMEOUT = aiohttp.ClientTimeout(sock_connect=30, sock_read=pull.SILENCE_S)
-# Less than servers keep an idle connection: a POST on one that is closing is a lost reply.
-KEEPALIVE_S = 4
 # dCache runs 100 requests at once for all its users, oldest first, and releases are among them.
 DCACHE_BASE, DCACHE_OPEN_REQUESTS = "/api/v1/tape", 50
 _DENIED = (401, 403)
-_SCHEMES = {"https": "https", "davs": "https", "http": "http", "dav": "http"}
 
 
 class _Answered(Refused):
@@ -39,34 +34,15 @@ class _Answered(Refused):
         self.status = status
 
 
-class RestAdapter:
-    """Create it inside the event loop."""
+class RestAdapter(Door):
+    stages_empty_files = False
 
     def __init__(self, config: RestConfig, folder: Path) -> None:
+        super().__init__(config, folder)
         self._config = config
-        self._root = _checked_url(config.url, "[tape] url")
-        self._credentials = Credentials(config, folder)
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=KEEPALIVE_S),
-            cookie_jar=aiohttp.DummyCookieJar(),
-            skip_auto_headers=("Accept-Encoding",),
-            auto_decompress=False,
-            requote_redirect_url=False,  # it may be signed
-            middlewares=[_made_sendable],
-        )
         self._base = URL()
         self.name = self.endpoint = ""
         self.open_requests: int | None = None
-
-    async def aclose(self) -> None:
-        await self._session.close()
-        await self._credentials.aclose()
-
-    def path_of(self, name: str) -> str:
-        return schema.canonical(f"{self._root.path}/{name}")
-
-    def warning(self) -> str | None:
-        return self._credentials.warning()
 
     async def connect(self) -> None:
         url = self._root.with_path(schema.DISCOVERY_PATH)
@@ -77,7 +53,7 @@ class RestAdapter:
         uris = [entry.uri for entry in found.endpoints if entry.version == schema.VERSION]
         if not uris:
             raise BadInput(f"{url} lists no endpoint of version {schema.VERSION}")
-        self._base = _checked_url(uris[0], f"the endpoint in {url}")
+        self._base = checked_url(uris[0], f"the endpoint in {url}")
         self.name, self.endpoint = found.sitename, str(self._base)
         if self._base.path.rstrip("/").endswith(DCACHE_BASE):
             self.open_requests = DCACHE_OPEN_REQUESTS
@@ -147,31 +123,6 @@ class RestAdapter:
         info = (await self._locate([path])).get(path) or schema.ArchiveInfo(path)
         return info.locality, info.error
 
-    async def size(self, path: str) -> int | None:
-        return (await self._head(path))[1]
-
-    async def source(self, path: str) -> Source:
-        try:
-            headers, trust = await self._credentials.headers(), self._credentials.trust()
-        except BadInput as error:
-            raise SourceBroke(str(error)) from None
-        return Source(str(self._root.with_path(path)), headers, trust, self._config.token_hosts)
-
-    @contextlib.asynccontextmanager
-    async def download(self, path: str, *, checksum: bool) -> AsyncIterator[Download]:
-        url = self._root.with_path(path)
-        response = await self._read("GET", url, pull.WANT_DIGEST if checksum else {})
-        if checksum and response.status == pull.NO_DIGESTS:
-            response.release()
-            response = await self._read("GET", url, {})
-        async with response:
-            if response.status != 200:
-                hint = pull.token_hint(url, response.url, response.status, self._config.token_hosts)
-                detail = f"GET {url} answered {response.status} {response.reason}{hint}"
-                after_s = pull.retry_after_s(response.headers.get("Retry-After"))
-                raise SourceBroke(detail, response.status, False, after_s)
-            yield _chunks(response, url), pull.adler32_in(response.headers.getall("Digest", []))
-
     async def _status(self, request: str) -> dict[str, schema.FileStatus]:
         """Its files by path, or none if the site does not know the request."""
         url = self._url("stage", request)
@@ -181,7 +132,7 @@ class RestAdapter:
             if refusal.status != 404:
                 raise
             return {}
-        return {schema.canonical(file.path): file for file in status.files}
+        return {canonical(file.path): file for file in status.files}
 
     async def _explain(self, failed: list[str], news: dict[str, News]) -> None:
         """Add what `archiveinfo` says of files that have failed.
@@ -210,39 +161,7 @@ class RestAdapter:
     async def _locate(self, paths: list[str]) -> dict[str, schema.ArchiveInfo]:
         url = self._base / "archiveinfo"
         data = await self._call("POST", url, schema.Paths(list(dict.fromkeys(paths))))
-        return {schema.canonical(i.path): i for i in _decode(data, list[schema.ArchiveInfo], url)}
-
-    async def _head(self, path: str) -> tuple[int, int | None]:
-        """The status that the WebDAV door gives for a file, or 0, and the file's size."""
-        try:
-            async with await self._read("HEAD", self._root.with_path(path), {}) as response:
-                return response.status, response.content_length if response.ok else None
-        except SourceBroke:
-            return 0, None
-
-    async def _read(self, method: str, url: URL, headers: dict[str, str]) -> aiohttp.ClientResponse:
-        async def with_token(
-            request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
-        ) -> aiohttp.ClientResponse:
-            if pull.may_see_token(url, request.url, self._config.token_hosts):
-                request.headers.update(token)
-            return await send(request)
-
-        try:
-            token = await self._credentials.headers()
-            return await self._session.request(
-                method,
-                url,
-                headers=headers,
-                ssl=self._credentials.context(),
-                timeout=COPY_TIMEOUT,
-                middlewares=[with_token, _made_sendable],
-            )
-        except BadInput as error:
-            raise SourceBroke(str(error)) from None
-        except http.UNREACHABLE as error:
-            # The error may name the address of a redirect, which can carry a secret.
-            raise SourceBroke(f"{method} {url} failed: {type(error).__name__}") from None
+        return {canonical(i.path): i for i in _decode(data, list[schema.ArchiveInfo], url)}
 
     def _url(self, resource: str, request: str) -> URL:
         return (self._base / resource).joinpath(quote(request, safe=""), encoded=True)
@@ -294,14 +213,6 @@ class RestAdapter:
         raise _Answered(final, detail) if response.status == final else _failure(response, detail)
 
 
-async def _made_sendable(
-    request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
-) -> aiohttp.ClientResponse:
-    target = pull.target_of(request.url, "utf-8")
-    request.url = URL(f"{request.url.origin()}{target}", encoded=True)
-    return await send(request)
-
-
 def _failure(response: aiohttp.ClientResponse, detail: str) -> Exception:
     if response.status in _DENIED:
         return NotDone(Forbidden(f"{detail}; check the token or the certificate in [tape]"))
@@ -323,24 +234,3 @@ def _decode(data: bytes, kind: type[T], url: URL) -> T:
         return msgspec.json.decode(data, type=kind, strict=False)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise ReplyLost(f"the answer of {url} makes no sense: {error}") from None
-
-
-async def _chunks(response: aiohttp.ClientResponse, url: URL) -> AsyncIterator[bytes]:
-    try:
-        async for chunk, _ in response.content.iter_chunks():  # `iter_any` would copy them
-            yield chunk
-    except http.UNREACHABLE as error:
-        raise SourceBroke(f"GET {url} broke off: {type(error).__name__}") from None
-
-
-def _checked_url(text: str, what: str) -> URL:
-    try:
-        url = URL(text)
-    except ValueError as error:
-        raise BadInput(f"{what} is not a URL: {error}") from None
-    if url.scheme not in _SCHEMES or not url.host or url.user or url.password or url.query:
-        raise BadInput(f"{what} should look like https://host:port/path")
-    on_loopback = Listener(name="site", host=url.host, port=url.port or 1).on_loopback
-    if _SCHEMES[url.scheme] == "http" and not on_loopback:
-        raise BadInput(f"{what} is {url}: off loopback it must be https")
-    return url.with_scheme(_SCHEMES[url.scheme])

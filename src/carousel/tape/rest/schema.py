@@ -1,6 +1,5 @@
 """The bodies of the API's calls, version 1. Unknown fields are ignored."""
 
-import re
 from datetime import timedelta
 from typing import Any
 
@@ -93,8 +92,3 @@ def news(file: FileStatus) -> News:
         return News("dropped", "", pinned, named)
     failed = file.state == "FAILED" or (bool(error) and not named)
     return News("failed" if failed else "waiting", error, pinned, named)
-
-
-def canonical(path: str) -> str:
-    """As servers echo it: absolute, with repeated slashes collapsed."""
-    return re.sub("/{2,}", "/", "/" + path)

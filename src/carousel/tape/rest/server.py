@@ -20,6 +20,7 @@ from carousel.eventlog import EventLog
 from carousel.net import accept_queue, http
 from carousel.tape.cartridge import Extent
 from carousel.tape.gateway.credentials import read_token
+from carousel.tape.gateway.door import canonical
 from carousel.tape.logs import SITE_LOG
 from carousel.tape.machine import chunks_of
 from carousel.tape.rest import schema
@@ -184,7 +185,7 @@ class _Front:
         return _json([self._site.locate(path) for path in paths])
 
     def _find(self, request: web.Request) -> Extent:
-        found = self._site.namespace.find(schema.canonical(request.path))
+        found = self._site.namespace.find(canonical(request.path))
         if found is None:
             raise NotFound(NO_SUCH_FILE)
         return found[1]
@@ -196,7 +197,7 @@ class _Front:
         return web.Response(text=text, status=207, content_type="application/xml")
 
     async def _file(self, request: web.Request) -> web.StreamResponse:
-        path, extent = schema.canonical(request.path), self._find(request)
+        path, extent = canonical(request.path), self._find(request)
         wants_bytes = request.method == "GET"
         if wants_bytes and self._site.next_trouble("eviction"):
             self._site.evict(path)

@@ -24,6 +24,7 @@ from carousel.errors import BadInput, NotFound, TooFast, TooLarge
 from carousel.eventlog import EventLog
 from carousel.protocol.tape import Read, Recall, TapeReport
 from carousel.tape.cartridge import Extent, Shelf
+from carousel.tape.gateway.door import canonical
 from carousel.tape.machine import Machine
 from carousel.tape.rest import schema
 from carousel.tape.rest.dialects import NO_LIMIT, Dialect
@@ -78,7 +79,7 @@ class Namespace:
         self._spelled: dict[str, str] = {}  # the few names that are not canonical paths
         parts = [np.empty(0, np.int64)]
         for label, names in shelf.names():
-            odd = {n: schema.canonical(n) for n in names if "//" in n or not n.startswith("/")}
+            odd = {n: canonical(n) for n in names if "//" in n or not n.startswith("/")}
             self._spelled.update((path, name) for name, path in odd.items())
             parts.append(np.fromiter(map(hash, names), np.int64, len(names)))
             self.labels.append(label)
@@ -140,7 +141,7 @@ class TapeSite(Machine):
         name, request = str(uuid.uuid4()), _Request(time.time(), {})
         self._requests[name] = request
         for file in files:
-            path = schema.canonical(file.path)
+            path = canonical(file.path)
             if path not in request.entries:
                 asked_s = file.disk_lifetime.total_seconds() if file.disk_lifetime else None
                 lifetime_s = (asked_s or DEFAULT_LIFETIME_S) if dialect.firm_pins else math.inf
@@ -223,7 +224,7 @@ class TapeSite(Machine):
 
     def _unpin(self, name: str, paths: Sequence[str]) -> None:
         entries = self._requests[name].entries if name in self._requests else {}
-        for path in map(schema.canonical, paths):
+        for path in map(canonical, paths):
             if entry := entries.get(path):
                 if entry.released and self.dialect.counts_holds:
                     self.events.add("released_twice", path)
@@ -236,12 +237,12 @@ class TapeSite(Machine):
 
     def locate(self, path: str) -> schema.ArchiveInfo:
         self.settle()
-        found = self.namespace.find(schema.canonical(path))
+        found = self.namespace.find(canonical(path))
         if found is None:
             return schema.ArchiveInfo(path, error=NO_SUCH_FILE)
         if not found[1].length:
             return schema.ArchiveInfo(path, "NONE")
-        if schema.canonical(path) in self._cache:
+        if canonical(path) in self._cache:
             return schema.ArchiveInfo(path, "DISK_AND_TAPE")
         unreadable = self.namespace.labels[found[0]] in self.drives.unreadable
         return schema.ArchiveInfo(path, "UNAVAILABLE" if unreadable else "TAPE")
@@ -363,6 +364,6 @@ class TapeSite(Machine):
     def _entries(self, name: str, paths: Sequence[str]) -> dict[str, _Entry]:
         entries = self._request(name).entries
         try:
-            return {path: entries[path] for path in map(schema.canonical, paths)}
+            return {path: entries[path] for path in map(canonical, paths)}
         except KeyError as error:
             raise BadInput(f"{error.args[0]} is not in request {name}") from None

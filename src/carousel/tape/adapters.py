@@ -1,0 +1,16 @@
+"""Chooses the gateway's adapter by `kind` in `[tape]`."""
+
+from pathlib import Path
+
+from carousel.config import AnyGatewayConfig, RestConfig
+from carousel.tape.gateway.adapter import Adapter
+from carousel.tape.rest.adapter import RestAdapter
+
+
+def adapter_for(config: AnyGatewayConfig, folder: Path) -> Adapter:
+    """Call it inside the event loop."""
+    if isinstance(config, RestConfig):
+        return RestAdapter(config, folder)
+    from carousel.tape.s3 import S3Adapter  # botocore is slow to import
+
+    return S3Adapter(config, folder)

@@ -1,0 +1,145 @@
+"""A site's HTTPS door, from which staged files are fetched. Adapters build on it."""
+
+import contextlib
+import re
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import aiohttp
+from yarl import URL
+
+from carousel.config import DoorConfig, Listener
+from carousel.errors import BadInput
+from carousel.net import http
+from carousel.storage import pull
+from carousel.storage.client import Source, SourceBroke
+from carousel.tape.gateway.adapter import Download
+from carousel.tape.gateway.credentials import Credentials
+
+COPY_TIMEOUT = aiohttp.ClientTimeout(sock_connect=30, sock_read=pull.SILENCE_S)
+# Less than servers keep an idle connection: a POST on one that is closing is a lost reply.
+KEEPALIVE_S = 4
+_SCHEMES = {"https": "https", "davs": "https", "http": "http", "dav": "http"}
+
+
+class Door:
+    """The part of an `Adapter` that concerns bytes. Create it inside the event loop."""
+
+    def __init__(self, config: DoorConfig, folder: Path) -> None:
+        self._root, self._token_hosts = checked_url(config.url, "[tape] url"), config.token_hosts
+        self._credentials = Credentials(config, folder)
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=KEEPALIVE_S),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            skip_auto_headers=("Accept-Encoding",),
+            auto_decompress=False,
+            requote_redirect_url=False,  # it may be signed
+            middlewares=[_made_sendable],
+        )
+
+    async def aclose(self) -> None:
+        await self._session.close()
+        await self._credentials.aclose()
+
+    def path_of(self, name: str) -> str:
+        return canonical(f"{self._root.path}/{name}")
+
+    def warning(self) -> str | None:
+        return self._credentials.warning()
+
+    async def size(self, path: str) -> int | None:
+        return (await self._head(path))[1]
+
+    async def source(self, path: str) -> Source:
+        try:
+            headers, trust = await self._credentials.headers(), self._credentials.trust()
+        except BadInput as error:
+            raise SourceBroke(str(error)) from None
+        return Source(str(await self._url_of(path)), headers, trust, self._token_hosts)
+
+    @contextlib.asynccontextmanager
+    async def download(self, path: str, *, checksum: bool) -> AsyncIterator[Download]:
+        url = await self._url_of(path)
+        response = await self._read("GET", url, pull.WANT_DIGEST if checksum else {})
+        if checksum and response.status == pull.NO_DIGESTS:
+            response.release()
+            response = await self._read("GET", url, {})
+        async with response:
+            if response.status != 200:
+                hint = pull.token_hint(url, response.url, response.status, self._token_hosts)
+                detail = f"GET {pull.shown(url)} answered {response.status} {response.reason}{hint}"
+                after_s = pull.retry_after_s(response.headers.get("Retry-After"))
+                raise SourceBroke(detail, response.status, False, after_s)
+            yield _chunks(response, url), pull.adler32_in(response.headers.getall("Digest", []))
+
+    async def _url_of(self, path: str) -> URL:
+        """Raises only `SourceBroke`."""
+        return self._root.with_path(path)
+
+    async def _head(self, path: str) -> tuple[int, int | None]:
+        """The status that the door gives for a file, or 0, and the file's size."""
+        try:
+            async with await self._read("HEAD", await self._url_of(path), {}) as response:
+                return response.status, response.content_length if response.ok else None
+        except SourceBroke:
+            return 0, None
+
+    async def _read(self, method: str, url: URL, headers: dict[str, str]) -> aiohttp.ClientResponse:
+        async def with_token(
+            request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
+        ) -> aiohttp.ClientResponse:
+            if pull.may_see_token(url, request.url, self._token_hosts):
+                request.headers.update(token)
+            return await send(request)
+
+        try:
+            token = await self._credentials.headers()
+            return await self._session.request(
+                method,
+                url,
+                headers=headers,
+                ssl=self._credentials.context(),
+                timeout=COPY_TIMEOUT,
+                middlewares=[with_token, _made_sendable],
+            )
+        except BadInput as error:
+            raise SourceBroke(str(error)) from None
+        except http.UNREACHABLE as error:
+            # The error may name the address of a redirect, which can carry a secret.
+            raise SourceBroke(
+                f"{method} {pull.shown(url)} failed: {type(error).__name__}"
+            ) from None
+
+
+def canonical(path: str) -> str:
+    """As servers echo it: absolute, with repeated slashes collapsed."""
+    return re.sub("/{2,}", "/", "/" + path)
+
+
+async def _made_sendable(
+    request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
+) -> aiohttp.ClientResponse:
+    target = pull.target_of(request.url, "utf-8")
+    request.url = URL(f"{request.url.origin()}{target}", encoded=True)
+    return await send(request)
+
+
+async def _chunks(response: aiohttp.ClientResponse, url: URL) -> AsyncIterator[bytes]:
+    try:
+        async for chunk, _ in response.content.iter_chunks():  # `iter_any` would copy them
+            yield chunk
+    except http.UNREACHABLE as error:
+        raise SourceBroke(f"GET {pull.shown(url)} broke off: {type(error).__name__}") from None
+
+
+def checked_url(text: str, what: str) -> URL:
+    try:
+        url = URL(text)
+    except ValueError as error:
+        raise BadInput(f"{what} is not a URL: {error}") from None
+    if url.scheme not in _SCHEMES or not url.host or url.user or url.password or url.query:
+        raise BadInput(f"{what} should look like https://host:port/path")
+    on_loopback = Listener(name="site", host=url.host, port=url.port or 1).on_loopback
+    if _SCHEMES[url.scheme] == "http" and not on_loopback:
+        raise BadInput(f"{what} is {url}: off loopback it must be https")
+    return url.with_scheme(_SCHEMES[url.scheme])

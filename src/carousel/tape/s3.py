@@ -1,0 +1,205 @@
+"""S3's `RestoreObject` as the gateway's adapter.
+
+S3 has no requests and no pins: each object tells its own state, and a restored copy expires by
+itself. So every call is safe to repeat, and there is nothing to cancel or release.
+"""
+
+import asyncio
+import contextlib
+import math
+import uuid
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, TypeVar
+
+import botocore.session
+from botocore.config import Config
+from botocore.exceptions import (
+    BotoCoreError,
+    ClientError,
+    CredentialRetrievalError,
+    NoCredentialsError,
+    ParamValidationError,
+)
+from botocore.parsers import ResponseParserError
+from yarl import URL
+
+from carousel import waits
+from carousel.config import DoorConfig, S3Config
+from carousel.errors import BadInput, Forbidden, TooFast, Unavailable
+from carousel.storage.client import SourceBroke
+from carousel.tape.gateway.adapter import News, NotDone, Refused
+from carousel.tape.gateway.door import Door, checked_url
+
+T = TypeVar("T")
+
+CALLS_AT_ONCE = 16
+SIGNED_FOR_S = 6 * 3_600  # a download may wait its turn at a storage node
+DAY_S = 86_400
+_ARCHIVED = "InvalidObjectState"  # to a read; to a restore it means the opposite
+_NEEDS_NO_RESTORE = (_ARCHIVED, "ObjectAlreadyInActiveTierError", "RestoreAlreadyInProgress")
+_BAD_KEYS = (
+    "InvalidAccessKeyId",
+    "SignatureDoesNotMatch",
+    "ExpiredToken",
+    "InvalidToken",
+    "RequestTimeTooSkewed",
+)
+_CONFIG = Config(
+    signature_version="s3v4",
+    connect_timeout=30,
+    read_timeout=60,
+    retries={"mode": "standard", "total_max_attempts": 2},
+    max_pool_connections=CALLS_AT_ONCE,
+    request_checksum_calculation="when_required",  # many stores do not know these checksums
+    response_checksum_validation="when_required",
+)
+
+
+class _Answered(Refused):
+    def __init__(self, code: str, detail: str) -> None:
+        super().__init__(detail)
+        self.code = code
+
+
+class S3Adapter(Door):
+    open_requests: int | None = None
+    stages_empty_files = True
+
+    def __init__(self, config: S3Config, folder: Path) -> None:
+        scheme, _, place = config.url.partition("://")
+        self._bucket, _, prefix = place.partition("/")
+        if scheme != "s3" or not self._bucket:
+            raise BadInput("[tape] url should look like s3://BUCKET/PREFIX")
+        self._prefix = f"{prefix.strip('/')}/" if prefix.strip("/") else ""
+        self.name = self._bucket
+        self.endpoint = str(checked_url(config.endpoint, "[tape] endpoint"))
+        self._restore: dict[str, Any] = {"Days": math.ceil(config.disk_lifetime_s / DAY_S)}
+        if config.restore_tier:
+            self._restore["GlacierJobParameters"] = {"Tier": config.restore_tier}
+        trusted = config.authorities and str(folder / Path(config.authorities).expanduser())
+        try:
+            self._client = botocore.session.Session(profile=config.profile).create_client(
+                "s3", config.region, endpoint_url=self.endpoint, verify=trusted, config=_CONFIG
+            )
+        except (BotoCoreError, ValueError) as error:
+            raise BadInput(f"the AWS settings for [tape] are wrong: {error}") from None
+        self._threads = ThreadPoolExecutor(CALLS_AT_ONCE, "s3")
+        super().__init__(DoorConfig(url=self.endpoint, authorities=trusted, staged_bytes=1), folder)
+
+    async def aclose(self) -> None:
+        self._threads.shutdown(wait=False, cancel_futures=True)
+        self._client.close()
+        await super().aclose()
+
+    def path_of(self, name: str) -> str:
+        return self._prefix + name.removeprefix("/")
+
+    async def connect(self) -> None:
+        await self.ping()
+
+    async def ping(self) -> None:
+        """Read a key that never was. Without the right to list the bucket, that is denied."""
+        try:
+            await self._each(self._read_a_byte, [self.path_of(str(uuid.uuid4()))])
+        except _Answered as refusal:
+            if refusal.code not in ("NoSuchKey", "AccessDenied"):
+                raise
+
+    async def stage(self, paths: Sequence[str]) -> str:
+        await self._each(self._restore_one, paths)
+        return str(uuid.uuid4())
+
+    async def poll(self, request: str, paths: Sequence[str]) -> dict[str, News]:
+        return dict(zip(paths, await self._each(self._news, paths), strict=True))
+
+    async def cancel(self, request: str, paths: Sequence[str]) -> None:
+        """A restore cannot be stopped."""
+
+    async def release(self, request: str, paths: Sequence[str]) -> None:
+        """A restored copy stays for its days."""
+
+    async def forget(self, request: str) -> None:
+        """The store never knew of it."""
+
+    async def locality(self, path: str) -> tuple[str | None, str | None]:
+        news = (await self.poll("", [path]))[path]
+        if news.state == "failed":
+            return None, news.error
+        return "DISK" if news.state == "on_disk" else "TAPE", None
+
+    async def size(self, path: str) -> int | None:
+        return None
+
+    async def _url_of(self, path: str) -> URL:
+        """It is signed, so storage nodes need no keys. Signing may have to renew ours."""
+        sign, names = self._client.generate_presigned_url, {"Bucket": self._bucket, "Key": path}
+        try:
+            with self._translated(path):
+                signed = await asyncio.to_thread(sign, "get_object", names, SIGNED_FOR_S)
+        except (NotDone, Refused) as failure:
+            raise SourceBroke(str(failure)) from None
+        return URL(signed, encoded=True)
+
+    async def _each(self, work: Callable[[str], T], paths: Sequence[str]) -> list[T]:
+        async def one(path: str) -> T:
+            return await asyncio.wrap_future(self._threads.submit(work, path))
+
+        return await waits.together(map(one, paths))
+
+    def _restore_one(self, path: str) -> None:
+        """A key that is missing is left for the poll to report, so its neighbours go ahead."""
+        try:
+            self._call("restore_object", path, RestoreRequest=self._restore)
+        except _Answered as refusal:
+            if refusal.code not in (*_NEEDS_NO_RESTORE, "NoSuchKey"):
+                raise
+
+    def _news(self, path: str) -> News:
+        """Stores name their archive classes as they like, so without a restore only a read shows
+        whether one is needed. Its refusal also has a cause, which that of a HEAD lacks.
+        """
+        with contextlib.suppress(_Answered):
+            if restore := self._call("head_object", path).get("Restore"):
+                return News("waiting" if 'ongoing-request="true"' in restore else "on_disk")
+        try:
+            self._read_a_byte(path)
+        except _Answered as refusal:
+            if refusal.code == _ARCHIVED:
+                return News("dropped")
+            if refusal.code != "InvalidRange":  # it is empty
+                return News("failed", str(refusal))
+        return News("on_disk")
+
+    def _read_a_byte(self, path: str) -> None:
+        self._call("get_object", path, Range="bytes=0-0")["Body"].close()
+
+    def _call(self, name: str, path: str, **more: Any) -> Any:
+        with self._translated(path):
+            return getattr(self._client, name)(Bucket=self._bucket, Key=path, **more)
+
+    @contextlib.contextmanager
+    def _translated(self, path: str) -> Iterator[None]:
+        try:
+            yield
+        except ClientError as error:
+            raise _failure(error, f"s3://{self._bucket}/{path}") from None
+        except ParamValidationError as error:
+            raise Refused(" ".join(str(error).split())) from None
+        except (NoCredentialsError, CredentialRetrievalError) as error:
+            raise NotDone(Forbidden(f"the tape service has no AWS keys: {error}")) from None
+        # botocore raises RuntimeError for a role whose renewed keys have expired too.
+        except (BotoCoreError, ResponseParserError, RuntimeError) as error:
+            raise NotDone(Unavailable(str(error).partition("\n")[0])) from None
+
+
+def _failure(error: ClientError, address: str) -> Exception:
+    status, told = error.response["ResponseMetadata"]["HTTPStatusCode"], error.response["Error"]
+    code = told.get("Code", "")
+    detail = f"{error.operation_name} of {address} answered {status} {code}: {told.get('Message')}"
+    if code in _BAD_KEYS:
+        return NotDone(Forbidden(f"{detail}; check the tape service's AWS keys"))
+    if status == 429 or code == "SlowDown":
+        return NotDone(TooFast(detail))
+    return NotDone(Unavailable(detail)) if status >= 500 else _Answered(code, detail)

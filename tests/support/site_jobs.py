@@ -1,0 +1,88 @@
+"""The main job on a whole cluster whose tape is a site's real server, whatever its interface."""
+
+import csv
+import hashlib
+import random
+import zlib
+from collections.abc import Callable
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from carousel.client import Client
+from carousel.site import init
+from carousel.tape.gateway import record
+from tests.support.clusters import Shell
+from tests.support.sites import eventually
+
+COSTS = {"drives": 2, "time_scale": 600, "mount_age_s": 0, "staged_bytes": 600_000}
+ODD_NAMES = ["/raw/a b+c&d=e%41#.dat", "/raw/-é'\"$(x)*.dat"]
+ABSENT = "/raw/absent"
+# A task of the second half waits at the door until the faults have struck.
+SCRIPT = 'until [ -e "$1" ] || [ "$3" \\< f0020 ]; do sleep 0.1; done; sha256sum < "$2"'
+
+
+def made_up(count: int = 40) -> dict[str, bytes]:
+    """Files on both sides of the size from which a node fetches them itself, and an empty one."""
+    names = [f"/raw/f{n:04}" for n in range(count)] + ODD_NAMES
+    files = {
+        name: random.Random(n).randbytes((900, 100_000)[n % 2]) for n, name in enumerate(names)
+    }
+    return files | {"/raw/empty": b""}
+
+
+def connect(folder: Path, tape) -> Shell:
+    shell = Shell(folder)
+    shell.init("--cap", "900kB", "--coordinators", 3, "--storage", 3, "--slots", 4)
+    init.save(shell.site.folder, replace(shell.site.cluster, tape=tape))
+    return shell
+
+
+def check_the_site(shell: Shell, files: dict[str, bytes]) -> str:
+    """Run `library check` on sound files, and return its error for one that is absent."""
+    for name in (*ODD_NAMES, "/raw/empty"):
+        found, body = shell.json("library", "check", name), files[name]
+        assert (found["bytes"], found["adler32"]) == (len(body), f"{zlib.adler32(body):08x}")
+    return shell.json("library", "check", ABSENT, status=1)["error"]
+
+
+def run_main_job(shell: Shell, files: dict[str, bytes], put: Callable[[str, bytes], None]) -> None:
+    """Two campaigns overlap, while the leader and the gateway are killed. One file reaches the
+    site only after its tasks have been held, through `put`.
+    """
+    files = {ABSENT: b"late" * 30_000} | files
+    with (shell.folder / "raw.csv").open("w") as listing:
+        table = csv.writer(listing)
+        table.writerow(["file", "cartridge", "order", "size", "dataset", "adler32"])
+        for n, (name, body) in enumerate(files.items()):
+            table.writerow(
+                [name, f"T{n // 8}", n + 1, len(body), "raw", f"{zlib.adler32(body):#x}"]
+            )
+    door = shell.folder / "door"
+    command = ["sh", "-c", SCRIPT, "sh", str(door), "{input}", "{input_name}", ">", "sum"]
+    campaigns = {"all": list(files), "some": [name for name in files if "f001" in name]}
+    with shell.cluster() as cluster, Client(shell.site.folder) as client:
+
+        def books():
+            return next(it for it in client.status().campaigns if it.name == "all")
+
+        shell("inventory", "add", "raw.csv")
+        shell("submit", shell.campaign("all", command, {"datasets": ["raw"]}))
+        shell("submit", shell.campaign("some", command, {"files": ["/raw/f001*"]}))
+        eventually(lambda: books().committed >= 4)
+        leader = next(it.name for it in client.status().coordinators if it.role == "leader")
+        cluster.kill(leader)
+        cluster.kill("tape")
+        door.touch()
+        cluster.start()
+        eventually(lambda: books().unreadable and books().committed == len(files) - 1, 90)
+        put(ABSENT, files[ABSENT])
+        eventually(lambda: books().state == "done", 120)
+        for name, inputs in campaigns.items():
+            shell("wait", name)
+            shell("outputs", name, "--fetch", name)
+            sums = [path.read_text()[:64] for path in (shell.folder / name).rglob("sum")]
+            assert sorted(sums) == sorted(hashlib.sha256(files[it]).hexdigest() for it in inputs)
+        eventually(lambda: not shell.staged())
+        in_use = {"staging", "held", "releasing"}
+        eventually(lambda: not in_use & {pin.state for pin in record.pins(shell.site.data("tape"))})
