@@ -6,6 +6,8 @@ import socket
 import sys
 from pathlib import Path
 
+import uvloop
+
 from checker import archive, herd, repair, watch
 from checker.history import FAULTS, History
 from checker.judge import judge
@@ -163,7 +165,7 @@ def main() -> int:
 
             asyncio.run(poll.run(recorder, args.cluster))
         case "herd":
-            asyncio.run(herd.run(recorder, args.cluster, args.pilots))
+            uvloop.run(herd.run(recorder, args.cluster, args.pilots))
         case "load":
             from checker import load
 

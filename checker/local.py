@@ -17,7 +17,7 @@ from checker import archive, herd
 from checker.record import Recorder
 
 FILES = 150
-PILOTS = 300
+PILOTS = 200
 COORDINATORS = ["c1", "c2", "c3"]
 STORAGE = ["s1", "s2", "s3"]
 PATIENCE_S = 120

@@ -20,7 +20,7 @@ WORKER_LOST_S, STORAGE_LOST_S = 35, 80
 # Past the default link_lease_s, and past that plus a sixth of storage_grace_s.
 PAST_LEASE_S, HOT_S = 20, 35
 PILOTS = 70
-HERD = 1_000
+HERD = 400
 DIALECTS = ("dcache", "eos", "storm")
 # Each ends shortly before TCP sends again what was lost at its start.
 FLAPS_S = (2.8, 5.5) * 4
@@ -86,7 +86,7 @@ def flaps(lab: Lab) -> None:
 
 
 def herd(lab: Lab) -> None:
-    """Each coordinator's machine is lost with the relays of hundreds of pilots."""
+    """Each coordinator's machine is lost with the relays of a hundred pilots or more."""
 
     def is_linked() -> bool:
         return sum(pool.workers for pool in lab.client.status().pools) >= HERD + len(workers)

@@ -60,6 +60,8 @@ a new leader gave up on absent workers after 15 s. [performance.md](../docs/perf
 - **A late word ended an excuse.** The checker's `flaps` repeated attempts when a second relay was cut off just as workers fled to it. The first relay's link healed,
   and brought their last reports and then their going, which looked voluntary. Those who leave a relay within 5 s of its silence are now excused.
   That gap was found by reading. That it caused those repeats was not shown.
+- **A herd of 1,000 in one process of the checker**, on a machine with a load of over 120. It fell 15 s behind its own heartbeats, and never had all its pilots linked.
+  The checker's herds are now 200 and 400.
 
 ## The lease
 
@@ -68,6 +70,11 @@ in the last 0.2 s, or is using a tenth of a core and has turned in the last 10 s
 One call into C that holds the interpreter's lock for a whole lease still stops it. A process of its own would cure that, and was not built.
 
 A clock that leaves out the loop's own work was considered for every timeout. On a full loop it would stand still, and no dead peer would be noticed.
+
+## Overload
+
+5,000 pilots offered 20,000 results a second, on a machine with a load of 125 to 175. The leader made 4,900. When it was killed, commits
+resumed after 3.7 s, all pilots were back after 4.9 s, and no attempt was repeated. That is one run.
 
 ## What it costs
 
