@@ -1,8 +1,10 @@
 """Makes a tree of plain names, as symbolic links to the files that stand at a destination."""
 
+import heapq
 import os
 import secrets
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
+from operator import itemgetter
 from pathlib import Path
 
 from carousel import files
@@ -19,36 +21,58 @@ def link(layout: Layout, books: Path, places: Sequence[Path], manifest_folder: s
     links to the family's other files. The manifests at `places` say where each one is.
     """
     layout.refuse_clashes(books)
-    targets: dict[int, dict[str, str]] = {}  # by attempt, then by the file's name
-    ours: set[str] = set()
-    for place in places:
-        for entry in _entries(place, manifest_folder):
-            its = {f.name: files.in_utf8(str(place / f.path)) for f in entry.files}
-            ours.update(its.values())
-            if entry.event == "delivered":
-                targets[entry.attempt] = its
-    result, wanted = Linked(), dict[Path, str]()
+    listed, result = _Listed(places, manifest_folder), Linked()
+    wanted: dict[Path, list[str]] = {}  # where each link could lead, the latest delivery first
     for row in rows_of(books):
-        if not row["delivered"]:
+        deliveries = listed.deliveries.get(row["attempt"], [])[::-1]
+        if not (deliveries or row["delivered"]):
             result.undelivered += 1
-        elif found := targets.get(row["attempt"]):
-            wanted.update(
-                zip(layout.paths(row), (found[f["name"]] for f in row["files"]), strict=True)
-            )
-        elif row["files"]:
+            continue
+        for path, file in zip(layout.paths(row), row["files"], strict=True):
+            wanted[path] = [its[file["name"]] for its in deliveries]
+        if row["files"] and not deliveries:
             _fail(result, f"no manifest in reach lists the output of task {row['task']}")
     layout.folder.mkdir(parents=True, exist_ok=True)
     for path in list(_links_in(layout.folder)):
-        if path not in wanted and os.readlink(path) in ours:
+        if path not in wanted and listed.owns(path):
             layout.remove(path)
             result.removed += 1
-    for path, target in wanted.items():
+    for path, targets in filter(itemgetter(1), wanted.items()):
         try:
-            _point(path, target, ours)
+            _point(path, targets, listed)
             result.files += 1
         except (Conflict, OSError) as error:
             _fail(result, str(error))
     return result
+
+
+class _Listed:
+    """The files that a family's manifests list, in all the folders that it has delivered to."""
+
+    def __init__(self, places: Sequence[Path], folder: str) -> None:
+        self.deliveries: dict[int, list[dict[str, str]]] = {}  # by attempt: paths by their names
+        self._targets: set[str] = set()
+        self._gone = set(places)  # those in which its manifests are no longer to be found
+        # One series of numbers runs through the manifests of all places.
+        found = heapq.merge(*(_manifests(place, folder) for place in places), key=itemgetter(0))
+        for _, place, entries in found:
+            self._gone.discard(place)
+            for entry in entries:
+                its = {file.name: files.in_utf8(str(place / file.path)) for file in entry.files}
+                self._targets.update(its.values())
+                if entry.event == "delivered":
+                    self.deliveries.setdefault(entry.attempt, []).append(its)
+                elif entry.event == "collected":
+                    self.deliveries.pop(entry.attempt, None)
+        if not self._targets:  # then nothing has moved: the share is away
+            self._gone.clear()
+
+    def owns(self, link: Path) -> bool:
+        """Tell whether it leads to a file of the family, or nowhere, in a folder that has gone."""
+        if (target := os.readlink(link)) in self._targets:
+            return True
+        gone = (files.in_utf8(str(place)) for place in self._gone)
+        return any(map(Path(target).is_relative_to, gone)) and not link.exists()
 
 
 def _fail(result: Linked, problem: str) -> None:
@@ -56,8 +80,8 @@ def _fail(result: Linked, problem: str) -> None:
     result.problems += [problem] * (len(result.problems) < MAX_PROBLEMS)
 
 
-def _entries(place: Path, folder: str) -> Iterable[Entry]:
-    return (entry for _, entries in manifests.read(Folder(place), folder) for entry in entries)
+def _manifests(place: Path, folder: str) -> Iterator[tuple[int, Path, list[Entry]]]:
+    return ((number, place, entries) for number, entries in manifests.read(Folder(place), folder))
 
 
 def _links_in(folder: Path) -> Iterator[Path]:
@@ -65,14 +89,14 @@ def _links_in(folder: Path) -> Iterator[Path]:
         yield from filter(Path.is_symlink, (Path(parent, name) for name in names))
 
 
-def _point(path: Path, target: str, ours: set[str]) -> None:
+def _point(path: Path, targets: list[str], listed: _Listed) -> None:
     """Only a link to one of the family's files is ever replaced."""
-    if not os.path.exists(target):
-        raise Conflict(f"{target} was delivered, and is no longer there")
+    if not (target := next(filter(os.path.exists, targets), None)):
+        raise Conflict(f"{targets[0]} was delivered, and is no longer there")
     if not os.path.lexists(path):
         path.parent.mkdir(parents=True, exist_ok=True)
         path.symlink_to(target)
-    elif not (path.is_symlink() and os.readlink(path) in ours):
+    elif not (path.is_symlink() and listed.owns(path)):
         raise Conflict(f"{path} is in the way: move it")
     elif os.readlink(path) != target:
         draft = path.with_name(f".carousel-{secrets.token_hex(8)}.link")

@@ -109,7 +109,7 @@ class WriteManifest(Message):
 
 
 class ReadManifests(Message):
-    """Read the next few manifests of this folder. The answer leaves out the entries' files."""
+    """Read the next few manifests of this folder. The answer has only each entry's first file."""
 
     token: int
     url: str

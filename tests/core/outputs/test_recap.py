@@ -143,3 +143,19 @@ def test_a_manifest_that_lands_after_the_reading_makes_no_forgotten_output_stand
     site.carry_out(late)
     site.settle()
     assert site.place.standing() == site.winners()
+
+
+def test_an_output_that_never_arrived_is_not_reinstated():
+    site = Restorable(settle=False)
+    site.place.files["reco/t0/out"] = -1  # in its way
+    site.settle()
+    saved = site.back_up()
+    site.redo("reco", [0])
+    site.settle()
+    site.restore(saved)
+    site.command(RESUME)
+    site.wait(200)
+    assert site.place.standing() == site.winners() - {site.ledger[0, 0].attempt}
+    del site.place.files["reco/t0/out"]
+    site.wait(200)
+    assert site.place.standing() == site.winners()

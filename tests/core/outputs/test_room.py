@@ -124,3 +124,35 @@ def test_the_nodes_are_told_to_keep_a_campaign_with_drop_to_its_part():
     site.command(c.Amend(campaign="sick", destination=c.DestinationChange(remove=True)))
     site.wait(5)
     assert not orders[-1].undelivered
+
+
+def with_two_racks(tasks: int) -> Site:
+    site = Site(tidy(tasks), shares=(10, 10, 10, 10))
+    for node, rack in zip(site.nodes.storage.values(), "aabb", strict=True):
+        node.kill(site.now)
+        node.rack = rack
+        node.restart(site.now)
+    site.dial()
+    site.wait(5)
+    site.submit("reco", each(range(tasks)))
+    site.until(lambda: site.status("reco").committed >= 10, within_s=5_000)
+    for name in "s3", "s4":
+        site.nodes.storage[name].kill(site.now)
+    return site
+
+
+def test_a_rack_that_was_lost_with_the_leader_can_be_drained():
+    site = with_two_racks(30)
+    site.fail_over()
+    site.wait(20)
+    for name in "s3", "s4":
+        assert not isinstance(site.command(c.ChangeNode(node=name, verb="drain")), Conflict)
+    site.until(lambda: site.status("reco").committed == 30, within_s=5_000)
+
+
+def test_tasks_that_cannot_store_their_outputs_are_not_blamed():
+    site = with_two_racks(30)
+    site.wait(3_000)
+    why = site.status("reco").why
+    assert why.commands == ["carousel node drain s3", "carousel node drain s4"], why.message
+    assert not any("abandon" in str(alarm.commands) for alarm in site.status().alarm_details)

@@ -76,6 +76,8 @@ class TaskFlag(IntFlag):
     RETRACTED = 512  # one there says that it no longer stands
     DOOMED = 1024  # to be collected, and so never delivered again
     COLLECTED = 2048  # its files have been removed
+    AT_OWN_PATH = 4096  # a manifest there lists files of it under its id
+    AT_PLAIN_PATH = 8192  # one lists files of it that no `collect` may remove
 
 
 def pack(ids: ArrayLike) -> bytes:

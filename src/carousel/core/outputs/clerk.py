@@ -17,6 +17,7 @@ from carousel.core.catalog.succession import unvouched
 from carousel.core.context import Context
 from carousel.core.interface import Commit, Lookup
 from carousel.core.outputs import parcels
+from carousel.core.outputs.listings import record_listed
 from carousel.core.outputs.needs import PAGE_TASKS, pages
 from carousel.core.outputs.order_runner import Listeners, OrderRunner
 from carousel.core.outputs.outlet import MANIFEST_FILES, Outlet, Posting
@@ -120,7 +121,8 @@ class Clerk:
     def _posted(self, entries: list[Entry]) -> None:
         self._rested()
         self._record(r.OutputsUnflagged, TaskFlag.RETRACTED, entries, "reinstated")
-        self._record(r.OutputsFlagged, TaskFlag.LISTED, entries, "delivered")
+        if not self._closed:
+            record_listed(self._context, self._campaign, entries)
         self._record(r.OutputsFlagged, TaskFlag.RETRACTED, entries, "superseded", "collected")
         self._tombstones = [entry for entry in entries if entry.event == "collected"]
 

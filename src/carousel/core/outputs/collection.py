@@ -25,14 +25,15 @@ def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r
     if held := forgotten_redo(campaign):
         raise Conflict(f"a restore has forgotten a redo of {held.name}: see `carousel status`")
     records: list[r.Record] = []
-    total = plain = away = waiting = 0
+    total = partly = plain = away = waiting = 0
     for member in members:
         doomed = flagged(member, slice(None), TaskFlag.DOOMED)
         rows = np.flatnonzero((member.state == TaskState.SUPERSEDED) & ~doomed)
         delivered = flagged(member, rows, TaskFlag.DELIVERED)
-        going = parcels.have_ids(member, rows)
+        unlisted, own = elsewhere(member, rows), flagged(member, rows, TaskFlag.AT_OWN_PATH)
+        going = parcels.have_ids(member, rows) & (own | unlisted | ~delivered)
         plain += int(np.count_nonzero(delivered & ~going))
-        away += int(np.count_nonzero(going & (unlisted := elsewhere(member, rows))))
+        away += int(np.count_nonzero(going & unlisted))
         going &= ~unlisted
         if not command.unreplaced and going.any():
             safe = _succeeded(catalog, member, rows)
@@ -41,11 +42,13 @@ def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r
         if going.any():
             records.append(r.OutputsFlagged(now, member.id, r.pack(rows[going]), TaskFlag.DOOMED))
             total += int(np.count_nonzero(going))
+            partly += int(np.count_nonzero(flagged(member, rows[going], TaskFlag.AT_PLAIN_PATH)))
     words = f"{campaign.name} has no superseded output to collect"
     if total:
         urls = ", ".join(dict.fromkeys(member.destinations[-1].url for member in members))
         words = f"{count(total, 'superseded output')} of {campaign.name} will leave {urls} for good"
     kept = {
+        "of them also have files at an earlier path with no {output_id}, which stay": partly,
         "stay until their successors are delivered, unless you add --unreplaced": waiting,
         "stay, since their paths have no {output_id}": plain,
         "stay where they went before this destination had manifests of them": away,

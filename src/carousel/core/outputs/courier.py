@@ -19,6 +19,7 @@ from carousel.core.catalog.succession import unvouched
 from carousel.core.context import Context
 from carousel.core.interface import Commit, Lookup
 from carousel.core.outputs import parcels
+from carousel.core.outputs.listings import record_listed
 from carousel.core.outputs.needs import PAGE_TASKS, Need, Needs, Tasks, pages
 from carousel.core.outputs.order_runner import Listeners
 from carousel.core.outputs.outlet import Outlet, Posting
@@ -205,16 +206,19 @@ class Courier:
     def _listed(self, tasks: list[int], entries: list[Entry]) -> None:
         self._arrived.difference_update(tasks)
         if entries and not self._closed:
-            self._record(np.array([entry.task_id for entry in entries]))
+            self._record(np.array([entry.task_id for entry in entries]), drop=True)
+            record_listed(self._context, self.campaign, entries)
         self.stir()
 
-    def _record(self, tasks: Tasks) -> None:
-        """Record these as delivered. One that was only looked for is dropped again."""
+    def _record(self, tasks: Tasks, drop: bool | NDArray[np.bool_]) -> None:
+        """Record these as delivered, and drop those that may be if the destination asks for it.
+        One that was only looked for is dropped again.
+        """
         context, campaign, root = self._context, self.campaign, self.campaign.root
         self._no_longer_owed(tasks[owed(campaign, tasks)])
         # A step has yet to read them, and its turnover drops them.
         awaited = root.readers or root.spec.intermediate or root.supplies
-        dropped = campaign.only_sought(tasks) | (self.destination.drop and not awaited)
+        dropped = campaign.only_sought(tasks) | drop & (self.destination.drop and not awaited)
         for its, flags in ((tasks[dropped], SETTLED), (tasks[~dropped], TaskFlag.DELIVERED)):
             if len(its):
                 change = campaign.id, r.pack(its), flags | TaskFlag.LISTED
@@ -245,11 +249,16 @@ class Courier:
         return campaign.state_at[task] == COMMITTED and not int(campaign.flags[task]) & SETTLED
 
     def _to_seek(self, page: slice) -> Tasks:
-        """Find the lost outputs from before a restore, which may have been delivered since."""
+        """Find the owed outputs with no copy that may be at the destination all the same: since
+        before a restore, or since before its settings were changed.
+        """
         campaign, tasks = self.campaign, self._needs.needy(self.campaign, page, Need.MISSING)
-        restored = campaign.attempt[tasks] < self._context.catalog.site.restored_floor
-        tasks = tasks[restored & owed(campaign, tasks) & ~flagged(campaign, tasks, TaskFlag.DOOMED)]
+        tasks = tasks[self._restored(tasks) | flagged(campaign, tasks, TaskFlag.LISTED)]
+        tasks = tasks[owed(campaign, tasks) & ~flagged(campaign, tasks, TaskFlag.DOOMED)]
         return tasks[~np.isin(tasks, list(self._not_there))] if len(tasks) else tasks
+
+    def _restored(self, tasks: Tasks) -> NDArray[np.bool_]:
+        return np.asarray(self.campaign.attempt[tasks] < self._context.catalog.site.restored_floor)
 
     def _sweep(self) -> None:
         """Take in a page's worth at most, so that no step grows with the campaign."""
@@ -280,7 +289,8 @@ class Courier:
         campaign, nodes = self.campaign, range(len(self._context.nodes))
         lost = self._to_seek(page)
         if (listed := flagged(campaign, lost, TaskFlag.LISTED)).any():
-            self._record(lost[listed])  # a manifest has said so since the backup
+            # Nothing has read them back, so only a restore can have forgotten their drop.
+            self._record(lost[listed], drop=self._restored(lost[listed]))
         found = np.flatnonzero(owed(campaign, page)) + page.start
         doomed = flagged(campaign, found, TaskFlag.DOOMED)  # a late removal could take them
         for task in found[doomed & ~self._refused[found]].tolist():

@@ -46,5 +46,6 @@ def untold(campaign: Campaign, rows: Rows) -> Mask:
     to_collect = doomed & ~unlisted & ~flagged(campaign, rows, TaskFlag.COLLECTED)
     if not has_one_path(campaign):  # nothing says where those are
         unlisted &= ~flagged(campaign, rows, TaskFlag.DROPPED)
-    standing = (state == COMMITTED) & ~doomed & (retracted | unlisted)
+    arrived = flagged(campaign, rows, TaskFlag.DELIVERED | TaskFlag.LISTED)
+    standing = (state == COMMITTED) & ~doomed & (retracted & arrived | unlisted)
     return np.asarray(standing | ((state == TaskState.SUPERSEDED) & (~retracted | to_collect)))

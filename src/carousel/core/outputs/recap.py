@@ -9,6 +9,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskFlag
 from carousel.core.catalog.state import COMMITTED
 from carousel.core.context import Context
+from carousel.core.outputs.listings import record_listed
 from carousel.core.outputs.needs import Tasks
 from carousel.core.outputs.owed import flagged
 from carousel.protocol.delivery import Entry
@@ -41,8 +42,8 @@ def take_in(
 def _flag(context: Context, member: Campaign, entries: list[Entry]) -> None:
     lasts = list({entry.task_id: entry for entry in entries}.values())
     doomed = _tasks(entries, "collected")
+    record_listed(context, member, entries)
     for kind, tasks, flags in (
-        (r.OutputsFlagged, _tasks(entries, "delivered"), TaskFlag.LISTED),
         (r.OutputsUnflagged, _tasks(lasts, *_STANDING), TaskFlag.RETRACTED),
         (r.OutputsFlagged, _tasks(lasts, "superseded", "forgotten"), TaskFlag.RETRACTED),
         (r.OutputsFlagged, doomed, TaskFlag.RETRACTED | TaskFlag.DOOMED),

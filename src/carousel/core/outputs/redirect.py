@@ -8,6 +8,8 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import COMMITTED
 from carousel.core.catalog.succession import forgotten_redo, manifests_unread
+from carousel.core.outputs.listings import OF_THE_PLACE
+from carousel.core.outputs.needs import Tasks
 from carousel.core.outputs.owed import SETTLED, elsewhere, flagged, has_one_path, owed
 from carousel.errors import BadInput, Conflict
 from carousel.protocol.commands import Destination, DestinationChange
@@ -38,14 +40,9 @@ def change_destination(
         waiting += len(due := np.flatnonzero(owed(member, slice(None))))
         if new is None and len(due):
             records.append(r.OutputsFlagged(now, member.id, r.pack(due), r.TaskFlag.KEPT))
-        if member.destination and (new and place_of(new.url)) != member.place:
-            told = r.TaskFlag.LISTED | r.TaskFlag.RETRACTED  # by the manifests that it leaves
-            if len(rows := np.flatnonzero(flagged(member, slice(None), told))):
-                records.append(r.OutputsUnflagged(now, member.id, r.pack(rows), told))
         if new and member.destinations and _asks_more(member.destination, new):
             flags = _settled(member)
-            if len(kept := np.flatnonzero(flags == DELIVERED)):
-                records.append(r.DeliveriesUndone(now, member.id, r.pack(kept)))
+            records += _owe_anew(now, member, kept := np.flatnonzero(flags == DELIVERED), new)
             anew += len(kept)
             left_behind += int(np.count_nonzero(flags == SETTLED))
         records.append(r.DestinationChanged(now, member.id, new))
@@ -62,6 +59,19 @@ def change_destination(
     return "; ".join(parts), records
 
 
+def _owe_anew(now: float, member: Campaign, tasks: Tasks, new: Destination) -> list[r.Record]:
+    """Take these deliveries back. What the manifests say holds until it moves to another place."""
+    records: list[r.Record] = []
+    if len(tasks):
+        records.append(r.DeliveriesUndone(now, member.id, r.pack(tasks)))
+    if place_of(new.url) != place_of(member.destinations[-1].url):
+        if len(rows := np.flatnonzero(flagged(member, slice(None), OF_THE_PLACE))):
+            records.append(r.OutputsUnflagged(now, member.id, r.pack(rows), OF_THE_PLACE))
+    elif len(listed := tasks[flagged(member, tasks, r.TaskFlag.LISTED)]):
+        records.append(r.OutputsFlagged(now, member.id, r.pack(listed), r.TaskFlag.LISTED))
+    return records
+
+
 def accept_outputs(now: float, root: Campaign) -> tuple[str, list[r.Record]]:
     """Tombstones say which files are gone. Only outputs in no manifest are looked for again, since
     a forgotten redo of a release before 0.4.0 may have replaced their files.
@@ -74,7 +84,8 @@ def accept_outputs(now: float, root: Campaign) -> tuple[str, list[r.Record]]:
     records: list[r.Record] = []
     sought = dropped = 0
     for member in root.family:
-        flags = _settled(member) * elsewhere(member, slice(None))
+        # With no destination now, the tombstones at its last one have not been read.
+        flags = _settled(member) * (elsewhere(member, slice(None)) | (not member.destination))
         gone = np.flatnonzero(flags == SETTLED)
         if len(gone) and has_one_path(member):
             sought += len(gone)

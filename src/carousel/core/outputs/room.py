@@ -48,12 +48,35 @@ def ways_to_tidy(context: Context) -> list[str]:
 
 def review_drain(context: Context, node: LiveNode) -> None:
     """A drain that fills the other nodes never ends, and stops all dispatch even once undone.
-    A node that this leader has yet to hear counts as having no room.
+
+    A node that this leader has yet to hear counts as having no room. Absent nodes are drained one
+    by one, so a drain also passes if there is room for the outputs of them all.
     """
     good = [each for each in context.nodes if each.facts.standing == "good"]
-    leaving = [each for each in good if each is node or each.facts.draining]
-    staying = [each for each in good if each not in leaving]
-    _, drawn = domains.draw(context.catalog.site.nodes, [node.facts.id])
+    staying = [each for each in good if each is not node and not each.facts.draining]
+    if not (shortfall := _shortfall(context, good, staying)):
+        return
+    present = [each for each in staying if each.up]
+    if len(present) >= OUTPUT_COPIES and not _shortfall(context, good, present):
+        return
+    if unheard := [each.facts.name for each in staying if not each.presence.heard]:
+        raise Conflict(
+            f"the leader has yet to hear from {', '.join(unheard)}, so it cannot tell "
+            f"whether the outputs of {node.facts.name} would fit: ask again once it has"
+        )
+    need, room = map(size, shortfall)
+    raise Conflict(
+        f"about {need} of outputs would have to move to nodes that have room for {room}: "
+        f"add a node, or delete outputs, before draining {node.facts.name}"
+    )
+
+
+def _shortfall(
+    context: Context, good: list[LiveNode], staying: list[LiveNode]
+) -> tuple[int, int] | None:
+    """Give the bytes that would not fit if only these nodes stayed, and the room for them."""
+    leaving = [each for each in good if each not in staying]
+    _, drawn = domains.draw(context.catalog.site.nodes, [each.facts.id for each in leaving])
     rooms, members = defaultdict[str, float](float), defaultdict[str, list[int]](list)
     for each in staying:
         free_bytes = FREE_AGAIN_FRACTION * each.output_limit_bytes - each.output_bytes
@@ -62,7 +85,7 @@ def review_drain(context: Context, node: LiveNode) -> None:
     all_bytes = sum(rooms.values())
     most_bytes = sum(each.output_bytes if each.output_limit_bytes else np.inf for each in leaving)
     if most_bytes <= all_bytes - max(rooms.values(), default=0):
-        return
+        return None
     # Spares do not move, and no domain takes an output of which it has, or gets, the other copy.
     beside = _moving_bytes(context, [each.facts.id for each in leaving])
     twice_bytes = sum(beside[each.facts.id] for each in leaving) / OUTPUT_COPIES
@@ -72,16 +95,8 @@ def review_drain(context: Context, node: LiveNode) -> None:
     ]
     for need_bytes, room_bytes in needs:
         if (need_bytes := min(need_bytes, most_bytes)) > room_bytes:
-            if unheard := [each.facts.name for each in staying if not each.presence.heard]:
-                raise Conflict(
-                    f"the leader has yet to hear from {', '.join(unheard)}, so it cannot tell "
-                    f"whether the outputs of {node.facts.name} would fit: ask again once it has"
-                )
-            raise Conflict(
-                f"about {size(int(need_bytes))} of outputs would have to move to nodes that have "
-                f"room for {size(int(room_bytes))}: add a node, or delete outputs, before "
-                f"draining {node.facts.name}"
-            )
+            return int(need_bytes), int(room_bytes)
+    return None
 
 
 def _moving_bytes(context: Context, leaving: list[int]) -> NDArray[np.float64]:

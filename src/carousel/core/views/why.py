@@ -7,6 +7,7 @@ from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.outputs import deletion
 from carousel.core.outputs.room import ways_to_tidy
+from carousel.core.peers import domains
 from carousel.core.peers.node import LiveNode
 from carousel.core.peers.shortage import shortage, ways_around
 from carousel.core.recall.orders import Lack
@@ -181,6 +182,9 @@ def _by_hung(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
 def overdue(context: Context, of: Observed, queue: TaskQueue, hung: list[Run]) -> Why:
     name, run, longest_s = queue.campaign.name, hung[0], queue.longest_run_s()
     tasks = [queue.campaign.tasks.names[run.task] for run in hung[:MAX_BLOCKERS]]
+    if not domains.are_enough(node for node in context.nodes if node.accepting):
+        message = f"{shortage(context)}, so running tasks cannot store theirs"
+        return Why(limit="outputs", message=message, commands=ways_around(context))
     started = min(other.started for other in queue.runs[run.task] if other.started != NOT_STARTED)
     message = f"task {tasks[0]} has run for {duration(context.now - started)} on "
     message += run.worker.host.name

@@ -105,7 +105,7 @@ class Exporter:
                 found = manifests.read(place, order.folder, order.after)
                 for count, (number, entries) in enumerate(found, 1):
                     answer.through = number
-                    answer.entries += [replace(entry, files=[]) for entry in entries]
+                    answer.entries += [replace(entry, files=entry.files[:1]) for entry in entries]
                     if len(answer.entries) >= READ_ENTRIES or count == READ_MANIFESTS:
                         break
                 place.prove(order.mark)

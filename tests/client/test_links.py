@@ -1,0 +1,79 @@
+"""`outputs --link` follows a campaign from one folder to another."""
+
+import shutil
+from pathlib import Path
+
+import polars as pl
+import pytest
+
+from carousel.client.fetching import Layout
+from carousel.client.links import link
+from carousel.protocol.delivery import Entry, ListedFile, WriteManifest
+from carousel.storage.export import manifests
+from carousel.storage.export.folder import Folder
+
+
+class Scene:
+    """A campaign with one task, whose output has one file."""
+
+    def __init__(self, folder: Path):
+        self.folder, self.places, self.number = folder, [], 0
+        self.plain = folder / "plain/0/out"
+
+    def deliver(self, name: str, attempt: int, event="delivered") -> Path:
+        place, self.number = self.folder / name, self.number + 1
+        self.places += [place] * (place not in self.places)
+        (target := place / f"{attempt}/out").parent.mkdir(parents=True, exist_ok=True)
+        target.touch()
+        files = [ListedFile("out", f"{attempt}/out", 0, "")]
+        entry = Entry(event, str(attempt), "reco", "0", 0, attempt, 1, files)
+        order = WriteManifest(1, str(place), "", "reco/1", self.number, [entry])
+        manifests.write(Folder(place), order, "s1", lambda _: None, lambda: None)
+        return target
+
+    def link(self, attempt: int, delivered=True):
+        row = {"task": "0", "attempt": attempt, "revision": 1, "files": [{"name": "out"}]}
+        pl.DataFrame([row | {"delivered": delivered}]).write_parquet(books := self.folder / "books")
+        layout = Layout("reco", self.folder / "plain", "{task}/{file}")
+        return link(layout, books, self.places, "reco/1")
+
+
+@pytest.fixture
+def scene(tmp_path):
+    scene = Scene(tmp_path)
+    scene.deliver("a", 1)
+    assert scene.link(1).files == 1
+    return scene
+
+
+@pytest.mark.parametrize("attempt", [1, 2], ids=["moved", "redone too"])
+def test_links_into_a_folder_that_is_gone_are_brought_up_to_date(scene, attempt):
+    target = scene.deliver("b", attempt)
+    shutil.rmtree(scene.folder / "a")
+    assert not scene.link(attempt).failed and scene.plain.readlink() == target
+
+
+def test_a_link_leads_to_the_latest_delivery_that_is_still_there(scene):
+    earlier, latest = scene.deliver("b", 1), scene.deliver("a", 1)
+    assert not scene.link(1).failed and scene.plain.readlink() == latest
+    latest.unlink()
+    assert not scene.link(1).failed and scene.plain.readlink() == earlier
+
+
+def test_an_output_that_is_owed_anew_keeps_its_link_unless_it_was_collected(scene):
+    assert scene.link(1, delivered=False).files == 1 and scene.plain.exists()
+    scene.deliver("a", 1, "collected")
+    result = scene.link(1, delivered=False)
+    assert (result.undelivered, result.removed, result.failed) == (1, 1, 0)
+
+
+def test_no_link_goes_while_the_share_is_away(scene):
+    scene.plain.with_name("other").symlink_to(scene.folder / "a/another-campaigns")
+    (scene.folder / "a").rename(scene.folder / "away")
+    result = scene.link(1)
+    assert (result.failed, result.removed) == (1, 0) and scene.plain.is_symlink()
+
+
+def test_another_link_into_a_folder_that_is_still_there_stays(scene):
+    (other := scene.plain.with_name("other")).symlink_to(scene.folder / "a/another-campaigns")
+    assert not scene.link(1).removed and other.is_symlink()
