@@ -206,23 +206,24 @@ class Courier:
     def _listed(self, tasks: list[int], entries: list[Entry]) -> None:
         self._arrived.difference_update(tasks)
         if entries and not self._closed:
-            self._record(np.array([entry.task_id for entry in entries]), drop=True)
+            self._record(np.array([entry.task_id for entry in entries]))
             record_listed(self._context, self.campaign, entries)
         self.stir()
 
-    def _record(self, tasks: Tasks, drop: bool | NDArray[np.bool_]) -> None:
-        """Record these as delivered, and drop those that may be if the destination asks for it.
-        One that was only looked for is dropped again.
-        """
-        context, campaign, root = self._context, self.campaign, self.campaign.root
-        self._no_longer_owed(tasks[owed(campaign, tasks)])
+    def _record(self, tasks: Tasks) -> None:
+        """Record these as delivered. One that was only looked for is dropped again."""
+        root = self.campaign.root
         # A step has yet to read them, and its turnover drops them.
         awaited = root.readers or root.spec.intermediate or root.supplies
-        dropped = campaign.only_sought(tasks) | drop & (self.destination.drop and not awaited)
-        for its, flags in ((tasks[dropped], SETTLED), (tasks[~dropped], TaskFlag.DELIVERED)):
-            if len(its):
-                change = campaign.id, r.pack(its), flags | TaskFlag.LISTED
-                context.record(r.OutputsFlagged(context.now, *change))
+        dropped = self.campaign.only_sought(tasks) | (self.destination.drop and not awaited)
+        self._settle(tasks[dropped], SETTLED)
+        self._settle(tasks[~dropped], TaskFlag.DELIVERED)
+
+    def _settle(self, tasks: Tasks, flags: TaskFlag) -> None:
+        if len(tasks):
+            self._no_longer_owed(tasks[owed(self.campaign, tasks)])
+            change = self.campaign.id, r.pack(tasks), flags | TaskFlag.LISTED
+            self._context.record(r.OutputsFlagged(self._context.now, *change))
 
     def _refuse(self, task: int, cause: str) -> None:
         if self._is_owed(task):
@@ -289,8 +290,9 @@ class Courier:
         campaign, nodes = self.campaign, range(len(self._context.nodes))
         lost = self._to_seek(page)
         if (listed := flagged(campaign, lost, TaskFlag.LISTED)).any():
-            # Nothing has read them back, so only a restore can have forgotten their drop.
-            self._record(lost[listed], drop=self._restored(lost[listed]))
+            restored = self._restored(lost)
+            self._record(lost[listed & restored])  # a manifest has said so since the backup
+            self._settle(lost[listed & ~restored], TaskFlag.DELIVERED)  # not read back: no drop
         found = np.flatnonzero(owed(campaign, page)) + page.start
         doomed = flagged(campaign, found, TaskFlag.DOOMED)  # a late removal could take them
         for task in found[doomed & ~self._refused[found]].tolist():
