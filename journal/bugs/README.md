@@ -45,6 +45,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [add-omits-what-is-taken-in](add-omits-what-is-taken-in.md) | `inventory add` now and then did not say what an open campaign took in |
 | [alarm-names-no-such-command](alarm-names-no-such-command.md) | An alarm advised `carousel node undrain`, which is no command |
 | [amend-back-forgets-the-mark](amend-back-forgets-the-mark.md) | A campaign that was amended back to an earlier folder had forgotten its mark |
+| [amend-calls-delivered-output-lost](amend-calls-delivered-output-lost.md) | `amend --drop` called delivered outputs lost |
 | [amend-false-deletes-outputs](amend-false-deletes-outputs.md) | `amend --intermediate false` turned the setting on, and outputs were deleted |
 | [amend-hides-that-redo-keeps-command](amend-hides-that-redo-keeps-command.md) | An `amend` with a setting and a command did not say that running redos keep their command |
 | [amend-intermediate-deletes-past-outputs](amend-intermediate-deletes-past-outputs.md) | `amend --intermediate` deleted earlier outputs with no word and no question |
@@ -83,6 +84,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [client-waits-for-itself](client-waits-for-itself.md) | A `Client` that was called from its own `watch`, or after a fork, hung for ever |
 | [close-crashes-leader](close-crashes-leader.md) | Closing an open campaign whose step was far behind ended the leader |
 | [closed-subfolder-starves-others](closed-subfolder-starves-others.md) | Outputs whose subfolder could not be written kept sound ones from being delivered |
+| [collect-misjudges-paths](collect-misjudges-paths.md) | `collect` claimed files that stayed, and refused some that could go |
 | [comment-swallows-rows](comment-swallows-rows.md) | A comment with an open quote swallowed the rows below it |
 | [commit-on-a-given-up-node-is-never-repaired](commit-on-a-given-up-node-is-never-repaired.md) | An output that committed on a node that was already given up never got a second copy |
 | [copied-folder-keeps-superseded](copied-folder-keeps-superseded.md) | A replacing redo leaves its superseded files if another campaign has them in a copy of the folder. Cured by [writing each path once](../write-once.md) |
@@ -225,6 +227,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [leader-keeps-file-lists](leader-keeps-file-lists.md) | Behind a slow destination, the leader kept the file lists of 20,000 outputs in memory |
 | [lift-offered-above-the-cap](lift-offered-above-the-cap.md) | An alarm offered `limit --lift` for a limit above the cap |
 | [linked-folders-lose-outputs](linked-folders-lose-outputs.md) | Two paths of one fetch were one file, and both outputs were deleted as verified |
+| [links-do-not-follow-a-move](links-do-not-follow-a-move.md) | `outputs --link` did not follow a campaign to another folder |
 | [locale-respells-names](locale-respells-names.md) | Under a Latin-1 locale, delivered and fetched files got other names |
 | [lone-checkpoint-crashes-on-full-disk](lone-checkpoint-crashes-on-full-disk.md) | A checkpoint that met a full disk ended the coordinator |
 | [lone-disk-lacks-one-blob](lone-disk-lacks-one-blob.md) | `backup --from-disk` gave nothing if the last disk lacked one bulk file |
@@ -267,6 +270,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [no-pipeline-refused-as-one](no-pipeline-refused-as-one.md) | Scripts with no pipeline were refused for having one |
 | [no-ptrace-misses-signals](no-ptrace-misses-signals.md) | With `--no-require-ptrace`, a trapped signal and a crash under `SA_NOCLDWAIT` go unseen |
 | [no-room-to-test-the-site](no-room-to-test-the-site.md) | A sound file was blamed if `staged_bytes` had no room for a file to test the site with |
+| [no-way-around-a-lost-rack](no-way-around-a-lost-rack.md) | With one of two racks away, the way to go on was refused, or not shown |
 | [odd-scratch](odd-scratch.md) | A cleaned scratch stopped a worker, a long one broke sockets, and one without locks gave a bare error |
 | [old-cancelled-redo-not-taken-up](old-cancelled-redo-not-taken-up.md) | `redo --revision` did not take up what a cancelled redo of 0.1.0 had left |
 | [old-failure-spends-the-patience](old-failure-spends-the-patience.md) | One corrupt file used up the patience for a later outage of the tape site. A file is [never convicted](../failing-files.md) now |
@@ -377,6 +381,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [refused-redo-fills-the-area](refused-redo-fills-the-area.md) | A replacing redo whose outputs were all refused filled the output area, and stopped every campaign |
 | [refused-step-is-accepted](refused-step-is-accepted.md) | `submit` of a step exited 2, and the step was running |
 | [refused-step-is-submitted](refused-step-is-submitted.md) | A step whose shared file was refused was accepted all the same |
+| [reinstated-without-files](reinstated-without-files.md) | An output that had never arrived was listed as standing |
 | [remainder-of-remainder-invents-inputs](remainder-of-remainder-invents-inputs.md) | The remainder of a remainder gave a task inputs that it never had |
 | [remainder-reorders-inputs](remainder-reorders-inputs.md) | A remainder gave a task its inputs in another order |
 | [remainder-swaps-shared-inputs](remainder-swaps-shared-inputs.md) | Tasks that were run again from a remainder got their shared inputs in another order |
