@@ -16,12 +16,12 @@ def client(tmp_path, monkeypatch):
     """Its one campaign has ended at the third look."""
     endings = iter([None, None, "done"])
 
-    async def status(_):
+    async def rows(*_):
         why = SimpleNamespace(limit="tape")
         campaign = SimpleNamespace(name="reco", redoes=None, why=why, ending=next(endings))
-        return SimpleNamespace(campaigns=[campaign])
+        return [campaign]
 
-    monkeypatch.setattr(AsyncClient, "status", status)
+    monkeypatch.setattr(AsyncClient, "_rows", rows)
     return Client(make_site(tmp_path / "cluster"))
 
 

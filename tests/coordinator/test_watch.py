@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import pytest
 
@@ -14,12 +14,12 @@ from tests.support.leaders import playing
 
 async def test_those_who_ask_together_share_an_answer_and_nobody_gets_an_older_one():
     watch, leader, answers = Watch(Mock(), "c1", Mock()), Mock(), itertools.count()
-    watch._count_buffer = watch._forecast = AsyncMock()
-    watch._status = lambda _: next(answers)
+    watch._status = lambda _, campaigns: (next(answers), campaigns)
+    ask = watch._shared_status
 
-    assert await asyncio.gather(*(watch.status(leader) for _ in range(50))) == [0] * 50
-    assert await watch.status(leader) == 1
-    assert await asyncio.gather(watch.status(leader), watch.status(Mock())) == [2, 3]
+    assert await asyncio.gather(*(ask(leader, [n % 2]) for n in range(50))) == [(0, {0, 1})] * 50
+    assert await ask(leader, []) == (1, set())
+    assert await asyncio.gather(ask(leader, []), ask(Mock(), [])) == [(2, set()), (3, set())]
 
 
 async def test_the_last_leader_is_not_shown_as_well_until_it_has_been_heard(tmp_path, monkeypatch):

@@ -173,7 +173,7 @@ def outdated(
     if tasks_to and not campaign:
         raise BadInput("--tasks-to needs a campaign's name")
     with common.connect(cluster) as client:
-        every = [] if campaign else client.status().campaigns
+        every = [] if campaign else client.campaigns()
         names = [campaign] if campaign else [row.name for row in every if not row.redoes]
         found = {name: table for name in names if len(table := client.outdated(name))}
     lines = []

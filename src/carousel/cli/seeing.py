@@ -2,11 +2,13 @@
 
 from typing import Annotated
 
+import msgspec
 import typer
 
 from carousel.cli import common, views
 from carousel.cli.common import DEFAULT_CLUSTER, CampaignArgument, ClusterOption, JsonOption
 from carousel.errors import BadInput
+from carousel.protocol.status import MAX_PAGE_CAMPAIGNS, PAGE_CAMPAIGNS, CampaignQuery
 
 SomeCampaign = Annotated[str | None, typer.Argument(help="Only this campaign.", show_default="all")]
 
@@ -16,14 +18,53 @@ def status(
     everything: Annotated[
         bool, typer.Option("--all", help="Every campaign, queued cartridge and storage node.")
     ] = False,
+    search: Annotated[
+        str,
+        typer.Option(metavar="TEXT", help="Only names that have this in them, or match this glob."),
+    ] = "",
+    state: Annotated[
+        str | None, typer.Option(help="Only those in this state, or `unfinished`, or `ended`.")
+    ] = None,
+    owner: Annotated[str | None, typer.Option(help="Only this owner's.")] = None,
+    sort: Annotated[
+        str | None,
+        typer.Option(
+            help="oldest, newest, name, size, priority or progress.", show_default="urgent"
+        ),
+    ] = None,
+    page: Annotated[int | None, typer.Option(min=1, help="Which page of campaigns.")] = None,
+    limit: Annotated[
+        int | None,
+        typer.Option(
+            min=0,
+            max=MAX_PAGE_CAMPAIGNS,
+            help="Campaigns on a page.",
+            show_default=str(PAGE_CAMPAIGNS),
+        ),
+    ] = None,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
     """Each campaign's progress, rate and finish; the buffer, the drives, slots and nodes."""
+    rows = PAGE_CAMPAIGNS if limit is None else limit
+    keys = {"search": search, "state": state, "owner": owner, "sort": sort or "urgent"}
+    try:
+        query = msgspec.convert(
+            keys | {"offset": ((page or 1) - 1) * rows, "limit": rows}, CampaignQuery
+        )
+    except msgspec.ValidationError as error:
+        raise BadInput(str(error).replace(" - at `$.", " for `--")) from None
+    paged = page is not None or limit is not None
+    if campaign is not None and (paged or query != CampaignQuery()):
+        raise BadInput("give a campaign's name, or options that choose campaigns, but not both")
+    if everything and paged:
+        raise BadInput("--all shows every page: leave out --page and --limit")
     with common.connect(cluster) as client:
         if campaign is None:
-            now = client.status()
-            common.emit(now, as_json, views.status(now, everything))
+            now = client.status(query)
+            if (everything or as_json) and not paged and now.campaigns_matching > rows:
+                now.campaigns = client.campaigns(query)
+            common.emit(now, as_json, views.status(now, everything, query))
         else:
             one, detail = client.campaign(campaign), client.detail(campaign)
             common.emit(
@@ -52,7 +93,9 @@ def story(
 ) -> None:
     """One file's history, with who claims it; or one task's."""
     with common.connect(cluster) as client:
-        if task is None and subject in [c.name for c in client.status().campaigns]:
+        if task is None and subject in [
+            c.name for c in client.campaigns(CampaignQuery(search=subject[:255]))
+        ]:
             raise BadInput(f"name a task of {subject} too, or try `carousel status {subject}`")
         told = client.file_story(subject) if task is None else client.task_story(subject, task)
     common.emit(told, as_json, views.story(told))
@@ -66,7 +109,7 @@ def failures(
     """Failures by cause, host and cartridge, with the ends of their logs."""
     with common.connect(cluster) as client:
         if campaign is None:
-            names = [c.name for c in client.status().campaigns if c.failures or c.unreadable]
+            names = [c.name for c in client.campaigns() if c.failures or c.unreadable]
         else:
             names = [client.campaign(campaign).name]
         groups = {name: client.failures(name) for name in names}

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 from carousel.cli.common import table
 from carousel.protocol.api import Audit, CampaignDetail, FailureGroup, Moment, Story
 from carousel.protocol.commands import Sent
-from carousel.protocol.status import CampaignStatus, Status, TapeStatus
+from carousel.protocol.status import CampaignQuery, CampaignStatus, Status, TapeStatus
 from carousel.units import count, duration, moment, size
 
 if TYPE_CHECKING:
@@ -22,16 +22,22 @@ ATTENTION = ("alarm", "warning", "none")
 SETTLING = "The leader is new, and has yet to hear from every node: some figures are too low."
 
 
-def status(now: Status, everything: bool) -> str:
-    ended = [c for c in now.campaigns if c.ended]
-    hidden = {c.name for c in ([] if everything else ended[:-ENDED_ROWS])}
+def status(now: Status, everything: bool, query: CampaignQuery | None = None) -> str:
+    query = query or CampaignQuery()
+    chosen = query != CampaignQuery()  # so each row was asked for
+    ended = [c for c in now.campaigns if c.ended and c.attention != "alarm"]
+    hidden = {c.name for c in ([] if everything or chosen else ended[:-ENDED_ROWS])}
     shown = [c for c in now.campaigns if c.name not in hidden]
-    shown.sort(key=lambda c: (ATTENTION.index(c.attention), c.ended))
+    if query.sort == "urgent":
+        shown.sort(key=lambda c: (ATTENTION.index(c.attention), c.ended))
+    none = (
+        "No campaign is on this page." if now.campaign_counts else "No campaign has been submitted."
+    )
     parts = [
         SETTLING * now.settling,
         "\n".join(f"ALARM: {alarm}" for alarm in now.alarms),
-        _campaigns(shown) if shown else "No campaign has been submitted.",
-        f"--all shows {count(len(hidden), 'earlier campaign')} too." * bool(hidden),
+        _campaigns(shown) if shown else none,
+        _left_out(now, len(shown), len(hidden)),
         "\n".join(why(c) for c in shown if needs_attention(c)),
         _no_forecasts(shown),
         "\n".join([_buffer(now), _tape(now), *_pools(now), *_health(now)]),
@@ -40,6 +46,16 @@ def status(now: Status, everything: bool) -> str:
         _nodes(now) if everything else "",
     ]
     return "\n\n".join(filter(None, parts))
+
+
+def _left_out(now: Status, shown: int, hidden: int) -> str:
+    if now.campaigns_matching <= len(now.campaigns):
+        return f"--all shows {count(hidden, 'earlier campaign')} too." * bool(hidden)
+    counts = ", ".join(f"{number:,} {state}" for state, number in now.campaign_counts.items())
+    return (
+        f"These are {shown:,} of {count(now.campaigns_matching, 'campaign')}. Of all: {counts}."
+        "\n--search, --state, --owner, --sort and --page choose others, and --all shows them all."
+    )
 
 
 def needs_attention(campaign: CampaignStatus) -> bool:

@@ -3,13 +3,15 @@
 import asyncio
 import functools
 import threading
-from collections.abc import Callable, Coroutine
+from collections import UserList
+from collections.abc import Callable, Coroutine, Iterable
 from pathlib import Path
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
 
 from carousel.client.calls import PATIENCE_S, AsyncClient
 from carousel.config import Site
 from carousel.errors import BadInput
+from carousel.protocol.status import CampaignQuery, CampaignStatus, Status
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -23,6 +25,20 @@ def _blocking(
         return client._run(call(client._client, *args, **kwargs))
 
     return method
+
+
+class _AllCampaigns(UserList[CampaignStatus]):
+    """A list that is fetched when it is first used, since most who ask for a status never do."""
+
+    fetch: Callable[[], list[CampaignStatus]]
+
+    def __init__(self, rows: Iterable[CampaignStatus] | None = None) -> None:
+        if rows is not None:
+            super().__init__(rows)
+
+    @functools.cached_property
+    def data(self) -> list[CampaignStatus]:  # type: ignore[override]
+        return self.fetch()
 
 
 class Client:
@@ -41,7 +57,7 @@ class Client:
         except BaseException:
             self._stop()
             raise
-        self.site = self._client.site
+        self.site, self._patience_s = self._client.site, patience_s
 
     def __enter__(self) -> Self:
         return self
@@ -75,7 +91,24 @@ class Client:
         finally:
             future.cancel()  # after Ctrl-C
 
-    status = _blocking(AsyncClient.status)
+    def status(self, query: CampaignQuery | None = None) -> Status:
+        """Return the site's figures with one page of campaigns, or without a query with all.
+
+        If all are more than a page, they are fetched only once `campaigns` is used.
+        """
+        status = self._run(self._client.status(query or CampaignQuery()))
+        if query is None and len(status.campaigns) < status.campaigns_matching:
+            every = _AllCampaigns()
+            every.fetch = self._all_campaigns
+            status.campaigns = cast(list[CampaignStatus], every)
+        return status
+
+    def _all_campaigns(self) -> list[CampaignStatus]:
+        """It has a client of its own, since this one may have been closed by now."""
+        with Client(self.site, self._patience_s) as client:
+            return client.campaigns()
+
+    campaigns = _blocking(AsyncClient.campaigns)
     page_url = _blocking(AsyncClient.page_url)
     campaign = _blocking(AsyncClient.campaign)
     detail = _blocking(AsyncClient.detail)

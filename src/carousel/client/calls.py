@@ -18,7 +18,7 @@ from carousel import files, waits
 from carousel.client import answers, reasons, sending, tokens
 from carousel.client.reach import Reach
 from carousel.client.transport import Transport, copies
-from carousel.client.waiting import Wait, named
+from carousel.client.waiting import Wait
 from carousel.config import Site
 from carousel.errors import (
     BadInput,
@@ -43,7 +43,14 @@ from carousel.protocol.commands import (
     Sent,
 )
 from carousel.protocol.people import CALL_HEADER, Decision, HookStatus, Person, TaskLog
-from carousel.protocol.status import CampaignStatus, CartridgeMap, Sample, Status
+from carousel.protocol.status import (
+    MAX_PAGE_CAMPAIGNS,
+    CampaignQuery,
+    CampaignStatus,
+    CartridgeMap,
+    Sample,
+    Status,
+)
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -56,6 +63,8 @@ _CREDENTIALS: tuple[security.Credential, ...] = ("personal", "operator")
 PATIENCE_S = 30
 BREAKER_PATIENCE_S = 30  # a probe may yet show that the cause has passed
 SLOW_ANSWER_S = 3
+NO_CAMPAIGNS = CampaignQuery(limit=0)
+NAMES_PER_REQUEST = 100  # so that its URL stays short
 DEFAULT_PATH = "{task}/{file}"
 
 
@@ -81,23 +90,49 @@ class AsyncClient:
     async def close(self) -> None:
         await self._transport.close()
 
-    async def status(self) -> Status:
-        asking = self._get("/v1/status", Status)
-        return await self._reach.added_to(asking, self._transport.others())
+    async def status(self, query: CampaignQuery | None = None) -> Status:
+        """Return the site's figures with one page of campaigns, or without a query with all."""
+        asking = self._get(f"/v1/status?{_encoded(query or CampaignQuery())}", Status)
+        status = await self._reach.added_to(asking, self._transport.others())
+        if query is None and len(status.campaigns) < status.campaigns_matching:
+            status.campaigns = await self.campaigns()
+        return status
+
+    async def campaigns(self, query: CampaignQuery | None = None) -> list[CampaignStatus]:
+        """Return all the campaigns that match, from every page. The query's `limit` is ignored."""
+        query, found = query or CampaignQuery(), list[CampaignStatus]()
+        if names := query.names:
+            for first in range(0, len(names), NAMES_PER_REQUEST):
+                found += await self._rows(
+                    CampaignQuery(names=names[first : first + NAMES_PER_REQUEST])
+                )
+            return found
+        sort = "oldest" if query.sort == "urgent" else query.sort
+        page = msgspec.structs.replace(query, sort=sort, limit=MAX_PAGE_CAMPAIGNS)
+        while True:
+            found += (rows := await self._rows(page))
+            if len(rows) < page.limit:
+                return list({row.name: row for row in found}.values())
+            # Pages overlap where campaigns may cease to match, which moves the later ones up.
+            step = page.limit // 2 if query.state else page.limit
+            page = msgspec.structs.replace(page, offset=page.offset + step)
+
+    async def _rows(self, query: CampaignQuery) -> list[CampaignStatus]:
+        return await self._get(f"/v1/campaigns?{_encoded(query)}", list[CampaignStatus])
 
     async def page_url(self) -> str:
         """Of the live page. It holds the viewer's token after a #, which browsers never send.
 
         A named token can do more than read, so it is left out, and the page asks for it.
         """
-        members = (await self.status()).coordinators
+        members = (await self.status(NO_CAMPAIGNS)).coordinators
         leader = self.site.coordinator(next(m.name for m in members if m.role == "leader"))
         url = f"{self.site.url(leader)}/"
         named = self._role == "personal"
         return url if named else f"{url}#token={security.token(self.site, 'viewer')}"
 
     async def campaign(self, name: str) -> CampaignStatus:
-        return named(await self.status(), name)
+        return (await self._rows(CampaignQuery(names=[name])))[0]
 
     async def detail(self, campaign: str) -> api.CampaignDetail:
         return await self._get(_campaign_path(campaign), api.CampaignDetail)
@@ -269,9 +304,8 @@ class AsyncClient:
         campaign, pools = _as_path(campaign), self.site.cluster.pools
         spec, selection = read(campaign, pools) if isinstance(campaign, Path) else campaign
         if sample is not None:
-            spec = submission.as_sample(
-                spec, {c.name for c in (await self.status()).campaigns}, sample
-            )
+            earlier = await self.campaigns(CampaignQuery(search=submission.sample_prefix(spec)))
+            spec = submission.as_sample(spec, {row.name for row in earlier}, sample)
 
         def body(upload: str) -> api.Submission:
             return api.Submission(
@@ -328,7 +362,7 @@ class AsyncClient:
         it waits for all that are unfinished now. It outlasts any outage of a cluster that is
         running, and raises TimeoutError after `timeout_s`. `watch` is told of progress and outages.
         """
-        wait = Wait(self.status, self._transport.never_up, watch, breaker_patience_s)
+        wait = Wait(self.campaigns, self._rows, self._transport.never_up, watch, breaker_patience_s)
         names = [campaigns] if isinstance(campaigns, str) else list(campaigns)
         async with asyncio.timeout(timeout_s):
             return await wait.until_settled(names)
@@ -384,7 +418,8 @@ class AsyncClient:
         from carousel.client.fetching import Fetch, Layout
 
         fetch = Fetch(layout := Layout(campaign, Path(folder), path), overwrite)
-        root = named(status := await self.status(), campaign).redoes
+        status = await self.status(CampaignQuery(names=[campaign]))
+        root = status.campaigns[0].redoes
         part = partial(_manifest_path, campaign, layout.needs_inputs)
         if unreplaced:
             async with self._downloaded(part("unreplaced")) as manifest:
@@ -431,7 +466,7 @@ class AsyncClient:
             while True:
                 await asyncio.sleep(SLOW_ANSWER_S)
                 with suppress(CarouselError):  # the call itself meets it too
-                    if not alarms and (alarms := (await self.status()).alarms):
+                    if not alarms and (alarms := (await self.status(NO_CAMPAIGNS)).alarms):
                         log.warning("Still waiting. The cluster's alarms: %s", "; ".join(alarms))
 
         return await waits.first(call, explain())
@@ -504,6 +539,11 @@ def _as_path(value: T | str) -> T | Path:
 
 def _campaign_path(name: str) -> str:
     return f"/v1/campaigns/{quote(name, safe='')}"
+
+
+def _encoded(query: CampaignQuery) -> str:
+    keys, usual = map(msgspec.structs.asdict, (query, CampaignQuery()))
+    return urlencode({key: it for key, it in keys.items() if it != usual[key]}, doseq=True)
 
 
 def _inventory_path(query: api.InventoryQuery | None) -> str:

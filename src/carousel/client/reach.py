@@ -35,7 +35,9 @@ class Reach:
                 each.cancel()
             await asyncio.gather(*tries.values(), return_exceptions=True)
         missed = self._missed.intersection(followers)
-        status.add_alarms(unreached(name, "this client") for name in sorted(missed))
+        alarms = [unreached(name, "this client") for name in sorted(missed)]
+        status.alarms += [alarm.text for alarm in alarms]
+        status.alarm_details += alarms
         return status
 
     async def _try(self, name: str) -> None:

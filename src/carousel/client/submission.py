@@ -17,9 +17,13 @@ SAMPLE_PRIORITY = 1_000
 SAMPLE_PREFIX_LENGTH = 50  # leaves room for the suffix in a campaign's name
 
 
+def sample_prefix(spec: CampaignSpec) -> str:
+    return f"{spec.name[:SAMPLE_PREFIX_LENGTH]}-sample-"
+
+
 def as_sample(spec: CampaignSpec, taken: Collection[str], tasks: int) -> CampaignSpec:
     """Each trial is a campaign of its own, since what changed may be the program, not the file."""
-    names = (f"{spec.name[:SAMPLE_PREFIX_LENGTH]}-sample-{n}" for n in itertools.count(1))
+    names = (f"{sample_prefix(spec)}{n}" for n in itertools.count(1))
     return msgspec.structs.replace(
         spec,
         name=next(name for name in names if name not in taken),

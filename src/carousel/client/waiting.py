@@ -1,40 +1,75 @@
 """Waiting for campaigns to end, through any outage of a cluster that is running."""
 
 import asyncio
-import difflib
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 
 from carousel.backoff import Backoff
 from carousel.errors import NotFound, Unavailable
-from carousel.protocol.status import CampaignStatus, Status
+from carousel.protocol.status import PAGE_CAMPAIGNS, CampaignQuery, CampaignStatus
 
 POLLS = Backoff(0.1, 1.0, factor=1.02)
+
+Ask = Callable[[CampaignQuery], Awaitable[list[CampaignStatus]]]
 
 
 @dataclass
 class Wait:
-    ask: Callable[[], Awaitable[Status]]
+    all_of: Ask
+    page_of: Ask
     never_up: Callable[[Unavailable], bool]
     watch: Callable[[list[CampaignStatus] | Unavailable], object]
     breaker_patience_s: float
     _failing_since: dict[str, float] = field(default_factory=dict)
 
     async def until_settled(self, names: Sequence[str]) -> list[CampaignStatus]:
-        status, pause_s = await self._status(), POLLS.first_s
-        names = names or _unfinished(status)
+        """Each poll asks about them all, or if they are very many about the first unsettled."""
+        asked = dict.fromkeys(names or await self._unfinished())
+        latest = {row.name: row for row in await self._with_roots(list(asked))}
+        pause_s = POLLS.first_s
         while True:
-            self.watch(latest := _with_roots(status, names))
-            if not [campaign for campaign in latest if not self._settled(campaign)]:
-                return latest
+            self.watch(list(latest.values()))
+            if not (unsettled := [name for name, row in latest.items() if not self._settled(row)]):
+                return list(latest.values())
             await asyncio.sleep(pause_s)
-            status, pause_s = await self._status(), POLLS.following(pause_s)
+            pause_s = POLLS.following(pause_s)
+            if len(asked) <= PAGE_CAMPAIGNS:
+                latest = {row.name: row for row in await self._with_roots(list(asked))}
+            else:
+                latest |= {r.name: r for r in await self._with_roots(unsettled[:PAGE_CAMPAIGNS])}
 
-    async def _status(self) -> Status:
+    async def _with_roots(self, names: list[str]) -> list[CampaignStatus]:
+        """Only its root can tell what became of tasks that a later redo took from a redo."""
+        rows = await self._ask(self.all_of, CampaignQuery(names=names))
+        roots = dict.fromkeys(c.redoes for c in rows if c.redoes and c.superseded)
+        more = [root for root in roots if root not in names]
+        return rows + (await self._ask(self.all_of, CampaignQuery(names=more)) if more else [])
+
+    async def _unfinished(self) -> list[str]:
+        """Name the unfinished or, if none is, the latest: it may end before anyone waits."""
+        if rows := await self._ask(self.all_of, CampaignQuery(state="unfinished")):
+            return [row.name for row in rows]
+        if not (rows := await self._ask(self.page_of, CampaignQuery(sort="newest", limit=1))):
+            raise NotFound("there is no campaign to wait for: `carousel submit` one")
+        return await self._stood_for(rows[0])
+
+    async def _stood_for(self, latest: CampaignStatus) -> list[str]:
+        """A supplier stands for its step, and a redo for its root and the steps that it reached."""
+        head = latest
+        while whole := head.redoes or head.supplies:
+            (head,) = await self._ask(self.page_of, CampaignQuery(names=[whole]))
+        names = [head.name]
+        # A parent comes before its steps.
+        for step in await self._ask(self.all_of, CampaignQuery()) if latest.redoes else ():
+            if step.reads in names and (step.finished_at or 0) >= latest.submitted_at:
+                names.append(step.name)
+        return names
+
+    async def _ask(self, ask: Ask, query: CampaignQuery) -> list[CampaignStatus]:
         while True:
             try:
-                return await self.ask()
+                return await ask(query)
             except Unavailable as outage:
                 if self.never_up(outage):
                     raise
@@ -47,37 +82,3 @@ class Wait:
             return time.monotonic() - since >= self.breaker_patience_s
         self._failing_since.pop(campaign.name, None)
         return campaign.ending is not None
-
-
-def named(status: Status, name: str) -> CampaignStatus:
-    campaigns = {campaign.name: campaign for campaign in status.campaigns}
-    if name not in campaigns:
-        hint = "".join(f"; is it {n}?" for n in difflib.get_close_matches(name, campaigns, n=1))
-        raise NotFound(f"there is no campaign named {name!r}{hint}")
-    return campaigns[name]
-
-
-def _with_roots(status: Status, names: Sequence[str]) -> list[CampaignStatus]:
-    """Only its root can tell what became of the tasks that a later redo took over from a redo."""
-    asked = [named(status, name) for name in names]
-    roots = dict.fromkeys(c.redoes for c in asked if c.redoes and c.superseded)
-    return asked + [named(status, root) for root in roots if root not in names]
-
-
-def _unfinished(status: Status) -> list[str]:
-    """Or, if all have ended, the latest: a quick campaign may end before anyone waits for it."""
-    if not status.campaigns:
-        raise NotFound("there is no campaign to wait for: `carousel submit` one")
-    return [c.name for c in status.campaigns if not c.ended] or _latest(status)
-
-
-def _latest(status: Status) -> list[str]:
-    """A supplier stands for its step, and a redo for its root and the steps that it reached."""
-    latest = head = max(status.campaigns, key=lambda campaign: campaign.submitted_at)
-    while whole := head.redoes or head.supplies:
-        head = named(status, whole)
-    names = [head.name]
-    for step in status.campaigns if latest.redoes else ():  # a parent comes before its steps
-        if step.reads in names and (step.finished_at or 0) >= latest.submitted_at:
-            names.append(step.name)
-    return names

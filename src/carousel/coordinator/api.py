@@ -4,7 +4,7 @@ import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine
 from functools import partial
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeVar
 
 import aiohttp
 import msgspec
@@ -40,8 +40,10 @@ from carousel.net.security import Access
 from carousel.protocol import attachments
 from carousel.protocol.api import InventoryQuery, InventoryRequest, ManifestPart, Submission, Upload
 from carousel.protocol.commands import AnyCommand, SetHook
-from carousel.protocol.status import CoordinatorStatus
+from carousel.protocol.status import CampaignQuery, CoordinatorStatus
 from carousel.web import metrics, page
+
+T = TypeVar("T")
 
 OPERATORS: tuple[Role, ...] = ("operator",)
 WORKERS: tuple[Role, ...] = ("worker",)
@@ -84,7 +86,7 @@ def roles_for(request: web.Request) -> Collection[Access]:
         return OPERATORS
     if path == "/v1/plan" or path.startswith("/v1/uploads"):
         return PLANNERS
-    if path in ("/v1/campaigns", "/v1/commands", attachments.PATH):
+    if request.method == "POST" and path in ("/v1/campaigns", "/v1/commands", attachments.PATH):
         return SUBMITTERS
     if path.startswith("/v1/consensus/"):
         return NODES
@@ -103,6 +105,7 @@ class Api:
     def routes(self) -> list[web.RouteDef]:
         reads: dict[str, Handler] = {
             "/v1/status": self._status,
+            "/v1/campaigns": self._campaigns,
             "/v1/history": self._history,
             "/v1/cartridges": _confirmed(_cartridges),
             "/v1/inventory": _droppable(_holdings),
@@ -217,9 +220,14 @@ class Api:
         return web.Response(body=body, headers={"Content-Type": metrics.CONTENT_TYPE})
 
     async def _status(self, leading: LeaderContext, request: web.Request) -> object:
-        status = await self._host.watch.status(leading.leader)
+        status = await self._host.watch.status(leading.leader, _campaign_query(request))
         await leading.leader.confirm()  # a commit is not reported before it is durable
         return status
+
+    async def _campaigns(self, leading: LeaderContext, request: web.Request) -> object:
+        rows = await self._host.watch.campaigns(leading.leader, _campaign_query(request))
+        await leading.leader.confirm()
+        return rows
 
     async def _history(self, leading: LeaderContext, request: web.Request) -> object:
         return self._host.watch.history
@@ -262,6 +270,18 @@ async def _body(request: web.Request, kind: Any) -> Any:
         return msgspec.json.decode(await request.read(), type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise BadInput(f"the request's body is wrong: {error}") from None
+
+
+def _query(request: web.Request, kind: type[T], lists: Collection[str]) -> T:
+    keys = {k: request.query.getall(k) if k in lists else request.query[k] for k in request.query}
+    try:
+        return msgspec.convert(keys, kind, strict=False)
+    except msgspec.ValidationError as error:
+        raise BadInput(f"the query is wrong: {error}") from None
+
+
+def _campaign_query(request: web.Request) -> CampaignQuery:
+    return _query(request, CampaignQuery, ["names"])
 
 
 def _campaign(leading: LeaderContext, request: web.Request) -> Campaign:
@@ -318,12 +338,7 @@ async def _manifest(leading: LeaderContext, request: web.Request) -> object:
 
 
 async def _holdings(leading: LeaderContext, request: web.Request) -> object:
-    lists = ("datasets", "files", "cartridges")
-    keys = {k: request.query.getall(k) if k in lists else request.query[k] for k in request.query}
-    try:
-        query = msgspec.convert(keys, InventoryQuery, strict=False)
-    except msgspec.ValidationError as error:
-        raise BadInput(f"the query is wrong: {error}") from None
+    query = _query(request, InventoryQuery, ("datasets", "files", "cartridges"))
     if query.uncovered and query.campaign is None:
         raise BadInput("name the campaign that has not covered them")
     await holdings.write(leading, query, path := leading.uploads.fresh())

@@ -136,7 +136,7 @@ async def _missing_outputs(
 ) -> None:
     missing: Counter[str] = Counter()
     timeout_s = ANSWER_S + deep * node.output_bytes / SLOWEST_BYTES_PER_S
-    for bundle in held_by(leading.catalog, node.facts.id, PAGE_OUTPUTS):
+    for bundle in held_by(leading.catalog.campaigns, node.facts.id, PAGE_OUTPUTS):
         if not bundle:
             await asyncio.sleep(0)
             continue

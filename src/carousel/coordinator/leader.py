@@ -19,6 +19,7 @@ from carousel.coordinator.ledger import campaigns_in
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.pacing import Pacer, Rests
 from carousel.coordinator.replica import Replica
+from carousel.coordinator.survey import Survey
 from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog import records as r
 from carousel.core.catalog.state import Catalog
@@ -81,6 +82,7 @@ class Leader:
         self._loop = asyncio.get_running_loop()
         self.replica, self.catalog, self.term = replica, replica.catalog, term
         self.engine = Engine(replica.catalog, settings, term.epoch, self.now(), Scheduler)
+        self.survey = Survey(self.engine)
         self.hub = RelayingHub(site, term.epoch, self._note, self._note, self._hear)
         self._inbox: deque[Callable[[], None]] = deque()  # each adds to `_news`
         self._news: News = []

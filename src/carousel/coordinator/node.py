@@ -171,9 +171,12 @@ class Coordinator:
                 self._tell_addresses(leader),
                 self.watch.record_history(leader),
                 growth.follow(self.leading),
+                self.watch.survey_crowd(leader),
             )
             sequels = superseding.finish_redos(self.leading), samples.cancel_failed(self.leading)
-            notifier = Notifier(leader, partial(self.watch.status, leader), self.site.folder)
+            notifier = Notifier(
+                leader, partial(self.watch.status_for_hooks, leader), self.site.folder
+            )
             await first(leader.run(), notifier.run(), *chores, *sequels, memory.keep_pages_huge())
         finally:
             self.leading = None

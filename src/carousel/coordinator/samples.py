@@ -15,14 +15,14 @@ async def cancel_failed(leading: LeaderContext) -> NoReturn:
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
         with leading.leader.alone("cancelling failed samples"):
-            for queue in list(filter(_failed, leading.engine.scheduler.queues.all)):
+            queues = leading.engine.scheduler.queues.all
+            samples = [queues[c.id] for c in leading.catalog.unfinished.values() if c.is_sample]
+            for queue in list(filter(_failed, samples)):
                 cancel = ChangeCampaign(campaign=queue.campaign.name, verb="cancel")
                 await leading.leader.ask(leading.engine.command, cancel, None)
 
 
 def _failed(queue: TaskQueue) -> bool:
-    campaign, counts = queue.campaign, queue.campaign.facts.counts
-    if not campaign.is_sample or campaign.ended:
-        return False
+    counts = queue.campaign.facts.counts
     held = counts[TaskState.HELD] + counts[TaskState.UNREADABLE]
     return queue.failing or bool(held and not counts[TaskState.OPEN])

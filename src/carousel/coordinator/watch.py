@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import time
+from dataclasses import dataclass, field
 from typing import NoReturn, TypeVar
 from weakref import WeakKeyDictionary
 
@@ -14,17 +15,21 @@ from msgspec.structs import replace
 from carousel.config import CoordinatorConfig, Site
 from carousel.consensus.placement import crowded_rack, spread_witnesses
 from carousel.consensus.rules import Roster
-from carousel.coordinator import access, detours, history
+from carousel.coordinator import detours, history
 from carousel.coordinator.certificates import Certificates
 from carousel.coordinator.leader import Leader
-from carousel.core.catalog import account
 from carousel.core.interface import Job
 from carousel.core.views import peers
 from carousel.errors import CarouselError
 from carousel.net import fair_clock, http
 from carousel.protocol.alarms import Alarm
-from carousel.protocol.status import CampaignStatus, CoordinatorStatus, Sample, Status, Why
-from carousel.units import count
+from carousel.protocol.status import (
+    CampaignQuery,
+    CampaignStatus,
+    CoordinatorStatus,
+    Sample,
+    Status,
+)
 
 T = TypeVar("T")
 
@@ -32,8 +37,18 @@ POLL_S = 1
 FORECAST_WAIT_S = 0.3
 HISTORY_COPY_S = 10
 POLL_TIMEOUT_S = 2
+GLANCES_PER_TURN = 5_000
+SHARED_CAMPAIGNS = 1_000  # in an answer that several callers share
 
 log = logging.getLogger(__name__)
+
+
+@dataclass
+class _Shared:
+    """One answer for all who ask together."""
+
+    campaigns: set[int] = field(default_factory=set)
+    status: Status | None = None
 
 
 class Watch:
@@ -43,43 +58,74 @@ class Watch:
         self._following_since: dict[str, float] = {}  # on the monotonic clock
         self._counting: dict[Leader, asyncio.Task[None]] = {}
         self._forecasting: asyncio.Task[None] | None = None
-        # Empty until it is worked out. It must not keep a deposed leader's catalog alive.
-        self._answers: WeakKeyDictionary[Leader, list[Status]] = WeakKeyDictionary()
+        # Until it is worked out. It must not keep a deposed leader's catalog alive.
+        self._answers: WeakKeyDictionary[Leader, _Shared] = WeakKeyDictionary()
         self.certificates = Certificates(site, name)
         self.history: list[Sample] = []
         self._led_at = -math.inf  # when some coordinator was last known to lead
         self.client_detoured_at = -math.inf  # on the monotonic clock
 
-    async def status(self, leader: Leader) -> Status:
+    async def status(self, leader: Leader, query: CampaignQuery | None = None) -> Status:
         """Those who ask together share one answer, worked out after the last of them has asked.
         So a leader that has fallen behind does not fall further behind for each who waits.
         """
+        await self._prepare(leader)
+        wanted, matching = leader.survey.select(query or CampaignQuery())
+        page = leader.survey.page(await self._shared_status(leader, wanted), wanted)
+        return replace(page, campaigns_matching=matching)
+
+    async def campaigns(self, leader: Leader, query: CampaignQuery) -> list[CampaignStatus]:
+        """Return some campaigns' rows, at a cost that goes by them and not by the site."""
+        await self._prepare(leader)
+        if leader.now() > leader.survey.at + POLL_S:
+            await self._shared_status(leader, [])
+        leader.engine_now()
+        return leader.survey.rows(leader.survey.select(query)[0])
+
+    async def status_for_hooks(self, leader: Leader) -> Status:
+        """Return a status with the rows of campaigns whose end, or new start, may be news."""
+        await self._prepare(leader)
+        names = leader.engine.notices.of_interest(leader.survey.census.ended_names)
+        known = leader.catalog.campaign_ids
+        status = await self._shared_status(leader, [known[name] for name in names])
+        return leader.survey.page(status, [known[row.name] for row in status.campaigns])
+
+    async def survey_crowd(self, leader: Leader) -> NoReturn:
+        """Examine the unfinished campaigns in turns, if they are too many for each answer."""
+        while True:
+            await asyncio.sleep(POLL_S)
+            with leader.alone("the search for campaigns in trouble"):
+                await self._take_census(leader)
+                if leader.survey.crowded:
+                    await self._count_buffer(leader)
+                    await self._shared_status(leader, leader.survey.next_turn())
+
+    async def _prepare(self, leader: Leader) -> None:
+        await self._take_census(leader)
         await self._count_buffer(leader)
         await self._forecast(leader)
-        answer = self._answers.setdefault(leader, [])
-        await asyncio.sleep(0)  # for the other requests that have come in
-        if not answer:
-            self._answers.pop(leader, None)
-            answer.append(self._status(leader))
-        return answer[0]
 
-    def _status(self, leader: Leader) -> Status:
+    async def _take_census(self, leader: Leader) -> None:
+        while leader.survey.census.catch_up(GLANCES_PER_TURN):
+            await asyncio.sleep(0)
+
+    async def _shared_status(self, leader: Leader, campaigns: list[int]) -> Status:
+        while len(self._answers.setdefault(leader, _Shared()).campaigns) > SHARED_CAMPAIGNS:
+            await asyncio.sleep(0)
+        answer = self._answers[leader]
+        answer.campaigns.update(campaigns)
+        try:
+            await asyncio.sleep(0)  # for the other requests that have come in
+        finally:
+            if self._answers.get(leader) is answer:
+                del self._answers[leader]
+        if answer.status is None:
+            answer.status = self._status(leader, answer.campaigns)
+        return answer.status
+
+    def _status(self, leader: Leader, campaigns: set[int]) -> Status:
         engine = leader.engine_now()
-        status = engine.scheduler.figures.status()
-        doubted = engine.outputs.doubted()
-        for row in status.campaigns:
-            campaign = leader.catalog.campaign_ids[row.name]
-            engine.outputs.deliveries.describe(row)
-            row.owner = access.owner_of(leader.catalog, row.name)
-            row.outputs_lost = engine.outputs.lost(campaign)
-            row.outputs_out_of_reach = engine.outputs.out_of_reach(campaign)
-            row.outputs_degraded = engine.outputs.degraded(campaign, doubted)
-            row.outputs_unspread = engine.outputs.unspread(campaign)
-        account.fold(leader.catalog, status)
-        for row in status.campaigns:  # a lost output is degraded while its holder is asked again
-            row.seeking = engine.outputs.seeking() and row.outputs_degraded > 0
-            if row.outputs_out_of_reach:
-                _await_outputs(row, engine.outputs.awaited())
+        status = leader.survey.status(campaigns)
         unchecked = engine.outputs.unchecked()
         for node in status.storage:
             node.checking = node.name in unchecked
@@ -100,7 +146,6 @@ class Watch:
         status.coordinators = sorted([me, *others], key=lambda row: row.name)
         status.settling |= bool(deposed)
         status.add_alarms(self.certificates.alarms())
-        status.add_alarms(engine.outputs.alarms())
         if alarm := detours.alarm(self._name, leader, self.client_detoured_at):
             status.add_alarms([alarm])
         status.add_alarms(
@@ -218,14 +263,6 @@ async def _work_out(job: Job) -> None:
         log.exception("The forecast failed")
     finally:
         job.then(ends)
-
-
-def _await_outputs(row: CampaignStatus, awaited: str) -> None:
-    """Nobody is told how the campaign has ended until its outputs are found, or are lost."""
-    row.seeking = True
-    if row.ended:
-        message = f"{count(row.outputs_out_of_reach, 'output')} cannot be read now. {awaited}"
-        row.why = Why(limit="outputs", message=message)
 
 
 def _unspread_witnesses(status: Status, witnesses: list[str]) -> list[Alarm]:

@@ -1,7 +1,7 @@
 """What `carousel status`, the web page and the metrics show. Times are Unix times."""
 
-from collections.abc import Iterable
-from typing import Literal, get_args
+from collections.abc import Collection, Iterable
+from typing import Annotated, Literal, get_args
 
 import msgspec
 
@@ -18,6 +18,22 @@ Limiter = Literal[
 ENDED = ("done", "cancelled")
 Ending = Literal["complete", "incomplete", "held"]
 ORDINARY_LIMITS = ("none", "drives", "slots", "buffer", "parent")
+PAGE_CAMPAIGNS, MAX_PAGE_CAMPAIGNS = 200, 500
+# urgent: those with an alarm, the unfinished by size, and then the latest. A page of it is in the
+# order of submission.
+CampaignOrder = Literal["urgent", "oldest", "newest", "name", "size", "priority", "progress"]
+
+
+class CampaignQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Chooses the campaigns of an answer: these `names`, or else a page of those that match."""
+
+    names: Annotated[list[str], msgspec.Meta(max_length=MAX_PAGE_CAMPAIGNS)] = []
+    search: Annotated[str, msgspec.Meta(max_length=255)] = ""  # part of a name, or a glob
+    state: CampaignState | Literal["unfinished", "ended"] | None = None
+    owner: str | None = None
+    sort: CampaignOrder = "urgent"
+    offset: Annotated[int, msgspec.Meta(ge=0, le=2**31)] = 0
+    limit: Annotated[int, msgspec.Meta(ge=0, le=MAX_PAGE_CAMPAIGNS)] = PAGE_CAMPAIGNS
 
 
 class View(msgspec.Struct, kw_only=True):
@@ -209,7 +225,7 @@ class Status(View, kw_only=True):
     files: int
     archive_bytes: int
     cartridges: int
-    campaigns: list[CampaignStatus]
+    campaigns: list[CampaignStatus]  # one page of those that were asked for
     buffer: BufferStatus
     tape: TapeStatus
     pools: list[PoolStatus]
@@ -218,18 +234,20 @@ class Status(View, kw_only=True):
     alarms: list[str] = []  # the text of each of `alarm_details`
     alarm_details: list[Alarm] = []
     settling: bool = False  # a new leader has yet to hear from nodes, so their figures are too low
+    campaigns_matching: int = 0  # on all pages
+    campaign_counts: dict[CampaignState, int] = {}  # of all campaigns, whatever was asked for
 
     def add_alarms(self, alarms: Iterable[Alarm]) -> None:
         for alarm in alarms:
             self.alarms.append(alarm.text)
             self.alarm_details.append(alarm)
-        self._mark_attention()
+        self.mark_attention()
 
-    def _mark_attention(self) -> None:
+    def mark_attention(self, in_the_way: Collection[str] = ()) -> None:
         """Something always limits a campaign. Waiting its turn is nothing to look into."""
         kinds = get_args(CampaignAlarmKind)
         named = {alarm.subject for alarm in self.alarm_details if alarm.kind in kinds}
-        in_the_way = {
+        named |= {
             name
             for row in self.campaigns
             if row.why.limit == "campaign" and row.stalled_s is not None

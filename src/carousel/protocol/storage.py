@@ -200,6 +200,7 @@ class ListOutputs(Message):
     token: int
     after_attempt: int
     limit: int
+    campaigns: list[int] | None = None  # only these
 
 
 class OutputListing(Message):

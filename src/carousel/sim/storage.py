@@ -152,7 +152,9 @@ class StorageNode(Node):
 
     def _serve_outputs(self, message: Message) -> None:
         if isinstance(message, ListOutputs):
-            attempts = sorted(a for a in self.outputs if a > message.after_attempt)[: message.limit]
+            only = message.campaigns
+            held = (a for a, key in self.outputs.items() if not only or key.campaign in only)
+            attempts = sorted(a for a in held if a > message.after_attempt)[: message.limit]
             keys = [self.outputs[attempt] for attempt in attempts]
             campaigns, tasks = [key.campaign for key in keys], [key.task for key in keys]
             self.send(OutputListing(message.token, campaigns, tasks, attempts))

@@ -286,7 +286,9 @@ class StorageNode:
             self.buffer.delete([order.copy], "lost", unless_whole=True)  # a refusal is news too
 
     async def _list(self, ask: m.ListOutputs) -> m.OutputListing:
-        columns = await self.outputs.read(lambda shelf: shelf.listing(ask.after_attempt, ask.limit))
+        columns = await self.outputs.read(
+            lambda shelf: shelf.listing(ask.after_attempt, ask.limit, ask.campaigns)
+        )
         return m.OutputListing(ask.token, *columns)
 
     async def _check(self, ask: m.CheckOutputs) -> m.OutputsChecked:

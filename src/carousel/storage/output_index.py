@@ -40,6 +40,7 @@ BEGIN;
 CREATE TABLE IF NOT EXISTS outputs (
     attempt INTEGER PRIMARY KEY, campaign INTEGER NOT NULL, task INTEGER NOT NULL,
     size INTEGER NOT NULL, sha256 BLOB NOT NULL, data BLOB);
+CREATE INDEX IF NOT EXISTS by_campaign ON outputs (campaign);
 CREATE TABLE IF NOT EXISTS state (id INTEGER PRIMARY KEY, used_bytes INTEGER, scrubbed INTEGER);
 INSERT OR IGNORE INTO state VALUES (0, 0, -1);
 CREATE TRIGGER IF NOT EXISTS added AFTER INSERT ON outputs
@@ -368,11 +369,15 @@ class OutputIndex:
             _json(keys),
         )
 
-    def listing(self, after_attempt: int, limit: int) -> list[list[int]]:
-        """Campaigns, tasks and attempts."""
+    def listing(
+        self, after_attempt: int, limit: int, campaigns: list[int] | None = None
+    ) -> list[list[int]]:
+        """Return the campaigns, tasks and attempts of its outputs, or of these campaigns' alone."""
+        among = ", ".join(f"{number:d}" for number in campaigns or ())
+        rows = f"INDEXED BY by_campaign WHERE campaign IN ({among}) AND" if among else "WHERE"
         return self._lists(
             "SELECT json_group_array(campaign), json_group_array(task), json_group_array(attempt)"
-            " FROM (SELECT * FROM outputs WHERE attempt > ? ORDER BY attempt LIMIT ?)",
+            f" FROM (SELECT * FROM outputs {rows} attempt > ? ORDER BY attempt LIMIT ?)",
             after_attempt,
             limit,
         )

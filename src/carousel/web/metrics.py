@@ -93,6 +93,8 @@ class _Snapshot(Collector):
 
 def _campaigns(status: Status) -> Iterator[Metric]:
     campaigns, by_state = status.campaigns, ("campaign", "state")
+    counts = (((s,), status.campaign_counts.get(s, 0)) for s in get_args(CampaignState))
+    yield _family("campaigns", "All campaigns, by state", ("state",), counts)
     yield from _fields("campaign", _CAMPAIGN, campaigns, "campaign")
     tasks = (((c.name, state), getattr(c, state)) for c in campaigns for state in _TASK_STATES)
     yield _family("campaign_tasks", "Tasks by state", by_state, tasks)

@@ -133,14 +133,20 @@ def test_each_redo_is_news_though_nobody_saw_it_run():
     assert (site.heard("reco"), site.heard("merge")) == ([True] * 2, [True] * 3)
 
 
-def test_a_wait_for_no_name_answers_for_the_whole_of_which_the_latest_is_a_part():
+async def test_a_wait_for_no_name_answers_for_the_whole_of_which_the_latest_is_a_part():
     site = with_a_held_task(Works())
     site.tell("reco", "abandon")
     site.step("merge", "reco")
     site.settle()
     site.redo("reco", [0])
     site.settle()
-    assert waiting._unfinished(site.status()) == ["reco", "merge"]
+
+    async def ask(query):
+        rows = [row for row in site.status().campaigns if row.name in (query.names or [row.name])]
+        return [] if query.state else rows[::-1] if query.sort == "newest" else rows
+
+    rows = await waiting.Wait(ask, ask, bool, list, 0).until_settled([])
+    assert [row.name for row in rows] == ["reco", "merge"]
 
 
 def test_a_campaign_finishes_with_its_last_delivery():

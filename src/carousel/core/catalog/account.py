@@ -1,5 +1,7 @@
 """One account of a campaign and its redos, in which each task is counted once."""
 
+from collections.abc import Iterable
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -26,13 +28,27 @@ _SUMMED = (
 )  # fmt: skip
 
 
+def with_kin(catalog: Catalog, campaigns: Iterable[int]) -> dict[int, None]:
+    """Return these ids in order, with those of all campaigns whose rows `fold` needs for them."""
+    roots: dict[int, Campaign] = {}
+    for number in campaigns:
+        root = catalog.campaigns[number].root
+        roots[root.id] = root
+        while root.step:
+            root = root.step.parent
+            roots[root.id] = root
+    return dict.fromkeys(sorted(member.id for root in roots.values() for member in root.family))
+
+
 def fold(catalog: Catalog, status: Status) -> None:
     """Turn each campaign's own figures into its account.
 
     Superseded outputs count nowhere. A redo's row stays its own, and is part of its root's too.
     """
-    rows = status.campaigns
-    for campaign, row in zip(catalog.campaigns, rows, strict=True):
+    rows = {catalog.campaign_ids[row.name]: row for row in status.campaigns}
+    campaigns = [catalog.campaigns[number] for number in rows]
+    alarms: list[Alarm] = []
+    for campaign, row in zip(campaigns, rows.values(), strict=True):
         facts = campaign.facts
         row.output_bytes -= facts.superseded_output_bytes
         row.committed_input_bytes -= facts.superseded_input_bytes
@@ -52,7 +68,7 @@ def fold(catalog: Catalog, status: Status) -> None:
             row.tasks, row.open = row.tasks + never_let_in, row.open + never_let_in
         for revision, since in facts.half_redone.items():
             if status.at > since + REDO_PATIENCE_S:
-                status.add_alarms([_hold_for_redo(campaign, row, revision)])
+                alarms.append(_hold_for_redo(campaign, row, revision))
             elif row.ended:
                 message = f"revision {revision} was withdrawn, and its redo is being worked out"
                 row.keep_open("queued", Why(limit="none", message=message))
@@ -60,19 +76,20 @@ def fold(catalog: Catalog, status: Status) -> None:
             row.supplies = campaign.root.supplies.name
         if campaign is not campaign.root:
             row.redoes = campaign.root.name
-    for campaign in catalog.campaigns:  # a parent comes before its steps
+    for campaign in campaigns:  # a parent comes before its steps
         if step := campaign.step:
             _fold_step(step, rows[campaign.id], rows[step.parent.id], campaign)
         elif campaign is campaign.root and len(campaign.family) > 1:
             _fold_family(campaign, rows[campaign.id], [rows[m.id] for m in campaign.family[1:]])
-    for campaign, row in zip(catalog.campaigns, rows, strict=True):
+    for campaign, row in zip(campaigns, rows.values(), strict=True):
         if alarm := redo_forgotten(campaign):
-            status.add_alarms([alarm] * (alarm.subject == campaign.name))
+            alarms += [alarm] * (alarm.subject == campaign.name)
             reading = any(map(manifests_unread, campaign.root.family))  # `resume` comes after that
             if row.state in ("done", "cancelled", "delivering", "held", "idle") and not reading:
                 commands = list(alarm.commands)
                 why = Why(limit="owner", message=alarm.message, commands=commands, blocked=True)
                 row.keep_open("held", why)
+    status.add_alarms(alarms)
 
 
 def redo_forgotten(campaign: Campaign) -> Alarm | None:
@@ -108,12 +125,12 @@ def _delivered(campaign: Campaign, void: Ints) -> int:
     return delivered - int(np.count_nonzero(flags[void] & DELIVERED))
 
 
-def _is_final(root: Campaign) -> bool:
+def is_final(root: Campaign) -> bool:
     """Whether it will make no other outputs unless its owner acts. Deliveries do not count."""
     if not all(member.ended and not member.facts.half_redone for member in root.family):
         return False
     follows = root.step and root.facts.phase != Phase.CANCELLED and not _is_sample(root)
-    return _is_final(root.step.parent) if root.step and follows else True
+    return is_final(root.step.parent) if root.step and follows else True
 
 
 def _is_sample(step: Campaign) -> bool:
@@ -141,11 +158,11 @@ def _fold_step(step: Step, row: CampaignStatus, parent: CampaignStatus, campaign
     row.tasks, row.superseded, row.redone = step.keys, row.superseded - repeated, repeated
     row.tasks, row.abandoned = row.tasks - step.dissolved, row.abandoned - step.dissolved
     row.reads, row.forming = parent.name, campaign.facts.growing and not campaign.ended
-    if _is_final(step.parent) and not _is_sample(campaign):
+    if is_final(step.parent) and not _is_sample(campaign):
         missing = parent.tasks - parent.committed + parent.inputs_missing
         # A step that was cancelled has not formed all its tasks, or would not for a later output.
         row.inputs_missing = max(missing, int(bool(parent.reads) and parent.state == "cancelled"))
-    elif row.state == "done" and not _is_final(campaign):
+    elif row.state == "done" and not is_final(campaign):
         message = f"it goes at the pace of {parent.name}, whose outputs it reads"
         row.keep_open("running", Why(limit="parent", message=message, blockers=[parent.name]))
     starved = row.why.limit == "parent" and not (row.ready or row.running)

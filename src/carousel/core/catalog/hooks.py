@@ -12,7 +12,7 @@ HookRecord = r.HookSet | r.HookRemoved | r.NoticesQueued | r.NoticeSent
 
 class Hook(msgspec.Struct):
     spec: SetHook
-    ended: list[str] = []  # campaigns whose present end is no news
+    ended: set[str] = set()  # campaigns whose present end is no news
     alarms: list[Alarm] = []  # that were raised, and have not been cleared
     queue: list[Notice] = []
     maker: r.HookMaker = "unknown"
@@ -31,7 +31,7 @@ class Hooks(msgspec.Struct):
                 if hook and hook.has_filter_of(spec):
                     hook.spec = spec  # a mended address gets what the wrong one missed
                 else:
-                    self.by_name[spec.name] = Hook(spec, record.ended.copy())
+                    self.by_name[spec.name] = Hook(spec, set(record.ended))
                 self.by_name[spec.name].maker = record.maker
             case r.HookRemoved():
                 del self.by_name[record.hook]
@@ -43,15 +43,15 @@ class Hooks(msgspec.Struct):
     def reopened(self, *campaigns: str) -> None:
         """Their next ends are news, however soon they come."""
         for hook in self.by_name.values():
-            hook.ended = [name for name in hook.ended if name not in campaigns]
+            hook.ended.difference_update(campaigns)
 
 
 def _queue(hook: Hook, record: r.NoticesQueued) -> None:
     hook.queue += record.notices
-    hook.ended = [name for name in hook.ended if name not in record.reopened]
+    hook.ended.difference_update(record.reopened)
     for notice in record.notices:
         if notice.campaign is not None:
-            hook.ended.append(notice.campaign)
+            hook.ended.add(notice.campaign)
         elif notice.alarm and notice.event == "alarm_raised":
             hook.alarms.append(notice.alarm)
         elif notice.alarm:

@@ -9,7 +9,7 @@ them later. Both write to the manifests through the `Outlet` of the campaign's f
 """
 
 import shlex
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
@@ -158,8 +158,15 @@ class Deliveries:
         courier = self._couriers.get(campaign.id)
         return courier.owed if courier else 0
 
-    def alarms(self) -> list[Alarm]:
-        return [alarm for courier in self._couriers.values() for alarm in self._alarms(courier)]
+    def is_behind(self, campaign: Campaign) -> bool:
+        """Tell whether something has yet to happen at the campaign's destination."""
+        courier = self._couriers.get(campaign.id)
+        return courier is not None and bool(self._left(courier)[0])
+
+    def alarms(self, campaigns: Iterable[int] | None = None) -> list[Alarm]:
+        """Return the alarms of these campaigns, or of all."""
+        couriers = map(self._couriers.get, self._couriers if campaigns is None else campaigns)
+        return [alarm for courier in couriers if courier for alarm in self._alarms(courier)]
 
     def describe(self, status: CampaignStatus) -> None:
         """A campaign has not ended while its destination lacks an output that is not lost, or

@@ -139,8 +139,9 @@ class OutputKeeper:
         if isinstance(record, r.Committed):
             for result in record.results if self._lost_early else ():
                 self._due += self._lost_early.pop(result.attempt, {}).items()
-            if campaigns[record.results[-1].campaign].facts.finished_at is not None:
-                self._list_all()
+            for number in {result.campaign for result in record.results}:
+                if campaigns[number].facts.finished_at is not None:
+                    self._list_own(number)
         elif isinstance(record, r.OutputsMoved | r.OutputsGone | r.DropsUndone):
             self._needs.update(campaigns[record.campaign], r.unpack(record.tasks))
         elif isinstance(record, r.OutputsDeleted) or (
@@ -157,7 +158,7 @@ class OutputKeeper:
         elif isinstance(record, r.Absent):
             self._needs.review_nodes()
         elif isinstance(record, r.PhaseChanged) and record.phase in _VOIDING:
-            self._list_all()
+            self._list_own(record.campaign)
 
     def advance(self) -> None:
         context, needs = self._context, self._needs
@@ -173,7 +174,7 @@ class OutputKeeper:
         for number, due_at in list(self._dropping.items()):
             if context.now >= due_at or self._has_dropped_all(number):
                 del self._dropping[number]
-                self._list_all()
+                self._list_own(number)
             else:
                 context.wake(due_at)
         if needs.scan():
@@ -240,15 +241,14 @@ class OutputKeeper:
             return True
         return self._may_need_spares(self._context.nodes[node]) or any(
             (campaign.holders[self._needs.needy(campaign, page, *_ANY_NEED)] == node).any()
-            for campaign in self._context.catalog.campaigns
+            for campaign in self._needy()
             if self._count(campaign.id, *_ANY_NEED)
             for page in pages(campaign)
         )
 
-    def alarms(self) -> list[Alarm]:
-        context, alarms, waiting = self._context, self.deliveries.alarms(), 0
-        self._catch_up()
-        for campaign in context.catalog.campaigns:
+    def alarms(self, *, deliveries: bool = True) -> list[Alarm]:
+        context, alarms, waiting = self._context, self.deliveries.alarms() if deliveries else [], 0
+        for campaign in (needy := self._needy()):
             alarms += self._losses.alarms(campaign)
             waiting += self._count(campaign.id, Need.COPY, Need.MOVE)
         for node in context.node_at.values():
@@ -267,7 +267,7 @@ class OutputKeeper:
             alarms.append(Alarm("outputs_degraded", "", message))
         elif waiting and self._repair.failures:
             alarms.append(Alarm("outputs_degraded", "", message + "copying has failed"))
-        if unspread := sum(self.unspread(campaign.id) for campaign in context.catalog.campaigns):
+        if unspread := sum(self.unspread(campaign.id) for campaign in needy):
             level, _ = domains.draw(context.catalog.site.nodes)
             message = (
                 f"the loss of one {level} could take both copies of "
@@ -286,7 +286,7 @@ class OutputKeeper:
             for page in pages(campaign)
         ):
             return True
-        return any(self._count(c.id, Need.STRANDED, Need.MISSING) for c in campaigns) and (
+        return any(self._count(c.id, Need.STRANDED, Need.MISSING) for c in self._needy()) and (
             self._needs.losses != self._losses_seen
             or self._reconciler.is_listing(node)
             or self._repair.expects(node)
@@ -296,6 +296,10 @@ class OutputKeeper:
         self._catch_up()
         return self._needs.count(campaign, *needs)
 
+    def _needy(self) -> list[Campaign]:
+        self._catch_up()
+        return self._needs.campaigns()
+
     def _catch_up(self) -> None:
         """Finish the scan, so that no figure is too low because it is behind."""
         while self._needs.scan():
@@ -303,8 +307,7 @@ class OutputKeeper:
 
     def _nodes_changed(self, record: r.NodeJoined | r.WrittenOff | r.NodeDraining) -> None:
         if isinstance(record, r.NodeJoined) and any(
-            self._needs.count(campaign.id, Need.STRANDED)
-            for campaign in self._context.catalog.campaigns
+            self._needs.count(campaign.id, Need.STRANDED) for campaign in self._needs.campaigns()
         ):
             self._returned.add(record.name)
         self._needs.review_nodes()
@@ -317,6 +320,10 @@ class OutputKeeper:
     def _list_all(self, check: bool = False) -> None:
         for peer in self._context.node_at:
             self._reconciler.start(peer, check)
+
+    def _list_own(self, campaign: int) -> None:
+        for peer in self._context.node_at:
+            self._reconciler.start_for(peer, campaign)
 
     def _tidy_full_nodes(self) -> None:
         context = self._context
@@ -335,7 +342,7 @@ class OutputKeeper:
         """A holder that is away loses its copies when it is next listed."""
         self._needs.lessen(campaign, tasks)
         if len(tasks) > MAX_COLLECTED_BY_NAME:
-            self._list_all()
+            self._list_own(campaign.id)
             return
         holders = campaign.holders[tasks]
         for node in np.unique(holders[holders != NO_NODE]).tolist():

@@ -40,9 +40,9 @@ class Losses:
 
     def search(self) -> None:
         """Begin anew, because some output has been left with no good copy."""
-        campaigns = self._context.catalog.campaigns
+        needs = self._needs
         self._suspects = [
-            c for c in campaigns if self._needs.count(c.id, Need.MISSING, Need.REDONE)
+            c for c in needs.campaigns() if needs.count(c.id, Need.MISSING, Need.REDONE)
         ]
         self._listed_by = None
 

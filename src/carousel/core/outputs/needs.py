@@ -11,7 +11,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.catalog.node import Node
-from carousel.core.catalog.state import COMMITTED, Catalog
+from carousel.core.catalog.state import COMMITTED
 from carousel.core.context import Context
 from carousel.protocol.storage import OutputKey
 
@@ -117,9 +117,9 @@ def bundles(parts: Bundle, most: Callable[[Campaign], int]) -> Iterator[Bundle]:
         yield bundle
 
 
-def held_by(catalog: Catalog, node: int, most: int) -> Iterator[Bundle]:
+def held_by(campaigns: Iterable[Campaign], node: int, most: int) -> Iterator[Bundle]:
     """The outputs that a node should have, `most` at a time. A stretch with none yields too."""
-    for stretch in stretches(catalog.campaigns):
+    for stretch in stretches(campaigns):
         parts = []
         for campaign, page in stretch:
             holders = campaign.holders[page]
@@ -212,6 +212,12 @@ class Needs:
         self.shortfalls += bool((arisen == Need.COPY).any())
         self.losses += bool(arisen.max(initial=0) >= Need.STRANDED)
         column[tasks] = needs
+        if not self._counts[campaign.id][Need.NONE + 1 :].any():
+            del self._columns[campaign.id], self._counts[campaign.id]
+
+    def campaigns(self) -> list[Campaign]:
+        """Return those with an output that has a need, as far as the scan has got."""
+        return [self._context.catalog.campaigns[number] for number in sorted(self._counts)]
 
     def lessen(self, campaign: Campaign, tasks: Tasks) -> None:
         """`update`, after a change that cannot give rise to a need."""

@@ -5,7 +5,7 @@ the question, so outputs may be stored and committed throughout.
 """
 
 from collections.abc import Generator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from carousel.core.context import Context
@@ -39,6 +39,7 @@ class _Pass:
     check: bool = False  # these two are wanted, and have not begun
     listing: bool = False
     checking: bool = False
+    campaigns: dict[int, None] = field(default_factory=dict)  # to be listed, if not all are
 
 
 class Reconciler:
@@ -63,12 +64,19 @@ class Reconciler:
 
     def start(self, peer: Peer, check: bool) -> None:
         """List the node's outputs. With `check`, first look for those it should have."""
-        current = self._passes.get(peer)
-        if current is None:
-            current = self._passes[peer] = _Pass(self._context.node_at[peer])
-            self._context.timers.set(self._context.now, self._step, peer, None)
+        current = self._pass(peer)
         current.listing = True
         current.check |= check
+
+    def start_for(self, peer: Peer, campaign: int) -> None:
+        """List only this campaign's outputs on the node."""
+        self._pass(peer).campaigns[campaign] = None
+
+    def _pass(self, peer: Peer) -> _Pass:
+        if peer not in self._passes:
+            self._passes[peer] = _Pass(self._context.node_at[peer])
+            self._context.timers.set(self._context.now, self._step, peer, None)
+        return self._passes[peer]
 
     def gone(self, peer: Peer) -> None:
         self._passes.pop(peer, None)
@@ -97,32 +105,54 @@ class Reconciler:
         context.timers.set(context.now + turns / MAX_PAGES_PER_S, self._step, peer, None)
 
     def _steps(self, peer: Peer, current: _Pass) -> Steps:
-        while current.listing:
+        node = current.node
+        while current.listing or current.campaigns:
+            if not current.listing:
+                some = self._take_some(current.campaigns)
+                if (yield from self._find_extra(node, peer, some)):
+                    yield from self._find_missing(node, some)
+                yield None
+                continue
             if current.check:
                 current.check, current.checking = False, True
-                yield from self._find_missing(current.node)
+                yield from self._find_missing(node)
                 current.checking = False
             current.listing = current.check
+            current.campaigns.clear()
             # A winner whose row has a damaged key passes for a loser, and has to be missed.
-            if (yield from self._find_extra(current.node, peer)) and not current.check:
-                yield from self._find_missing(current.node)
+            if (yield from self._find_extra(node, peer)) and not current.check:
+                yield from self._find_missing(node)
 
-    def _find_missing(self, node: LiveNode) -> Steps:
-        context, mine = self._context, node.facts.id
-        for bundle in held_by(context.catalog, mine, PAGE_OUTPUTS):
+    def _take_some(self, waiting: dict[int, None]) -> list[int]:
+        """Remove and return the first campaign, and as many more as fit on a page beside it."""
+        campaigns, some, tasks = self._context.catalog.campaigns, list[int](), 0
+        for number in waiting:
+            if (tasks := tasks + campaigns[number].tasks.count) > PAGE_OUTPUTS and some:
+                break
+            some.append(number)
+        for number in some:
+            del waiting[number]
+        return some
+
+    def _find_missing(self, node: LiveNode, only: list[int] | None = None) -> Steps:
+        context, mine, every = self._context, node.facts.id, self._context.catalog.campaigns
+        for bundle in held_by([every[n] for n in only] if only else every, mine, PAGE_OUTPUTS):
             if bundle:
                 answer = yield CheckOutputs(context.new_id(), keys_in(bundle))
                 for campaign, tasks in among(bundle, answer.missing):
                     self._needs.strike(campaign, tasks, mine)
             yield None
-        self._doubts.vouch(node)
+        if not only:
+            self._doubts.vouch(node)
 
-    def _find_extra(self, node: LiveNode, peer: Peer) -> Generator[Question | None, Any, bool]:
+    def _find_extra(
+        self, node: LiveNode, peer: Peer, only: list[int] | None = None
+    ) -> Generator[Question | None, Any, bool]:
         """Returns whether it had losers collected. A winner's spare is only passed on."""
         context, after_attempt, losers = self._context, -1, False
         kept, losses = 0, self._needs.losses
         while True:
-            page = yield ListOutputs(context.new_id(), after_attempt, PAGE_OUTPUTS)
+            page = yield ListOutputs(context.new_id(), after_attempt, PAGE_OUTPUTS, only)
             columns = page.campaigns, page.tasks, page.attempts
             for found in verdicts.by_campaign(context.catalog, *columns):
                 garbage = found.garbage(context.catalog.site.restored_floor, context.next_id)
@@ -138,8 +168,9 @@ class Reconciler:
                 losers = True
                 context.send(peer, CollectOutputs(unwanted))
             if len(page.attempts) < PAGE_OUTPUTS:
-                context.forgotten[node.facts.id] = kept
-                self._searched[peer] = losses
+                if not only:
+                    context.forgotten[node.facts.id] = kept
+                    self._searched[peer] = losses
                 return losers
             after_attempt = page.attempts[-1]
             yield None

@@ -109,6 +109,19 @@ class Notices:
             r.NoticesQueued(self._context.now, spec.name, [], reopened),
         ]
 
+    def of_interest(self, ended: set[str]) -> set[str]:
+        """Name some campaigns whose rows `review` needs, since a hook believes otherwise of their
+        end than `ended` says.
+        """
+        names: set[str] = set()
+        for hook in self.hooks.values():
+            scope = self._scope(hook.spec)
+            names.update(islice(hook.ended - ended, MAX_QUEUED))
+            if "ends" in hook.spec.on:
+                news = (ended if scope is None else scope & ended) - hook.ended
+                names.update(islice(news, max(0, MAX_QUEUED - len(hook.queue))))
+        return set(islice(names, MAX_QUEUED))
+
     def review(self, status: Status) -> None:
         """Call this every second or so, with a status in which redos are folded."""
         now, alarms = self._context.now, {alarm.key: alarm for alarm in status.alarm_details}
@@ -120,7 +133,7 @@ class Notices:
         for name, hook in self.hooks.items():
             scope = self._scope(hook.spec)
             rows = [row for row in status.campaigns if scope is None or row.name in scope]
-            ended = set(hook.ended)
+            ended = hook.ended
             reopened = [row.name for row in rows if row.name in ended and not row.ended]
             news = self._news(hook, alarms, [row for row in rows if row.name not in ended])
             notices = list(islice(news, max(0, MAX_QUEUED - len(hook.queue))))

@@ -1,6 +1,8 @@
 """What the scheduler has to tell operators. Nothing here affects a decision."""
 
+import heapq
 from collections import Counter, deque
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import islice, pairwise
@@ -9,7 +11,7 @@ from typing import Literal
 import numpy as np
 
 from carousel.core.buffer.store import ORDERED
-from carousel.core.catalog.campaign import LAST_CLAIMING
+from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.forecast.forecaster import Forecaster
@@ -32,6 +34,7 @@ from carousel.protocol.tape import Drive
 from carousel.units import count, duration, moment, size
 
 RATE_MARKS = 32  # rates are taken over this many rounds: about eight run times
+MAX_CHARTED = 100  # campaigns in a sample
 MAX_READERS_SAMPLED = 256  # of one file, to see which campaigns claim it
 # Counting the buffer by campaign takes time in proportion to its files, so a count stands for a
 # second for each this many.
@@ -105,14 +108,17 @@ class Figures:
     def staged_by_campaign(self) -> dict[int, int]:
         return self._counted().staged_by_campaign
 
-    def status(self) -> s.Status:
-        context, files, count = self._context, self._catalog.files, self._counted()
-        left = self._left_by_cartridge()
+    def campaigns(self, ids: Iterable[int]) -> list[s.CampaignStatus]:
         self.stalls.observe()
-        unstarted = self._unstarted()
-        campaigns = [
-            self._campaign(queue, count, unstarted[queue.id]) for queue in self._of.queues.all
-        ]
+        count, queues = self._counted(), [self._of.queues.all[number] for number in ids]
+        unstarted = self._unstarted(queues)
+        return [self._campaign(queue, count, unstarted[queue.id]) for queue in queues]
+
+    def status(self, ids: Iterable[int] | None = None) -> s.Status:
+        """Return the site's figures, with the rows of these campaigns or of all."""
+        context, files = self._context, self._catalog.files
+        campaigns = self.campaigns(range(len(self._of.queues.all)) if ids is None else ids)
+        count, left = self._count, self._left_by_cartridge()
         status = s.Status(
             at=context.now,
             epoch=context.epoch,
@@ -132,7 +138,7 @@ class Figures:
     def sample(self) -> s.Sample:
         of, count = self._of, self._counted()
         drives = [drive.state for _, drive in self._drives()]
-        pools = of.workforce.pools.values()
+        pools, charted = of.workforce.pools.values(), self._charted()
         staged_bytes = of.buffer.used_bytes - of.visits.pending_bytes  # the count may be older
         return s.Sample(
             at=self._context.now,
@@ -145,17 +151,26 @@ class Figures:
             buffer_by_campaign={
                 of.queues.all[c].campaign.name: min(total, staged_bytes)
                 for c, total in count.staged_by_campaign.items()
+                if c in charted
             },
             committed={  # as in its account
                 campaign.name: sum([m.facts.counts[TaskState.COMMITTED] for m in scope(campaign)])
-                for campaign in self._catalog.campaigns
+                for campaign in charted.values()
             },
             tasks={
                 c.name: c.step.keys - c.step.dissolved if c.step else c.tasks.count
-                for c in self._catalog.campaigns
+                for c in charted.values()
                 if not (c.step and c.facts.growing and not c.ended)
             },
         )
+
+    def _charted(self) -> dict[int, Campaign]:
+        """Return the largest unfinished campaigns, and the latest others if there is room."""
+        catalog = self._catalog
+        sizes = [(-it.tasks.count, number) for number, it in catalog.unfinished.items()]
+        chosen = dict.fromkeys(number for _, number in heapq.nsmallest(MAX_CHARTED, sizes))
+        chosen |= dict.fromkeys(it.id for it in reversed(catalog.campaigns[-MAX_CHARTED:]))
+        return {number: catalog.campaigns[number] for number in sorted(islice(chosen, MAX_CHARTED))}
 
     def cartridge_map(self) -> s.CartridgeMap:
         files, progress = self._catalog.files, self._of.admission.progress
@@ -302,18 +317,22 @@ class Figures:
         )
         return unheard or self._of.awaits_workers
 
-    def _unstarted(self) -> Counter[int]:
-        """By campaign, the tasks that a worker holds until one of its slots is free."""
+    def _unstarted(self, queues: list[TaskQueue]) -> Counter[int]:
+        """Count by campaign the tasks that a worker holds until one of its slots is free."""
+        pools = self._of.workforce.pools.values()
+        if sum(len(queue.runs) for queue in queues) < sum(len(pool.workers) for pool in pools):
+            workers = list({runs[0].worker for queue in queues for runs in queue.runs.values()})
+        else:
+            workers = [worker for pool in pools for worker in pool.workers.values()]
         found = Counter[int]()
-        for pool in self._of.workforce.pools.values():
-            for worker in pool.workers.values():
-                found.update(
-                    run.queue.id
-                    for run in islice(
-                        reversed(worker.runs.values()), max(worker.load - worker.slots, 0)
-                    )
-                    if run.started == NOT_STARTED and run.queue.runs.get(run.task) == (run,)
+        for worker in workers:
+            found.update(
+                run.queue.id
+                for run in islice(
+                    reversed(worker.runs.values()), max(worker.load - worker.slots, 0)
                 )
+                if run.started == NOT_STARTED and run.queue.runs.get(run.task) == (run,)
+            )
         return found
 
     def _rate(self, now_count: int, then_count: int) -> float:

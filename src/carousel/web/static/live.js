@@ -17,6 +17,7 @@ const view = {
   source: ".", // the coordinator that last answered
   old: false,
   allAlarms: false,
+  search: "", // part of the names of the campaigns to list
 };
 const elsewhere = new Map(); // the other coordinators' URLs, by name
 
@@ -40,7 +41,7 @@ async function get(source, path, token) {
 
 async function fetchFrom(source, token) {
   const [status, map, history] = await Promise.all([
-    get(source, "status", token),
+    get(source, `status${view.search && `?search=${encodeURIComponent(view.search)}`}`, token),
     get(source, "cartridges", token),
     historyIsStale(view) ? get(source, "history", token) : view.history,
   ]);
@@ -82,9 +83,6 @@ function draw() {
     campaigns.map((campaign) => campaign.name),
     view.colours,
   );
-  const counted = status.campaigns.filter(counts);
-  const open = counted.filter(isOpen).length;
-  const hidden = status.campaigns.length - campaigns.length;
   const parts = {
     archive: `${plural(status.files, "file")}, ${size(status.archive_bytes)} on ${plural(status.cartridges, "cartridge")}`,
     updated: `${utc(status.at, { ...DATE, ...SECOND })} UTC`,
@@ -94,10 +92,8 @@ function draw() {
     "drives-note": drivesNote(status),
     drives: driveCards(status, map),
     "throughput-note": needed ? `${needed.name} needs ${speed(needed.rate)} from now on` : "",
-    "campaigns-note":
-      `${count(open)} open, ${count(counted.length - open)} ended` +
-      (hidden ? `; the ${count(hidden)} that ended first are not listed` : ""),
-    campaigns: campaignRows(mostUrgentFirst(campaigns), view.colours, status.at),
+    "campaigns-note": campaignsNote(status, campaigns),
+    campaigns: campaignRows(mostUrgentFirst(campaigns), view.colours, status.at, view.search),
     epoch: `epoch ${status.epoch}`,
     coordinators: coordinatorRows(status),
     pools: poolRows(status),
@@ -201,6 +197,10 @@ byId("alarms").addEventListener("click", (event) => {
   if (event.target.tagName !== "BUTTON") return;
   view.allAlarms = !view.allAlarms;
   draw();
+});
+byId("search").addEventListener("input", (event) => {
+  view.search = event.target.value.trim();
+  poll();
 });
 addEventListener("hashchange", signInFromLink);
 addEventListener("resize", draw);

@@ -43,6 +43,25 @@ function shownCampaigns(status) {
   return [...open, ...ended.filter(kept)];
 }
 
+// The status has one page of campaigns, and counts them all.
+const allCampaigns = (status) => sum(Object.values(status.campaign_counts ?? {}));
+const allOpen = ({ campaign_counts = {} }) =>
+  sum(Object.entries(campaign_counts), ([state, number]) => (isOpen({ state }) ? number : 0));
+
+function campaignsNote(status, shown) {
+  if (allCampaigns(status) > status.campaigns.length) {
+    const [open, listed] = [allOpen(status), count(shown.length)];
+    return `${count(open)} open, ${count(allCampaigns(status) - open)} ended; ${listed} listed`;
+  }
+  const counted = status.campaigns.filter(counts);
+  const open = counted.filter(isOpen).length;
+  const hidden = status.campaigns.length - shown.length;
+  return (
+    `${count(open)} open, ${count(counted.length - open)} ended` +
+    (hidden ? `; the ${count(hidden)} that ended first are not listed` : "")
+  );
+}
+
 // Among those with an alarm, one that holds others up comes before them.
 function mostUrgentFirst(campaigns) {
   const troubled = campaigns.filter((campaign) => campaign.attention === "alarm");
@@ -92,6 +111,7 @@ function alarmBanners({ alarms, alarm_details, settling }, all) {
 
 function finishTile(status) {
   const open = status.campaigns.filter(isOpen);
+  if (allOpen(status) > open.length) return tile("Finish", "–", "not every open campaign is listed");
   if (!open.length) return tile("Finish", "–", "no campaign is open");
   const [late, dated] = [open.filter(isLate), open.filter((c) => c.forecast_at !== null)];
   if (!dated.length) return tile("Finish", "–", "no forecast yet");
@@ -252,7 +272,9 @@ function statePill({ state, stalled_s, attention }) {
   return pill(state, own(STATE_TONES, state) ?? "warn");
 }
 
-function campaignRows(campaigns, colours, now) {
+function campaignRows(campaigns, colours, now, search) {
+  if (!campaigns.length && search)
+    return el("tr", Object.assign(el("td.quiet", "No name has that in it."), { colSpan: 7 }));
   if (!campaigns.length) {
     const cell = el(
       "td.quiet",

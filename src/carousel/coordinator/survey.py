@@ -1,0 +1,169 @@
+"""Works out the figures of some campaigns, and remembers what was wrong with the others.
+
+An answer covers the campaigns that were asked for. While few are unfinished, it examines them all
+besides. In a crowd they are examined in turns, so an alarm may take a minute to come or go.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Collection, Iterable
+from difflib import get_close_matches
+from itertools import islice
+
+from msgspec.structs import replace
+
+from carousel.core.catalog import account
+from carousel.core.engine import Engine
+from carousel.core.scheduler import Scheduler
+from carousel.core.views.census import Census
+from carousel.errors import NotFound
+from carousel.protocol.alarms import Alarm
+from carousel.protocol.status import CampaignQuery, CampaignStatus, Status, Why
+from carousel.units import count
+
+TURN_CAMPAIGNS = 200
+MAX_ALARMS_OF_A_KIND = 100
+MOST_COMPARED_NAMES = 500  # the latest, for a hint at a misspelt one
+# These are read off a campaign's row, or its deliveries.
+_OF_A_ROW = (
+    "campaign_stalled", "outputs_cramped", "redo_unfinished", "delivery_refused", "delivery_failing"
+)  # fmt: skip
+
+
+class Survey:
+    """For one term."""
+
+    def __init__(self, engine: Engine[Scheduler]) -> None:
+        self._engine, self._catalog = engine, engine.context.catalog
+        self.census = Census(self._catalog, engine.outputs.deliveries.is_behind)
+        # These three are by campaign, as of its last examination.
+        self._alarms: dict[int, list[Alarm]] = {}
+        self._blockers: dict[int, list[str]] = {}  # of one that has stalled behind others
+        self._troubled: set[int] = set()
+        self._latest: Status | None = None
+
+    @property
+    def crowded(self) -> bool:
+        return len(self.census.unfinished) > TURN_CAMPAIGNS
+
+    @property
+    def at(self) -> float:
+        """When the site was last looked at as a whole."""
+        return self._latest.at if self._latest else -math.inf
+
+    def select(self, query: CampaignQuery) -> tuple[list[int], int]:
+        """Return the ids on the query's page, and how many campaigns match it."""
+        self.census.catch_up()
+        if query.names:
+            return list(map(self._id_of, query.names)), len(query.names)
+        return self.census.select(query, self._troubled)
+
+    def _id_of(self, name: str) -> int:
+        known = self._catalog.campaign_ids
+        if name not in known:
+            close = get_close_matches(name, list(islice(reversed(known), MOST_COMPARED_NAMES)), 1)
+            hint = "".join(f"; is it {other}?" for other in close)
+            raise NotFound(f"there is no campaign named {name!r}{hint}")
+        return known[name]
+
+    def next_turn(self) -> list[int]:
+        """Return those that were examined longest ago, and a few that had an alarm then."""
+        alarmed = islice(self._alarms, TURN_CAMPAIGNS // 4)
+        return [*alarmed, *islice(self.census.unfinished, TURN_CAMPAIGNS)]
+
+    def status(self, wanted: Collection[int]) -> Status:
+        """Return the site's figures and alarms, with the rows of these campaigns and maybe more."""
+        self.census.catch_up()
+        engine, others = self._engine, () if self.crowded else self.census.unfinished
+        # One that has ended keeps its alarms until it has been examined again.
+        ended = islice((n for n in self._alarms if n not in self.census.unfinished), TURN_CAMPAIGNS)
+        ids = account.with_kin(self._catalog, [*wanted, *others, *ended])
+        status = engine.scheduler.figures.status(ids)
+        self._complete(status)
+        status.add_alarms(engine.outputs.deliveries.alarms(ids))
+        self._remember(status, ids)
+        earlier = (its for number, its in self._alarms.items() if number not in ids)
+        alarms = [*status.alarm_details, *(a for its in earlier for a in its)]
+        status.alarms, status.alarm_details = [], []
+        status.add_alarms([*alarms, *engine.outputs.alarms(deliveries=False)])
+        status.campaign_counts = {state: n for state, n in self.census.counts.items() if n}
+        self._latest = replace(status, alarm_details=status.alarm_details.copy())
+        return status
+
+    def rows(self, wanted: Collection[int]) -> list[CampaignStatus]:
+        """Return these campaigns' rows alone. Their `attention` goes by the latest `status`."""
+        engine, ids = self._engine, account.with_kin(self._catalog, wanted)
+        latest = self._latest or self.status(())
+        rows = engine.scheduler.figures.campaigns(ids)
+        names = {row.name for row in rows}
+        alarms = [alarm for alarm in latest.alarm_details if alarm.subject in names]
+        status = replace(latest, at=engine.context.now, campaigns=rows)
+        status.alarms, status.alarm_details = [], alarms
+        self._complete(status)
+        return self.page(status, wanted).campaigns
+
+    def page(self, status: Status, wanted: Iterable[int]) -> Status:
+        """Return the status with only these rows, in this order, and a bounded list of alarms."""
+        status.mark_attention({name for its in self._blockers.values() for name in its})
+        by_name, campaigns = {row.name: row for row in status.campaigns}, self._catalog.campaigns
+        alarms = _bounded(status.alarm_details)
+        return replace(
+            status,
+            campaigns=[by_name[campaigns[number].name] for number in wanted],
+            alarms=[alarm.text for alarm in alarms],
+            alarm_details=alarms,
+        )
+
+    def _complete(self, status: Status) -> None:
+        """Add what the scheduler does not know to its rows, and turn them into accounts."""
+        outputs, catalog = self._engine.outputs, self._catalog
+        doubted = outputs.doubted()
+        for row in status.campaigns:
+            campaign = catalog.campaign(row.name)
+            outputs.deliveries.describe(row)
+            row.owner = catalog.owner_of(campaign)
+            row.outputs_lost = outputs.lost(campaign.id)
+            row.outputs_out_of_reach = outputs.out_of_reach(campaign.id)
+            row.outputs_degraded = outputs.degraded(campaign.id, doubted)
+            row.outputs_unspread = outputs.unspread(campaign.id)
+        account.fold(catalog, status)
+        for row in status.campaigns:  # a lost output is degraded while its holder is asked again
+            row.seeking = outputs.seeking() and row.outputs_degraded > 0
+            if row.outputs_out_of_reach:
+                _await_outputs(row, outputs.awaited())
+
+    def _remember(self, status: Status, ids: Collection[int]) -> None:
+        self.census.examined(status.campaigns)
+        for number in ids:
+            self._alarms.pop(number, None)
+            self._blockers.pop(number, None)
+            self._troubled.discard(number)
+        known = self._catalog.campaign_ids
+        for alarm in status.alarm_details:
+            if alarm.kind in _OF_A_ROW and (number := known.get(alarm.subject, -1)) in ids:
+                self._alarms.setdefault(number, []).append(alarm)
+        for row in status.campaigns:
+            if row.attention == "alarm":
+                self._troubled.add(known[row.name])
+            if row.why.limit == "campaign" and row.stalled_s is not None:
+                self._blockers[known[row.name]] = row.why.blockers
+
+
+def _await_outputs(row: CampaignStatus, awaited: str) -> None:
+    """Nobody is told how the campaign has ended until its outputs are found, or are lost."""
+    row.seeking = True
+    if row.ended:
+        message = f"{count(row.outputs_out_of_reach, 'output')} cannot be read now. {awaited}"
+        row.why = Why(limit="outputs", message=message)
+
+
+def _bounded(alarms: list[Alarm]) -> list[Alarm]:
+    """Of a kind with too many, keep the same few each time, and count the rest in one."""
+    counts = Counter(alarm.kind for alarm in alarms)
+    kept = [alarm for alarm in alarms if counts[alarm.kind] <= MAX_ALARMS_OF_A_KIND]
+    for kind, number in counts.items():
+        if (more := number - MAX_ALARMS_OF_A_KIND) > 0:
+            its = sorted((a for a in alarms if a.kind == kind), key=lambda alarm: alarm.subject)
+            message = f"{count(more, 'further alarm')} of the kind {kind} cannot be listed"
+            kept += [*its[:MAX_ALARMS_OF_A_KIND], Alarm(kind, "(others)", message)]
+    return kept

@@ -1,0 +1,145 @@
+"""Knows roughly how every campaign stands, so that `status` can count and page without a pass.
+
+A campaign's full figures take some hundred times as long as a glance at its facts. So the census
+glances at those that a record has changed, and takes over the state of each row that is worked out.
+Nothing here affects a decision.
+"""
+
+import heapq
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from fnmatch import fnmatchcase
+from itertools import islice
+from typing import Any
+
+from carousel.core.catalog import account
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.catalog.state import Catalog
+from carousel.core.catalog.succession import forgotten_redo
+from carousel.core.views.figures import PHASES
+from carousel.protocol.status import ENDED, CampaignQuery, CampaignState, CampaignStatus
+
+
+class Census:
+    def __init__(self, catalog: Catalog, is_delivering: Callable[[Campaign], bool]) -> None:
+        self._catalog, self._is_delivering = catalog, is_delivering
+        self._seen = 0  # the count of the catalog's changes
+        self._due: dict[int, None] = {}  # those that have changed since their last glance
+        self._states: dict[int, CampaignState] = {}
+        self.counts = Counter[CampaignState]()
+        self.unfinished: dict[int, None] = {}  # the one that was examined longest ago comes first
+        self.ended_names: set[str] = set()
+
+    def catch_up(self, most: int | None = None) -> bool:
+        """Glance at the campaigns that have changed, or at `most` of them. Say if any are left."""
+        changes, campaigns = self._catalog.changes, self._catalog.campaigns
+        self._due |= dict.fromkeys(changes.since(self._seen))
+        self._seen = changes.count
+        for number in list(islice(self._due, most)):
+            del self._due[number]
+            for campaign in _with_followers(campaigns[number]):
+                self._set(campaign, self._glance(campaign))
+        return bool(self._due)
+
+    def examined(self, rows: Iterable[CampaignStatus]) -> None:
+        for row in rows:
+            campaign = self._catalog.campaign(row.name)
+            self.unfinished.pop(campaign.id, None)
+            self._set(campaign, row.pending or row.state)
+
+    def select(self, query: CampaignQuery, troubled: Iterable[int]) -> tuple[list[int], int]:
+        """Return the ids on the query's page, and how many campaigns match it."""
+        catalog, end = self._catalog, query.offset + query.limit
+        matching = self._matching(query)
+        if query.sort != "urgent":
+            key = _key(catalog, query.sort)
+            ordered = sorted(matching, key=key) if key else matching
+            page = ordered[::-1] if query.sort == "newest" else ordered
+            return list(page[query.offset : end]), len(matching)
+        wanted = matching if isinstance(matching, range) else set(matching)
+        sizes = (
+            (-catalog.campaigns[number].tasks.count, number)
+            for number in (self.unfinished if end else ())
+            if number in wanted
+        )
+        chosen = dict.fromkeys(number for number in sorted(troubled) if number in wanted)
+        chosen |= dict.fromkeys(number for _, number in heapq.nsmallest(end, sizes))
+        chosen |= dict.fromkeys(islice((n for n in reversed(matching) if n not in chosen), end))
+        return sorted(islice(chosen, query.offset, end)), len(matching)
+
+    def _matching(self, query: CampaignQuery) -> Sequence[int]:
+        """Return their ids in order."""
+        catalog, campaigns = self._catalog, self._catalog.campaigns
+        found: Sequence[int] = range(len(campaigns))
+        if query.state == "unfinished":
+            found = sorted(self.unfinished)
+        elif query.state:
+            states = ENDED if query.state == "ended" else (query.state,)
+            found = [number for number in found if self._states[number] in states]
+        if query.owner is not None:
+            found = [n for n in found if catalog.owner_of(campaigns[n]) == query.owner]
+        if {"*", "?", "["} & {*(search := query.search)}:
+            found = [n for n in found if fnmatchcase(campaigns[n].name, search)]
+        elif search:
+            found = [n for n in found if search in campaigns[n].name]
+        return found
+
+    def _set(self, campaign: Campaign, state: CampaignState) -> None:
+        if before := self._states.get(campaign.id):
+            self.counts[before] -= 1
+        self._states[campaign.id] = state
+        self.counts[state] += 1
+        if state in ENDED:
+            self.unfinished.pop(campaign.id, None)
+            self.ended_names.add(campaign.name)
+        else:
+            self.unfinished[campaign.id] = None
+            self.ended_names.discard(campaign.name)
+
+    def _glance(self, campaign: Campaign) -> CampaignState:
+        """Like its account, a root is as far as its unfinished redos."""
+        for member in campaign.family if campaign is campaign.root else [campaign]:
+            if state := self._unfinished_state(member):
+                return state
+        return "cancelled" if campaign.facts.phase == Phase.CANCELLED else "done"
+
+    def _unfinished_state(self, campaign: Campaign) -> CampaignState | None:
+        facts = campaign.facts
+        if campaign.ended:
+            if facts.half_redone or forgotten_redo(campaign):
+                return "held"
+            if self._is_delivering(campaign):
+                return "delivering"
+            return "running" if campaign.step and not account.is_final(campaign) else None
+        if facts.phase in PHASES:
+            return PHASES[facts.phase]
+        if facts.paused:
+            return "paused"
+        if facts.counts[TaskState.OPEN] or campaign.step:
+            return "running"
+        return "held" if campaign.unfinished else "idle"
+
+
+def _with_followers(campaign: Campaign) -> Iterator[Campaign]:
+    """Yield it, and each campaign whose state may follow from its own."""
+    root = campaign.root
+    yield from root.family
+    for step in filter(None, (*root.readers, root.supplies)):
+        yield from _with_followers(step)
+
+
+def _key(catalog: Catalog, sort: str) -> Callable[[int], Any] | None:
+    campaigns = catalog.campaigns
+
+    def progress(number: int) -> float:
+        done = campaigns[number].facts.counts[TaskState.COMMITTED :]
+        return sum(done) / max(campaigns[number].tasks.count, 1)
+
+    keys: dict[str, Callable[[int], Any]] = {
+        "name": lambda number: campaigns[number].name,
+        "size": lambda number: -campaigns[number].facts.input_bytes,
+        "priority": lambda number: -campaigns[number].facts.priority,
+        "progress": progress,
+    }
+    return keys.get(sort)
