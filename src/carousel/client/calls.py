@@ -307,14 +307,10 @@ class AsyncClient:
             earlier = await self.campaigns(CampaignQuery(search=submission.sample_prefix(spec)))
             spec = submission.as_sample(spec, {row.name for row in earlier}, sample)
 
-        def body(upload: str) -> api.Submission:
-            return api.Submission(
-                spec=spec, upload=upload, skip_unknown=skip_unknown, sample=sample
-            )
-
         try:
             spec = await sending.uploaded(spec, self._send_attachment)
-            submitting = self._with_upload(selection, "/v1/campaigns", api.Submitted, body)
+            body = api.Submission(spec=spec, skip_unknown=skip_unknown, sample=sample)
+            submitting = self._with_selection(selection, "/v1/campaigns", api.Submitted, body)
             submitted = await self._explained(submitting)
         except (BadInput, Conflict, NoRoom, TooLarge) as refusal:
             if isinstance(campaign, Path):
@@ -334,12 +330,8 @@ class AsyncClient:
         self, spec: CampaignSpec, selection: "pa.Table", kind: type[T], skip_unknown: bool = False
     ) -> T:
         """What a campaign would cost, as the forecast type `kind`. Nothing is submitted."""
-        return await self._with_upload(
-            selection,
-            "/v1/plan",
-            kind,
-            lambda upload: api.Submission(spec=spec, upload=upload, skip_unknown=skip_unknown),
-        )
+        body = api.Submission(spec=spec, skip_unknown=skip_unknown)
+        return await self._with_selection(selection, "/v1/plan", kind, body)
 
     async def upload(self, table: "pa.Table") -> str:
         """For `submit_upload`. The id holds for an hour, or until another coordinator leads."""
@@ -493,6 +485,19 @@ class AsyncClient:
             return (
                 await self._transport.json("POST", f"{url}/v1/uploads", api.Upload, data=file)
             ).id
+
+    async def _with_selection(
+        self, table: "pa.Table", path: str, kind: type[T], body: api.Submission
+    ) -> T:
+        """A small selection goes inside the request, and a large one before it."""
+        import pyarrow.parquet as pq
+
+        with_keys = partial(msgspec.structs.replace, body)
+        if table.nbytes <= api.MAX_ENCLOSED_BYTES:
+            pq.write_table(table, data := io.BytesIO(), write_statistics=False)
+            if data.tell() <= api.MAX_ENCLOSED_BYTES:
+                return await self._post(path, kind, with_keys(table=data.getvalue()))
+        return await self._with_upload(table, path, kind, lambda id: with_keys(upload=id))
 
     async def _with_upload(
         self, table: "pa.Table", path: str, kind: type[T], body: Callable[[str], Any]

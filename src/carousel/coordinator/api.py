@@ -1,7 +1,8 @@
 """The HTTP API: routes, roles and bodies. docs/api.md describes it."""
 
 import time
-from collections.abc import Awaitable, Callable, Collection, Coroutine
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterator
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
@@ -398,12 +399,26 @@ async def _submit(leading: LeaderContext, request: web.Request) -> object:
     check = partial(access.check_submission, request, leading.catalog, submission.spec)
     await calls.begin(leading, request, access.signature(request, f"submit {name}", name), check)
     async with sent.secured(leading.blobs, submission.spec):
-        return await changes.submit(leading, submission, Caller(request))
+        with _uploaded(leading, submission) as submission:
+            return await changes.submit(leading, submission, Caller(request))
 
 
 async def _plan(leading: LeaderContext, request: web.Request) -> object:
     bounds.check_submission(submission := await _body(request, Submission))
-    return await changes.plan(leading, submission)
+    with _uploaded(leading, submission) as submission:
+        return await changes.plan(leading, submission)
+
+
+@contextmanager
+def _uploaded(leading: LeaderContext, submission: Submission) -> Iterator[Submission]:
+    """Turn a table that came inside the submission into its upload."""
+    if not submission.table:
+        yield submission
+    elif submission.upload:
+        raise BadInput("a submission has either an `upload` or a `table`")
+    else:
+        with leading.uploads.lent(submission.table) as path:
+            yield msgspec.structs.replace(submission, upload=path.name, table=b"")
 
 
 async def _command(leading: LeaderContext, request: web.Request) -> object:

@@ -4,7 +4,9 @@ import asyncio
 import secrets
 import shutil
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from aiohttp import web
@@ -18,14 +20,21 @@ MAX_KEPT_BYTES = 2 * MAX_UPLOAD_BYTES  # past this, the oldest go early
 CHUNK_BYTES = 2**20
 
 
+@dataclass(slots=True)
+class _File:
+    made_at: float = field(default_factory=time.monotonic)
+    size_bytes: int = 0
+    received: bool = False  # and not an answer
+    arriving: bool = False
+
+
 class Uploads:
     """They share a disk with the log, and take no more of it than they leave free."""
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
-        self._kept_bytes = 0  # as last counted, with all that has come since
-        self._arriving: set[Path] = set()
-        self._received: set[Path] = set()  # or still arriving
+        self._files: dict[Path, _File] = {}  # the oldest first
+        self._kept_bytes = 0
         shutil.rmtree(folder, ignore_errors=True)
         folder.mkdir()
 
@@ -34,14 +43,37 @@ class Uploads:
 
         Answers that are under way are left to finish.
         """
-        while self._received:
+        for path in [path for path, file in self._files.items() if file.received]:
             with suppress(OSError):
-                self._received.pop().unlink()
+                self.discard(path)
 
     def fresh(self) -> Path:
-        """Its name is its id."""
-        self._make_room(0)
-        return self._folder / secrets.token_hex(16)
+        """Return a path for a file that may stay for an hour. Its name is its id."""
+        self._make_room(MAX_KEPT_BYTES)
+        self._files[path := self._folder / secrets.token_hex(16)] = _File()
+        return path
+
+    def settle(self, path: Path) -> None:
+        """Count an answer that is left for its caller to fetch, or forget it if there is none."""
+        if not path.exists():
+            self.discard(path)
+        elif file := self._files.get(path):
+            file.size_bytes = path.stat().st_size
+            self._kept_bytes += file.size_bytes
+
+    def discard(self, path: Path) -> None:
+        self._kept_bytes -= self._files.pop(path, _File()).size_bytes
+        path.unlink(missing_ok=True)
+
+    @contextmanager
+    def lent(self, table: bytes) -> Iterator[Path]:
+        """Keep a small table, which came inside a request, for as long as that request takes."""
+        self._files[path := self.fresh()].arriving = True
+        try:
+            path.write_bytes(table)
+            yield path
+        finally:
+            self.discard(path)
 
     def path(self, id: str) -> Path:
         if not (id.isascii() and id.isalnum() and len(id) == 32 and (self._folder / id).exists()):
@@ -52,39 +84,40 @@ class Uploads:
         too_large = TooLarge(f"an upload may have {size(MAX_UPLOAD_BYTES)} at most")
         if (request.content_length or 0) > MAX_UPLOAD_BYTES:
             raise too_large
-        self._arriving.add(path := self.fresh())
-        self._received.add(path)
+        path = self.fresh()
+        kept = self._files[path] = _File(received=True, arriving=True)
         try:
             with path.open("wb") as file:
                 async for chunk in request.content.iter_chunked(CHUNK_BYTES):
                     if file.tell() + len(chunk) > MAX_UPLOAD_BYTES:
                         raise too_large
-                    self._take_room(len(chunk))
+                    self._take_room(path, len(chunk))
                     await asyncio.to_thread(file.write, chunk)
         except BaseException:
-            path.unlink(missing_ok=True)
+            self.discard(path)
             raise
         finally:
-            self._arriving.remove(path)
+            kept.arriving = False
         return path
 
-    def _take_room(self, size_bytes: int) -> None:
-        if self._kept_bytes + 2 * size_bytes > shutil.disk_usage(self._folder).free:
-            most_bytes = self._make_room(size_bytes)
-            if self._kept_bytes + size_bytes > most_bytes:
-                raise TooLarge(f"the leader's disk has room for {size(most_bytes)} of uploads only")
-        self._kept_bytes += size_bytes
-
-    def _make_room(self, coming_bytes: int) -> int:
-        """Remove the oldest. Return how much may be kept."""
-        found = [(path.stat(), path) for path in self._folder.iterdir()]
-        self._kept_bytes = sum(stat.st_size for stat, _ in found)
+    def _take_room(self, path: Path, size_bytes: int) -> None:
         room_bytes = self._kept_bytes + shutil.disk_usage(self._folder).free
-        self._received &= {path for _, path in found}
         most_bytes = min(MAX_KEPT_BYTES, room_bytes // 2)
-        for stat, path in sorted(found, key=lambda pair: pair[0].st_mtime):
-            crowded = self._kept_bytes + coming_bytes > most_bytes
-            if (crowded or stat.st_mtime < time.time() - KEEP_S) and path not in self._arriving:
-                path.unlink()
-                self._kept_bytes -= stat.st_size
-        return most_bytes
+        self._make_room(most_bytes - size_bytes)
+        if self._kept_bytes + size_bytes > room_bytes // 2:
+            raise TooLarge(f"the leader's disk has room for {size(most_bytes)} of uploads only")
+        if file := self._files.get(path):  # unless the term has ended
+            file.size_bytes += size_bytes
+            self._kept_bytes += size_bytes
+
+    def _make_room(self, most_bytes: int) -> None:
+        """Remove those that have had their hour, and then the oldest, until few enough are left."""
+        doomed, left_bytes, too_early = [], self._kept_bytes, time.monotonic() - KEEP_S
+        for path, file in self._files.items():
+            if file.made_at > too_early and left_bytes <= most_bytes:
+                break
+            if not file.arriving and (file.size_bytes or file.made_at <= too_early):
+                doomed.append(path)
+                left_bytes -= file.size_bytes
+        for path in doomed:
+            self.discard(path)

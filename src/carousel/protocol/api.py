@@ -10,6 +10,7 @@ from carousel.protocol.status import View
 from carousel.protocol.storage import OutputKey
 
 MAX_UPLOAD_BYTES = 8 * 2**30
+MAX_ENCLOSED_BYTES = 2**18  # of a Parquet file that comes inside a request
 MAX_ROWS = 100_000_000  # in one upload
 UPLOAD_GONE = "this leader has no such upload: upload the table again"
 
@@ -49,7 +50,8 @@ class InventoryQuery(Strict, frozen=True, kw_only=True):
 
 class Submission(Strict, frozen=True, kw_only=True):
     spec: CampaignSpec
-    upload: str  # of a selection
+    upload: str = ""  # of a selection
+    table: Annotated[bytes, Meta(max_length=MAX_ENCLOSED_BYTES)] = b""  # or else a small one itself
     skip_unknown: bool = False
     sample: Annotated[int, Meta(ge=1)] | None = None  # only this many tasks, on few cartridges
 
