@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
-from carousel.core.catalog.bulk import Bulk
+from carousel.core.catalog.bulk import Bulk, EnclosedTasks, TaskBatch
 from carousel.core.catalog.state import Catalog
 from carousel.core.engine import Engine
 from carousel.core.interface import Job, Lookup, Peer, Settings
@@ -29,6 +29,15 @@ from tests.trials.network import Network
 
 STEPS_PER_VALIDATION = 16
 _DECODER: msgspec.msgpack.Decoder[r.Record] = msgspec.msgpack.Decoder(r.AnyRecord)
+
+
+def listed(table: pa.Table) -> TaskBatch:
+    """Make a task list. Every other one goes in the log itself, as a short one does."""
+    if len(table) % 2:
+        return TaskBatch(table)
+    with pa.ipc.new_file(file := pa.BufferOutputStream(), table.schema) as writer:
+        writer.write_table(table)
+    return EnclosedTasks(file.getvalue().to_pybytes())
 
 
 class Log:

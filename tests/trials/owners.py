@@ -10,14 +10,14 @@ from typing import Literal
 import numpy as np
 import pyarrow as pa
 
-from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.catalog.bulk import FileBatch
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.errors import CarouselError
 from carousel.protocol import commands as c
 from carousel.sim.nodes import Nodes
 from tests.trials.checks import Checker, require
 from tests.trials.destinations import draw_change
-from tests.trials.leaders import Answer, Council, Term
+from tests.trials.leaders import Answer, Council, Term, listed
 from tests.trials.meanings import Meanings
 from tests.trials.sites import FOR_GOOD, OWN, Declaration, RandomSite
 
@@ -71,7 +71,7 @@ class Owners:
             self._calls.pop(request).then(answer)
 
     def submit(self, council: Council, declared: Declaration) -> None:
-        name, tasks = declared.spec.name, TaskBatch(declared.work.tasks)
+        name, tasks = declared.spec.name, listed(declared.work.tasks)
         council.log.blobs[name] = tasks
 
         def make(term: Term, request: int) -> None:

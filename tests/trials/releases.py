@@ -19,7 +19,7 @@ from carousel.sim.scenario import Work
 from carousel.sim.workers import Script
 from tests.trials.books import Account
 from tests.trials.checks import require
-from tests.trials.leaders import Council, Term
+from tests.trials.leaders import Council, Term, listed
 from tests.trials.meanings import Meanings, origin, root_of
 from tests.trials.owners import Owners
 from tests.trials.sites import Declaration
@@ -127,7 +127,7 @@ class Releases:
             part.output_bytes = int(np.count_nonzero(state == TaskState.COMMITTED))
         rows = [origins[part.campaign][task] for part in parts for task in part.tasks]
         declared = subset(self._books.account(root), redo.name, rows)
-        blob, batch = f"{redo.name} in epoch {term.epoch}", TaskBatch(declared.work.tasks)
+        blob, batch = f"{redo.name} in epoch {term.epoch}", listed(declared.work.tasks)
         council.log.blobs[blob], self._books.declarations[blob] = batch, declared
         farm = self._nodes.farm
         farm.scripts[redo.name] = Script(len(farm.scripts), redo.name, declared.work, farm.events)

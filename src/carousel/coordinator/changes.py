@@ -82,7 +82,10 @@ async def _resolve(
         return Submitted(accepted=True, outcome=Outcome(changed=False, message=""))
     upload, unknown = leading.uploads.path(submission.upload), leading.uploads.fresh()
     rows, work = await leading.weight(upload), (upload, submission, tasks, unknown, left)
-    count, news = await leading.ask_archive(rows, preparation.resolve_tasks, *work)
+    try:
+        count, news = await leading.ask_archive(rows, preparation.resolve_tasks, *work)
+    finally:
+        leading.uploads.settle(unknown)
     return Submitted(
         accepted=tasks.exists(),
         outcome=Outcome(changed=False, message=news),

@@ -1,6 +1,7 @@
 """What the API's handlers have to hand during one term."""
 
 import asyncio
+import hashlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -15,8 +16,11 @@ from carousel.coordinator import preparation, steps, tables
 from carousel.coordinator.leader import Leader
 from carousel.coordinator.offload import THREAD_LIMIT_ROWS, Offload
 from carousel.coordinator.uploads import Uploads
+from carousel.core.catalog.bulk import EnclosedTasks, TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.inputs.archive import Archive, Overrun, Version
+
+MAX_ENCLOSED_TASKS_BYTES = 2**14  # some 4,000 inputs
 
 B = TypeVar("B")
 Arguments = TypeVarTuple("Arguments")
@@ -56,7 +60,11 @@ class LeaderContext:
         blob = await self.blobs.publish(path)
         return blob, await asyncio.to_thread(load, self.blobs.path(blob))
 
-    async def publish_tasks(self, path: Path) -> tuple[str, tables.MappedTasks]:
+    async def publish_tasks(self, path: Path) -> tuple[str, TaskBatch]:
+        """Return a new campaign's task list and its name. A short one is left to go in the log."""
+        if path.stat().st_size <= MAX_ENCLOSED_TASKS_BYTES:
+            file = path.read_bytes()
+            return hashlib.sha256(file).hexdigest(), EnclosedTasks(file)
         blob, tasks = await self.publish(path, tables.MappedTasks)
         await asyncio.to_thread(self.catalog.files.tally, tasks)
         return blob, tasks

@@ -32,15 +32,8 @@ from carousel.protocol.base import first_id
 MAX_TURN_S = 0.02  # of catching up, before the loop may do something else
 # These can take a pass over millions of rows, for which the workers that a follower relays must not
 # wait. Nothing else reads a follower's catalog, so a thread may apply them.
-_BULKY = (
-    r.FilesAdded,
-    r.FilesMoved,
-    r.FilesCorrected,
-    r.Declared,
-    r.TasksAdded,
-    r.PhaseChanged,
-    r.TasksChanged,
-)
+_BULKY = r.FilesAdded, r.FilesMoved, r.FilesCorrected, r.TasksAdded
+BULKY_INPUTS = 10_000  # a change of a campaign with more counts as such a record too
 
 
 class CheckpointHead(msgspec.Struct):
@@ -152,19 +145,26 @@ class Replica:
     async def _apply(self, sequence: int, data: bytes) -> None:
         batch = batches.decode(data)
         for record in batch.records:
-            for blob in r.blobs_of(record)[:1]:
+            if blob := r.blob_to_attach(record):
                 if isinstance(record, r.FilesAdded | r.FilesMoved | r.FilesCorrected):
                     self.catalog.attach(blob, await asyncio.to_thread(self.archives.load, blob))
                 else:
                     tasks = await asyncio.to_thread(tables.MappedTasks, self.blobs.path(blob))
                     self.catalog.attach(blob, tasks)
-            if isinstance(record, _BULKY):
+            if self._is_bulky(record):
                 await asyncio.to_thread(self.catalog.apply, record)
             else:
                 self.catalog.apply(record)
         self._redone |= dict.fromkeys(batches.redone_by(batch), sequence)
         self.note_spans(sequence, batch)
         self.note_durable(sequence, batch, data, campaigns_in(batch.records))
+
+    def _is_bulky(self, record: r.Record) -> bool:
+        if isinstance(record, r.Declared):
+            return not record.enclosed
+        if isinstance(record, r.PhaseChanged | r.TasksChanged):
+            return len(self.catalog.campaigns[record.campaign].tasks.inputs) > BULKY_INPUTS
+        return isinstance(record, _BULKY)
 
     async def _restore(self, checkpoint: Checkpoint) -> None:
         path = self.blobs.path

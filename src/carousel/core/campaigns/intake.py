@@ -138,6 +138,7 @@ class Intake:
             record.needs_output = not record.spec.allow_empty_output
         else:
             record.needs_output = campaigns[record.parent].facts.declared.needs_output
+        record.enclosed = tasks.enclosed
         context.catalog.attach(record.blob, tasks)
         context.record(record)
         if signature and signature.person and record.parent is None:

@@ -121,6 +121,8 @@ class TaskBatch:
     task is named by its row, or in a redo by its `origin`.
     """
 
+    enclosed = b""  # see EnclosedTasks
+
     def __init__(self, table: pa.Table) -> None:
         self.count = len(table)
         self.columns = {
@@ -244,6 +246,14 @@ class TaskBatch:
         counts = self.offsets[tasks + 1] - starts
         shift = np.repeat(starts - (np.cumsum(counts) - counts), counts)
         return np.asarray(self.inputs[shift + np.arange(len(shift))])
+
+
+class EnclosedTasks(TaskBatch):
+    """A short list, whose Arrow file goes into the record that declares it, and is no blob."""
+
+    def __init__(self, file: bytes) -> None:
+        super().__init__(pa.ipc.open_file(file).read_all())
+        self.enclosed = file
 
 
 Bulk = FileBatch | TaskBatch

@@ -134,6 +134,7 @@ class Declared(Record):
     sample: bool = False  # it is a trial on tape; a step's `Reading` says so itself
     replacing: bool | None = None  # only read, from stored logs; it has no effect
     strict_braces: bool = False  # see `Scope.lenient`, which a record without this field gets
+    enclosed: bytes = b""  # a short task list itself. `blob` is then only its checksum
 
 
 class TasksListed(Record):
@@ -648,12 +649,19 @@ AnyRecord = (
 
 
 def blobs_of(record: Record) -> list[str]:
-    """The bulk files that a record names. The first must be attached before it is applied."""
+    """Return the bulk files that a record names."""
     if isinstance(record, FilesAdded | FilesMoved | FilesCorrected | TasksListed | TasksAdded):
         return [record.blob]
     if isinstance(record, Declared):
-        return [record.blob, record.skipped_blob] if record.skipped_blob else [record.blob]
+        named = None if record.enclosed else record.blob, record.skipped_blob
+        return list(filter(None, named))
     return []
+
+
+def blob_to_attach(record: Record) -> str | None:
+    """Return the bulk file whose content the catalog must be given before it applies the record."""
+    enclosed = isinstance(record, Declared) and record.enclosed
+    return None if enclosed else next(iter(blobs_of(record)), None)
 
 
 def attachments_of(record: Record) -> list[str]:

@@ -10,7 +10,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from carousel.core.catalog import records
-from carousel.core.catalog.bulk import Bulk, TaskBatch
+from carousel.core.catalog.bulk import Bulk, EnclosedTasks, TaskBatch
 from carousel.core.catalog.campaign import PAGE_SHIFT, Campaign, Facts
 from carousel.core.catalog.state import Catalog, SiteFacts
 
@@ -140,7 +140,10 @@ def task_lists(facts: Facts, load: Callable[[str], Bulk]) -> tuple[TaskBatch, Ta
     """Return a campaign's tasks, and the longer list if further ones wait to be let in."""
     if facts.waiting_blob and not facts.pieces:  # it was stored whole
         facts.grown_blob = facts.waiting_blob
-    longest = _task_list(facts.grown_blob or facts.declared.blob, load)
+    if facts.declared.enclosed and not facts.grown_blob:
+        longest: TaskBatch = EnclosedTasks(facts.declared.enclosed)
+    else:
+        longest = _task_list(facts.grown_blob or facts.declared.blob, load)
     for blob in facts.pieces:
         longest = longest.plus(_task_list(blob, load))
     return (longest.head(sum(facts.counts)), longest) if facts.waiting_blob else (longest, None)

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from carousel import units
 from carousel.core.catalog import deliveries, notes
 from carousel.core.catalog import records as r
-from carousel.core.catalog.bulk import Bulk, FileBatch, TaskBatch
+from carousel.core.catalog.bulk import Bulk, EnclosedTasks, FileBatch, TaskBatch
 from carousel.core.catalog.campaign import (
     LAST_CLAIMING,
     NO_NODE,
@@ -275,6 +275,8 @@ class Catalog:
         return tasks
 
     def _declared(self, record: r.Declared) -> None:
+        if record.enclosed and record.blob not in self._attached:
+            self.attach(record.blob, EnclosedTasks(record.enclosed))
         tasks = self._task_list(record.blob)
         facts = Facts(
             declared=record,
