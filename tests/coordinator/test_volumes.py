@@ -3,7 +3,7 @@
 import asyncio
 
 from carousel.consensus import blobs, term
-from carousel.coordinator import checkpoints, volumes
+from carousel.coordinator import checkpoints, ledger, volumes
 from carousel.protocol import commands as c
 from tests.support.leaders import playing
 from tests.support.requests import PAUSE, RESUME, campaign, prepare
@@ -49,3 +49,18 @@ async def test_a_long_life_costs_a_checkpoint_only_what_has_changed(tmp_path, mo
         async with rig.coordinator():
             after = [(await client.detail(n), await client.manifest(n)) for n in ("done", *names)]
     assert after == before
+
+
+async def test_a_question_about_a_campaign_reads_only_the_segments_that_it_is_in(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(ledger, "MAX_SMALL_SEGMENTS", 3)
+    read, pages = [], ledger.Ledger.pages
+    async with playing(tmp_path) as (rig, client), rig.coordinator():
+        await prepare(rig, client)
+        for _ in range(5):  # the fourth merges three
+            await checkpoint(client, monkeypatch)
+        monkeypatch.setattr(ledger.Ledger, "pages", lambda *it: read.append(pages(*it)) or read[-1])
+        assert (await client.manifest("done"))["sha256"].null_count == 0
+        await client.manifest("reco")
+    assert [len(each.segments) for each in read] == [1, 0]

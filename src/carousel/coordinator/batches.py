@@ -33,6 +33,7 @@ class Segment(msgspec.Struct, array_like=True):
     rows: int
     replaces: list[int] = []  # earlier segments, by their `through`, whose rows it has too
     size_bytes: int | None = None  # that its rows took in the log, if that is known
+    campaigns: bytes | None = None  # those that have a row in it, packed in order, if that is known
 
 
 class Batch(msgspec.Struct, array_like=True):

@@ -150,6 +150,7 @@ class Checkpoints:
     async def _segment(self, through: int) -> Segment:
         blobs = self._replica.blobs
         pages, replaces, size_bytes = self._replica.ledger.next_segment(through, self._may_merge)
+        campaigns = self._replica.ledger.campaigns_of_next(through, replaces)
         paths, self._may_merge = (blobs.scratch(), blobs.scratch()), not replaces
         try:
             rows = await self._offload.run(pages.rows, ledger.write_segment, pages, *paths)
@@ -158,4 +159,4 @@ class Checkpoints:
             for path in paths:
                 path.unlink(missing_ok=True)
         self._may_merge = True
-        return Segment(through, commits, failures, rows, replaces, size_bytes)
+        return Segment(through, commits, failures, rows, replaces, size_bytes, campaigns)

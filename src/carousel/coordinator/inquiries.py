@@ -204,9 +204,9 @@ async def file_story(leading: LeaderContext, name: str) -> Story:
             f"it was {'retired from' if file in files.retired else 'corrected in'} the inventory"
         )
     readers, all_committed = {}, True
-    for campaign in leading.catalog.campaigns.copy():
-        tasks = await asyncio.to_thread(_readers, campaign, file)
-        if tasks and campaign.state_at[tasks[0]] < TaskState.COMMITTED:
+    found = await asyncio.to_thread(_all_readers, leading.catalog.campaigns.copy(), file)
+    for campaign, tasks in found:
+        if campaign.state_at[tasks[0]] < TaskState.COMMITTED:
             all_committed = False
         for task in tasks[:MAX_STORY_LINES]:
             label = f"task {campaign.tasks.names[task]} of {campaign.name}"
@@ -220,6 +220,10 @@ async def file_story(leading: LeaderContext, name: str) -> Story:
         cause = "the last commit of its readers" if all_committed else "its last claim"
         now.insert(2, f"{'its' if all_committed else 'any'} copy was released with {cause}")
     return Story(subject=f"file {name}", now=now, history=await _history(leading, readers))
+
+
+def _all_readers(campaigns: list[Campaign], file: int) -> list[tuple[Campaign, list[int]]]:
+    return [(it, _readers(it, file)) for it in campaigns if (it.tasks.inputs == file).any()]
 
 
 def _readers(campaign: Campaign, file: int) -> list[int]:

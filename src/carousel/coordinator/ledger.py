@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
 import polars as pl
 
 from carousel.consensus import checked
@@ -111,11 +112,12 @@ class Ledger:
         )
         tail = [(x.sequence, x.data) for x in self.tail if not only.isdisjoint(x.campaigns)]
         tail_bytes = sum(len(data) for _, data in tail)
-        rows = min(own, sum(segment.rows for segment in self.segments)) + min(
+        segments = [segment for segment in self.segments if _may_have(segment, only)]
+        rows = min(own, sum(segment.rows for segment in segments)) + min(
             tail_bytes * _TAIL_ROWS_PER_BYTE,
             tail_bytes * _SKIPPED_ROWS_PER_BYTE + own * _TAIL_ROWS_PER_ROW,
         )
-        return Pages(self._paths(self.segments), tail, int(rows), only)
+        return Pages(self._paths(segments), tail, int(rows), only)
 
     def next_segment(self, through: int, may_merge: bool) -> tuple[Pages, list[int], int]:
         """What it will hold, the segments that it will replace, and its `size_bytes`."""
@@ -129,8 +131,25 @@ class Ledger:
         size_bytes = merged_bytes + sum(len(data) for _, data in tail)
         return pages, [segment.through for segment in merged], size_bytes
 
+    def campaigns_of_next(self, through: int, replaces: list[int]) -> bytes | None:
+        """Return the `campaigns` of the segment that `next_segment` has described."""
+        found = {number for x in self.tail if x.sequence <= through for number in x.campaigns}
+        for segment in self.segments:
+            if segment.through in replaces:
+                if segment.campaigns is None:
+                    return None
+                found.update(r.unpack(segment.campaigns).tolist())
+        return r.pack(np.array(sorted(found), np.int32))
+
     def _paths(self, segments: list[Segment]) -> list[tuple[Path, Path]]:
         return [(self._blobs.path(x.commits), self._blobs.path(x.failures)) for x in segments]
+
+
+def _may_have(segment: Segment, campaigns: frozenset[int]) -> bool:
+    if segment.campaigns is None:
+        return True
+    its, wanted = r.unpack(segment.campaigns), list(campaigns)
+    return bool((its.searchsorted(wanted, "right") > its.searchsorted(wanted)).any())
 
 
 def _is_small(segment: Segment) -> bool:

@@ -97,7 +97,7 @@ async def _count_withdrawn(leading: LeaderContext) -> None:
     def record(now: float, campaign: int, output_bytes: int) -> None:
         leading.engine.context.record(WithdrawnCounted(now, campaign, output_bytes))
 
-    for campaign in leading.catalog.campaigns:
+    for campaign in list(leading.catalog.half_redone.values()):
         facts = campaign.facts
         if facts.half_redone and facts.withdrawn_bytes is None and not campaign.step:
             await leading.leader.confirm()

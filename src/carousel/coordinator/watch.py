@@ -106,7 +106,7 @@ class Watch:
         await self._forecast(leader)
 
     async def _take_census(self, leader: Leader) -> None:
-        while leader.survey.census.catch_up(GLANCES_PER_TURN):
+        while leader.survey.census.catch_up(GLANCES_PER_TURN) or leader.engine.outputs.scan():
             await asyncio.sleep(0)
 
     async def _shared_status(self, leader: Leader, campaigns: list[int]) -> Status:

@@ -279,7 +279,7 @@ class Redos:
         """Those that have withdrawn a revision, and have yet to supersede its outputs."""
         found = {
             redo.name: redo
-            for campaign in self._catalog.campaigns
+            for _, campaign in sorted(self._catalog.half_redone.items())
             for redo in campaign.facts.redoing.values()
         }
         return list(found.values())

@@ -3,7 +3,7 @@
 import heapq
 from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
-from typing import Any, get_args
+from typing import Any, TypeVar, get_args
 
 import msgspec
 import numpy as np
@@ -42,6 +42,7 @@ OTHERS = "(others)"
 MAX_DECISIONS = 200
 COMMITTED = int(TaskState.COMMITTED)
 
+T = TypeVar("T")
 Unclaimed = Sequence[int] | NDArray[np.int32]
 
 
@@ -89,6 +90,7 @@ class Catalog:
         self.campaign_ids: dict[str, int] = {}
         self.node_ids: dict[str, int] = {}
         self.unfinished: dict[int, Campaign] = {}  # those that have not ended, in no set order
+        self.half_redone: dict[int, Campaign] = {}  # those between the two steps of a redo
         self.changes = Changes()
         # For a snapshot. It is told which campaigns the record may change.
         self.before_apply: Callable[[r.Record, Collection[int]], None] | None = None
@@ -177,10 +179,11 @@ class Catalog:
     def note_changed(self, campaigns: Collection[int]) -> None:
         self.changes.note(campaigns)
         for number in campaigns:
-            if self.campaigns[number].ended:
-                self.unfinished.pop(number, None)
-            else:
-                self.unfinished[number] = self.campaigns[number]
+            campaign = self.campaigns[number]
+            _set_or_clear(self.unfinished, number, None if campaign.ended else campaign)
+            _set_or_clear(
+                self.half_redone, number, campaign if campaign.facts.half_redone else None
+            )
 
     def campaign(self, name: str) -> Campaign:
         if name not in self.campaign_ids:
@@ -785,8 +788,8 @@ def _decided(campaign: Campaign, record: r.Record, what: str) -> None:
     facts.finished_at = (facts.finished_at or record.at) if campaign.ended else None
 
 
-def _set_or_clear(reasons: dict[Any, str], key: Any, reason: str | None) -> None:
-    if reason is None:
-        reasons.pop(key, None)
+def _set_or_clear(table: dict[Any, T], key: Any, value: T | None) -> None:
+    if value is None:
+        table.pop(key, None)
     else:
-        reasons[key] = reason
+        table[key] = value

@@ -194,6 +194,10 @@ class OutputKeeper:
         self._spares.advance()
         self.deliveries.advance()
 
+    def scan(self) -> bool:
+        """Do a little of what the next question would have to do at once. False if none is left."""
+        return self._needs.scan()
+
     def unchecked(self) -> set[str]:
         """The connected nodes that have yet to be asked for every output that they should have."""
         return self._reconciler.unchecked()
@@ -247,10 +251,11 @@ class OutputKeeper:
         )
 
     def alarms(self, *, deliveries: bool = True) -> list[Alarm]:
-        context, alarms, waiting = self._context, self.deliveries.alarms() if deliveries else [], 0
-        for campaign in (needy := self._needy()):
+        context, alarms = self._context, self.deliveries.alarms() if deliveries else []
+        self._catch_up()
+        for campaign in self._needs.unread():
             alarms += self._losses.alarms(campaign)
-            waiting += self._count(campaign.id, Need.COPY, Need.MOVE)
+        waiting = self._needs.total(Need.COPY, Need.MOVE)
         for node in context.node_at.values():
             if node.facts.draining and (count := context.forgotten.get(node.facts.id, 0)):
                 name = node.facts.name
@@ -267,7 +272,7 @@ class OutputKeeper:
             alarms.append(Alarm("outputs_degraded", "", message))
         elif waiting and self._repair.failures:
             alarms.append(Alarm("outputs_degraded", "", message + "copying has failed"))
-        if unspread := sum(self.unspread(campaign.id) for campaign in needy):
+        if unspread := self._needs.total(Need.SPREAD):
             level, _ = domains.draw(context.catalog.site.nodes)
             message = (
                 f"the loss of one {level} could take both copies of "
@@ -286,7 +291,8 @@ class OutputKeeper:
             for page in pages(campaign)
         ):
             return True
-        return any(self._count(c.id, Need.STRANDED, Need.MISSING) for c in self._needy()) and (
+        self._catch_up()
+        return self._needs.total(Need.STRANDED, Need.MISSING) > 0 and (
             self._needs.losses != self._losses_seen
             or self._reconciler.is_listing(node)
             or self._repair.expects(node)
@@ -306,9 +312,7 @@ class OutputKeeper:
             pass
 
     def _nodes_changed(self, record: r.NodeJoined | r.WrittenOff | r.NodeDraining) -> None:
-        if isinstance(record, r.NodeJoined) and any(
-            self._needs.count(campaign.id, Need.STRANDED) for campaign in self._needs.campaigns()
-        ):
+        if isinstance(record, r.NodeJoined) and self._needs.total(Need.STRANDED):
             self._returned.add(record.name)
         self._needs.review_nodes()
         self._repair.nudge()

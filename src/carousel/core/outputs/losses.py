@@ -41,9 +41,7 @@ class Losses:
     def search(self) -> None:
         """Begin anew, because some output has been left with no good copy."""
         needs = self._needs
-        self._suspects = [
-            c for c in needs.campaigns() if needs.count(c.id, Need.MISSING, Need.REDONE)
-        ]
+        self._suspects = [c for c in needs.unread() if needs.count(c.id, Need.MISSING, Need.REDONE)]
         self._listed_by = None
 
     def advance(self) -> None:

@@ -20,6 +20,7 @@ LEAST_PAGE_TASKS = 1 << 10  # a smaller campaign costs as much to look through
 DROPPED = np.uint8(r.TaskFlag.DROPPED)
 
 Tasks = NDArray[Any]
+Stretch = list[tuple[Campaign, slice]]
 Bundle = list[tuple[Campaign, Tasks]]  # what one message is about
 
 
@@ -86,7 +87,7 @@ def pages(campaign: Campaign) -> Iterator[slice]:
             yield slice(start, start + PAGE_TASKS)
 
 
-def stretches(campaigns: Iterable[Campaign]) -> Iterator[list[tuple[Campaign, slice]]]:
+def stretches(campaigns: Iterable[Campaign]) -> Iterator[Stretch]:
     """Their pages, about a full one's worth at a time: small campaigns go together."""
     stretch, rows = [], 0
     for campaign in campaigns:
@@ -98,6 +99,28 @@ def stretches(campaigns: Iterable[Campaign]) -> Iterator[list[tuple[Campaign, sl
                 stretch, rows = [], 0
     if stretch:
         yield stretch
+
+
+def _end_to_end(stretch: Stretch) -> tuple[NDArray[np.int16], NDArray[np.bool_]]:
+    """Return the holders of all its pages' tasks, and which of those are `kept`."""
+    holders = np.concatenate([campaign.holders[page] for campaign, page in stretch])
+    states = np.concatenate([campaign.state[page] for campaign, page in stretch])
+    flags = np.concatenate([campaign.flags[page] for campaign, page in stretch])
+    return holders, (states >= COMMITTED) & (flags & DROPPED == 0)
+
+
+def _by_campaign(stretch: Stretch, chosen: NDArray[np.bool_]) -> Bundle:
+    """Turn a choice among the rows of `_end_to_end` into the tasks of each page that has any."""
+    rows = np.flatnonzero(chosen)
+    starts = np.cumsum([0, *(len(campaign.state[page]) for campaign, page in stretch)])
+    cuts = np.searchsorted(rows, starts).tolist()
+    return [
+        (campaign, rows[first:end] + (page.start - start))
+        for (campaign, page), start, first, end in zip(
+            stretch, starts.tolist(), cuts, cuts[1:], strict=False
+        )
+        if first < end
+    ]
 
 
 def bundles(parts: Bundle, most: Callable[[Campaign], int]) -> Iterator[Bundle]:
@@ -120,11 +143,8 @@ def bundles(parts: Bundle, most: Callable[[Campaign], int]) -> Iterator[Bundle]:
 def held_by(campaigns: Iterable[Campaign], node: int, most: int) -> Iterator[Bundle]:
     """The outputs that a node should have, `most` at a time. A stretch with none yields too."""
     for stretch in stretches(campaigns):
-        parts = []
-        for campaign, page in stretch:
-            holders = campaign.holders[page]
-            held = (holders[:, 0] == node) | (holders[:, 1] == node)
-            parts.append((campaign, np.flatnonzero(held & kept(campaign, page)) + page.start))
+        holders, wanted = _end_to_end(stretch)
+        parts = _by_campaign(stretch, ((holders[:, 0] == node) | (holders[:, 1] == node)) & wanted)
         yield from list(bundles(parts, lambda _: most)) or [[]]
 
 
@@ -150,11 +170,12 @@ class Needs:
         self._context = context
         self._columns: dict[int, NDArray[np.uint8]] = {}  # by campaign, from its first need
         self._counts: dict[int, NDArray[np.int64]] = {}
-        self._unscanned: list[tuple[Campaign, slice]] = []
+        self._totals = np.zeros(len(Need), np.int64)
+        self._unread: set[int] = set()  # campaigns with an output that is STRANDED, or worse
+        self._unscanned: Iterator[Stretch] = iter(())
         self.worth: NDArray[np.uint8] = np.zeros(1, np.uint8)  # by node id; the last is NO_NODE's
         self.domain: NDArray[np.int16] = np.zeros(1, np.int16)  # likewise: a number for each
         self._by_pair: NDArray[np.uint8] = np.full(1, Need.MISSING, np.uint8)  # see `of_pairs`
-        self._harmless = True  # any two nodes would do as an output's holders
         self.changes = 0  # rises whenever a need arises or changes
         self.shortfalls = 0  # rises whenever an output is left with one good copy
         self.losses = 0  # rises whenever an output may have been left with no good copy
@@ -180,17 +201,17 @@ class Needs:
             self._by_pair[ids[:, None] * len(ids) + ids] = _NEEDS[
                 self.worth[:, None], self.worth, together
             ]
-            self._harmless = min(worth) == Worth.SAFE and len(numbers) == len(domain)
-            self._unscanned = [(c, page) for c in catalog.campaigns for page in pages(c)]
+            self._unscanned = stretches(reversed(catalog.campaigns))
 
     def scan(self) -> bool:
-        """Bring one more page up to date. False if all are."""
-        if not self._unscanned:
+        """Bring one more stretch up to date. False if all are."""
+        if not (stretch := next(self._unscanned, None)):
             return False
-        campaign, page = self._unscanned.pop()
-        all_safe = self._harmless and campaign.id not in self._columns
-        if not all_safe or campaign.holders[page].min() == NO_NODE:
-            self.update(campaign, page)
+        holders, wanted = _end_to_end(stretch)
+        needy = {c for c, _ in _by_campaign(stretch, (self.of_pairs(holders) > 0) & wanted)}
+        for campaign, page in stretch:
+            if campaign in needy or campaign.id in self._columns:
+                self.update(campaign, page)
         return True
 
     def _column(self, campaign: Campaign) -> NDArray[np.uint8]:
@@ -206,18 +227,29 @@ class Needs:
             self._counts[campaign.id] = np.zeros(len(Need), np.int64)
         column = self._column(campaign)
         old = column[tasks]
-        self._counts[campaign.id] += _tally(needs) - _tally(old)
+        counts, more = self._counts[campaign.id], _tally(needs) - _tally(old)
+        counts += more
+        self._totals += more
         arisen = needs * (needs != old)
         self.changes += bool(arisen.any())
         self.shortfalls += bool((arisen == Need.COPY).any())
         self.losses += bool(arisen.max(initial=0) >= Need.STRANDED)
         column[tasks] = needs
-        if not self._counts[campaign.id][Need.NONE + 1 :].any():
+        (self._unread.add if counts[Need.STRANDED :].any() else self._unread.discard)(campaign.id)
+        if not counts[Need.NONE + 1 :].any():
             del self._columns[campaign.id], self._counts[campaign.id]
 
     def campaigns(self) -> list[Campaign]:
         """Return those with an output that has a need, as far as the scan has got."""
         return [self._context.catalog.campaigns[number] for number in sorted(self._counts)]
+
+    def unread(self) -> list[Campaign]:
+        """Of those, return the ones with an output that no holder can give now."""
+        return [self._context.catalog.campaigns[number] for number in sorted(self._unread)]
+
+    def total(self, *needs: Need) -> int:
+        """Count the outputs of all campaigns that have one of these needs."""
+        return sum(int(self._totals[need]) for need in needs)
 
     def lessen(self, campaign: Campaign, tasks: Tasks) -> None:
         """`update`, after a change that cannot give rise to a need."""

@@ -175,7 +175,7 @@ class Repair:
 
     def _batches_for(self, need: Need) -> Iterator[Bundle | None]:
         """The outputs of each have the same two holders, and the pairs of holders take turns."""
-        needs, campaigns = self._needs, self._context.catalog.campaigns
+        needs, campaigns = self._needs, self._needs.campaigns() if self._needs.total(need) else []
         for stretch in stretches(c for c in campaigns if needs.count(c.id, need)):
             by_pair: defaultdict[int, Bundle] = defaultdict(list)
             for campaign, page in stretch:
