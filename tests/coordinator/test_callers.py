@@ -65,8 +65,8 @@ async def test_work_is_dropped_with_its_caller(tmp_path, monkeypatch, kind):
             assert not bulk_processes() - before
         assert [each.name for each in (await client.status()).campaigns] == ["reco"]
         await ask(client, tmp_path)
-        if kind == "manifest":  # only the inventory and the tasks stay
-            await until(lambda: len(list(uploads.iterdir())) == 2)
+        if kind == "manifest":  # only the inventory stays
+            await until(lambda: len(list(uploads.iterdir())) == 1)
 
 
 async def test_an_audit_stops_asking_once_its_caller_has_left(tmp_path, monkeypatch):
