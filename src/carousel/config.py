@@ -143,7 +143,17 @@ class S3Config(GatewayConfig, frozen=True, kw_only=True, tag="s3"):
     restore_tier: Literal["Bulk", "Standard", "Expedited"] | None = None
 
 
-AnyGatewayConfig = RestConfig | S3Config
+class CommandsConfig(GatewayConfig, frozen=True, kw_only=True, tag="commands"):
+    """A mounted file system, and the site's own commands. Each is given the paths of files."""
+
+    root: Annotated[str, Meta(pattern="^/")]  # goes before each file's name, on every storage node
+    stage_command: Words
+    poll_command: Words
+    release_command: Words | None = None
+    cancel_command: Words | None = None
+
+
+AnyGatewayConfig = RestConfig | S3Config | CommandsConfig
 AnyTapeConfig = LibraryConfig | AnyGatewayConfig
 
 

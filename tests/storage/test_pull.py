@@ -7,7 +7,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from carousel.config import LibraryConfig
+from carousel.config import CommandsConfig, LibraryConfig
 from carousel.errors import Corrupt
 from carousel.net.ports import free_port
 from carousel.storage import pull, wire
@@ -113,3 +113,22 @@ async def test_a_server_that_is_not_trusted_is_not_read_from(rig):
         for trust in (other.trust, wire.trust(b"")):
             with pytest.raises(SourceBroke, match="certificate"):
                 await rig.tape.pull(read_of(1, DATA), Source(f"{one.urls[0]}/T/f", {}, trust))
+
+
+async def test_a_node_reads_a_mount_only_within_its_own_root(tmp_path, rig):
+    (root := tmp_path / "root").mkdir()
+    for name, body in {"root/f": DATA, "root/short": DATA[1:], "outside": DATA}.items():
+        (tmp_path / name).write_bytes(body)
+    (root / "link").symlink_to(tmp_path / "outside")
+    with pytest.raises(SourceBroke, match="no `root`"):
+        await rig.tape.pull(read_of(1, DATA), source(f"file://{root}/f"))
+    tape = CommandsConfig(root=str(root), stage_command=["x"], poll_command=["x"], staged_bytes=1)
+    async with rig_of(make_site(tmp_path / "mounted", tape=tape)) as ours:
+        for name, cause in [("link", "leads out"), ("../outside", "leads out"), ("no", "No such")]:
+            with pytest.raises(SourceBroke, match=cause) as broke:
+                await ours.tape.pull(read_of(1, DATA), source(f"file://{root}/{name}"))
+            assert not broke.value.admitted
+        with pytest.raises(Corrupt):
+            await ours.tape.pull(read_of(1, DATA), source(f"file://{root}/short"))
+        await ours.tape.pull(read_of(1, DATA), source(f"file://{root}/f"))
+        assert await ours.worker.fetch(input_of(1, DATA)) == DATA

@@ -22,9 +22,9 @@ ABSENT = "/raw/absent"
 SCRIPT = 'until [ -e "$1" ] || [ "$3" \\< f0020 ]; do sleep 0.1; done; sha256sum < "$2"'
 
 
-def made_up(count: int = 40) -> dict[str, bytes]:
+def made_up(odd_names=ODD_NAMES) -> dict[str, bytes]:
     """Files on both sides of the size from which a node fetches them itself, and an empty one."""
-    names = [f"/raw/f{n:04}" for n in range(count)] + ODD_NAMES
+    names = [f"/raw/f{n:04}" for n in range(40)] + odd_names
     files = {
         name: random.Random(n).randbytes((900, 100_000)[n % 2]) for n, name in enumerate(names)
     }
@@ -40,7 +40,7 @@ def connect(folder: Path, tape) -> Shell:
 
 def check_the_site(shell: Shell, files: dict[str, bytes]) -> str:
     """Run `library check` on sound files, and return its error for one that is absent."""
-    for name in (*ODD_NAMES, "/raw/empty"):
+    for name in list(files)[-3:]:
         found, body = shell.json("library", "check", name), files[name]
         assert (found["bytes"], found["adler32"]) == (len(body), f"{zlib.adler32(body):08x}")
     return shell.json("library", "check", ABSENT, status=1)["error"]

@@ -1,4 +1,4 @@
-"""A storage node fetches a copy from the tape system itself, with a plain HTTPS GET.
+"""A storage node fetches a copy from the tape system itself, with an HTTPS GET or from a mount.
 
 The tape service only gives the order, so no byte passes through it. No error names the address of a
 redirect, which can carry a secret.
@@ -11,6 +11,7 @@ import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from fnmatch import fnmatchcase
+from functools import partial
 from http.client import HTTPException, HTTPResponse
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -18,11 +19,12 @@ from urllib.parse import quote
 
 from yarl import URL
 
-from carousel import files, streams
+from carousel import files, streams, waits
+from carousel.config import AnyTapeConfig, CommandsConfig
 from carousel.errors import BadInput, Corrupt, NotFound
 from carousel.net.line import RECORD_BYTES, Broken, Line, Tls, piece
 from carousel.protocol.base import NO_CHECKSUM
-from carousel.storage import wire
+from carousel.storage import mounted, wire
 from carousel.storage.buffer import Buffer
 from carousel.storage.meter import Meter
 from carousel.storage.pipe import Pipe
@@ -102,8 +104,9 @@ class _Place(NamedTuple):
 
 
 class Puller:
-    def __init__(self, buffer: Buffer, meter: Meter) -> None:
+    def __init__(self, buffer: Buffer, meter: Meter, tape: AnyTapeConfig) -> None:
         self._buffer, self._meter = buffer, meter
+        self._root = tape.root if isinstance(tape, CommandsConfig) else None
         self._trusts: dict[bytes, Tls] = {}
         self._idle: dict[_Place, list[tuple[float, Pipe]]] = {}
         self._sweeping: asyncio.TimerHandle | None = None
@@ -126,6 +129,8 @@ class Puller:
 
     async def pull(self, order: wire.PullCopy) -> None:
         """Raises SourceBroke, NotFound for an unknown trust, and what `Buffer.receive` does."""
+        if order.url.startswith(mounted.SCHEME):
+            return await self._read_mounted(order, order.url.removeprefix(mounted.SCHEME))
         if order.trust not in self._trusts:
             raise NotFound("the storage node has not been told whom to trust")
         place, pipe, answer = await self._open(order, self._trusts[order.trust])
@@ -145,6 +150,29 @@ class Puller:
             pipe.close()
             raise
         self._put_away(place, pipe, answer)
+
+    async def _read_mounted(self, order: wire.PullCopy, path: str) -> None:
+        """The node's own settings say where it may read, whatever the order says."""
+        if self._root is None:
+            raise SourceBroke("its cluster.toml has no `root` in [tape]")
+        admitted = False
+
+        async def pour(sink: streams.Sink) -> int:
+            poured_bytes = 0
+            async for part in parts:
+                if (poured_bytes := poured_bytes + len(part)) > order.size:
+                    raise Corrupt(f"what was read has more than {order.size} bytes")
+                await waits.in_thread(partial(sink, part))
+            return poured_bytes
+
+        try:
+            async with mounted.reading(self._root, path) as (size_bytes, parts):
+                if size_bytes != order.size:
+                    raise Corrupt(f"what was read has {size_bytes} bytes, not {order.size}")
+                admitted = True
+                await self._buffer.receive(order.copy, order.file, order.size, order.adler32, pour)
+        except mounted.Unreadable as error:
+            raise SourceBroke(str(error), admitted=admitted) from None
 
     async def _open(self, order: wire.PullCopy, tls: Tls) -> tuple[_Place, Pipe, HTTPResponse]:
         digest = WANT_DIGEST if order.adler32 == NO_CHECKSUM else {}

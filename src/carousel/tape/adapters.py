@@ -2,7 +2,8 @@
 
 from pathlib import Path
 
-from carousel.config import AnyGatewayConfig, RestConfig
+from carousel.config import AnyGatewayConfig, CommandsConfig, RestConfig
+from carousel.tape.commands import CommandsAdapter
 from carousel.tape.gateway.adapter import Adapter
 from carousel.tape.rest.adapter import RestAdapter
 
@@ -11,6 +12,8 @@ def adapter_for(config: AnyGatewayConfig, folder: Path) -> Adapter:
     """Call it inside the event loop."""
     if isinstance(config, RestConfig):
         return RestAdapter(config, folder)
+    if isinstance(config, CommandsConfig):
+        return CommandsAdapter(config, folder)
     from carousel.tape.s3 import S3Adapter  # botocore is slow to import
 
     return S3Adapter(config, folder)

@@ -1,0 +1,37 @@
+#!/bin/bash
+# hpss.sh stage|poll|release PATH...     Copies from HPSS to a scratch folder: see README.md.
+set -euo pipefail
+verb=$1 root=${CAROUSEL_ROOT%/}
+shift
+
+# `release` removes files, so the root must never be a mount of the archive itself.
+if [[ ! -d $root/.carousel-scratch ]]; then
+    echo "$root is not mounted, or lacks the folder .carousel-scratch" >&2
+    exit 1
+fi
+
+# hsi reads its argument as a command line, in which other characters could begin a command.
+is_plain() { [[ ${1#"$root"} =~ ^[A-Za-z0-9/._+=-]+$ ]]; }
+
+fetch() {
+    local draft
+    draft=$root/.carousel-scratch/$(sha256sum <<<"$1" | cut -c -32)
+    is_plain "$1" && hsi -q "get $draft : ${1#"$root"}" >&2 && mkdir -p "${1%/*}" && mv "$draft" "$1"
+}
+
+case $verb in
+stage) for path; do fetch "$path" || exit; done ;;
+release) rm -f -- "$@" ;;
+poll)
+    for path; do
+        if ! is_plain "$path"; then
+            echo "failed hsi could misread this name"
+        elif [[ -f $path ]]; then
+            echo online
+        else
+            echo offline
+        fi
+    done
+    ;;
+*) echo "unknown verb $verb" >&2 && exit 2 ;;
+esac

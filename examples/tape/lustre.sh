@@ -1,0 +1,34 @@
+#!/bin/bash
+# lustre.sh stage|poll|release|cancel PATH...     Tape behind Lustre HSM: see README.md.
+set -euo pipefail
+verb=$1
+shift
+
+state_of() {
+    local action flags
+    # The action comes first: a restore that ends between the two calls is then seen as done.
+    if ! action=$(lfs hsm_action "$1" 2>&1); then
+        echo "failed ${action//$'\n'/ }"
+    elif ! flags=$(lfs hsm_state "$1" 2>&1); then
+        echo "failed ${flags//$'\n'/ }"
+    elif [[ ${flags#"$1"} != *released* ]]; then
+        echo online
+    elif [[ ${flags#"$1"} == *lost* ]]; then
+        echo "failed the archive has lost it"
+    elif [[ ${action#"$1"} == *RESTORE* ]]; then
+        echo waiting
+    else
+        echo offline
+    fi
+}
+
+case $verb in
+stage) exec lfs hsm_restore "$@" ;;
+cancel) exec lfs hsm_cancel "$@" ;;
+release) exec lfs hsm_release "$@" ;;
+poll)
+    lfs getname "$CAROUSEL_ROOT" >/dev/null # fails while Lustre is not mounted
+    for path; do state_of "$path"; done
+    ;;
+*) echo "unknown verb $verb" >&2 && exit 2 ;;
+esac

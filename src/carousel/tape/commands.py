@@ -1,0 +1,185 @@
+"""A site's own commands, over a mounted file system, as the gateway's adapter.
+
+`stage_command` runs in the background, so it may return at once or when its files have come. A
+request exists only in this process. After a restart its files show as dropped and are staged again,
+unless the site says that they are on their way.
+"""
+
+import asyncio
+import contextlib
+import uuid
+from collections.abc import AsyncIterator, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from carousel.config import CommandsConfig
+from carousel.errors import Unavailable
+from carousel.protocol.base import NO_CHECKSUM
+from carousel.storage import mounted, wire
+from carousel.storage.client import Source, SourceBroke
+from carousel.tape.gateway import programs
+from carousel.tape.gateway.adapter import Download, News, NotDone, Refused
+
+CALL_TIMEOUT_S = 300  # for every command but `stage_command`
+_OFFLINE = News("dropped", named=True)
+_STATES = {
+    "online": News("on_disk", pinned=True, named=True),
+    "waiting": News("waiting", named=True),
+    "offline": _OFFLINE,
+}
+
+
+@dataclass
+class _Request:
+    paths: list[str]  # that were offline, and have not been cancelled
+    errors: dict[str, str] = field(default_factory=dict)  # of `stage_command`, by path
+    staging: asyncio.Task[None] | None = None
+
+
+class CommandsAdapter:
+    name = "commands"
+    open_requests: int | None = None
+    stages_empty_files = True
+
+    def __init__(self, config: CommandsConfig, folder: Path) -> None:
+        self._config, self._folder = config, folder
+        self.endpoint = config.root
+        self._requests: dict[str, _Request] = {}
+
+    def path_of(self, name: str) -> str:
+        return f"{self._config.root.rstrip('/')}/{name.lstrip('/')}"
+
+    def warning(self) -> str | None:
+        return None
+
+    async def connect(self) -> None:
+        await self.ping()
+
+    async def aclose(self) -> None:
+        for request in list(self._requests):
+            await self.forget(request)
+
+    async def ping(self) -> None:
+        try:
+            await self._run("poll_command", [])
+        except programs.ProgramFailed as failure:
+            raise NotDone(Unavailable(str(failure))) from None
+
+    async def stage(self, paths: Sequence[str]) -> str:
+        name, request = str(uuid.uuid4()), _Request(await self._offline(paths))
+        self._requests[name] = request
+        request.staging = asyncio.create_task(self._recall(request, request.paths))
+        return name
+
+    async def poll(self, request: str, paths: Sequence[str]) -> dict[str, News]:
+        ours = self._requests.get(request) or _Request([])
+        under_way = set(ours.paths if ours.staging and not ours.staging.done() else ())
+        news = await self._look(paths)
+        for path in (path for path in paths if news[path] == _OFFLINE):
+            if path in ours.errors:
+                news[path] = News("failed", ours.errors[path])
+            elif path in under_way:
+                news[path] = _STATES["waiting"]
+        return news
+
+    async def cancel(self, request: str, paths: Sequence[str]) -> None:
+        """A `stage_command` that still runs is killed, and run again for its other files."""
+        if (ours := self._requests.get(request)) and await _interrupt(ours):
+            cancelled = set(paths)
+            ours.paths = [path for path in ours.paths if path not in cancelled]
+            ours.staging = asyncio.create_task(self._recall_the_rest(ours, ours.paths))
+        if self._config.cancel_command:
+            news = await self._look(paths)
+            if waiting := [path for path in paths if news[path].state == "waiting"]:
+                await self._call("cancel_command", waiting)
+
+    async def release(self, request: str, paths: Sequence[str]) -> None:
+        if self._config.release_command:
+            await self._call("release_command", paths)
+
+    async def forget(self, request: str) -> None:
+        if ours := self._requests.pop(request, None):
+            await _interrupt(ours)
+
+    async def locality(self, path: str) -> tuple[str | None, str | None]:
+        news = (await self._look([path]))[path]
+        if news.state == "failed":
+            return None, news.error
+        return "DISK" if news.state == "on_disk" else "TAPE", None
+
+    async def size(self, path: str) -> int | None:
+        return None
+
+    async def source(self, path: str) -> Source:
+        return Source(mounted.SCHEME + path, {}, wire.trust(b""))
+
+    @contextlib.asynccontextmanager
+    async def download(self, path: str, *, checksum: bool) -> AsyncIterator[Download]:
+        try:
+            async with mounted.reading(self._config.root, path) as (_, pieces):
+                yield pieces, NO_CHECKSUM
+        except mounted.Unreadable as error:
+            raise SourceBroke(str(error)) from None
+
+    async def _recall(self, request: _Request, paths: list[str]) -> None:
+        """A command that fails is run again on each half, since one file may be the reason."""
+        if not paths:
+            return
+        try:
+            await self._run("stage_command", paths, timeout_s=None)
+        except programs.ProgramFailed as failure:
+            if len(paths) == 1:
+                request.errors[paths[0]] = str(failure)
+                return
+            for half in (paths[: len(paths) // 2], paths[len(paths) // 2 :]):
+                await self._recall_the_rest(request, half)
+
+    async def _recall_the_rest(self, request: _Request, paths: list[str]) -> None:
+        with contextlib.suppress(NotDone, Refused):  # they will show as dropped
+            await self._recall(request, await self._offline(paths))
+
+    async def _offline(self, paths: Sequence[str]) -> list[str]:
+        news = await self._look(paths)
+        return [path for path in paths if news[path] == _OFFLINE]
+
+    async def _look(self, paths: Sequence[str]) -> dict[str, News]:
+        """Ask `poll_command`. No command is ever given a path that climbs out of the root."""
+        news = {it: News("failed", f"{it} has a `..`") for it in paths if ".." in it.split("/")}
+        asked = [path for path in paths if path not in news]
+        printed = await self._call("poll_command", asked) if asked else b""
+        lines = [line.decode(errors="replace").strip() for line in printed.splitlines()]
+        if len(lines) != len(asked):
+            raise Refused(f"[tape] poll_command printed {len(lines)} lines for {len(asked)} files")
+        return news | {path: _news(line) for path, line in zip(asked, lines, strict=True)}
+
+    async def _call(self, key: str, paths: Sequence[str]) -> bytes:
+        """A failure is a refusal of these files, unless a ping fails too."""
+        try:
+            return await self._run(key, paths)
+        except programs.ProgramFailed as failure:
+            await self.ping()
+            raise Refused(str(failure)) from None
+
+    async def _run(
+        self, key: str, paths: Sequence[str], timeout_s: float | None = CALL_TIMEOUT_S
+    ) -> bytes:
+        words, env = [*getattr(self._config, key), *paths], {"CAROUSEL_ROOT": self._config.root}
+        return await programs.run(f"[tape] {key}", words, self._folder, timeout_s, env)
+
+
+def _news(line: str) -> News:
+    word, _, error = line.partition(" ")
+    if word == "failed":
+        return News("failed", error)
+    states = f"{', '.join(_STATES)} or failed"
+    return _STATES.get(line) or News(
+        "failed", f"[tape] poll_command printed {line!r}, not {states}"
+    )
+
+
+async def _interrupt(request: _Request) -> bool:
+    """Kill its `stage_command`, and say whether that was still running."""
+    if not (request.staging and request.staging.cancel()):
+        return False
+    await asyncio.wait([request.staging])
+    return True

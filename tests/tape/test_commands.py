@@ -1,0 +1,167 @@
+"""A site's own commands: the example scripts over stand-ins for `lfs` and `hsi`, and bad ones."""
+
+import asyncio
+import contextlib
+import os
+from pathlib import Path
+
+import pytest
+
+from carousel.config import CommandsConfig
+from carousel.storage.client import SourceBroke
+from carousel.tape.commands import CommandsAdapter
+from carousel.tape.gateway.adapter import NotDone, Refused
+from tests.support import site_jobs
+from tests.support.sites import PATIENCE_S, eventually, until
+
+EXAMPLES = Path(__file__).parents[2] / "examples/tape"
+# A released file is an empty stub, and has a mark in `released`. It returns before the restore.
+LFS = """#!/bin/bash
+verb=$1 status=0; shift
+[ "$verb" = getname ] && exit
+for path; do
+    name=${path#"$SITE/root"}; released=$SITE/released$name busy=$SITE/busy$name
+    [ -e "$path" ] || { echo "cannot open $path: No such file or directory" >&2; exit 2; }
+    case $verb in
+    hsm_state) echo "$path: (0x9) $([ -e "$released" ] && echo released) exists archived" ;;
+    hsm_action) echo "$path: $([ -e "$busy" ] && echo RESTORE running || echo NOOP)" ;;
+    hsm_restore) touch "$busy"
+        setsid -f sh -c 'sleep 0.1; cp "$1" "$2"; rm -f "$3" "$4"' sh \\
+            "$SITE/tape$name" "$path" "$released" "$busy" ;;
+    hsm_release) touch "$released"; : > "$path" ;;
+    esac
+done
+"""
+HSI = """#!/bin/bash
+read -r verb local colon remote <<< "$2"
+[ -e "$SITE/tape$remote" ] || { echo "*** $remote: No such file" >&2; exit 72; }
+cp "$SITE/tape$remote" "$local"
+"""
+
+
+def install(folder, monkeypatch, program, text):
+    for name in ("bin", "tape/raw", "root/raw", "released/raw", "busy/raw"):
+        (folder / name).mkdir(parents=True)
+    (folder / "bin" / program).write_text(text)
+    (folder / "bin" / program).chmod(0o755)
+    monkeypatch.setenv("PATH", f"{folder / 'bin'}:{os.environ['PATH']}")
+    monkeypatch.setenv("SITE", str(folder))
+
+
+def example(script, folder, verbs):
+    commands = {f"{verb}_command": [str(EXAMPLES / script), verb] for verb in verbs}
+    return CommandsConfig(root=str(folder / "root"), **commands, **site_jobs.COSTS)
+
+
+def run_job(folder, config, files, put):
+    for name, body in files.items():
+        put(name, body)
+    shell = site_jobs.connect(folder, config)
+    assert "No such file" in site_jobs.check_the_site(shell, files)
+    site_jobs.run_main_job(shell, files, put)
+    assert all((folder / f"tape{name}").read_bytes() == body for name, body in files.items())
+
+
+@pytest.mark.timeout(300)
+def test_the_main_job_on_lustre_outlasts_a_leader_and_a_gateway(tmp_path, monkeypatch):
+    def put(name, body):
+        (tmp_path / f"tape{name}").write_bytes(body)
+        for place in ("released", "root"):
+            (tmp_path / f"{place}{name}").touch()
+
+    install(tmp_path, monkeypatch, "lfs", LFS)
+    config = example("lustre.sh", tmp_path, ["stage", "poll", "release", "cancel"])
+    run_job(tmp_path, config, site_jobs.made_up(), put)
+    eventually(lambda: not any(path.stat().st_size for path in tmp_path.glob("root/raw/*")))
+
+
+@pytest.mark.timeout(300)
+def test_the_main_job_on_hpss_outlasts_a_leader_and_a_gateway(tmp_path, monkeypatch):
+    install(tmp_path, monkeypatch, "hsi", HSI)
+    (tmp_path / "root/.carousel-scratch").mkdir()
+    config = example("hpss.sh", tmp_path, ["stage", "poll", "release"])
+    files = site_jobs.made_up(odd_names=["/raw/a+b=c"])
+    run_job(
+        tmp_path, config, files, lambda name, body: (tmp_path / f"tape{name}").write_bytes(body)
+    )
+    eventually(lambda: not any(tmp_path.glob("root/raw/*")))
+
+
+async def test_the_hpss_script_removes_nothing_from_an_unmarked_folder(tmp_path, monkeypatch):
+    install(tmp_path, monkeypatch, "hsi", HSI)
+    (kept := tmp_path / "root/raw/a").touch()
+    site = CommandsAdapter(example("hpss.sh", tmp_path, ["stage", "poll", "release"]), tmp_path)
+    with pytest.raises(NotDone, match="lacks the folder"):
+        await site.release("", [str(kept)])
+    assert kept.exists()
+    (tmp_path / "root/.carousel-scratch").mkdir()
+    assert "misread" in (await site.locality(site.path_of("/raw/a; ls")))[1]
+
+
+POLL = 'for path; do [ -e "$path" ] && echo online || echo offline; done'
+
+
+def scripted(folder, stage="true", poll=POLL):
+    stage, poll = (["sh", "-c", script, "sh"] for script in (stage, poll))
+    config = CommandsConfig(
+        root=str(folder), stage_command=stage, poll_command=poll, staged_bytes=1
+    )
+    return contextlib.aclosing(CommandsAdapter(config, folder))
+
+
+async def settled(site, request, paths):
+    async with asyncio.timeout(PATIENCE_S):
+        while True:
+            news = list((await site.poll(request, paths)).values())
+            if all(it.state != "waiting" for it in news):
+                return news
+
+
+async def test_one_file_that_stops_the_stage_command_fails_alone(tmp_path):
+    stage = 'for path; do case $path in *2) echo bad tape >&2; exit 1; esac; touch "$path"; done'
+    async with scripted(tmp_path, stage) as site:
+        paths = [site.path_of(str(n)) for n in range(7)]
+        news = await settled(site, await site.stage(paths), paths)
+    assert [it.state for it in news] == ["on_disk"] * 2 + ["failed"] + ["on_disk"] * 4
+    assert news[2].error == "[tape] stage_command ended with status 1: bad tape"
+
+
+async def test_a_cancel_stops_only_its_own_files(tmp_path):
+    stage = 'case $1 in *slow) echo $$ > new; mv new pid; sleep 600; esac; touch "$@"'
+    async with scripted(tmp_path, stage) as site:
+        request = await site.stage(paths := [site.path_of("slow"), site.path_of("other")])
+        await until((tmp_path / "pid").exists)
+        assert {it.state for it in (await site.poll(request, paths)).values()} == {"waiting"}
+        await site.cancel(request, paths[:1])
+        assert [it.state for it in await settled(site, request, paths)] == ["dropped", "on_disk"]
+        script = Path("/proc", (tmp_path / "pid").read_text().strip(), "cwd")
+        await until(lambda: not script.exists())
+
+
+@pytest.mark.parametrize(
+    ("poll", "kind", "cause"),
+    [
+        ("echo not mounted >&2; exit 1", NotDone, "poll_command ended with status 1: not mounted"),
+        ("[ $# = 0 ]", Refused, "poll_command ended with status 1"),
+        ("echo online", Refused, "printed 1 lines for 2 files"),
+    ],
+)
+async def test_a_poll_that_fails_stops_all_reads_only_if_it_needs_no_file(
+    tmp_path, poll, kind, cause
+):
+    async with scripted(tmp_path, poll=poll) as site:
+        with pytest.raises(kind, match=cause):
+            await site.stage([site.path_of("a"), site.path_of("b")])
+
+
+async def test_nothing_outside_the_root_is_staged_or_read(tmp_path):
+    (root := tmp_path / "root").mkdir()
+    (tmp_path / "outside").write_text("private")
+    (root / "link").symlink_to(tmp_path / "outside")
+    async with scripted(root, stage='touch "$@"') as site:
+        paths = [site.path_of("/../made")]
+        assert (await settled(site, await site.stage(paths), paths))[0].state == "failed"
+        assert not (tmp_path / "made").exists()
+        with pytest.raises(SourceBroke, match="leads out of"):
+            async with site.download(site.path_of("link"), checksum=False):
+                pass
