@@ -543,6 +543,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [waiting-attempt-beside-paused](waiting-attempt-beside-paused.md) | A paused campaign kept others' attempts waiting on a busy worker |
 | [waiting-tasks-not-in-books](waiting-tasks-not-in-books.md) | The books left out the tasks that a suspended open campaign had announced |
 | [waiting-tasks-vanish](waiting-tasks-vanish.md) | Tasks that an open campaign had yet to let in vanished when it was cancelled |
+| [webhook-cannot-use-a-proxy](webhook-cannot-use-a-proxy.md) | A webhook could not be reached through a proxy |
 | [wide-task-bars-the-worker](wide-task-bars-the-worker.md) | A task that needed all cores kept a worker idle for as long as one other task ran |
 | [wide-urgent-task-starves](wide-urgent-task-starves.md) | An urgent task that needed all cores starved behind a lesser campaign with some long tasks |
 | [withdrawn-bytes-count](withdrawn-bytes-count.md) | The bytes of a withdrawn revision counted until its redo superseded them |

@@ -204,3 +204,13 @@ def test_logs_can_be_kept_from_now_on_and_a_second_step_does_not_read_them(carou
     assert carousel.client.task_log("first", "0").text == "hello\n"
     carousel("outputs", "merge", "--fetch", "merged", "--path", "{file}")
     assert (carousel.folder / "merged/all").read_text() == "result\n"
+
+
+def test_a_webhook_is_reached_through_its_proxy(carousel, webhook):
+    add = "notify", "add", "far", "--only", "ends", "--url", "http://chat.invalid/in", "--proxy"
+    carousel(*add, "proxy:3128", status=BAD_INPUT)
+    carousel(*add, webhook.url.removesuffix("/hush"))
+    carousel("notify", "test", "far")
+    wait(lambda: webhook.taken)
+    carousel("notify", "remove", "far")
+    assert webhook.headers["Host"] == "chat.invalid"

@@ -92,6 +92,8 @@ def test_an_owners_webhook_does_not_reach_the_leaders_own_machine(carousel):
     with HTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         assert "loopback" in add("127.0.0.1", "-c", "bob", status=FORBIDDEN)
+        proxy = "--proxy", f"http://127.0.0.1:{server.server_port}"
+        assert "loopback" in add("chat.invalid", *proxy, "-c", "bob", status=FORBIDDEN)
         add("0x7f000001", "-c", "bob")  # a name for the same server, until it is resolved
         carousel("notify", "test", "mine", "-c", "bob")
         eventually(lambda: "loopback" in carousel.json("notify", "list")[0]["trouble"])

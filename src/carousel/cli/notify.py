@@ -21,6 +21,9 @@ def notify_add(
         typer.Argument(metavar="-- COMMAND...", help="Run on the leader, with JSON on its input."),
     ] = None,
     url: Annotated[str | None, typer.Option(help="Or POST the JSON to this webhook.")] = None,
+    proxy: Annotated[
+        str | None, typer.Option(metavar="URL", help="Reach the webhook through this HTTP proxy.")
+    ] = None,
     campaign: Annotated[
         str | None, typer.Option(help="Only about this campaign.", show_default="everything")
     ] = None,
@@ -36,6 +39,7 @@ def notify_add(
     hook = commands.SetHook(
         name=name,
         url=url,
+        proxy=proxy,
         program=program or None,
         campaign=campaign,
         on=[only] if only else ["alarms", "ends"],

@@ -22,7 +22,8 @@ from carousel.protocol.people import MAX_REASON_CHARACTERS, REASON_HEADER, Decis
 
 MAX_WHAT_CHARACTERS = 300
 HIDDEN = "(hidden)"
-_UNRECORDED = ("type", "sha256", "url", "program")  # a hook's may be secret, and all can read these
+# A hook's may be secret, and all can read the record.
+_UNRECORDED = ("type", "sha256", "url", "proxy", "program")
 _SUBJECTS = ("campaign", "name", "node", "cartridge", "host")
 
 
@@ -49,6 +50,7 @@ def check_command(request: web.Request, catalog: Catalog, command: c.Command) ->
         _require_owner(request, catalog, name)
     if isinstance(command, c.SetHook) and command.url:
         webhooks.require_elsewhere(command.url)
+        webhooks.require_elsewhere(command.proxy or "")
     if not isinstance(command, c.Redo):
         return
     root = catalog.campaign(command.campaign).root

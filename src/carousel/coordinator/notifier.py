@@ -24,6 +24,7 @@ from carousel.consensus import die_with_parent
 from carousel.coordinator import webhooks
 from carousel.coordinator.leader import Leader
 from carousel.errors import BadInput, Unavailable
+from carousel.net import proxy
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.commands import SetHook
 from carousel.protocol.people import HookStatus, Notice
@@ -43,6 +44,10 @@ class _Refused(Exception):
 
 
 def check(spec: SetHook) -> None:
+    if spec.proxy is not None:
+        proxy.check(spec.proxy)
+        if spec.url is None:
+            raise BadInput("only a webhook takes a proxy")
     if spec.url is not None:
         try:
             parts = urlsplit(spec.url)
@@ -206,11 +211,15 @@ async def _post(spec: SetHook, notice: Notice, by_owner: bool) -> None:
         async with (
             webhooks.session(TIME_LIMIT_S, by_owner) as session,
             session.post(
-                spec.url or "", data=body, headers=headers, allow_redirects=False
+                spec.url or "", data=body, headers=headers, allow_redirects=False, proxy=spec.proxy
             ) as reply,
         ):
             if not 200 <= reply.status < 300:
                 raise _Refused(f"{host} answers {reply.status}")
+    except aiohttp.ClientProxyConnectionError as error:
+        raise _Refused(f"the proxy for {host} cannot be reached: {error.os_error}") from None
+    except aiohttp.ClientHttpProxyError as error:
+        raise _Refused(f"the proxy for {host} answers {error.status}") from None
     except aiohttp.ClientConnectorError as error:
         raise _Refused(f"{host} cannot be reached: {error.os_error}") from None
     except (aiohttp.ClientError, TimeoutError, ValueError) as error:

@@ -8,8 +8,7 @@ from carousel.config import Site
 from carousel.errors import BadInput
 
 
-def use(site: Site, url: str) -> None:
-    """For every connection that this process makes to the cluster from now on."""
+def check(url: str) -> None:
     try:
         parts = urlsplit(url)
         plain = parts.hostname and parts.port and url.removesuffix("/") == f"http://{parts.netloc}"
@@ -17,6 +16,11 @@ def use(site: Site, url: str) -> None:
         plain = False
     if not plain or "@" in url:  # not quoted, since it may hold a password
         raise BadInput("give the proxy as http://HOST:PORT, with no user or password")
+
+
+def use(site: Site, url: str) -> None:
+    """For every connection that this process makes to the cluster from now on."""
+    check(url)
     if not site.cluster.tls:
         raise BadInput("a proxy would see the token, since this cluster does not use TLS")
     site.proxy = url

@@ -240,6 +240,7 @@ class SetHook(Command, frozen=True, kw_only=True):
     on: Annotated[list[HookEvent], Meta(min_length=1)] = msgspec.field(
         default_factory=lambda: ["alarms", "ends"]
     )
+    proxy: Annotated[str, Meta(max_length=300)] | None = None  # an HTTP proxy, for `url`
 
 
 class RemoveHook(Command, frozen=True, kw_only=True):
