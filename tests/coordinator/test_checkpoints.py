@@ -8,7 +8,7 @@ import pytest
 from carousel.coordinator import tables
 from carousel.core.catalog import records as r
 from carousel.core.catalog import state
-from carousel.core.outputs import route
+from carousel.core.outputs import courier, senders
 from carousel.errors import BadInput
 from carousel.protocol import commands as c
 from tests.support.productions import Works
@@ -54,18 +54,19 @@ def test_past_their_limit_the_earliest_bad_files_are_counted_together(monkeypatc
 
 
 def test_a_slow_destination_keeps_a_bounded_number_of_files_in_memory(monkeypatch):
-    monkeypatch.setattr(route, "LOOKUP_FILES", 100)
-    held, committed = [], route.Route.committed
+    for module in (courier, senders):
+        monkeypatch.setattr(module, "LOOKUP_FILES", 100)
+    held, committed = [], courier.Courier.committed
 
-    def weighed(self, result):
-        committed(self, result)
-        queues = [sender.queue.values() for sender in self._senders.values()]
+    def weighed(self, result, at):
+        committed(self, result, at)
+        queues = [sender.queue.values() for sender in self.senders._senders.values()]
         held.append(sum({one.task: len(one.files) for queue in queues for one in queue}.values()))
 
-    monkeypatch.setattr(route.Route, "committed", weighed)
+    monkeypatch.setattr(courier.Courier, "committed", weighed)
     site = Works(200)
     site.makes["split"] = lambda _: [f"ccd{n}" for n in range(50)]
     site.head("split", destination=c.Destination(url="/slow"))
     site.wait(5_000)
     assert len(held) == 200
-    assert max(held) <= 10 * route.LOOKUP_FILES
+    assert max(held) <= 10 * senders.LOOKUP_FILES

@@ -8,7 +8,6 @@ import polars as pl
 
 from carousel.coordinator import holdings, lookups, steps
 from carousel.core.catalog import records as r
-from carousel.core.catalog.campaign import NO_NODE
 from tests.support.productions import Works
 
 
@@ -18,7 +17,7 @@ def with_a_lost_output(name):
     site.step("merge", "reco")
     site.settle()
     number = site.catalog.campaign(name).id
-    site.catalog.apply(r.OutputsMoved(site.now, number, r.pack([2]), r.pack([NO_NODE] * 2)))
+    site.catalog.apply(r.OutputsGone(site.now, number, r.pack([2])))
     return site.catalog
 
 
@@ -37,6 +36,7 @@ def test_a_file_whose_output_is_lost_is_not_covered():
 def test_the_ledger_answers_only_until_it_has_enough_files():
     files = [{"name": f"f{n}", "size": 1, "sha256": b""} for n in range(4)]
     row = {"campaign": 0, "attempt": 1, "revision": 1, "files": files, "sha256": b""}
+    row |= {"at": 0.0, "seconds": 1.0}
     ledger = pl.LazyFrame([row | {"task_id": task} for task in reversed(range(10))])
     pages = SimpleNamespace(commits=lambda: ledger)
     for most_files, tasks in ((1, [2]), (9, [2, 3, 4]), (None, list(range(2, 10)))):

@@ -56,7 +56,7 @@ async def alarmed(client, subjects: list[str]) -> None:
         (ledger, "write_segment", broken, "the checkpoint"),
         (rolls, "encode", broken, "the checkpoint"),
         (Scheduler, "sample", panics, "a sample for the charts"),
-        (growth, "is_open", broken, "the search for open campaigns' new files"),
+        (growth, "_open_campaigns", broken, "the search for open campaigns' new files"),
     ],
 )
 async def test_a_chore_that_fails_raises_an_alarm_until_it_works(
