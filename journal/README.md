@@ -58,6 +58,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [overloaded-nodes](overloaded-nodes.md) | a storage node that is late must not get more to do |
 | [herds](herds.md) | a failover with 20,000 pilots: relays, the lease's thread, and waits that grow; renewing secrets and addresses |
 | [separate-machines](separate-machines.md) | a thousand workers on separate machines |
+| [many-campaigns](many-campaigns.md) | small submits, checkpoints in volumes, a paged `status`, and what ended campaigns cost |
 
 ## Storage and transfers
 

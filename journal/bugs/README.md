@@ -30,7 +30,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [restore-deletes-claimed-files](restore-deletes-claimed-files.md) | A restore deletes the staged files, though they are claimed |
 | [roster-there-and-back](roster-there-and-back.md) | With the first `cluster.toml` put back, two old logs outvoted the current one |
 | [sick-hold-half](sick-hold-half.md) | Sick campaigns that held half of a small buffer stopped a healthy one that shared nothing with them |
-| [sizes-that-remain](sizes-that-remain.md) | A cluster's life, a storage node's hello and an upload's cells have limits |
+| [sizes-that-remain](sizes-that-remain.md) | An upload's cells have a limit. A cluster's life [has none any more](../many-campaigns.md) |
 | [slow-node-is-noticed-late](slow-node-is-noticed-late.md) | A node that is only slow is noticed late, and a `submit` waits for that |
 | [sound-tasks-flake](sound-tasks-flake.md) | Identical sound tasks committed or failed by chance |
 | [storage-node-runs-twice](storage-node-runs-twice.md) | A storage node that ran twice swapped its link with its twin, and the buffer passed its cap |

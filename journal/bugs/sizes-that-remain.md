@@ -6,7 +6,8 @@ Left by earlier fixes, and looked at again by a model.
 
 **55,000 bulk files.** The refusal names the limit and the way on, and running campaigns go on. But redos and corrections were never refused, so some
 1,700 more could pass the 60,000 that a checkpoint can name, and then the log was never trimmed again. They are now refused from 59,000
-(`tests/coordinator/test_checkpoints.py`). The limit itself stays, for [the earlier reason](many-campaigns-crash-every-checkpoint.md).
+(`tests/coordinator/test_checkpoints.py`). The limit itself stayed, for [the earlier reason](many-campaigns-crash-every-checkpoint.md). **Fixed** in 0.4.0: a checkpoint names one blob,
+which [names the others](../many-campaigns.md).
 
 **3 million staged files on one node.** Its hello passes a frame's 64 MiB. To send it in parts would be easy, and was not done: in the scheduler's test
 rig, on a busy machine, a new leader took 14 s over a node with one million copies. Three million would hold each leader in turn for many leases, which is worse
