@@ -58,12 +58,12 @@ def resolve_tasks(
 
 def field_names(upload: Path) -> tuple[str, ...]:
     """Name the columns of a selection that are placeholders."""
-    return selection.field_names(tables.upload_columns(upload))
+    return selection.field_names(tables.upload_schema(upload).names)
 
 
 def patterns(upload: Path) -> Patterns | None:
     """If the upload is the selection of an open campaign, whose patterns go into the log."""
-    if not selection.unpack(next(tables.upload_parts(upload, 1)))[0].open:
+    if not selection.rules_of(tables.upload_schema(upload)).open:
         return None
     if tables.upload_weight(upload, THREAD_LIMIT_ROWS) > THREAD_LIMIT_ROWS:
         raise TooLarge("an open campaign's patterns may take 1 MiB at most")

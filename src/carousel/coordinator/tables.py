@@ -21,6 +21,7 @@ from carousel.protocol.api import MAX_ROWS, UPLOAD_GONE
 UPLOAD_PART_ROWS = 2**20
 MAX_UPLOAD_COLUMNS = 16
 ROW_BYTES = 200  # of an ordinary row of an upload, unpacked
+FEW_BYTES, FEW_ROWS = 2**23, 1_000
 MAPPED_BYTES = 2**16  # smaller files are read: a process may have only some 65,000 mappings
 
 
@@ -87,9 +88,9 @@ def upload_rows(path: Path) -> int:
     return rows
 
 
-def upload_columns(path: Path) -> list[str]:
+def upload_schema(path: Path) -> pa.Schema:
     with _upload(path) as file:
-        return list(file.schema_arrow.names)
+        return file.schema_arrow
 
 
 def upload_weight(path: Path, most_rows: int) -> int:
@@ -106,9 +107,10 @@ def upload_weight(path: Path, most_rows: int) -> int:
     counts = Counter[str]()  # a list has several values in a row
     for chunk in chunks:
         counts[chunk.path_in_schema] += chunk.num_values
-    weight = max(
-        rows, *counts.values(), sum(chunk.total_uncompressed_size for chunk in chunks) // ROW_BYTES
-    )
+    stored_bytes = sum(chunk.total_uncompressed_size for chunk in chunks)
+    weight = max(rows, *counts.values(), stored_bytes // ROW_BYTES)
+    if weight * stored_bytes <= FEW_BYTES:  # even if each row repeated all that is stored
+        return weight
     if any("DELTA" in name for chunk in chunks for name in chunk.encodings):
         return max(weight, most_rows + 1)  # it cannot be read as dictionaries
     with _upload(path, texts) as file:
@@ -167,7 +169,8 @@ def read_upload(path: Path) -> pa.Table:
 def upload_parts(path: Path, rows: int | None = None) -> Iterator[pa.Table]:
     """There is at least one."""
     with _upload(path) as file:
-        if not file.metadata.num_rows:
-            yield file.read()
+        if file.metadata.num_rows <= min(rows or UPLOAD_PART_ROWS, FEW_ROWS):
+            yield _checked(file.read(use_threads=False))
+            return
         for batch in file.iter_batches(rows or UPLOAD_PART_ROWS):
             yield _checked(pa.Table.from_batches([batch], file.schema_arrow))

@@ -32,7 +32,8 @@ _URL_START = r"^[A-Za-z][A-Za-z0-9+.-]*://(?:[^?]*\?SFN=/*|[^/]*/+)"  # SRM's pa
 def by_path(names: pl.Series, files: Archive) -> NDArray[np.int32]:
     """A URL stands for its path, unless the inventory has the URL itself."""
     ids = files.rows_of(names)
-    missed = np.flatnonzero(ids == ABSENT)
+    if not len(missed := np.flatnonzero(ids == ABSENT)):
+        return ids
     urls = missed[names.gather(missed).str.contains(_URL_START).to_numpy()]
     if len(urls):
         ids[urls] = _by_url(names.gather(urls), files)

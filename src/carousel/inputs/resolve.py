@@ -34,6 +34,7 @@ SKIPPED_SCHEMA = pa.schema(
 )
 _NONE_UNKNOWN, _NONE_SKIPPED = UNKNOWN_SCHEMA.empty_table(), SKIPPED_SCHEMA.empty_table()
 _UNKNOWN_SHOWN = 3
+_OF_THE_FILE = "name", "scope", "size", "adler32"  # columns of a selection
 
 
 class Resolved(NamedTuple):
@@ -300,9 +301,10 @@ def _look_up(
     doubts: dict[str, list[pl.DataFrame]] = {}
     for rows, ids in matched:
         found.append(ids)
-        kept.append(rows.drop("name", "scope", "size", "adler32", strict=False))
+        kept.append(pl.DataFrame([it for it in rows if it.name not in _OF_THE_FILE]))
         whole = pl.concat_str(pl.col("^scope$"), "name", separator=":").alias("name")
-        missing.append(rows.filter(ids == ABSENT).with_columns(whole))
+        lacks = ABSENT in ids
+        missing.append(rows.filter(ids == ABSENT).with_columns(whole) if lacks else rows.clear())
         for column in filter(rows.columns.__contains__, ("size", "adler32")):
             held = archive.column(column, ids[ids != ABSENT]).alias("held")
             both = rows.filter(ids != ABSENT).with_columns(held)

@@ -60,8 +60,8 @@ def pack(rules: Rules, rows: pl.DataFrame) -> pa.Table:
     return table.replace_schema_metadata(metadata)
 
 
-def rules_of(selection: pa.Table) -> Rules:
-    metadata = selection.schema.metadata or {}
+def rules_of(selection: pa.Table | pa.Schema) -> Rules:
+    metadata = getattr(selection, "schema", selection).metadata or {}
     if _RULES_KEY not in metadata:
         raise BadInput("the upload is not a selection of inputs: its metadata has no rules")
     if metadata.get(_VERSION_KEY) != str(VERSION).encode():
@@ -89,10 +89,12 @@ def unpack(selection: pa.Table) -> tuple[Rules, Source, pl.DataFrame]:
     source, rows = Source(rules.source, rules.unit), pl.DataFrame(selection)
     if not rows.height or not rows.schema["line"].is_integer() or rows["line"].has_nulls():
         raise BadInput("the selection must have rows, each with a number in `line`")
-    rows = rows.with_columns(values.text(source, rows, "name", values.MAX_FILE_NAME_BYTES))
+    checked = values.text(source, rows, "name", values.MAX_FILE_NAME_BYTES)
+    rows.replace_column(names.index("name"), checked)
     if "task" in names and (not rows.schema["task"].is_integer() or rows["task"].has_nulls()):
         rows = rows.with_columns(values.text(source, rows, "task", values.MAX_LABEL_BYTES))
-    rows = rows.with_columns(values.text(source, rows, x, values.MAX_LABEL_BYTES) for x in fields)
+    for field in fields:
+        rows = rows.with_columns(values.text(source, rows, field, values.MAX_LABEL_BYTES))
     if "scope" in names:
         rows = rows.with_columns(values.text(source, rows, "scope", values.MAX_LABEL_BYTES))
     if "size" in names:

@@ -13,6 +13,7 @@ MAX_LABEL_BYTES = 255  # cartridges and tasks
 MAX_DATASET_BYTES = 1_024
 # A petabyte: beyond any cartridge, and exact as a float.
 MAX_NUMBER = 10**15
+FEW_CELLS = 1_000  # are checked more quickly one by one than by a query
 
 # One comma or dot could be a decimal mark, so it takes two, in some number of the table, to show
 # that they group digits.
@@ -34,6 +35,8 @@ def text(
     kind = frame.schema[column]
     if not (kind.is_integer() or kind in (pl.String, pl.Categorical, pl.Enum, pl.Null)):
         raise BadInput(f"{source.name}: column {column!r} must hold text, not {kind}")
+    if kind == pl.String and frame.height <= FEW_CELLS and _plainly_good(frame[column], max_bytes):
+        return frame[column]
     cell = pl.col(column)
     frame = frame.select("line", cell.cast(pl.String))
     if not optional:
@@ -49,6 +52,13 @@ def text(
         lambda row: f"{column} {shown(row[column])} has a control character",
     )
     return frame[column]
+
+
+def _plainly_good(cells: pl.Series, max_bytes: int) -> bool:
+    texts = cells.to_list()
+    if not all(texts):
+        return False
+    return "".join(texts).isprintable() and all(len(it.encode()) <= max_bytes for it in texts)
 
 
 def look(names: pl.Series) -> pl.Series:

@@ -105,6 +105,8 @@ class Texts:
         """Five times quicker than one at a time, since the waits for memory overlap."""
         names = np.empty(len(rows), object)
         for places, its in self._taken(rows):
+            if isinstance(places, slice):
+                return decoded(its)
             names[places] = decoded(its)
         return list(names)
 
