@@ -28,6 +28,7 @@ def test_a_stored_cluster_carries_on(tmp_path, archive):
         states = {row["name"]: row["state"] for row in carousel.json("status")["campaigns"]}
         assert states == {"done": "done", "large": "done", "held": "held", "paused": "paused"}
         assert "exit 1" in carousel("story", "held", "0")
+        assert "submitted before" in carousel("submit", "done.toml")  # its list has another form
         carousel("resume", "paused")
         carousel("wait", "paused")
         for name in ("done", "large", "paused"):

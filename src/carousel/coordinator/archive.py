@@ -4,25 +4,29 @@ import threading
 from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 from carousel.consensus.interface import Blobs
-from carousel.coordinator import tables
+from carousel.coordinator import offload, tables
 from carousel.core.catalog.bulk import FileBatch
+from carousel.errors import Unavailable
 from carousel.inputs.archive import Archive
 from carousel.inputs.archive.segment import FORMAT, Segment
 
 THREADS = 4
+THREAD_LIMIT_BYTES = 2**23  # a larger blob is indexed by a process, which gives its memory back
 _SUFFIX = f".{FORMAT}"
 
 
 class ArchiveStore:
-    """It outlives terms. Every call but `place` blocks, and any thread may make it."""
+    """It outlives terms. Every call blocks, and any thread may make it."""
 
     def __init__(self, blobs: Blobs, folder: Path) -> None:
         self._blobs, self._folder = blobs, folder
         self._segments: dict[str, Segment] = {}
+        self._opening: dict[str, threading.Lock] = {}
         self._latest: tuple[list[str], Archive] = [], Archive(folder)
         self._lock = threading.Lock()
 
@@ -32,10 +36,6 @@ class ArchiveStore:
             blob = path.name.removesuffix(_SUFFIX)
             if len(blob) != 64 or not self._blobs.path(blob).exists():
                 path.unlink()
-
-    def place(self, blob: str) -> tuple[Path, Path]:
-        """Return the arguments of `derive` for a blob."""
-        return self._blobs.path(blob), self._folder / (blob + _SUFFIX)
 
     def load(self, blob: str) -> FileBatch:
         """Read a change of the inventory for the catalog. The names of new files stay on disk."""
@@ -66,15 +66,19 @@ class ArchiveStore:
             return archive
 
     def _segment(self, blob: str) -> Segment:
-        if blob not in self._segments:
-            segment = _opened(*self.place(blob))
-            segment.sheet.use(lambda sheet: sheet.read_through())
-            self._segments[blob] = segment
-        return self._segments[blob]
+        with self._opening.setdefault(blob, threading.Lock()):
+            if blob not in self._segments:
+                source, path = self._blobs.path(blob), self._folder / (blob + _SUFFIX)
+                with suppress(Unavailable, OSError):  # it is then tried here
+                    if not path.exists() and source.stat().st_size > THREAD_LIMIT_BYTES:
+                        offload.in_process(_derive, source, path)
+                segment = _opened(source, path)
+                segment.sheet.use(lambda sheet: sheet.read_through())
+                self._segments[blob] = segment
+            return self._segments[blob]
 
 
-def derive(blob: Path, path: Path) -> None:
-    """Make a blob's segment beforehand, as a bulk process can."""
+def _derive(blob: Path, path: Path) -> None:
     _opened(blob, path)
 
 

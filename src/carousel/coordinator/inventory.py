@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from carousel import waits
-from carousel.coordinator import archive, growth, preparation, tables
+from carousel.coordinator import growth, preparation, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.core.campaigns import corrections
@@ -38,9 +38,7 @@ async def change(leading: LeaderContext, request: InventoryRequest, caller: Call
             )
             if request.dry_run:
                 return await _preview(leading, counts, paths[-1])
-            added, moved, corrected = [
-                await _publish(leading, *its) for its in zip(paths, counts, strict=True)
-            ]
+            added, moved, corrected = [await _publish(leading, path) for path in paths]
         if added:
             await waits.in_thread(partial(leading.catalog.files.prepare, added[1]))
         outcome = await leading.leader.ask(leading.engine.add_files, added, moved, corrected)
@@ -50,11 +48,10 @@ async def change(leading: LeaderContext, request: InventoryRequest, caller: Call
     return outcome
 
 
-async def _publish(leading: LeaderContext, path: Path, rows: int) -> tuple[str, FileBatch] | None:
-    if not rows:
+async def _publish(leading: LeaderContext, path: Path) -> tuple[str, FileBatch] | None:
+    if not path.exists():
         return None
     blob = await leading.blobs.publish(path)
-    await leading.offload.run(rows, archive.derive, *leading.archives.place(blob))
     return blob, await asyncio.to_thread(leading.archives.load, blob)
 
 

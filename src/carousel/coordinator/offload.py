@@ -4,8 +4,8 @@ import asyncio
 import logging
 import multiprocessing
 import pickle
-from collections.abc import Callable
-from contextlib import nullcontext, suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext, suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, TypeVar, TypeVarTuple
@@ -56,18 +56,31 @@ class Offload:
             async with self._threads:
                 return await waits.in_thread(lambda: _alone(work, arguments))
         async with self._processes:
-            spawn = multiprocessing.get_context("spawn")
-            ours, theirs = spawn.Pipe()
-            process = spawn.Process(target=_serve, args=(theirs,), daemon=True)
-            process.start()
-            theirs.close()
-            try:
-                result: T | Exception = await asyncio.to_thread(_ask, ours, work, arguments)
-            finally:
-                process.kill()
+            with _process() as pipe:
+                result: T | Exception = await asyncio.to_thread(_ask, pipe, work, arguments)
         if isinstance(result, Exception):
             raise result
         return result
+
+
+def in_process(work: Callable[[*Arguments], None], *arguments: *Arguments) -> None:
+    """Run `work` in a process of its own, for a thread that waits for it."""
+    with _process() as pipe:
+        if isinstance(error := _ask(pipe, work, arguments), Exception):
+            raise error
+
+
+@contextmanager
+def _process() -> Iterator[Connection]:
+    spawn = multiprocessing.get_context("spawn")
+    ours, theirs = spawn.Pipe()
+    process = spawn.Process(target=_serve, args=(theirs,), daemon=True)
+    process.start()
+    theirs.close()
+    try:
+        yield ours
+    finally:
+        process.kill()
 
 
 def _alone(work: Callable[..., T], arguments: tuple[Any, ...]) -> T:

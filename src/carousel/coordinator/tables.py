@@ -21,7 +21,7 @@ from carousel.protocol.api import MAX_ROWS, UPLOAD_GONE
 UPLOAD_PART_ROWS = 2**20
 MAX_UPLOAD_COLUMNS = 16
 ROW_BYTES = 200  # of an ordinary row of an upload, unpacked
-FEW_BYTES, FEW_ROWS = 2**23, 1_000
+FEW_ROWS = 1_000  # are read at once, and without Arrow's threads
 MAPPED_BYTES = 2**16  # smaller files are read: a process may have only some 65,000 mappings
 
 
@@ -109,7 +109,7 @@ def upload_weight(path: Path, most_rows: int) -> int:
         counts[chunk.path_in_schema] += chunk.num_values
     stored_bytes = sum(chunk.total_uncompressed_size for chunk in chunks)
     weight = max(rows, *counts.values(), stored_bytes // ROW_BYTES)
-    if weight * stored_bytes <= FEW_BYTES:  # even if each row repeated all that is stored
+    if weight * stored_bytes <= most_rows * ROW_BYTES // 10:  # if each row repeated all of it
         return weight
     if any("DELTA" in name for chunk in chunks for name in chunk.encodings):
         return max(weight, most_rows + 1)  # it cannot be read as dictionaries

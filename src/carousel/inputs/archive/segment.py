@@ -1,6 +1,8 @@
 """One change of the inventory, as a sheet: its names, its other columns, and its keys."""
 
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -16,13 +18,13 @@ from carousel.core.catalog.texts import decoded
 from carousel.core.plan.demand import distinct
 from carousel.inputs import values
 from carousel.inputs.archive import keys
-from carousel.inputs.archive.sheets import LINE_BYTES, Derived, Draft, Sheet, Words
+from carousel.inputs.archive.sheets import LINE_BYTES, Block, Derived, Draft, Sheet, Words, block
 
 FORMAT = 1  # in the name of each sheet. Raise it with any change, and all are made anew
 BLOCK_NAMES = 64  # are compressed together
 PAGE_FILES = 64  # a key of a folder, dataset or cartridge stands for so many files from its id on
 ZONE_FILES = 4_096  # for each so many, the footer has the least and the greatest name
-PART_ROWS = 2**20  # are worked on at a time
+PART_ROWS = 2**18  # are worked on at a time
 FEW_NAMES = 256  # are quicker to cut out one by one
 NAMES, OTHERS = range(2)  # the two runs of keys
 LABELS = {"dataset": keys.DATASET, "cartridge": keys.CARTRIDGE, "second_cartridge": keys.CARTRIDGE}
@@ -72,9 +74,9 @@ class Segment:
         blocks = self.sheet.use(lambda sheet: sheet.blocks(numbers))
         places = numbers.searchsorted(rows // BLOCK_NAMES)
         if len(rows) <= FEW_NAMES:
-            names = [block.split(b"\0") for block in blocks]
+            names = [data.split(b"\0") for data in blocks]
             pairs = zip(places.tolist(), (rows % BLOCK_NAMES).tolist(), strict=True)
-            return pa.array([names[block][row] for block, row in pairs], pa.large_string())
+            return pa.array([names[place][row] for place, row in pairs], pa.large_string())
         data = b"".join(blocks)
         ends = np.flatnonzero(np.frombuffer(data, np.uint8) == 0)
         both = _cut(pa.py_buffer(data), np.r_[0, ends + 1], ends)
@@ -123,36 +125,54 @@ def _folders_and_last_parts(names: pl.Series) -> tuple[pl.Series, pl.Series]:
     return both.gather_every(2), both.gather_every(2, 1)
 
 
+@dataclass
+class _Part:
+    """What some consecutive rows add to a sheet."""
+
+    blocks: list[Block] = field(default_factory=list)
+    names: list[Words] = field(default_factory=list)  # this and the next are keys
+    others: list[Words] = field(default_factory=list)
+    zones: list[tuple[str, str]] = field(default_factory=list)
+
+
 def _make(load: Callable[[], pa.Table]) -> list[Any]:
-    table, draft = load(), Draft()
-    found: tuple[list[Words], list[Words]] = [np.zeros(0, np.uint64)], [np.zeros(0, np.uint64)]
-    zones: list[tuple[str, str]] = []
-    for start in range(0, len(table), PART_ROWS):
-        part = table.slice(start, PART_ROWS)
-        if "id" in part.column_names:
-            ids = part["id"].to_numpy().astype(np.uint64)
-        else:
-            ids = np.arange(start, start + len(part), dtype=np.uint64)
-            names = _add_names(draft, part["file"])
-            looks = values.look(names)
-            folders, last_parts = _folders_and_last_parts(names)
-            found[NAMES].append(keys.hashes(names, keys.NAME) | ids)
-            found[OTHERS].append(keys.hashes(last_parts, keys.LAST_PART) | ids)
-            folders = folders if looks is names else _folders_and_last_parts(looks)[0]
-            found[OTHERS].extend(_folder_keys(_pages(folders, ids)))
-            zones += _zones(looks)
-        for column in LABELS.keys() & part.column_names:
-            pages = _pages(pl.Series(part[column]).cast(pl.String), ids)
-            texts = values.look(pages["text"]) if column == "dataset" else pages["text"]
-            found[OTHERS].append(keys.hashes(texts, LABELS[column]) | pages["page"].to_numpy())
-    stored = [keys.store(draft, np.concatenate(its)) for its in found]
-    names_of_columns = [name for name in table.column_names if name != "file"]
-    columns = {name: _add_column(draft, table[name]) for name in names_of_columns}
-    return draft.pieces(Meta(stored, len(table), columns, zones))
+    table, draft, whole = load(), Draft(), _Part()
+    with ThreadPoolExecutor(keys.THREADS) as pool:
+        for part in pool.map(partial(_part, table), range(0, len(table), PART_ROWS)):
+            draft.add_blocks(part.blocks)
+            whole.names += part.names
+            whole.others += part.others
+            whole.zones += part.zones
+    none = np.zeros(0, np.uint64)
+    stored = [keys.store(draft, np.concatenate([none, *x])) for x in (whole.names, whole.others)]
+    names = [name for name in table.column_names if name != "file"]
+    columns = {name: _add_column(draft, table[name]) for name in names}
+    return draft.pieces(Meta(stored, len(table), columns, whole.zones))
 
 
-def _add_names(draft: Draft, column: pa.ChunkedArray) -> pl.Series:
-    """Add the names in blocks, with a zero after each. No name has a control character."""
+def _part(table: pa.Table, start: int) -> _Part:
+    rows, part = table.slice(start, PART_ROWS), _Part()
+    if "id" in rows.column_names:
+        ids = rows["id"].to_numpy().astype(np.uint64)
+    else:
+        ids = np.arange(start, start + len(rows), dtype=np.uint64)
+        names, part.blocks = _in_blocks(rows["file"])
+        looks = values.look(names)
+        folders, last_parts = _folders_and_last_parts(names)
+        folders = folders if looks is names else _folders_and_last_parts(looks)[0]
+        part.names.append(keys.hashes(names, keys.NAME) | ids)
+        part.others.append(keys.hashes(last_parts, keys.LAST_PART) | ids)
+        part.others += _folder_keys(_pages(folders, ids))
+        part.zones = _zones(looks)
+    for column in LABELS.keys() & rows.column_names:
+        pages = _pages(pl.Series(rows[column]).cast(pl.String), ids)
+        texts = values.look(pages["text"]) if column == "dataset" else pages["text"]
+        part.others.append(keys.hashes(texts, LABELS[column]) | pages["page"].to_numpy())
+    return part
+
+
+def _in_blocks(column: pa.ChunkedArray) -> tuple[pl.Series, list[Block]]:
+    """Return the names, and blocks with a zero after each. No name has a control character."""
     names = column.cast(pa.large_string()).combine_chunks()
     try:
         names.validate(full=True)
@@ -161,9 +181,8 @@ def _add_names(draft: Draft, column: pa.ChunkedArray) -> pl.Series:
     empty, zero = (pa.scalar(text, pa.large_string()) for text in ("", "\0"))
     data, offsets = _buffers(pc.binary_join_element_wise(names, empty, zero))
     view, starts = memoryview(data), offsets[:-1:BLOCK_NAMES].tolist()
-    for start, end in zip(starts, [*starts[1:], offsets[-1]], strict=True):
-        draft.add_block(view[start:end])
-    return pl.Series(names)
+    spans = zip(starts, [*starts[1:], offsets[-1]], strict=True)
+    return pl.Series(names), [block(view[start:end]) for start, end in spans]
 
 
 def _pages(texts: pl.Series, ids: Words) -> pl.DataFrame:

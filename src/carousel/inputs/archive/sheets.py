@@ -23,6 +23,7 @@ log = logging.getLogger(__name__)
 M = TypeVar("M")
 T = TypeVar("T")
 Words = NDArray[np.uint64]
+Block = tuple[bytes, int]  # compressed, with its full length
 
 LINE_WORDS = 64
 LINE_BYTES = 8 * LINE_WORDS
@@ -49,6 +50,10 @@ def _sums(lines: Words, numbers: NDArray[Any], salt: int) -> Words:
     return np.asarray(lines @ _WEIGHTS + (numbers + (salt + 1)).astype(np.uint64) * _WEIGHTS[0])
 
 
+def block(data: memoryview) -> Block:
+    return _CODEC.compress(data, asbytes=True), len(data)
+
+
 class Draft:
     """The contents of a sheet, while they are being gathered."""
 
@@ -64,9 +69,9 @@ class Draft:
         self._lines.append(data.view(np.uint64).reshape(-1, LINE_WORDS))
         return first
 
-    def add_block(self, data: memoryview) -> None:
-        self._blocks.append(_CODEC.compress(data, asbytes=True))
-        self._lengths.append(len(data))
+    def add_blocks(self, blocks: list[Block]) -> None:
+        self._blocks += [packed for packed, _ in blocks]
+        self._lengths += [length for _, length in blocks]
 
     def pieces(self, meta: object) -> list[Any]:
         """Return the sheet's bytes, in pieces."""
