@@ -98,7 +98,10 @@ def measure(args: argparse.Namespace, ask: Callable[..., Forecasts], name: str) 
     site = dataclasses.replace(scenario.load(generate(name, args)), events=[])
     looks: dict[str, list[tuple[float, float | None]]] = defaultdict(list)
     names, plans = inventory.read(site.inventory_path).select(["file"]), {}
-    estimates = {c.name: float(site.work(c, names).seconds.mean()) for c in site.campaigns}
+    estimates = {
+        c.name: float(work.seconds.mean())
+        for c, work in zip(site.campaigns, site.works(names), strict=True)
+    }
     policy = watched(partial(ask, args), tuple(args.looks), looks, estimates, plans)
     endings = world.simulate(site, policy).summary.campaigns
     rows = []

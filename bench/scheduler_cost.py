@@ -17,7 +17,7 @@ from carousel.core.plan.demand import Demand, Want
 from carousel.core.plan.planner import make_plan
 from carousel.core.plan.progress import Progress
 from carousel.core.scheduler import Scheduler
-from carousel.core.tasks.readers import Readers
+from carousel.core.tasks import readers
 from carousel.inputs import inventory
 from carousel.sim import scenario, world
 
@@ -51,13 +51,13 @@ def tasks(site: scenario.Scenario) -> None:
 def plan(site: scenario.Scenario) -> None:
     table = inventory.read(site.inventory_path)
     files, names = FileBatch(table), table.select(["file"])
-    batches = {n: TaskBatch(site.work(c, names).tasks) for n, c in enumerate(site.campaigns)}
+    batches = {n: TaskBatch(work.tasks) for n, work in enumerate(site.works(names))}
     wants = [Want(n, batch, np.ones(batch.count, bool)) for n, batch in batches.items()]
     shares = (site.cap_bytes // STORAGE_NODES,) * STORAGE_NODES
     places = (files.first.cartridge, files.first.position)
     demand = Demand(wants, files.size, *places, shares, site.library.drives)
     jobs = {
-        "index": lambda: Readers(batches, files.size),
+        "index": lambda: [readers.index(*its) for its in batches.items()],
         "plan": lambda: Progress(make_plan(demand)),
     }
     for name, job in jobs.items():

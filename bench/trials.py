@@ -39,7 +39,7 @@ def trial(args: argparse.Namespace) -> type[Trial]:
 def attempt(args: argparse.Namespace, seed: int) -> tuple[Counter, str, str]:
     """What the seed reached, and its failure's kind and story. A crash of the core is a result."""
     try:
-        return trial(args)(seed, args.traits, args.faults).run(), "", ""
+        return trial(args)(seed, args.traits, args.faults, requests=args.requests).run(), "", ""
     except Exception as error:
         where = traceback.extract_tb(error.__traceback__)[-1]
         crash = f"{type(error).__name__} in {where.name} ({where.filename}:{where.lineno})"
@@ -57,10 +57,11 @@ def main() -> int:
     parser.add_argument("--traits", nargs="*", choices=TRAITS, help="default: drawn for each seed")
     parser.add_argument("--faults", nargs="*", choices=FAULTS, help="default: drawn for each seed")
     parser.add_argument("--changing", action="store_true", help="campaigns grow, and files change")
+    parser.add_argument("--requests", action="store_true", help="serve most campaigns as requests")
     parser.add_argument("--jobs", type=int, default=min(6, os.cpu_count() or 1))
     args = parser.parse_args()
     if args.count == 1:
-        print(dict(trial(args)(args.first, args.traits, args.faults).run()))
+        print(dict(trial(args)(args.first, args.traits, args.faults, requests=args.requests).run()))
         return 0
     seeds, began = range(args.first, args.first + args.count), time.monotonic()
     seen, failures = Counter(), defaultdict(dict)

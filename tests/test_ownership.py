@@ -11,7 +11,8 @@ from tests.support.source_tree import ROOT, SOURCE, imported, modules, source_of
 CORE = SOURCE / "carousel" / "core"
 # Each imports only from those before it. docs/architecture.md lists them in this order.
 ORDER = [
-    "__init__", "catalog", "durations", "portions", "interface", "timers", "peers/presence",
+    "__init__", "catalog", "durations", "portions", "seats",
+    "interface", "timers", "peers/presence",
     "peers/node", "context", "plan", "peers", "buffer", "tasks", "recall", "outputs", "steps",
     "campaigns", "people", "parts", "forecast", "views", "scheduler", "engine", "outbox",
     "validate",

@@ -95,7 +95,7 @@ def test_the_forecast_is_near_the_simulation(tmp_path, name, seed):
     site = scenario.load(folder)
     *others, last = [replace(campaign, start_s=0) for campaign in site.campaigns]
     site = with_fields(site, campaigns=[*others, replace(last, start_s=4_000)])
-    mean_s = float(site.work(last, inventory.read(site.inventory_path)).seconds.mean())
+    mean_s = float([*site.works(inventory.read(site.inventory_path))][-1].seconds.mean())
     answers = []
 
     class Asked(Scheduler):

@@ -6,8 +6,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from carousel.coordinator import tables
+from carousel.core.catalog import failure_groups
 from carousel.core.catalog import records as r
-from carousel.core.catalog import state
 from carousel.core.outputs import courier, senders
 from carousel.errors import BadInput
 from carousel.protocol import commands as c
@@ -47,7 +47,7 @@ def test_every_bad_file_of_a_campaign_is_named():
 
 
 def test_past_their_limit_the_earliest_bad_files_are_counted_together(monkeypatch):
-    monkeypatch.setattr(state, "MAX_BAD_INPUTS", 300, raising=False)
+    monkeypatch.setattr(failure_groups, "MAX_BAD_INPUTS", 300)
     groups = named(500)
     assert sum(group.count for group in groups.values()) == 500
     assert 297 < len(groups) <= 301 and "/raw/499 is missing" in groups

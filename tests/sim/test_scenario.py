@@ -12,7 +12,7 @@ from tests.support.rehearsals import write_scenario
 def work_of(folder, **columns):
     pl.DataFrame(columns, strict=False).write_parquet(folder / "reco.parquet")
     loaded = scenario.load(folder)
-    return loaded.work(loaded.campaigns[0], inventory.read(loaded.inventory_path))
+    return next(loaded.works(inventory.read(loaded.inventory_path)))
 
 
 def test_tasks_keep_the_users_order_and_hide_the_payload(tmp_path):
@@ -74,4 +74,4 @@ def test_missing_files_are_named(tmp_path):
     loaded = scenario.load(write_scenario(tmp_path / "s"))
     (loaded.folder / "reco.parquet").unlink()
     with pytest.raises(NotFound, match=r"reco\.parquet does not exist"):
-        loaded.work(loaded.campaigns[0], inventory.read(loaded.inventory_path))
+        next(loaded.works(inventory.read(loaded.inventory_path)))

@@ -31,9 +31,10 @@ READERS, OPERATORS, NODES = {"operator", "viewer"}, {"operator"}, {"node"}
 COORDINATOR = {
     r"GET /(static/.*)?": ANYONE,
     r"GET /v1/link": {"worker", "node"},
-    r"GET /v1/(member|history)": READERS | NODES,
+    r"GET /v1/sent/x": {"worker"},
+    r"GET /v1/(member|member/history|history)": READERS | NODES,
     r"GET /(metrics|v1/(status|cartridges|story))": READERS,
-    r"GET /v1/campaigns/x(/failures|/skipped|/manifest)?": READERS,
+    r"GET /v1/campaigns(/x(/failures|/skipped|/manifest)?)?": READERS,
     r"GET /v1/(inventory|people|decisions|hooks|campaigns/x/(outdated|log))": READERS,
     r"GET /through/v1/x": READERS,
     r"GET /v1/(uploads/x|consensus/backup)": OPERATORS,

@@ -22,8 +22,8 @@ PATTERNS = r.Patterns("files", ["*"], None, None, [])
 
 
 class ChangingTrial(Trial):
-    def __init__(self, seed, *arguments) -> None:
-        super().__init__(seed, *arguments)
+    def __init__(self, seed, *arguments, **options) -> None:
+        super().__init__(seed, *arguments, **options)
         self._rng, self._corrections = Random(f"changes {seed}"), count()
         self._command, self.owners.command = self.owners.command, self._command_on_known_tasks
         self.owners.submit = self._submit

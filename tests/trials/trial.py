@@ -14,6 +14,7 @@ from carousel.core.catalog.bulk import FileBatch
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.interface import Settings
 from carousel.core.portions import Portions
+from carousel.core.seats import Seats
 from carousel.protocol.status import Status
 from carousel.sim.clock import Clock
 from carousel.sim.nodes import Nodes
@@ -42,6 +43,13 @@ def _with_small_portions(settings: Settings, nodes: Nodes) -> Settings:
     return replace(settings, portions=Portions(*(rng.choice([1, 3, 10]) for _ in range(3))))
 
 
+def _with_requests(settings: Settings) -> Settings:
+    """Serve campaigns as requests that are far larger, beside the buffer, than real ones are."""
+    rng = Random(f"requests {settings.seed}")
+    fraction, singles = rng.choice([0.2, 0.5, 0.8]), rng.choice([0, 0, 1, 48])
+    return replace(settings, seats=Seats(request_fraction=fraction, singles=singles))
+
+
 class Trial:
     """Traits and faults that are not given are drawn from the seed."""
 
@@ -52,6 +60,8 @@ class Trial:
         seed: int,
         traits: Collection[Trait] | None = None,
         faults: Collection[Fault] | None = None,
+        *,
+        requests: bool = False,
     ) -> None:
         rng = Random(seed)
         drawn_traits = [t for t in TRAITS if rng.random() < (0.1 if t == "crowd" else 0.5)]
@@ -76,6 +86,7 @@ class Trial:
         self.network: Network = Network(self.clock, nodes.wire, rng, lambda: self.council.leader)
         self.owners = Owners(rng, site, nodes, self.checker)
         settings = _with_small_portions(nodes.settings(seed), nodes)
+        settings = _with_requests(settings) if requests else settings
         self.council = Council(
             self.clock, rng, settings, self.checker, self.network, self.owners.answered
         )

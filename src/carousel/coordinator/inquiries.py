@@ -15,8 +15,8 @@ from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.ledger import Pages
 from carousel.core.catalog.account import redo_forgotten
 from carousel.core.catalog.campaign import LAST_CLAIMING, NO_NODE, Campaign, Step
+from carousel.core.catalog.failure_groups import OTHERS
 from carousel.core.catalog.records import TaskFlag, TaskState
-from carousel.core.catalog.state import OTHERS
 from carousel.core.catalog.steps import NONE
 from carousel.core.catalog.succession import unreplaced
 from carousel.core.outputs import deletion

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from carousel.core.catalog.records import Record
 from carousel.core.durations import Durations
 from carousel.core.portions import Portions
+from carousel.core.seats import Seats
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
@@ -27,6 +28,7 @@ class Settings:
     storage_nodes: Mapping[str, int]
     durations: Durations = field(default_factory=Durations)
     portions: Portions = field(default_factory=Portions)
+    seats: Seats = field(default_factory=Seats)
     seed: int = 0
     tape_services: tuple[str, ...] = (TAPE,)
     earlier_workers: int = 0  # that the last leader had just before it ended, if that is known

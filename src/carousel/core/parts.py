@@ -5,6 +5,7 @@ from carousel.core.buffer.moves import Mover
 from carousel.core.campaigns.preemption import Preemption
 from carousel.core.context import Context
 from carousel.core.recall.admission import Admission
+from carousel.core.recall.errands import Errands
 from carousel.core.recall.media import Media
 from carousel.core.recall.replanning import Replanner
 from carousel.core.recall.visits import Visits
@@ -25,6 +26,8 @@ class Parts:
         self.visits = visits = Visits(context, buffer, media)
         self.admission = admission = Admission(context, buffer, queues, visits, media)
         self.replanner = Replanner(context, (buffer, queues, visits, media, admission))
+        self.entrance = self.replanner.entrance
+        self.errands = Errands(context, (buffer, queues, visits, admission))
         self.preemption = Preemption(context, (buffer, queues, visits, admission), self.replanner)
         self.blame = Blame(context, queues)
         self.workforce = self.blame.workforce

@@ -98,6 +98,8 @@ class Scheduler(Observed):
         if isinstance(record, r.Committed):
             if self.workforce.committed(record.results):
                 self.replanner.tasks_withdrawn()
+            for campaign in {result.campaign for result in record.results}:
+                self._retire(self.queues.all[campaign])
         elif not isinstance(
             record,
             r.Failed
@@ -172,7 +174,8 @@ class Scheduler(Observed):
         return self.production.halted(root)
 
     def crowded_out(self, campaign: int) -> bool:
-        return campaign in self.replanner.crowded_out
+        lacks_room = self.entrance.lacks_room(self.queues.all[campaign])
+        return lacks_room or campaign in self.replanner.crowded_out
 
     def deleting_for(self, campaign: int) -> set[int]:
         readers, queue = self.queues.readers, self.queues.all[campaign]
@@ -232,7 +235,7 @@ class Scheduler(Observed):
 
     def _waits_for_reads(self) -> bool:
         """Whether a campaign waits for a plan, or could run more tasks if it had their inputs."""
-        if any(map(self.replanner.waits, self.queues.on_tape)):
+        if any(map(self.entrance.waits, self.queues.on_tape.values())):
             return True
         return not self.awaits_workers and any(
             queue.open_tasks > len(queue.runs) and not (queue.ready_tasks() or queue.stalled)
@@ -246,18 +249,41 @@ class Scheduler(Observed):
             self.media.advance(self.buffer.by_file)
         if self.workforce.changed:
             self.workforce.count_slots()
+            self.admission.requests.review_workers()
             self._preemption_due = True
 
     def _recall(self) -> None:
         admission, lack = self.admission, self.admission.lack
-        admission.advance()
+        self.entrance.advance()
+        self._order_reads()
         self._preemption_due |= self.replanner.found_blockers
         if (self._preemption_due or admission.lack is not lack) and not self.awaits_workers:
             self._preemption_due = False
             self.preemption.review()  # after admission, which finds who keeps the drives idle
+        if self.errands.are_stuck() or self.entrance.is_stuck():
+            self.entrance.seat_the_stuck(self.errands.stuck())
         self.replanner.advance()
         if self.buffer.unwanted:  # a campaign has just stood aside, and its reads are taken back
-            admission.advance()
+            self._order_reads()
+
+    def _order_reads(self) -> None:
+        self.admission.catch_up()
+        self.errands.go_first()
+        self.admission.advance()
+        self.errands.go_last()
+
+    def _retire(self, queue: TaskQueue) -> None:
+        """Stop looking after a campaign that will never read a file again."""
+        if not queue.open_tasks and self.queues.retire(queue):
+            self.blame.forget(queue, None)
+            self.entrance.stopped(queue)
+            self.errands.review()
+
+    def _changed(self, queue: TaskQueue) -> None:
+        """What a campaign has left to read, or how urgently, is not as it was."""
+        if queue.id in self.queues.seats:
+            self.replanner.replan()
+        self.admission.requests.relist([queue])
 
     def _review_stranded(self) -> None:
         stranded.review(self._context, self.buffer, self.queues, self.visits.being_read)
@@ -302,17 +328,25 @@ class Scheduler(Observed):
 
     def _decided(self, record: r.Record) -> None:
         self._preemption_due = True
-        if isinstance(record, MOVED_BY):
+        if not isinstance(record, r.Declared | r.Settled | r.Signed):
+            self.errands.review()
+        first = isinstance(record, r.Declared) and len(self.queues.all) == 0
+        if isinstance(record, MOVED_BY) or first:  # which takes the share of a node that never came
             self.replanner.review_split()
         match record:
             case r.Declared():
                 self.queues.add_new()
-                self.workforce.recount()
-                self.replanner.replan()
+                self.workforce.count_slots_of(queue := self.queues.all[-1])
+                self.preemption.watch(queue)
+                self.entrance.consider(queue)
             case r.TasksListed():
-                self.replanner.replan()
+                self.entrance.consider(self.queues.all[record.campaign])
+            case r.Closed():
+                self._retire(self.queues.all[record.campaign])
             case r.TasksAdded():
                 self.workforce.recount()
+                if (queue := self.queues.all[record.campaign]).campaign.single:  # or it was planned
+                    self._changed(queue)
                 self.media.check_again()
             case r.Settled():
                 self.buffer.heated()
@@ -332,19 +366,18 @@ class Scheduler(Observed):
             case r.Reconfigured():
                 self.workforce.reconfigured(self.queues.all[record.campaign])
                 self._mended(self.queues.all[record.campaign])
+                self.preemption.watch(self.queues.all[record.campaign])
             case r.RevisionWithdrawn():
                 self._revision_withdrawn(record)
             case r.FilesAdded():
                 self.buffer.fit_inventory()
             case r.FilesMoved():
-                self.media.forget()
-                self.replanner.replan()
+                self._inventory_changed()
             case r.FilesCorrected():
                 self.buffer.give_up_outdated()
-                for queue in self.queues.on_tape:  # a worker may have such a copy in its cache
+                for queue in self.queues.running.values():  # a worker may have cached such a copy
                     self.workforce.cancel_waiting(queue)
-                self.media.forget()
-                self.replanner.replan()
+                self._inventory_changed()
             case r.WrittenOff():
                 self.buffer.write_off(self.buffer.store(record.node))
             case r.DeletesWrittenOff():
@@ -353,22 +386,39 @@ class Scheduler(Observed):
                 self.admission.enforce_limits()
                 if isinstance(record, r.CartridgeHeld):
                     self.replanner.replan()
+            case r.GroupSet() | r.OwnerChanged():
+                self._party_changed(record)
             case r.HostDrained():
                 self.workforce.review_host(record.host)
+
+    def _inventory_changed(self) -> None:
+        self.media.forget()
+        self.admission.requests.relist(self.queues.requests.values())
+        self.replanner.replan()
+
+    def _party_changed(self, record: r.GroupSet | r.OwnerChanged) -> None:
+        requests = self.queues.requests
+        one = isinstance(record, r.OwnerChanged) and [self.queues.all[record.campaign]]
+        self.admission.requests.relist(one or requests.values())
 
     def _phase_changed(self, record: r.PhaseChanged) -> None:
         queue = self.queues.all[record.campaign]
         if record.phase == Phase.ACTIVE:
             self.queues.start(queue)
             self.queues.scan([queue])
-            self.admission.outlook.rank_steps()
+            if queue.id not in self.queues.requests:
+                self.admission.outlook.rank_steps()
+            self.admission.requests.relist([queue])
             queue.probe_at(record.at)
             self.media.check_again()
         else:
+            if queue.id in self.queues.seats:
+                self.replanner.replan()
             self.queues.stop(queue)
             self.blame.forget(queue, None)
             self.workforce.cancel_hopeless(queue, queue.runs)
-            self.replanner.stopped(queue)
+            self.entrance.stopped(queue)
+            self._retire(queue)
 
     def _tasks_changed(self, record: r.TasksChanged) -> None:
         if record.state == TaskState.SUPERSEDED:
@@ -382,9 +432,10 @@ class Scheduler(Observed):
         self.blame.forget(queue, few)
         self.queues.close(queue, tasks)
         self.workforce.cancel_hopeless(queue, few or queue.runs)
-        self.replanner.tasks_withdrawn()
+        if queue.id not in self.queues.requests:
+            self.replanner.tasks_withdrawn()
         if few is None:
-            self.replanner.replan()
+            self._changed(queue)
         if record.state == TaskState.DEFERRED and not queue.campaign.step:
             self.preemption.deferred(queue, by_owner=record.cause is r.Cause.OWNER)
 
@@ -404,15 +455,17 @@ class Scheduler(Observed):
                 self.media.forget(queue.campaign.tasks.inputs_of(tasks))
         self.workforce.recount()
         self.queues.reopen(queue, tasks)
+        self.admission.requests.relist([queue])
         if record.cause is r.Cause.LATER_SWEEP:
             self.preemption.sweep_begun(queue)
         elif not self.buffer.servable[queue.campaign.tasks.inputs_of(tasks)].all():
-            self.replanner.replan()
+            self._changed(queue)
 
     def _amended(self, record: r.Paused | r.Amended) -> None:
         queue = self.queues.all[record.campaign]
-        self.queues.upset()
+        self.queues.upset(queue)
         if isinstance(record, r.Paused):
+            self.admission.requests.relist([queue])
             if record.paused:
                 self.workforce.cancel_waiting(queue)
             queue.probe_at(record.at)
@@ -422,7 +475,7 @@ class Scheduler(Observed):
             self._mended(queue)
         if record.priority is not None:
             self.admission.outlook.rank_steps()
-            self.replanner.replan()
+            self._changed(queue)
 
     def _mended(self, queue: TaskQueue) -> None:
         self.blame.reset(queue)
@@ -433,7 +486,11 @@ class Scheduler(Observed):
         if running or self.visits.reading or self.blame.unsettled:
             return True
         # Only a round finds that tasks which may not start have waited too long.
-        return any(q.at_work and not (q.stalled or q.stuck) for q in self.queues.live.values())
+        return any(
+            q.at_work and not (q.stalled or q.stuck)
+            for q in self.queues.running.values()
+            if not q.campaign.step
+        )
 
     def _set_round(self) -> None:
         """It comes forward whenever a campaign needs it sooner, whatever the others' run times."""
@@ -483,7 +540,9 @@ class Scheduler(Observed):
             queue.feel_pulse(self._context.now, self._context.durations)
             if queue.cramped and not self.awaits_workers:
                 void_forerunners(self._context, queue)
+            self.queues.let_sleep(queue)
         self._review_stranded()
         self.admission.review()
+        self.errands.review()
         self.admission.outlook.rank_steps()
         self.figures.mark()

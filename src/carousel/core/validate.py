@@ -122,8 +122,15 @@ def _progress(progress: Progress) -> None:
 
 
 def _queues(queues: TaskQueues) -> None:
-    _same("live campaigns", set(queues.running), {queue.id for queue in queues.all if queue.live})
-    _same("those that read tape", set(queues.live), {q.id for q in queues.on_tape if q.live})
+    live = {queue.id for queue in queues.all if queue.live}
+    _same("live campaigns", queues.running.keys() | queues.requests.keys(), live)
+    asleep = (queue for queue in queues.requests.values() if queue.id not in queues.running)
+    _same("requests at work unseen", [q.id for q in asleep if q.at_work or q.held], [])
+    _same("campaigns in the sweep", set(queues.swept), queues.live.keys() & queues.seats)
+    _same("requests", set(queues.requests), queues.live.keys() - queues.seats)
+    _same(
+        "those that read tape", set(queues.live), {q.id for q in queues.on_tape.values() if q.live}
+    )
     waiting = {queue.id for queue in queues.all if queue.ready or queue.again}
     _same("campaigns with tasks to run", set(queues.waiting), waiting)
     for queue in queues.all:

@@ -7,7 +7,6 @@ from msgspec import Meta
 
 MAX_INPUTS_PER_TASK = 1_000
 MAY_FAIL = ("grep:1", "diff:1", "cmp:1")  # their status 1 is an answer
-MAX_OPEN_CAMPAIGNS = 100
 
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
 Count = Annotated[int, Meta(ge=0, le=2**62)]
@@ -100,6 +99,7 @@ class CampaignSpec(Strict, frozen=True, kw_only=True):
     # After an attempt that ran out of memory or of time, the next gets this many times as much.
     memory_growth: Growth = 1
     time_growth: Growth = 1
+    group: Name | None = None  # whose share of the site it uses
 
 
 class SettingsChange(Strict, frozen=True, kw_only=True):

@@ -68,7 +68,7 @@ class Stage:
 
 def prepare(scenario: Scenario, options: Options, folders: Folders) -> Stage:
     true_files = inventories.read(scenario.inventory_path)
-    works = [scenario.work(campaign, true_files) for campaign in scenario.campaigns]
+    works = list(scenario.works(true_files))
     size_scale = _size_scale(true_files, options.file_bytes)
     library = scenario.library.config(options.time_scale, size_scale)
     site = _found(scenario, options, folders, library)

@@ -1,6 +1,8 @@
 """A site and the campaigns run on it, as bench/FORMAT.md describes them."""
 
-from collections.abc import Iterable
+import itertools
+import math
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Literal
@@ -9,13 +11,14 @@ import numpy as np
 import numpy.typing as npt
 import polars as pl
 import pyarrow as pa
+import pyarrow.parquet as pq
 from msgspec import Meta, structs
 
 from carousel.config import LibraryConfig, Positive, Wait, Wraps
 from carousel.errors import BadInput, NotFound
 from carousel.inputs import grouping
 from carousel.inputs.document import Document
-from carousel.inputs.lookup import ABSENT, rows_of
+from carousel.inputs.lookup import ABSENT, Index
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.inputs.source import Source
 from carousel.protocol.commands import Count, Name, Priority, Seconds, Strict
@@ -23,6 +26,7 @@ from carousel.protocol.tape import Timing
 from carousel.tape.machine import timing_of
 
 FILE_NAME = "scenario.toml"
+BATCH_ROWS = 100_000
 
 Time = Annotated[float, Meta(ge=0, le=1e12)]
 EventKind = Literal["pool_down", "pool_slow", "campaign_broken", "drives_down"]
@@ -83,6 +87,12 @@ class Campaign(Strict, frozen=True, kw_only=True):
     priority: Priority = 0
     may_step_aside: bool = False
     deadline_s: Time | None = None
+    group: Name | None = None
+
+
+class Group(Strict, frozen=True, kw_only=True):
+    name: Name
+    share: Annotated[float, Meta(gt=0, le=1)]
 
 
 class Event(Strict, frozen=True, kw_only=True):
@@ -103,6 +113,7 @@ class Spec(Strict, frozen=True, kw_only=True):
     pool: Annotated[list[Pool], Meta(min_length=1)]
     campaign: Annotated[list[Campaign], Meta(min_length=1)]
     event: list[Event] = []
+    group: list[Group] = []
 
 
 @dataclass(frozen=True, slots=True)
@@ -123,21 +134,24 @@ class Scenario:
     pools: list[Pool]
     campaigns: list[Campaign]
     events: list[Event]
+    groups: Sequence[Group] = ()
 
     @property
     def inventory_path(self) -> Path:
         """For `inputs.inventory.read`."""
         return self.folder / self.library.inventory
 
-    def work(self, campaign: Campaign, inventory: pa.Table) -> Work:
-        """Read a campaign's task table, and find its files in `inventory`."""
-        path = self.folder / campaign.tasks
-        try:
-            return _group(path, _read_rows(path, inventory["file"]))
-        except FileNotFoundError:
-            raise NotFound(f"{path} does not exist; {FILE_NAME} names it") from None
-        except pl.exceptions.PolarsError as error:
-            raise BadInput(f"{path}: {str(error).splitlines()[0]}") from None
+    def works(self, inventory: pa.Table) -> Iterable[Work]:
+        """Read each campaign's task table, and find its files in `inventory`."""
+        index, batch, rows = Index(pl.Series(inventory["file"])), list[tuple[Path, pa.Table]](), 0
+        for campaign in self.campaigns:
+            table = _read_table(path := self.folder / campaign.tasks)
+            if batch and rows + len(table) > BATCH_ROWS:
+                yield from _works(batch, index)
+                batch, rows = [], 0
+            batch.append((path, table))
+            rows += len(table)
+        yield from _works(batch, index)
 
 
 def load(folder: Path) -> Scenario:
@@ -150,17 +164,27 @@ def load(folder: Path) -> Scenario:
     for section, number, problem in _problems(spec):
         raise document.error((section, number), problem)
     return Scenario(
-        folder, spec.library, spec.buffer.cap_bytes, spec.pool, spec.campaign, spec.event
+        folder,
+        spec.library,
+        spec.buffer.cap_bytes,
+        spec.pool,
+        spec.campaign,
+        spec.event,
+        spec.group,
     )
 
 
 def _problems(spec: Spec) -> Iterable[tuple[str, int, str]]:
     pools = [pool.name for pool in spec.pool]
     campaigns = [campaign.name for campaign in spec.campaign]
-    for section, names in (("pool", pools), ("campaign", campaigns)):
+    groups = [group.name for group in spec.group]
+    for section, names in (("pool", pools), ("campaign", campaigns), ("group", groups)):
+        firsts: dict[str, int] = {}
         for number, name in enumerate(names):
-            if name in names[:number]:
+            if firsts.setdefault(name, number) != number:
                 yield section, number, f"two {section}s are named {name!r}"
+    if math.fsum(group.share for group in spec.group) > 1:
+        yield "group", len(groups) - 1, "the groups' shares add up to more than 1"
     for number, campaign in enumerate(spec.campaign):
         for pool in sorted(set(campaign.pools) - set(pools)):
             yield "campaign", number, f"{campaign.name} names the unknown pool {pool!r}"
@@ -181,18 +205,57 @@ def _problems(spec: Spec) -> Iterable[tuple[str, int, str]]:
                 yield "event", number, "the event overlaps an earlier one of its kind"
 
 
-def _read_rows(path: Path, names: pa.ChunkedArray) -> pl.DataFrame:
-    rows = pl.scan_parquet(path, glob=False)
-    present = rows.collect_schema().names()
-    for column in {"task", "file", "seconds"}.difference(present):
-        raise BadInput(f"{path}: it needs a column {column!r}")
-    files = rows.select(pl.col("file").cast(pl.String).fill_null("")).collect().to_series()
-    payload = (
-        (pl.col(column).fill_null(default) if column in present else pl.lit(default)).alias(column)
-        for column, default in _PAYLOAD_DEFAULTS.items()
-    )
-    ids = rows_of(files, pl.Series(names))
-    table = rows.select("task", "seconds", *payload).collect().with_columns(id=ids)
+def _read_table(path: Path) -> pa.Table:
+    """Read a task table, with every column that it may leave out."""
+    try:
+        with pq.ParquetFile(path) as file:
+            table = file.read(use_threads=False)
+        for column in {"task", "file", "seconds"}.difference(table.column_names):
+            raise BadInput(f"{path}: it needs a column {column!r}")
+        columns = {"task": table["task"], "file": table["file"].cast(pa.large_string())}
+        columns["seconds"] = table["seconds"].cast(pa.float64())
+        for column, default in _PAYLOAD_DEFAULTS.items():
+            given = table[column] if column in table.column_names else pa.nulls(len(table))
+            columns[column] = given.cast(pa.float64()).fill_null(default)
+    except FileNotFoundError:
+        raise NotFound(f"{path} does not exist; {FILE_NAME} names it") from None
+    except (pa.ArrowException, OSError) as error:
+        raise BadInput(f"{path}: {str(error).splitlines()[0]}") from None
+    if not len(table):
+        raise BadInput(f"{path} has no tasks")
+    return pa.table(columns)
+
+
+def _works(batch: list[tuple[Path, pa.Table]], index: Index) -> Iterable[Work]:
+    """Small tables are checked and grouped together, since each call costs milliseconds."""
+    paths, tables = zip(*batch, strict=True)
+    firsts = np.cumsum([0, *map(len, tables)])
+    if len(tables) > 1:
+        tables = tuple(t.set_column(0, "task", t["task"].cast(pa.large_string())) for t in tables)
+    rows = pl.DataFrame(pa.concat_tables(tables))
+    rows = rows.with_columns(id=index.rows_of(rows["file"].fill_null("")))
+    if found := _first_fault(rows):
+        number = int(np.searchsorted(firsts, found[0], "right")) - 1
+        where = f"{paths[number]}, row {found[0] - firsts[number] + 1}"
+        raise BadInput(f"{where} ({rows['file'][found[0]] or ''!r}): {found[1]}")
+    keyed, ids = rows.select("task").with_row_index("line", 1), rows["id"].to_numpy()
+    if len(tables) > 1:
+        numbers = pl.Series(np.repeat(np.arange(len(paths)), np.diff(firsts)))
+        keyed = keyed.with_columns(task=pl.format("{} (table {})", "task", numbers + 1))
+    source = Source(str(paths[0] if len(paths) == 1 else paths[0].parent), "row")
+    heads, offsets, ids = grouping.by_table(source, keyed, ids, ids[:0])
+    tasks = rows.drop("id", "file")[heads]
+    names, edges = tasks["task"].cast(pl.String).to_arrow(), np.searchsorted(heads, firsts).tolist()
+    seconds, fails = tasks["seconds"].to_numpy(), tasks["fails"].cast(pl.Int32).to_numpy()
+    straggle = tasks["straggle"].to_numpy()
+    for start, end in itertools.pairwise(edges):
+        its, low, high = slice(start, end), offsets[start], offsets[end]
+        files = pa.LargeListArray.from_arrays(offsets[start : end + 1] - low, ids[low:high])
+        table = pa.table([names[its], files], schema=TASKS_SCHEMA)
+        yield Work(table, seconds[its], fails[its], straggle[its])
+
+
+def _first_fault(rows: pl.DataFrame) -> tuple[int, str] | None:
     for cause, wrong in {
         "the task has no name": pl.col("task").is_null(),
         "the file is not in the inventory": pl.col("id") == ABSENT,
@@ -200,26 +263,10 @@ def _read_rows(path: Path, names: pa.ChunkedArray) -> pl.DataFrame:
         "`fails` must be 0 or more": ~_finite_from_zero("fails"),
         "`straggle` must be a number, 0 or more": ~_finite_from_zero("straggle"),
     }.items():
-        row = table.select(wrong.arg_true().first()).item()
-        if row is not None:
-            raise BadInput(f"{path}, row {row + 1} ({files[row]!r}): {cause}")
-    return table
+        if (row := rows.select(wrong.arg_true().first()).item()) is not None:
+            return row, cause
+    return None
 
 
 def _finite_from_zero(column: str) -> pl.Expr:
-    number = pl.col(column).cast(pl.Float64)
-    return (number.is_finite() & (number >= 0)).fill_null(False)
-
-
-def _group(path: Path, rows: pl.DataFrame) -> Work:
-    if rows.is_empty():
-        raise BadInput(f"{path} has no tasks")
-    source, ids = Source(str(path), "row"), rows["id"].to_numpy()
-    heads, offsets, ids = grouping.by_table(source, rows.with_row_index("line", 1), ids, ids[:0])
-    tasks, files = rows.drop("id")[heads], pa.LargeListArray.from_arrays(offsets, ids)
-    return Work(
-        pa.table([tasks["task"].cast(pl.String).to_arrow(), files], schema=TASKS_SCHEMA),
-        tasks["seconds"].cast(pl.Float64).to_numpy(),
-        tasks["fails"].cast(pl.Int32).to_numpy(),
-        tasks["straggle"].cast(pl.Float64).to_numpy(),
-    )
+    return (pl.col(column).is_finite() & (pl.col(column) >= 0)).fill_null(False)

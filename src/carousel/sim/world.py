@@ -42,7 +42,7 @@ MAX_TICK_S = 60  # a fifth of the five minutes that a release may take
 MIN_TICK_S = 0.001
 TICKS_PER_TASK = 50
 STORAGE_NODES = 3
-MIN_FILES_PER_FRACTION = 30  # with fewer, the buffer is left in one piece, as the scenario has it
+MIN_FILES_PER_SHARE = 30  # with fewer, the buffer is left in one piece, as the scenario has it
 MAX_ROUNDS_AT_ONCE = 50
 MAX_SAMPLES = 1_000
 MAX_BACKLOG_BYTES = 32_000_000  # that wait to be written to the trace
@@ -98,6 +98,7 @@ def spec_of(campaign: Campaign) -> CampaignSpec:
         priority=campaign.priority,
         may_step_aside=campaign.may_step_aside,
         deadline=campaign.deadline_s,
+        group=campaign.group,
     )
 
 
@@ -111,7 +112,7 @@ def simulate(
 ) -> Simulation:
     files, plays = _load(scenario)
     if storage_nodes is None:
-        coarse = files.size.max() * MIN_FILES_PER_FRACTION * STORAGE_NODES > scenario.cap_bytes
+        coarse = files.size.max() * MIN_FILES_PER_SHARE * STORAGE_NODES > scenario.cap_bytes
         storage_nodes = 1 if coarse else STORAGE_NODES
     with (
         TraceWriter(trace) if trace else nullcontext() as writer,
@@ -123,6 +124,8 @@ def simulate(
         nodes = Nodes(scenario, files, recorder, shares, keeps_outputs=False)
         engine = Engine(Catalog(), nodes.settings(seed), 1, 0.0, policy)
         engine.add_files(0.0, 0, ("inventory", files))
+        for group in scenario.groups:
+            engine.context.record(r.GroupSet(0.0, group.name, group.share))
         world = _World(nodes, engine, recorder, plays, tick_s or _tick_s(scenario, plays))
         return world.run()
 
@@ -142,8 +145,9 @@ def _load(scenario: Scenario) -> tuple[FileBatch, list[tuple[Script, TaskBatch]]
     table = inventory.read(scenario.inventory_path)
     files, table = FileBatch(table), table.select(["file"])
     plays = []
-    for number, campaign in enumerate(scenario.campaigns):
-        work = scenario.work(campaign, table)
+    for number, (campaign, work) in enumerate(
+        zip(scenario.campaigns, scenario.works(table), strict=True)
+    ):
         plays.append((Script(number, campaign.name, work, scenario.events), TaskBatch(work.tasks)))
     return files, plays
 

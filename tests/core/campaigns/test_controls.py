@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from carousel.errors import BadInput, Conflict, NotFound, TooLarge
+from carousel.errors import BadInput, Conflict, NotFound
 from carousel.protocol import commands as c
 from tests.support.core import FILE_BYTES, Harness
 
@@ -61,6 +61,3 @@ def test_bad_requests_are_refused(core):
     assert isinstance(core.command(c.Limit(buffer_bytes=901)), BadInput)
     assert isinstance(core.command(c.HoldCartridge(cartridge="nope")), NotFound)
     assert isinstance(core.command(c.Amend(campaign="nope")), NotFound)
-    answers = [core.submit(f"c{i}", [[0]]) for i in range(c.MAX_OPEN_CAMPAIGNS - 1)]
-    assert answers[-2].changed
-    assert isinstance(answers[-1], TooLarge)

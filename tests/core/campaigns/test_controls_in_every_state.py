@@ -41,6 +41,7 @@ def commands(name):
         c.Amend(campaign=name, priority=5, command=["mended"]),
         *(c.Amend(campaign=name, settings=c.SettingsChange(**change)) for change in SETTINGS),
         c.Redo(campaign=name, name="new", missing_inputs=True),
+        *(c.Collect(campaign=name, unreplaced=too) for too in (True, False)),
         *(c.Limit(drives=0), c.Limit(buffer_bytes=3 * FILE_BYTES), c.Limit(lift=True)),
         *(c.HoldCartridge(cartridge="T0", held=held) for held in (True, False)),
         *(c.DrainWorker(host="grid-0", drained=drained) for drained in (True, False)),

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.state import MAX_FAILURE_GROUPS, OTHERS
+from carousel.core.catalog.failure_groups import MAX_FAILURE_GROUPS, OTHERS
 from carousel.protocol import commands as c
 from carousel.sim.scenario import Work
 from carousel.sim.workers import Script

@@ -14,8 +14,8 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context, Scheduling
-from carousel.errors import BadInput, CarouselError, Conflict, TooLarge
-from carousel.protocol.commands import MAX_OPEN_CAMPAIGNS, Outcome
+from carousel.errors import BadInput, CarouselError, Conflict
+from carousel.protocol.commands import Outcome
 from carousel.units import count
 
 Declaration = tuple[r.Declared, TaskBatch]
@@ -99,7 +99,6 @@ class Intake:
             new = [(record, tasks) for record, tasks in both if not self._known(record)]
             for record, tasks in new:
                 self._check(record, tasks, is_supplier=record is supplier)
-                self.require_room(len(new))
             return new
 
         def reviewed(refusal: CarouselError | None) -> None:
@@ -233,7 +232,6 @@ class Intake:
             self._check_parent(record.spec.name, reading.campaign)
         elif not tasks.count:
             raise BadInput(f"{record.spec.name} has no tasks")
-        self.require_room()
 
     def _check_parent(self, name: str, wanted: str) -> None:
         """A parent must exist first, so the only cycle to refuse is that of one campaign."""
@@ -256,12 +254,6 @@ class Intake:
         made = any(member.facts.counts[r.TaskState.COMMITTED] for member in parent.family)
         if not made and all(member.ended for member in parent.family):
             raise BadInput(f"{wanted} has ended with no output for {name} to read")
-
-    def require_room(self, more: int = 1) -> None:
-        going = sum(not campaign.ended for campaign in self._context.catalog.campaigns)
-        if going + more > MAX_OPEN_CAMPAIGNS:
-            limit = "which is the limit" if more == 1 else f"and the limit is {MAX_OPEN_CAMPAIGNS}"
-            raise TooLarge(f"{going} campaigns are unfinished, {limit}")
 
 
 def _repeated(campaign: Campaign) -> Outcome:

@@ -32,8 +32,21 @@ class Preemption:
         self._inherited = len(context.catalog.campaigns)
         self._asked: set[int] = set()  # their owners have deferred tasks since the last sweep
         self._reviewed_at = context.now
+        self._watched = dict(self._queues.on_tape)  # all that may stand aside or have a later sweep
+
+    def watch(self, queue: TaskQueue) -> None:
+        if self._matters(queue):
+            self._watched[queue.id] = queue
+
+    def _matters(self, queue: TaskQueue) -> bool:
+        facts, spec = queue.campaign.facts, queue.campaign.spec
+        special = (
+            spec.may_step_aside or facts.phase == Phase.ASIDE or facts.counts[TaskState.DEFERRED]
+        )
+        return bool(special) and queue.id in self._queues.on_tape
 
     def deferred(self, queue: TaskQueue, *, by_owner: bool) -> None:
+        self.watch(queue)
         self._sweeping[queue.id] = len(self._context.catalog.campaigns)
         if by_owner:
             self._asked.add(queue.id)
@@ -54,7 +67,8 @@ class Preemption:
         elapsed_s, self._reviewed_at = now - self._reviewed_at, now
         while self._asked:
             self._context.record(r.LaterSweep(now, self._asked.pop(), spent=False))
-        for queue in self._queues.on_tape:
+        self._watched = {c: queue for c, queue in self._watched.items() if self._matters(queue)}
+        for _, queue in sorted(self._watched.items()):
             facts = queue.campaign.facts
             if facts.phase == Phase.ASIDE:
                 self._consider_return(queue)
@@ -88,6 +102,7 @@ class Preemption:
         idle_share = 1 - len(self._visits.open) / admission.drives if in_the_way else 0
         waste_s = max(self._waste_s.get(queue.id, 0) + (idle_share - IDLE_FRACTION) * elapsed_s, 0)
         self._waste_s[queue.id] = waste_s
+        in_the_way |= queue.id in admission.requests.barring
         stuck = queue.stalled or (queue.id in admission.budgets.hard and not queue.runs)
         keeps_out = self._replanner.keeps_out(queue)
         if (in_the_way and stuck) or keeps_out or waste_s > IDLE_FRACTION * self._fill_s():
@@ -104,13 +119,15 @@ class Preemption:
             return
         due = self._context.now >= self._back_at.get(queue.id, 0) or not any(
             self._needs_tape(other) or other.campaign.facts.phase == Phase.QUEUED
-            for other in self._queues.on_tape
+            for other in self._queues.on_tape.values()
             if other.live or other.campaign.facts.phase == Phase.QUEUED
         )
         able = bool(queue.slots) and not queue.campaign.facts.paused
-        self._replanner.set_returning(queue, due and able)
+        self._replanner.entrance.set_returning(queue, due and able)
 
     def _needs_tape(self, queue: TaskQueue) -> bool:
+        if queue.id in self._queues.requests:  # it is soon served, whoever comes back
+            return False
         account = self._admission.budgets.accounts.get(queue.id)
         return bool(queue.open_tasks and (account is None or account.unread))
 
@@ -124,11 +141,11 @@ class Preemption:
             and other.open_tasks
             and not (other.stalled or other.stuck)
             and self._admission.can_read_more(other.id)
-            for other in self._queues.live.values()
+            for other in self._queues.swept.values()
             if other.id not in self._admission.budgets.hard or other.runs
         )
         if not sweeping:
-            self._replanner.sweep_again(queue)
+            self._replanner.entrance.sweep_again(queue)
 
     def _fill_s(self) -> float:
         timing = self._visits.timing

@@ -257,7 +257,6 @@ class Redos:
         if redo.revision is not None:
             running = revisions.running(parent, redo.revision)
             running = [(m, number) for m, number in running if number not in m.facts.withdrawn]
-            self._intake.require_room()
         if not redo.dry_run:
             self.spare(context.now, redo, REDO_PATIENCE_S)
         for member, revision in () if redo.dry_run else running:

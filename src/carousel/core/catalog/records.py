@@ -624,6 +624,13 @@ class NoticesQueued(Record):
     reopened: list[str] = []  # campaigns that had ended, and whose next end is news again
 
 
+class GroupSet(Record):
+    """A group has been made, or given other settings."""
+
+    name: str
+    share: float | None = None  # of the drives, the buffer and the slots
+
+
 class NoticeSent(Record):
     """The first in the hook's queue has arrived."""
 
@@ -643,7 +650,7 @@ AnyRecord = (
     | CopiesListed | SplitChosen | OrdersProven | LaterSweep | OutputsVouched
     | OutputsGone | InputsResized
     | NodeTidied | AttemptsVoided | SupersededCounted | SharesKnown | OutputsAccepted
-    | WithdrawnCounted | DropsUndone
+    | WithdrawnCounted | GroupSet | DropsUndone
     | OutputsUnflagged | MountSeen | Manifested | ManifestsRead | RedoForgotten
 )  # fmt: skip
 

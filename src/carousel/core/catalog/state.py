@@ -1,6 +1,5 @@
 """The durable state. It changes only by `apply`, alike on the leader and on every follower."""
 
-import heapq
 from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
 from typing import Any, TypeVar, get_args
@@ -11,7 +10,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from carousel import units
-from carousel.core.catalog import deliveries, notes
+from carousel.core.catalog import deliveries, failure_groups, notes
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import Bulk, EnclosedTasks, FileBatch, TaskBatch
 from carousel.core.catalog.campaign import (
@@ -26,6 +25,7 @@ from carousel.core.catalog.campaign import (
 )
 from carousel.core.catalog.changes import Changes
 from carousel.core.catalog.files import PART_ROWS, Files, count_into, parts_of
+from carousel.core.catalog.groups import Groups
 from carousel.core.catalog.hooks import HookRecord, Hooks
 from carousel.core.catalog.node import Node
 from carousel.core.catalog.people import People, PeopleRecord
@@ -36,9 +36,6 @@ from carousel.locality import prefetch
 from carousel.protocol.commands import SUPPLIER_SUFFIX, SUPPLY
 from carousel.protocol.worker import Result
 
-MAX_FAILURE_GROUPS = 100  # of each kind, for each campaign; the least recent go under OTHERS
-MAX_BAD_INPUTS = 10_000  # likewise, of that kind: each is for its owner to mend
-OTHERS = "(others)"
 MAX_DECISIONS = 200
 COMMITTED = int(TaskState.COMMITTED)
 
@@ -59,6 +56,7 @@ class SiteFacts(msgspec.Struct):
     notes: dict[str, bytes] = {}  # only in a stored checkpoint, until it has been opened
     people: People = msgspec.field(default_factory=People)
     hooks: Hooks = msgspec.field(default_factory=Hooks)
+    groups: Groups = msgspec.field(default_factory=Groups)
     restored_floor: int = 0  # outputs of attempts below this are collected only if asked
     copies_listed: r.CopiesListed | None = None  # the latest
     in_fixed_order: list[int] = []  # campaigns
@@ -145,6 +143,7 @@ class Catalog:
             r.SplitChosen: self._split_chosen,
             r.LaterSweep: self._later_sweep,
             r.OutputsVouched: self._outputs_vouched,
+            r.GroupSet: lambda record: self.site.groups.apply(record),
             r.Noted: lambda note: self.apply(notes.typed(note)),
             r.RestoredFromBackup: self._restored,
             r.OutputsAccepted: self._outputs_accepted,
@@ -193,6 +192,13 @@ class Catalog:
     def owner_of(self, campaign: Campaign) -> str | None:
         """A redo goes with its root, and a supplier with its step."""
         return self.site.people.owners.get((campaign.root.supplies or campaign.root).id)
+
+    def party_of(self, campaign: Campaign) -> tuple[str, str]:
+        """Return the group and the owner whose share it uses. With no groups, all share one."""
+        if not self.site.groups.by_name:
+            return "", ""
+        root = campaign.root.supplies or campaign.root
+        return root.spec.group or "", self.owner_of(campaign) or ""
 
     def step_supplied_by(self, name: str) -> Campaign | None:
         """The step with shared files, if any, whose supplier has this name."""
@@ -496,7 +502,9 @@ class Catalog:
         elif state == TaskState.UNREADABLE and len(tasks):
             campaign.facts.unreadable = record.reason
             latest = r.Failure(campaign.id, int(tasks[0]), 0, 0, 0, "", record.reason, "")
-            _group(campaign, "input", record.reason, FailureGroup(len(tasks), latest, record.at))
+            failure_groups.add(
+                campaign, "input", record.reason, FailureGroup(len(tasks), latest, record.at)
+            )
         elif record.cause == r.Cause.DISSOLVED:
             self._dissolved(*self._step(campaign.id), tasks)
         campaign.attempt[tasks[(before > LAST_CLAIMING) | (state > LAST_CLAIMING)]] = record.floor
@@ -578,7 +586,7 @@ class Catalog:
             for file in campaign.inputs(task)[:1]:
                 keys["cartridge"] = self.files.cartridge_names[self.files.cartridge[file]]
             for kind, key in keys.items():
-                _group(campaign, kind, key, FailureGroup(1, failure, record.at))
+                failure_groups.add(campaign, kind, key, FailureGroup(1, failure, record.at))
 
     def _blamed(self, record: r.Blamed) -> None:
         campaign = self.campaigns[record.campaign]
@@ -761,19 +769,6 @@ def _opened(campaign: Campaign, count: int) -> None:
     campaign.facts.finished_at = None
     first, last = campaign.tasks.count - count, campaign.tasks.count - 1
     campaign.changed_pages.update(range(first >> PAGE_SHIFT, (last >> PAGE_SHIFT) + 1))
-
-
-def _group(campaign: Campaign, kind: str, key: str, more: FailureGroup) -> None:
-    groups = campaign.facts.failure_groups.setdefault(kind, {})
-    most = MAX_BAD_INPUTS if kind == "input" else MAX_FAILURE_GROUPS
-    if key not in groups and len(groups) - (OTHERS in groups) >= most:
-        by_age = ((groups[its].at, its) for its in groups if its != OTHERS)
-        for _, its in heapq.nsmallest(most // MAX_FAILURE_GROUPS, by_age):
-            oldest = groups.pop(its)
-            oldest.count += groups[OTHERS].count if OTHERS in groups else 0
-            groups[OTHERS] = oldest
-    more.count += groups[key].count if key in groups else 0
-    groups[key] = more
 
 
 def _changed(campaign: Campaign, record: r.TasksChanged, tasks: int) -> None:

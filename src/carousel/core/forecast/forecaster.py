@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from carousel.core.context import Context
-from carousel.core.forecast import replay
+from carousel.core.forecast import replay, requests
 from carousel.core.forecast.measures import Measures
 from carousel.core.forecast.scene import Scene
 from carousel.core.interface import Job
@@ -88,6 +88,9 @@ class Forecaster:
         return campaign in self._made.asked
 
     def end_at(self, campaign: int) -> float | None:
+        if queue := self._of.queues.requests.get(campaign):
+            wait_s = requests.wait_s(self._of, queue)
+            return None if wait_s is None else self._context.now + wait_s
         end = self._made.ends.get(campaign)
         return max(self._made.at + end.after_s, self._context.now) if end else None
 

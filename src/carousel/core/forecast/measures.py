@@ -99,7 +99,7 @@ class Measures:
                 ahead = ahead[(state == OWED) | ((state == UNREAD) & route.takes[kind])]
                 place = visit.cartridge, route.campaign
                 head = None
-                if visit.more and visit.last_file >= 0 and not (route.narrow or route.errand):
+                if visit.more and visit.last_file >= 0 and not (route.narrow or route.for_debts):
                     head = self._of.media.position(visit.last_file)
                 found.append(OpenVisit(*place, files, ahead, visit.mounted, head))
         return found

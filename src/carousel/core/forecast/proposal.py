@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from itertools import islice
 
 import numpy as np
 
@@ -98,7 +99,8 @@ def of_cluster(context: Context, of: Parts, measures: Measures) -> Picture:
         [], files.size, files.cartridge, files.position, limited, drives, on_disk=of.buffer.files()
     )
     running, stalled = {}, set()
-    for queue in of.queues.on_tape:
+    first = islice(of.queues.on_tape, context.settings.seats.singles)  # of the requests
+    for queue in map(of.queues.all.__getitem__, sorted(of.queues.seats.union(first))):
         campaign, facts = queue.campaign, queue.campaign.facts
         if queue.open_tasks and facts.phase not in (Phase.SUSPENDED, Phase.CANCELLED):
             is_open = campaign.state == int(TaskState.OPEN)

@@ -13,9 +13,7 @@ from carousel.protocol.storage import Sharing
 
 Shares = dict[str, int]  # by node
 # The records that can change the ideal split.
-MOVED_BY = (
-    r.NodeJoined | r.WrittenOff | r.NodeDraining | r.FilesAdded | r.FilesCorrected | r.Declared
-)
+MOVED_BY = r.NodeJoined | r.WrittenOff | r.NodeDraining | r.FilesAdded | r.FilesCorrected
 
 
 class Outage(NamedTuple):
@@ -97,7 +95,7 @@ def options(
     unfinished = (c.facts for c in catalog.campaigns if any(c.facts.counts[:COMMITTED]))
     earlier = (facts.split for facts in unfinished if facts.phase != r.Phase.CANCELLED)
     even, size = ideal(settings, catalog), catalog.files.size
-    others = [*tightest, *(split for split in earlier if _possible(settings, split, most))]
+    others = [split for split in (*tightest, *earlier) if _possible(settings, split, most)]
     if catalog.files.largest_bytes > max(even.values(), default=0):
         # Queued campaigns have no claims, and any file may be theirs.
         large = np.flatnonzero(size > max(even.values(), default=0))

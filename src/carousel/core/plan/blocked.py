@@ -54,6 +54,7 @@ def _choices(demand: Demand, halted: frozenset[int]) -> Iterator[dict[int, bytes
 def blocked_tasks(demand: Demand, halted: frozenset[int]) -> dict[int, bytes]:
     """The tasks with several inputs that cannot run now, in the form of `Demand.last`."""
     shut = np.isin(demand.cartridge, list(demand.closed))
+    shut[demand.barred] = True
     shut[demand.on_disk] = False
     found = {}
     for want in [want for want in demand.wants if want.joined]:

@@ -219,6 +219,11 @@ class Guard:
             self._add(self._due[file], size)
             self._sure_bytes -= size
 
+    def new_early_bytes(self, files: Ints) -> int:
+        """Return what counting these distinct files would take of the headroom."""
+        early = self._early_among(files)
+        return int(self._files.size[early[~self._early[early]]].sum())
+
     def catch_up(self, on_disk: Ints) -> bool:
         """Count the copies that came without asking. Say whether the invariant is still sure."""
         known = on_disk[on_disk < len(self._due)]

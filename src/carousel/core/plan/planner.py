@@ -209,7 +209,8 @@ def _read_before(demand: Demand) -> Flags:
 
 
 def _starts(demand: Demand, joins: Joins, layout: Layout, fallback: Fallback | None) -> Starts:
-    shut = np.isin(joins.cartridge, list(demand.closed)) & ~joins.on_disk
+    shut = np.isin(joins.cartridge, list(demand.closed)) | np.isin(joins.files, demand.barred)
+    shut &= ~joins.on_disk
     able = ~(joins.held | np.logical_or.reduceat(shut[joins.inputs], joins.starts))
     listed = task_lists(joins, layout, fallback) if fallback else {}
     by_list = np.isin(joins.campaign, list(listed))

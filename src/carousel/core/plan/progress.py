@@ -24,7 +24,8 @@ class Progress:
         self.column = {campaign: column for column, campaign in enumerate(self.campaigns)}
         self.state = np.zeros(len(plan.lot), np.uint8)  # by file
         self.state[plan.files] = UNREAD
-        on_disk = plan.demand.on_disk[plan.lot[plan.demand.on_disk] >= 0]
+        on_disk = np.r_[plan.demand.on_disk, plan.demand.barred]  # neither is to be read
+        on_disk = on_disk[plan.lot[on_disk] >= 0]
         self.state[on_disk] = DONE
         self.state_at = self.state.data
         # These three are by lot. A debt holds up the bytes that are on disk and wait for it.

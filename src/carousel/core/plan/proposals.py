@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from carousel.core.plan.blocked import with_blocked_last
+from carousel.core.plan.certificate import gap_bytes
 from carousel.core.plan.demand import Demand, Ints, Want
 from carousel.core.plan.guard import Fallback, find_fallback
 from carousel.core.plan.joins import Joins, has_joins
@@ -50,8 +51,7 @@ def propose(
     unheard_bytes: int = 0,
     sick: frozenset[int] = frozenset(),
 ) -> Proposal:
-    """Plan for the active campaigns, and for as many of the waiting ones as fit beside them. One
-    whose tasks each read a single file cannot gridlock the buffer, and so never waits.
+    """Plan for the active campaigns, and for as many of the waiting ones as fit beside them.
 
     If the live nodes are too few for any plan, it is made for `full_shares`: following that as far
     as room allows leaves a way to finish once the other nodes are back, with the files `aside`.
@@ -62,12 +62,10 @@ def propose(
     """
     # A repack writes to the column of cartridges.
     running = replace(demand, cartridge=demand.cartridge.copy())
-    singles, arrivals = [want for want in waiting if not want.joined], waiting
-    waiting = [want for want in waiting if want.joined]
 
     def including(joiners: list[Want]) -> Demand:
-        chosen = {want.campaign for want in singles + joiners}
-        wants = running.wants + [want for want in arrivals if want.campaign in chosen]
+        chosen = {want.campaign for want in joiners}
+        wants = running.wants + [want for want in waiting if want.campaign in chosen]
         return replace(running, wants=list({want.campaign: want for want in wants}.values()))
 
     demand = including([])
@@ -92,7 +90,7 @@ def propose(
     drain = not (plan.certified or plan.fallback) and len(demand.leaving) > 0
     return Proposal(
         Progress(plan),
-        [want.campaign for want in singles + joiners],
+        [want.campaign for want in joiners],
         {campaign: need for campaign, need in left_out.items() if need is not None},
         drain or None in left_out.values(),
         {
@@ -167,9 +165,14 @@ def refusal(name: str, demand: Demand, file_name: Callable[[int], str]) -> Carou
     return TooLarge(found.reason) if found else None
 
 
+def _fits_whole(demand: Demand, sizes: Ints) -> bool:
+    """Whether files of these sizes fit all at once, so that any order of their tasks does."""
+    gaps = (gap_bytes(sizes.max(keepdims=True), split)[0] - sum(split) for split in demand.splits)
+    return bool(sizes.sum() + max(gaps) <= 0)
+
+
 def misfit(name: str, demand: Demand, file_name: Callable[[int], str]) -> Misfit | None:
     """Why a campaign's open tasks could not finish even with the whole buffer to themselves."""
-    demand = replace(demand, cartridge=demand.cartridge.copy())
     want, total_bytes = demand.wants[0], sum(demand.shares)
     tasks, sizes = want.tasks, demand.size[want.tasks.inputs]
     if not want.open.all():
@@ -193,7 +196,10 @@ def misfit(name: str, demand: Demand, file_name: Callable[[int], str]) -> Misfit
             f"{size(max(demand.shares))}",
             int(np.searchsorted(tasks.offsets, sizes.argmax(), "right")) - 1,
         )
-    if not want.joined or (need_bytes := shortfall(demand)) is None:
+    if not want.joined or _fits_whole(demand, sizes):
+        return None
+    demand = replace(demand, cartridge=demand.cartridge.copy())  # a repack writes to the column
+    if (need_bytes := shortfall(demand)) is None:
         return None
     return Misfit(
         f"{name} cannot be proven to fit the buffer of {size(total_bytes)}: in the best order "

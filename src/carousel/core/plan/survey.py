@@ -40,6 +40,7 @@ class Survey:
             dilution.append(float(left[its > 0].sum() / max(its.sum(), 1)))
         self._own_s_per_byte = np.array(s_per_byte, np.float64)
         self.dilution = dilution  # the bytes on its cartridges, for each of its own
+        self.short = [2 * its_s < all_s for its_s in own_s]
         self.favoured = favours(own_s, mounts_s, all_s, FAVOUR_FRACTION * self.longest_s - spent_s)
 
     def drive_s(self, unread_bytes: Floats) -> Floats:

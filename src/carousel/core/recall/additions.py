@@ -1,51 +1,58 @@
-"""The further tasks of open campaigns, between the start of a plan and its end.
+"""Tasks on their way into the index of readers: whole campaigns, and open campaigns' further tasks.
 
-A campaign's list grows only together with a plan that was proven over the longer list. The fixed
-orders of the guard depend on the whole list, so any leader then finds the same certificate.
+A list of tasks with several inputs grows only together with a plan that was proven over the longer
+list. The fixed orders of the guard depend on the whole list, so any leader finds the same proof.
 """
-
-from collections.abc import Callable
 
 import numpy as np
 
 from carousel.core.catalog import records as r
-from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
-from carousel.core.plan.proposals import Proposal
+from carousel.core.tasks import readers
+from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
-from carousel.core.tasks.readers import Readers
 
 
 class Additions:
-    def __init__(self, context: Context, queues: TaskQueues, joining: list[Campaign]) -> None:
-        self._context, self._queues, self._size = context, queues, context.catalog.files.size
-        self._lists = {
-            campaign.id: (campaign.facts.waiting_blob, campaign.waiting)
-            for campaign in joining
-            if campaign.facts.waiting_blob and campaign.waiting
-        }
-        indexed = queues.readers.campaigns if queues.readers else []
-        self._batches = {number: queues.all[number].campaign.tasks for number in indexed}
-        self._readers: Readers | None = None
+    """Indexes those of `asked` that are not yet, and the further tasks of those `growing`."""
 
-    def index_after(self, propose: Callable[[], Proposal]) -> Proposal:
-        """Beside the loop. The new tasks must be found from their files as soon as they exist."""
-        proposal = propose()
-        self._lists = {n: self._lists[n] for n in proposal.joiners if n in self._lists}
-        if self._lists:
-            longer = {number: tasks for number, (_, tasks) in self._lists.items()}
-            self._readers = Readers(self._batches | longer, self._size)
-        return proposal
+    def __init__(
+        self, context: Context, queues: TaskQueues, asked: list[TaskQueue], growing: list[TaskQueue]
+    ) -> None:
+        self._context, self._queues, self._size = context, queues, context.catalog.files.size
+        indexed = queues.readers.indexed if queues.readers else {}
+        self._new = {q.id: q.campaign.tasks for q in asked if q.id not in indexed}
+        self._longer = {
+            queue.id: (blob, longer, queue.campaign.tasks.count)
+            for queue in growing
+            if (blob := queue.campaign.facts.waiting_blob) and (longer := queue.campaign.waiting)
+        }
+        self.inputs = sum([len(tasks.inputs) for tasks in self._new.values()])
+        self.inputs += sum([len(t.inputs) - t.offsets.item(n) for _, t, n in self._longer.values()])
+        self._runs: list[readers.Run] = []
+        self._distinct: dict[int, float] = {}
+
+    def index(self, only: list[int] | None = None) -> None:
+        """Do the slow part, which may be beside the loop. With `only`, no others are to grow."""
+        self._longer = {c: its for c, its in self._longer.items() if only is None or c in only}
+        for campaign, tasks in self._new.items():
+            self._runs.append(run := readers.index(campaign, tasks))
+            self._distinct[campaign] = readers.distinct_fraction(tasks, run, self._size)
+        for campaign, (_, tasks, before) in self._longer.items():
+            self._runs.append(readers.index(campaign, tasks, before))
+            if len(tasks.inputs) > tasks.count:
+                whole = readers.index(campaign, tasks)
+                self._distinct[campaign] = readers.distinct_fraction(tasks, whole, self._size)
+        self._runs = readers.merged(self._runs)
 
     def let_in(self) -> None:
-        """Also for a campaign that was withdrawn meanwhile, since the plan names its tasks."""
-        if self._readers is None:
-            return
-        context = self._context
-        for number, (blob, tasks) in self._lists.items():
-            queue, before = self._queues.all[number], context.catalog.campaigns[number].tasks
+        """Also for a campaign that was withdrawn meanwhile, since a plan may name its tasks."""
+        context, queues = self._context, self._queues
+        counts = {campaign: tasks.count for campaign, tasks in self._new.items()}
+        counts |= {campaign: tasks.count for campaign, (_, tasks, _) in self._longer.items()}
+        queues.index(self._runs, counts, self._distinct)
+        for campaign, (blob, tasks, before) in self._longer.items():
             context.catalog.attach(blob, tasks)
-            context.record(r.TasksAdded(context.now, number, blob, context.next_id))
-            queue.fit_columns()
-            self._queues.offer(queue, np.arange(before.count, tasks.count, dtype=np.int32))
-        self._queues.use(self._readers)
+            context.record(r.TasksAdded(context.now, campaign, blob, context.next_id))
+            queues.all[campaign].fit_columns()
+            queues.offer(queues.all[campaign], np.arange(before, tasks.count, dtype=np.int32))

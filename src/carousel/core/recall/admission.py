@@ -1,5 +1,6 @@
 """Keeps every drive on a visit: feeds those that are open, begins new ones, and ends some early."""
 
+import math
 from collections.abc import Iterable, Sequence
 from itertools import chain
 from typing import NamedTuple
@@ -18,13 +19,17 @@ from carousel.core.recall import mount_rule
 from carousel.core.recall.bids import Bids
 from carousel.core.recall.budgets import Budgets
 from carousel.core.recall.course import Course
+from carousel.core.recall.failing import mount_cost_s
 from carousel.core.recall.media import Media
 from carousel.core.recall.orders import Lack, Orders
 from carousel.core.recall.outlook import Outlook
+from carousel.core.recall.requests import Requests
 from carousel.core.recall.retries import Retries
 from carousel.core.recall.routes import MAX_TRIES, Route
 from carousel.core.recall.scouts import Scouts
+from carousel.core.recall.turns import MEMORY_MOUNTS, Turns
 from carousel.core.recall.visits import FEW_READS, Visit, Visits
+from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.backlog import GOLDEN_RATIO
 from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.tape import Read
@@ -48,10 +53,12 @@ class Admission:
     ) -> None:
         self._context, self._files = context, context.catalog.files
         self._buffer, self._queues, self._visits, self._media = buffer, queues, visits, media
-        self._orders = Orders(context, buffer, queues, visits, media)
-        self._retries = Retries(context, buffer, visits, media, self._orders)
+        self.orders = Orders(context, buffer, queues, visits, media)
+        self._retries = Retries(context, buffer, visits, media, self.orders)
         self.outlook = Outlook(context, queues)
-        self.budgets = Budgets(context, queues, buffer, self.outlook)
+        self.requests = Requests(context, buffer, queues, media)
+        self.budgets = Budgets(context, queues, buffer, self.outlook, self.requests)
+        self.turns = Turns(context, (visits, self.requests, self.budgets, self.outlook))
         self._scouts = Scouts(buffer, self.budgets)
         self.progress: Progress | None = None
         self.course: Course | None = None  # once the library has given its timing, too
@@ -63,6 +70,7 @@ class Admission:
         self.over_budget_since: dict[int, float] = {}
         self._routes: dict[int, Route] = {}  # by visit
         self._tangled: frozenset[int] = frozenset()  # under the last plan: see Filters
+        self._ready = False  # the plan in force knows of every copy
         self._bound = False  # the open visits have their routes from this plan
         self._stuck: dict[int, Visit] = {}  # they have too little on order, and may get no more
         self._seen: object = None  # how things stood when those were last tried
@@ -81,49 +89,57 @@ class Admission:
     @property
     def quiet(self) -> bool:
         """Whether the buffer holds only what will not leave without further reads, or a node."""
-        return not self._visits.open and self._at_rest(frozenset())
+        errands = (visit.on_errand for visit in self._visits.open.values())
+        return all(errands) and self._at_rest(frozenset())
 
     @property
     def drained(self) -> bool:
         """Likewise, of the files that a proof counts."""
         routes, apart = self._routes, self.apart
-        others = (
-            v for v in self._visits.open if v not in routes or routes[v].campaign not in apart
-        )
+        sweeping = (number for number, visit in self._visits.open.items() if not visit.on_errand)
+        others = (v for v in sweeping if v not in routes or routes[v].campaign not in apart)
         return next(others, None) is None and self._at_rest(apart)
 
     @property
     def exempt(self) -> list[int]:
         """The campaigns that go on while the others are frozen."""
-        live = self._queues.live
+        live = self._queues.swept
         return [c for c in self.apart if c in live and live[c].open_tasks] if self.frozen else []
 
     @property
     def gapless(self) -> int | None:
-        return self._orders.gapless
+        return self.orders.gapless
 
     def halted(self) -> frozenset[int]:
         """The campaigns with several inputs a task that can run none."""
-        live = self._queues.live.values()
+        live = self._queues.swept.values()
         return frozenset(q.id for q in live if not q.single and (q.stalled or q.stuck))
 
     def blockage(self) -> Blockage | None:
         if not (first := self.guard.first_task() if self.guard else None):
             return None
-        (campaign, task), closed, live = first, self.closed, self._queues.live.values()
+        (campaign, task), closed, live = first, self.closed, self._queues.swept.values()
         halted = self.halted()
-        lacking = (file for file in campaign.inputs(task) if file not in self._buffer.by_file)
+        lacking = [file for file in campaign.inputs(task) if file not in self._buffer.by_file]
         shut = bool(closed) and not closed.isdisjoint(map(self._media.cartridge, lacking))
+        if self.progress and len(barred := self.progress.plan.demand.barred):
+            shut |= bool(np.isin(lacking, barred).any())
         if not (shut or campaign.state_at[task] or campaign.id in halted):
             return None
         return Blockage(campaign.id, task, halted, closed, sum([q.held for q in live]))
 
     def can_read_more(self, campaign: int) -> bool:
         """Whether it has files left on cartridges that may be mounted, or no plan has said yet."""
-        progress = self.progress
-        if progress is None or campaign not in progress.column:
-            return True
-        return not self.closed.issuperset(np.flatnonzero(progress.left_bytes(campaign)).tolist())
+        left = self.cartridges_left(self._queues.all[campaign])
+        return left is None or not self.closed.issuperset(left)
+
+    def cartridges_left(self, queue: TaskQueue) -> set[int] | None:
+        """Return those with files that it has yet to order, or None if no plan has said yet."""
+        if queue.id in self._queues.requests:
+            return set(self._media.cartridges(self.requests.unread(queue)).tolist())
+        if self.progress is None or (queue.live and queue.id not in self.progress.column):
+            return None
+        return set(np.flatnonzero(self.progress.left_bytes(queue.id)).tolist())
 
     def _at_rest(self, but: frozenset[int]) -> bool:
         queues = self._queues
@@ -133,13 +149,89 @@ class Admission:
             or any(
                 queue.runs
                 or (queue.id in queues.waiting and queue.open_tasks and not queue.stalled)
-                for queue in queues.live.values()
+                for queue in queues.swept.values()
                 if not (queue.stuck or queue.id in but)
             )
         ):
             return False
         unanswered = chain(self._buffer.deleting.values(), self._visits.strays())
         return all(copy.store.node.away for copy in unanswered)
+
+    @property
+    def at_limit(self) -> bool:
+        """Whether an operator's limit on the drives allows no further visit."""
+        limit, visits = self._context.catalog.site.drive_limit, self._visits
+        return limit is not None and limit < len(visits.drives) and len(visits.open) >= self.drives
+
+    @property
+    def knows_the_buffer(self) -> bool:
+        """Whether every copy and every read of earlier leaders is on the books."""
+        return self._visits.trusted and not self._buffer.taking_in and bool(self._buffer.room_bytes)
+
+    @property
+    def proof(self) -> Course | None:
+        """The plan in force, if further files may be counted against its guard."""
+        return self.course if self._ready and not (self.frozen or self.unsure) else None
+
+    @property
+    def spare_bytes(self) -> float:
+        """The free room that has been promised to nobody."""
+        return self._buffer.free_bytes - self.budgets.owed_bytes - self.requests.booking.kept_bytes
+
+    def count_early(self, files: Ints) -> bool:
+        """Have the guard count these files as on disk, if it has room for them all."""
+        if not (guard := self.guard):
+            return True
+        size_bytes = guard.new_early_bytes(files)
+        if guard.bars_any(files) or (size_bytes and size_bytes > guard.headroom_bytes(size_bytes)):
+            return False
+        return guard.catch_up(files)
+
+    def grants(self, file: int, size: int) -> bool:
+        return not self.guard or self.guard.grant(file, size)
+
+    def ordered_by_others(self, file: int) -> None:
+        if self.course:
+            self.course.ordered(file)
+
+    def worth(self, visit: Visit) -> tuple[float, int]:
+        """Return what a visit is worth to the sweep, and then how far its head has to wind back."""
+        head = self._media.position(visit.last_file) if visit.last_file >= 0 else 0
+        if not (self.progress and (route := self.route_of(visit))) or visit.on_errand:
+            return 0, head
+        allotment = self.outlook.allotments.get(route.campaign)
+        return (math.inf if route.for_debts else allotment.drive_weight if allotment else 0), head
+
+    def resume(self, visit: Visit) -> None:
+        """Have the sweep read on where an errand has ended, or else give up the drive."""
+        course, before = self.proof, self._routes.get(visit.id)
+        if course and course.plan.starts:  # only the router knows where a front may begin
+            going_on = bool(before) and self._take_over(course, visit, before)
+        else:
+            going_on = bool(course and self._read_on(course, visit))
+        if not going_on:
+            self._visits.close(visit)
+
+    def _read_on(self, course: Course, visit: Visit) -> bool:
+        """Give the visit to the first campaign that has use for it, from the head round again."""
+        if visit.cartridge >= len(course.plan.rank):
+            return False
+        bids, progress = self._bids(course), course.progress
+        lots = progress.lots_on(visit.cartridge)
+        here = (progress.unread[lots] > 0) @ course.plan.kinds.readers[course.plan.lot_kind[lots]]
+        for campaign in bids.order:
+            if here[progress.column[campaign]] and bids.wants_more(campaign):
+                bid = bids.bid(campaign, course.room_bytes(campaign), fresh=True)
+                route = course.router.visit(bid, visit.cartridge, course.filters)
+                route.shelf = np.roll(route.shelf, -self._place_of_head(course, visit, route))
+                self._set_route(visit, route)
+                self._visits.feed_later(visit)
+                return True
+        return False
+
+    def _place_of_head(self, course: Course, visit: Visit, route: Route) -> int:
+        head = self._media.position(visit.last_file) if visit.last_file >= 0 else 0
+        return int(np.searchsorted(course.plan.demand.position[route.shelf], head))
 
     def route_of(self, visit: Visit) -> Route | None:
         return self._routes.get(visit.id) if self._bound else None
@@ -191,8 +283,9 @@ class Admission:
                 self._visits.withdraw(visit)
         self.reconsider()
 
-    def advance(self) -> None:
-        buffer, visits = self._buffer, self._visits
+    def catch_up(self) -> None:
+        """Follow the copies that have come and gone, and take up a new plan."""
+        buffer, visits, self._ready = self._buffer, self._visits, False
         if buffer.has_losses or buffer.unwanted:
             self._account()
         if len(unplanned := buffer.take_unplanned()):
@@ -218,8 +311,12 @@ class Admission:
             return
         if not self._bound:
             self._bind(course)
-        if not self.unsure and (not self.frozen or self.exempt):
-            self._steer(course)
+        self._ready = True
+
+    def advance(self) -> None:
+        """Order the sweep's reads. Call `catch_up` first."""
+        if self.course and self._ready and not self.unsure and (not self.frozen or self.exempt):
+            self._steer(self.course)
 
     def _keeps_up(self, course: Course) -> bool:
         """No read is ordered until the plan has followed every copy that has come or gone."""
@@ -231,7 +328,7 @@ class Admission:
         return not course.behind
 
     def _steer(self, course: Course) -> None:
-        visits, orders = self._visits, self._orders
+        visits, orders = self._visits, self.orders
         if self._stuck or self.lack is not Lack.NOTHING:
             short = bool(self._stuck) or self.lack is Lack.ROOM
             room = short and (self._buffer.used_bytes, self.guard and self.guard.first_task())
@@ -245,7 +342,7 @@ class Admission:
         only = (
             course.plan.kinds.readers @ course.progress.flags(self.exempt) if self.frozen else None
         )
-        orders.begin_step(max(self.drives, 1), only)
+        orders.begin_step(max(self.drives, 1), only, short=self._expects_requests())
         if self.guard:
             idle_bytes, starts = self.budgets.idle_bytes, course.plan.starts
             if idle_bytes and (self.blockage() or self._first_is_kept_out(course)):
@@ -256,7 +353,9 @@ class Admission:
         self._start_due(course)
         hungry, visits.hungry = sorted(visits.hungry.values(), key=lambda visit: visit.id), {}
         for visit in hungry:
-            if visit.id in visits.feeding:
+            if visit.on_errand:
+                visits.feed_later(visit)
+            elif visit.id in visits.feeding:
                 self._send(visit, *orders.admit(course, visit, self._routes[visit.id]))
         self._start_due(course)
         if visits.changed:
@@ -274,6 +373,11 @@ class Admission:
         if not orders.allowance:
             visits.changed = True
             self._context.wake(self._context.now)
+
+    def _expects_requests(self) -> bool:
+        timing, since_s = self._visits.timing, self._context.now - self.requests.last_seen_at
+        lately = bool(timing and since_s < MEMORY_MOUNTS * mount_cost_s(timing))
+        return lately or bool(self._context.catalog.site.groups.by_name)
 
     def _first_is_kept_out(self, course: Course) -> bool:
         """Whether the guard's first task waits until another campaign's owner or pool acts."""
@@ -298,6 +402,9 @@ class Admission:
         """With every drive idle, nothing moves that would make the budgets look stale."""
         visits, reviewed = self._visits, self._review_due or self._queues.churn_bytes == np.inf
         if reviewed:
+            self.outlook.expect_cuts(
+                self._expects_requests() and bool(self.requests.last_seen_at > -math.inf)
+            )
             course.review(max(self.drives, 1), recount=self._recount_due)
             self._review_due = self._recount_due = False
             self._reshuffle_due = visits.changed = True
@@ -325,6 +432,7 @@ class Admission:
         lost = [np.array([copy.file for copy in buffer.lost], np.int32), *buffer.lost_files]
         if self.course:
             self.course.lost(lost)
+        self.requests.lost(np.concatenate(lost))
         if closed := media.unreadable_among(lost):
             media.check_cartridges(closed)
             self._context.wake(self._context.now)
@@ -334,26 +442,35 @@ class Admission:
 
     def _bind(self, course: Course) -> None:
         """Let the open visits go on, from where their heads are, with a new plan's files."""
-        visits, router, progress, old = self._visits, course.router, course.progress, self._routes
-        self._bound, self._stuck, self._routes = True, {}, {}
-        for visit in list(visits.feeding.values()):
-            known, before = visit.cartridge < len(course.plan.rank), old.get(visit.id)
-            route = router.route(visit.cartridge, -1, router.anything, None) if known else None
-            if route is None or not route.feeds.any():
-                visits.close(visit)
-                continue
-            campaign = progress.campaigns[route.feeds.argmax()]
-            if before and before.campaign in self.budgets.accounts:
-                campaign = before.campaign
-            narrow = bool(before and before.narrow)
-            takes = router.takes(campaign, progress.flags([campaign]) if narrow else None)
-            takes &= not (before and before.errand)
-            route = router.route(visit.cartridge, campaign, takes, course.filters)
-            head = self._media.position(visit.last_file) if visit.last_file >= 0 else 0
-            route.cursor = int(np.searchsorted(course.plan.demand.position[route.shelf], head))
-            route.narrow, visit.more = narrow, True
-            self._routes[visit.id], visits.hungry[visit.id] = route, visit
+        old, self._bound, self._stuck, self._routes = self._routes, True, {}, {}
+        for visit in list(self._visits.feeding.values()):
+            if not (visit.on_errand or self._take_over(course, visit, old.get(visit.id))):
+                self._visits.close(visit)
         self.enforce_limits()
+
+    def _take_over(self, course: Course, visit: Visit, before: Route | None) -> bool:
+        """Give an open visit a route, if the sweep has anything to read there."""
+        router, progress, known = course.router, course.progress, len(course.plan.rank)
+        if visit.cartridge >= known:
+            return False
+        feeds = router.route(visit.cartridge, -1, router.anything, None).feeds
+        if not feeds.any():
+            return False
+        campaign = progress.campaigns[feeds.argmax()]
+        if before and before.campaign in self.budgets.accounts:
+            campaign = before.campaign
+        narrow = bool(before and before.narrow)
+        takes = router.takes(campaign, progress.flags([campaign]) if narrow else None)
+        takes &= not (before and before.for_debts)
+        route = router.route(visit.cartridge, campaign, takes, course.filters)
+        route.cursor = self._place_of_head(course, visit, route)
+        route.narrow, visit.more, self._visits.hungry[visit.id] = narrow, True, visit
+        self._set_route(visit, route)
+        return True
+
+    def _set_route(self, visit: Visit, route: Route) -> None:
+        self._routes[visit.id] = route
+        visit.serve(self.requests.lane_of(self._queues.all[route.campaign]))
 
     def _send(self, visit: Visit, reads: list[Read], lack: Lack) -> None:
         visits, route = self._visits, self._routes[visit.id]
@@ -362,7 +479,7 @@ class Admission:
         stuck = visit.more and lack is not Lack.NOTHING
         if stuck:
             self._stuck[visit.id] = visit
-        elif visit.more and not self._orders.allowance:
+        elif visit.more and not self.orders.allowance:
             visits.hungry[visit.id] = visit
         route.resting = stuck and len(visit.pending) < FEW_READS
         visits.changed |= route.resting
@@ -373,9 +490,9 @@ class Admission:
         self.lack = Lack.NOTHING
         if len(self._routes) > 2 * len(visits.open):
             self._routes = {v: route for v, route in self._routes.items() if v in visits.open}
-        while self._orders.allowance and self._may_queue(drives):
+        while self.orders.allowance and self._may_queue(drives):
             if len(visits.feeding) < drives:
-                bids = self._claims(course)
+                bids = self._bids(course)
                 if not (visits.obstacles.slowed and self._open_elsewhere(course, bids)):
                     self.lack = self._open_visit(course, bids, bids.order)
                 if self.lack is not Lack.NOTHING:
@@ -397,9 +514,13 @@ class Admission:
             visits.timing, waiting, drives
         )
 
-    def _claims(self, course: Course) -> Bids:
+    def _bids(self, course: Course) -> Bids:
         parts = self._buffer, self.outlook, self.budgets
-        return Bids(course, parts, self._inflow(course, self._visits.feeding))
+        bids = Bids(course, parts, self._inflow(course, self._visits.feeding))
+        if self._context.catalog.site.groups.by_name:
+            self.turns.refresh()
+            bids.sort(lambda c: self.turns.standing(self.requests.lane_of(self._queues.all[c]))[:4])
+        return bids
 
     def _open_elsewhere(self, course: Course, bids: Bids) -> bool:
         """While every read fails, visits are spread over the sweep, to find what can be read."""
@@ -416,7 +537,7 @@ class Admission:
         """
         lack, busy, starter = Lack.FILES, self._busy(course), course.starter
         busy[list(but)] = True
-        stuck = self._stuck.keys() & self._visits.feeding.keys()
+        stuck = [n for n, v in self._stuck.items() if n in self._visits.feeding and not v.on_errand]
         cramped = {self._routes[number].campaign for number in stuck}  # what room comes is theirs
         able, blocked = list[int](), list[int]()  # campaigns with room; cartridges tried in vain
         for campaign in campaigns:
@@ -426,7 +547,7 @@ class Admission:
             joined_bytes = course.joined_bytes(room_bytes)
             room_bytes = room_bytes if account.queue.single else joined_bytes
             # A mount is not worth making for a trickle, unless nothing else is being read.
-            fair_bytes = min(self._orders.start_bytes(course, campaign), account.unread)
+            fair_bytes = min(self.orders.start_bytes(course, campaign), account.unread)
             if account.reserve and self.outlook.allotments[campaign].express:
                 fair_bytes = min(fair_bytes, account.reserve / 2)  # all that it can be sure of
             wanted = bids.wants_more(campaign)
@@ -440,7 +561,7 @@ class Admission:
             bid = bids.bid(campaign, joined_bytes, fresh=wanted and roomy)
             for route in course.router.routes(bid, course.filters, busy):
                 found = self._begin(course, route)
-                if found is Lack.NOTHING or not self._orders.allowance:
+                if found is Lack.NOTHING or not self.orders.allowance:
                     return Lack.NOTHING
                 busy[route.cartridge] = True
                 if found is Lack.ROOM:
@@ -459,7 +580,7 @@ class Admission:
                 route = router.route(cartridge, campaign, takes, course.filters)
                 route.narrow = True
                 if route.feeds[progress.column[campaign]] and (
-                    self._begin(course, route) is Lack.NOTHING or not self._orders.allowance
+                    self._begin(course, route) is Lack.NOTHING or not self.orders.allowance
                 ):
                     return True
         return False
@@ -492,12 +613,12 @@ class Admission:
         routes = {
             number: self._routes[number]
             for number, visit in visits.feeding.items()
-            if visit.mounted and not self._routes[number].errand
+            if visit.mounted and not visit.on_errand and not self._routes[number].for_debts
         }
         resting = [visits.feeding[number] for number, route in routes.items() if route.resting]
         if not (resting or reshuffle):
             return False
-        bids = self._claims(course)
+        bids = self._bids(course)
         if resting and self._open_visit(course, bids, bids.order) is Lack.NOTHING:
             visits.close(min(resting, key=lambda visit: len(visit.pending)))
             return True
@@ -518,21 +639,21 @@ class Admission:
 
     def _begin(self, course: Course, route: Route) -> Lack:
         visit = Visit(self._context.new_id(), route.cartridge, self._context.now)
-        allowance = self._orders.allowance
-        reads, lack = self._orders.admit(course, visit, route)
+        allowance = self.orders.allowance
+        reads, lack = self.orders.admit(course, visit, route)
         if not reads:
-            if self._orders.allowance < allowance:  # files were struck out, so others may be next
+            if self.orders.allowance < allowance:  # files were struck out, so others may be next
                 self._seen = None
                 self._context.wake(self._context.now)
             return Lack.FILES if lack is Lack.NOTHING else lack
-        self._routes[visit.id] = route
+        self._set_route(visit, route)
         self._send(visit, reads, lack)
         allotment = self.outlook.allotments.get(route.campaign)
         if (
             allotment
             and allotment.favoured
             and not (allotment.urgent or allotment.critical)
-            and (route.narrow or route.errand)
+            and (route.narrow or route.for_debts)
         ):
             self.outlook.count_favour(course.survey)
         return Lack.NOTHING
@@ -547,7 +668,7 @@ class Admission:
                 route = course.router.route(cartridge, queue.id, course.router.nothing, None)
                 visit = Visit(self._context.new_id(), cartridge, self._context.now)
                 its = route.shelf[np.isin(route.shelf, files)].tolist()
-                if reads := self._orders.admit_these(course, visit, its):
+                if reads := self.orders.admit_these(course, visit, its):
                     self._routes[visit.id], visit.more = route, False
                     self._send(visit, reads, Lack.NOTHING)
 
@@ -568,7 +689,7 @@ class Admission:
             for cartridge in cartridges[~self._busy(course)[cartridges]][:MAX_TRIES].tolist():
                 route = course.router.route(cartridge, campaign, takes, course.filters)
                 route.narrow = True
-                if self._begin(course, route) is Lack.NOTHING or not self._orders.allowance:
+                if self._begin(course, route) is Lack.NOTHING or not self.orders.allowance:
                     break
 
     def _rescue(self, course: Course) -> None:

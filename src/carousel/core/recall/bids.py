@@ -1,5 +1,8 @@
 """The campaigns' bids for the next drive, and the visits that should give way to them."""
 
+from collections.abc import Callable
+from typing import Any
+
 import numpy as np
 
 from carousel.core.buffer.copies import Buffer
@@ -59,6 +62,10 @@ class Bids:
         self.order = sorted(
             self._supply, key=lambda c: precedence(loads[c], allotments[c], self._supply[c])
         )
+
+    def sort(self, party: Callable[[int], Any]) -> None:
+        """Put the parties in their turn. Each one's campaigns keep their order."""
+        self.order.sort(key=party)
 
     def hungry(self, campaign: int) -> bool:
         return is_hungry(self._outlook.allotments[campaign], self._supply[campaign])

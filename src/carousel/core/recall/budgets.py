@@ -13,6 +13,7 @@ task waits or runs, and whoever else claims it too. Three limits apply.
 
 import math
 from collections.abc import Callable
+from copy import copy
 from dataclasses import dataclass
 
 import numpy as np
@@ -25,8 +26,10 @@ from carousel.core.plan.demand import Flags, Floats, Ints
 from carousel.core.plan.planner import Starts
 from carousel.core.plan.progress import Progress
 from carousel.core.recall.outlook import Outlook
+from carousel.core.recall.requests import Requests
 from carousel.core.tasks.attempts import TaskQueue
-from carousel.core.tasks.queues import MAX_READY, WIDE_READERS, TaskQueues
+from carousel.core.tasks.queues import MAX_READY, TaskQueues
+from carousel.core.tasks.readers import WIDE_READERS
 
 RESERVED_FRACTION = 1 / 2  # of the buffer: the most for all reserves, split by the campaigns' sizes
 # To earn half of what sick campaigns have left, a campaign must commit this many times what they
@@ -60,9 +63,14 @@ class Account:
 
 class Budgets:
     def __init__(
-        self, context: Context, queues: TaskQueues, buffer: Buffer, outlook: Outlook
+        self,
+        context: Context,
+        queues: TaskQueues,
+        buffer: Buffer,
+        outlook: Outlook,
+        requests: Requests,
     ) -> None:
-        self._context = context
+        self._context, self._requests = context, requests
         self._queues, self._buffer, self._outlook = queues, buffer, outlook
         self.accounts: dict[int, Account] = {}  # of the live campaigns that the plan covers
         self.soft: frozenset[int] = frozenset()  # campaigns that get no new visit
@@ -74,7 +82,7 @@ class Budgets:
         self.sick_bytes = self._running_bytes = self.owed_bytes = 0.0
         self.tied_bytes = 0.0  # held by sick campaigns or by running tasks
         self.idle_bytes = 0.0  # held by sick campaigns that have one input a task
-        self._kept_bytes = 0.0  # of the free room: for reserves
+        self.kept_bytes = 0.0  # of the free room: for reserves
         self.jammed = False  # nothing at all can go on within the limits, so none applies
         self._reserved: list[Account] = []  # those with a reserve, the largest first
         self._shut_out: frozenset[int] = frozenset()  # others may use their reserves meanwhile
@@ -119,7 +127,8 @@ class Budgets:
         self, progress: Progress, on_disk: Ints | None, stride: int, *, later: bool = False
     ) -> Callable[[], dict[int, float]]:
         """Return the work of finding the bases, from every so many of the files on disk."""
-        queues, sizes, readers = self._queues.all, progress.plan.demand.size, self._queues.readers
+        queues, sizes = self._queues.all, progress.plan.demand.size
+        readers = copy(self._queues.readers)
         files = (self._buffer.files() if on_disk is None else on_disk)[::stride]
         claimed = progress.by_campaign(progress.unread_by_kind + progress.owed_by_kind).tolist()
         base, states = {}, {}
@@ -168,17 +177,18 @@ class Budgets:
         since_bytes = max(progress.booked_bytes - self._booked_bytes, 0)
         ordered_bytes = max(self._buffer.used_bytes - self._used_bytes, 0)
         free_bytes = self._buffer.free_bytes - self.owed_bytes - max(since_bytes - ordered_bytes, 0)
+        free_bytes -= self._requests.kept_bytes
         charge_bytes = account.charge + since_bytes
         # Reserves may promise more than is free. The larger campaigns' are then kept first.
         own_bytes = min(account.reserve - charge_bytes, free_bytes - account.behind)
-        unreserved_bytes = max(free_bytes - self._kept_bytes, own_bytes)
+        unreserved_bytes = max(free_bytes - self.kept_bytes, own_bytes)
         room_bytes = min(unreserved_bytes, account.window - charge_bytes)
         if self.jammed and not (account.queue.stalled or account.queue.stuck):
             room_bytes = max(progress.plan.largest_task_bytes, free_bytes / 2) - since_bytes
         elif account.starved:
             task_bytes = progress.plan.largest_task_bytes - since_bytes
             # One file may need both its own reserve and the common room.
-            common_bytes = free_bytes - self._kept_bytes + max(account.reserve - charge_bytes, 0)
+            common_bytes = free_bytes - self.kept_bytes + max(account.reserve - charge_bytes, 0)
             room_bytes = max(room_bytes, min(task_bytes, max(unreserved_bytes, common_bytes)))
         return min(room_bytes, free_bytes)
 
@@ -217,7 +227,7 @@ class Budgets:
         for campaign, unread_bytes, owed_bytes, drives in zip(
             progress.campaigns, unread, owed, inflow.tolist(), strict=True
         ):
-            queue = self._queues.live.get(campaign)
+            queue = self._queues.swept.get(campaign)
             if queue and (queue.open_tasks or queue.held):
                 charge = self._base[campaign] - unread_bytes - _committed_bytes(queue)
                 if campaign in self.stalled:  # its debts are not being paid
@@ -251,8 +261,8 @@ class Budgets:
         room_bytes, accounts = self._buffer.room_bytes, self.accounts.values()
         sick = [a.queue.stalled or a.queue.id in self._outlook.slow for a in accounts]
         stuck = [a.charge if s else a.queue.held_bytes for a, s in zip(accounts, sick, strict=True)]
-        self.sick_bytes = min(sum(stuck), self._buffer.used_bytes)
-        self.idle_bytes = sum(
+        self.sick_bytes = min(sum(stuck) + self._requests.stalled_bytes, self._buffer.used_bytes)
+        self.idle_bytes = self._requests.stalled_bytes + sum(
             [its for a, its in zip(accounts, stuck, strict=True) if a.queue.single]
         )
         slow = [a.queue for a in accounts if a.queue.id in self._outlook.slow]
@@ -294,11 +304,11 @@ class Budgets:
         self._keep_reserves()
 
     def _keep_reserves(self) -> None:
-        self._kept_bytes = 0
+        self.kept_bytes = 0
         for account in self._reserved:
-            account.behind = self._kept_bytes
+            account.behind = self.kept_bytes
             if account.queue.id not in self._shut_out:
-                self._kept_bytes += max(account.reserve - account.charge, 0)
+                self.kept_bytes += max(account.reserve - account.charge, 0)
 
     def _cover_tasks(self, accounts: list[Account], starts: Starts) -> None:
         """Raise reserves to their campaigns' largest tasks, at the cost of no other reserve."""
@@ -341,7 +351,7 @@ class Budgets:
             and 2 * outlook.allotments[account.queue.id].appetite >= outlook.drives
         ]
         long_s = 2 * min(brisk_s, default=math.inf)
-        loan_bytes = BORROW_FACTOR * max(buffer.free_bytes - self.owed_bytes - self._kept_bytes, 0)
+        loan_bytes = BORROW_FACTOR * max(buffer.free_bytes - self.owed_bytes - self.kept_bytes, 0)
         return {
             account.queue.id
             for load, account in timed

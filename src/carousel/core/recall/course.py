@@ -103,6 +103,8 @@ class Course:
                 self.starter.ordered_all(files, tight | (self._outlook.cramp > OFTEN))
 
     def ordered(self, file: int) -> None:
+        if not self.progress.has(file):
+            return
         self.progress.strike(file)
         if self.starter:
             frugal = self.is_frugal(self.plan.demand.cartridge.item(file))

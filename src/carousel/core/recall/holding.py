@@ -52,9 +52,9 @@ class Holding:
 
     def free(self, lacking: Ints) -> None:
         """Open every task that is held for an input, unless it reads one of these files."""
-        for queue in list(self._queues.live.values()):
+        for queue in list(self._queues.running.values()):
             campaign = queue.campaign
-            if not campaign.facts.counts[TaskState.UNREADABLE]:
+            if campaign.step or not campaign.facts.counts[TaskState.UNREADABLE]:
                 continue
             tasks = np.flatnonzero(campaign.state == int(TaskState.UNREADABLE)).astype(np.int32)
             counts = campaign.tasks.offsets[tasks + 1] - campaign.tasks.offsets[tasks]

@@ -50,6 +50,18 @@ class Media:
         detour = self.detours.get(file)
         return detour[1] if detour else int(self._files.position[file])
 
+    def cartridges(self, files: Ints) -> Ints:
+        return self._places(files, self._files.cartridge[files], 0)
+
+    def positions(self, files: Ints) -> Ints:
+        return self._places(files, self._files.position[files], 1)
+
+    def _places(self, files: Ints, firsts: Ints, field: int) -> Ints:
+        if self.detours:
+            diverted = among(files, self.detours)
+            firsts[diverted] = [self.detours[file][field] for file in files[diverted].tolist()]
+        return firsts
+
     def note(self, copy: int, file: int, cartridge: int, visit: int) -> None:
         """A node's Removed and the library's reason for it come in either order."""
         self._notes[copy] = (file, cartridge, visit)

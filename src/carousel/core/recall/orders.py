@@ -5,15 +5,17 @@ from enum import Enum, auto
 from carousel.core.buffer.copies import Buffer
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints
+from carousel.core.plan.guard import Guard
 from carousel.core.plan.planner import MINOR
 from carousel.core.plan.progress import OWED, UNREAD
 from carousel.core.recall import mount_rule
 from carousel.core.recall.course import Course
+from carousel.core.recall.failing import mount_cost_s
 from carousel.core.recall.media import Media
 from carousel.core.recall.routes import Route
 from carousel.core.recall.visits import FEW_READS, Visit, Visits
 from carousel.core.tasks.queues import TaskQueues
-from carousel.protocol.tape import Read
+from carousel.protocol.tape import Read, Timing
 
 # Reads on order hold room, so they take only this much of what is free. That is hours of work at
 # a real site, and keeps the drives streaming through any failover.
@@ -28,6 +30,11 @@ MAX_READS_AHEAD = 10_000  # of one visit: as many as CTA wants for a mount
 MAX_READS_ORDERED = 1_024  # in one step: a burst of orders, and then of arrivals, holds up commits
 
 
+def short_order_bytes(timing: Timing) -> float:
+    """Return what keeps a drive reading for a few minutes, and so through a failover."""
+    return 1.5 * FEW_MOUNTS * mount_cost_s(timing) * timing.drive_bytes_per_s
+
+
 class Lack(Enum):
     NOTHING = auto()
     FILES = auto()  # none that may be read
@@ -40,14 +47,16 @@ class Orders:
     ) -> None:
         self._context, self._files = context, context.catalog.files
         self._buffer, self._queues, self._visits, self._media = buffer, queues, visits, media
-        self._drives = 1
+        self._drives, self._short = 1, False
         self._start_bytes = self._few_bytes = self._ahead_bytes = 0.0  # for the visit in hand
         self._only: Flags | None = None  # the kinds that may be read, if not all
         self.gapless: int | None = None  # a file for which there was room, but on no one node
         self.allowance = 0  # files that may yet be dealt with in this step
 
-    def begin_step(self, drives: int, only: Flags | None) -> None:
+    def begin_step(self, drives: int, only: Flags | None, *, short: bool = False) -> None:
+        """With `short`, visits have little on order, since requests may soon take it back."""
         self._drives, self._only, self.allowance = drives, only, MAX_READS_ORDERED
+        self._short = short
 
     def start_bytes(self, course: Course, campaign: int) -> float:
         return START_FRACTION * course.window_bytes(campaign) / self._drives
@@ -61,6 +70,8 @@ class Orders:
         free_bytes = min(self._buffer.free_bytes, course.window_bytes(route.campaign))
         ahead_bytes = max(AHEAD_FRACTION * free_bytes / self._drives, self._few_bytes)
         self._ahead_bytes = ahead_bytes * (1 if visit.mounted else UNMOUNTED_FRACTION)
+        if self._short and timing and not timing.mount_rule:
+            self._ahead_bytes = ahead_bytes = min(ahead_bytes, short_order_bytes(timing))
         visit.low_bytes = max(ahead_bytes * 2 / 3, self._few_bytes)
 
     def admit(self, course: Course, visit: Visit, route: Route) -> tuple[list[Read], Lack]:
@@ -101,7 +112,7 @@ class Orders:
                 guard and not guard.grant(file, size)
             ):
                 continue
-            if self._order(course, visit, file, size, reads):
+            if self.order(visit, file, size, reads, course.guard):
                 course.ordered(file)
         return reads
 
@@ -113,9 +124,8 @@ class Orders:
             size = self._files.size.item(file)
             if not self.allowance or (reads and visit.pending_bytes + size > most_bytes):
                 break
-            planned = course.progress.has(file)
-            granted = planned and (not guard or guard.grant(file, size))
-            if granted and self._order(course, visit, file, size, reads):
+            granted = self._files.claims_at[file] and (not guard or guard.grant(file, size))
+            if granted and self.order(visit, file, size, reads, guard):
                 course.ordered(file)
         return reads
 
@@ -148,7 +158,7 @@ class Orders:
         room_bytes = course.room_bytes(route.campaign)
         joined_bytes = course.joined_bytes(room_bytes) if starter and course.may_lead() else 0
         largest_bytes = max(self._buffer.shares, default=0)
-        doubtful = bool(self._media.detours) or any(q.held for q in self._queues.live.values())
+        doubtful = bool(self._media.detours) or any(q.held for q in self._queues.running.values())
         for place in places.data:
             file = shelf[place]
             size, kind, owed = sizes[file], kind_at[lot_at[file]], state[file] == OWED
@@ -180,7 +190,7 @@ class Orders:
                     return Lack.ROOM, False, last
                 lack = Lack.ROOM  # a debt further on may be nearer to its turn
                 continue
-            if not self._order(course, visit, file, size, reads):
+            if not self.order(visit, file, size, reads, course.guard):
                 return Lack.ROOM, False, last
             last, booked_bytes = place, progress.booked_bytes
             progress.strike(file)
@@ -203,7 +213,10 @@ class Orders:
             self._queues.wanted(file) and self._media.cartridge(file) == route.cartridge
         )
 
-    def _order(self, course: Course, visit: Visit, file: int, size: int, reads: list[Read]) -> bool:
+    def order(
+        self, visit: Visit, file: int, size: int, reads: list[Read], guard: Guard | None
+    ) -> bool:
+        """Set room aside and add the read to `reads`. False if no node has the room."""
         if not self._buffer.counted_at[file]:
             copy = self._buffer.reserve(file, size)
             if copy is None:
@@ -211,8 +224,8 @@ class Orders:
                 return False
             if file == self.gapless:
                 self.gapless = None
-            if course.guard:
-                course.guard.count(file, size)
+            if guard:
+                guard.count(file, size)
             self._visits.expect(copy, visit)
             visit.last_file = file
             reads.append(Read(copy.id, file, size, self._files.adler32.item(file), copy.store.name))

@@ -34,7 +34,7 @@ class Outlook:
         self.loads: dict[int, Load] = {}  # this and the next are by campaign
         self.allotments: dict[int, Allotment] = {}
         self.slow: set[int] = set()
-        self.drives = 1
+        self.drives, self._mounts_are_free = 1, False
         self.cramp = 0.0  # the part of late times in which a full buffer kept a drive idle
         self._longest_s = self._favours_s = 0.0
         self.tape_s = 0.0  # what the drives need for all that is unread
@@ -47,6 +47,10 @@ class Outlook:
     def note_cramp(self, cramped: bool, weight: float) -> None:
         self.cramp += weight * (cramped - self.cramp)
 
+    def expect_cuts(self, cut: bool) -> None:
+        """While requests cut visits short anyway, a second mount of a cartridge costs nothing."""
+        self._mounts_are_free = cut
+
     def count_favour(self, survey: Survey) -> None:
         self._favours_s += survey.toll_s
 
@@ -56,9 +60,14 @@ class Outlook:
         self.drives, self.loads, drive_s = drives, {}, survey.drive_s(unread).tolist()
         able = self._favours_s < FAVOUR_FRACTION * self._longest_s
         for column, unread_bytes in enumerate(unread.tolist()):
-            queue = self._queues.live.get(progress.campaigns[column])
+            queue = self._queues.swept.get(progress.campaigns[column])
             if queue and queue.open_tasks:
-                tape = drive_s[column], survey.dilution[column], survey.favoured[column] and able
+                favoured = (
+                    survey.short[column]
+                    if self._mounts_are_free
+                    else survey.favoured[column] and able
+                )
+                tape = drive_s[column], survey.dilution[column], favoured
                 self.loads[queue.id] = self._load(queue, unread_bytes, room_bytes, *tape)
         all_s = survey.all_s(float(left.sum()))
         self.tape_s = all_s / drives

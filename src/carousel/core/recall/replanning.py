@@ -15,25 +15,24 @@ from carousel.core.catalog.campaign import LAST_CLAIMING
 from carousel.core.catalog.records import Cause, Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.peers import shares
-from carousel.core.plan.demand import Demand, Ints, Want, distinct
+from carousel.core.plan.demand import Demand, Ints, Want
 from carousel.core.plan.guard import Guard, surplus
 from carousel.core.plan.planner import Plan
 from carousel.core.plan.proposals import Proposal, propose, refusal
 from carousel.core.plan.splits import Choice
 from carousel.core.recall.additions import Additions
 from carousel.core.recall.admission import Admission, Blockage
+from carousel.core.recall.entrance import REOPENED, Entrance
 from carousel.core.recall.media import Media
 from carousel.core.recall.orders import Lack
 from carousel.core.recall.sharing import Sharing
 from carousel.core.recall.visits import Visits
 from carousel.core.tasks.attempts import TaskQueue
-from carousel.core.tasks.queues import HELD_STATES, TaskQueues
-from carousel.core.tasks.readers import Readers
+from carousel.core.tasks.queues import TaskQueues
 from carousel.errors import CarouselError, Conflict
 from carousel.protocol.commands import CampaignSpec
 from carousel.units import size
 
-REOPENED = {Cause.OWNER: "by the owner", Cause.LATER_SWEEP: "a later sweep has begun"}
 RETRY_FRACTION = 1 / 50
 
 
@@ -65,14 +64,14 @@ class Replanner:
     ) -> None:
         self._context, self._catalog = context, context.catalog
         self._buffer, self._queues, self._visits, self._media, self._admission = parts
-        self.returning: set[int] = set()  # campaigns that stand aside, and may come back
+        self.entrance = Entrance(
+            context, (self._buffer, self._queues, self._admission), self.replan
+        )
         # These two are of the last proposal, the first unless things have changed since.
         self.crowded_out: dict[int, int] = {}
         self.choice = Choice(0)
         self._in_the_way: dict[int, frozenset[int]] = {}  # likewise
         self._weighed: frozenset[int] = frozenset()  # the campaigns that might have been in it
-        self.second_sweep: set[int] = set()  # campaigns whose deferred tasks are due
-        self._retried: dict[int, Ints] = {}  # by campaign: tasks that wait to be open again
         self._answers: list[Callable[[], None]] = []  # to those retries, after the next plan
         self.busy = False
         self._stale = True
@@ -82,6 +81,7 @@ class Replanner:
         self._copies_known = False  # all that earlier leaders ordered
         self._blind = False  # the work needs the room of a node whose copies are not known
         self._obstacles: Obstacles | None = None  # to the last plan, if it left a wish unmet
+        self._barring = frozenset[int]()  # the requests whose files the last plan left out
         self._sick = frozenset[int]()  # left out of the reads beside an unheard node
         self._blockage: Blockage | None = None  # the last for which another order was sought
         self._gapless: int | None = None  # the last file for which another split was sought
@@ -92,12 +92,14 @@ class Replanner:
         self._admission.review(recount=True)
 
     def advance(self) -> None:
-        if self.busy or self._buffer.taking_in:
-            return
-        admission, queues = self._admission, self._queues
+        admission = self._admission
         if self._media.rerouted:
             self._media.rerouted = False
+            admission.requests.relist(self._queues.requests.values())
             self.replan()
+        if self.busy or self._buffer.taking_in:
+            return
+        self._stale |= self._barring != admission.requests.barring
         self._copies_known = self._copies_known or self._visits.all_known
         self._tape_known |= self._visits.trusted
         self._stale |= admission.unsure
@@ -114,11 +116,7 @@ class Replanner:
                 self._context.wake(self._context.now)
             return
         self._stale = True
-        batches = {queue.id: queue.campaign.tasks for queue in queues.on_tape if _may_read(queue)}
-        if queues.readers is None or not batches.keys() <= set(queues.readers.campaigns):
-            self.busy = True
-            self._context.run(partial(Readers, batches, self._catalog.files.size), self._indexed)
-        elif self._storage_known and any(self._buffer.shares):
+        if not self.entrance.indexing and self._storage_known and any(self._buffer.shares):
             self._start()
 
     def _look_for_obstructions(self) -> None:
@@ -154,10 +152,9 @@ class Replanner:
         if len(abandoned := tasks[waits & (state == TaskState.ABANDONED)]):
             context.set_tasks(queue.id, abandoned, TaskState.DEFERRED, "to be retried")
         if waits.any():
-            earlier = self._retried.get(queue.id, tasks[:0])
-            self._retried[queue.id] = distinct(np.concatenate([earlier, tasks[waits]]))
-            self.replan()
-        if waits.any() and any(self._buffer.shares):
+            self.entrance.retry(queue, tasks[waits])
+            self.entrance.advance()
+        if waits.any() and queue.id in self._queues.seats and any(self._buffer.shares):
             self._answers.append(then)
         else:
             then()
@@ -178,28 +175,14 @@ class Replanner:
         queues = self._queues
         found = frozenset(
             queue.id
-            for queue in queues.live.values()
+            for queue in queues.swept.values()
             if queue.campaign.spec.may_step_aside and queue.stalled and queue.open_tasks
         )
-        return found if found and any(map(_could_start, queues.on_tape)) else frozenset()
-
-    def set_returning(self, queue: TaskQueue, returning: bool) -> None:
-        """Whether a campaign that stands aside should come back, if there is room."""
-        if not returning:
-            self.returning.discard(queue.id)
-        elif queue.id not in self.returning:
-            self.returning.add(queue.id)
-            self.replan()
-
-    def sweep_again(self, queue: TaskQueue) -> None:
-        """Let a campaign's deferred tasks in, once there is room."""
-        if queue.id not in self.second_sweep:
-            self.second_sweep.add(queue.id)
-            self.replan()
-
-    def stopped(self, queue: TaskQueue) -> None:
-        self.second_sweep.discard(queue.id)
-        self.replan()
+        return (
+            found
+            if found and any(map(_could_start, self.entrance.waits_for_a_plan()))
+            else frozenset()
+        )
 
     def tasks_withdrawn(self) -> None:
         self._stale |= self._obstacles is not None
@@ -210,19 +193,10 @@ class Replanner:
         if shares.options(self._context.settings, self._catalog, {})[1]:
             self.replan()
 
-    def waits(self, queue: TaskQueue) -> bool:
-        """Whether it, or some of its tasks, have yet to be let in."""
-        phase = queue.campaign.facts.phase
-        if phase == Phase.ACTIVE:
-            again = queue.id in self.second_sweep or queue.id in self._retried
-            return again or queue.campaign.waiting is not None
-        if phase == Phase.QUEUED:
-            return True
-        return phase == Phase.ASIDE and queue.id in self.returning
-
     def review(
         self, spec: CampaignSpec, tasks: TaskBatch, then: Callable[[CarouselError | None], None]
     ) -> None:
+        """Find whether a campaign could ever finish."""
         files, want = self._catalog.files, Want(0, tasks, np.ones(tasks.count, np.bool_))
         settings, drives = self._context.settings, self._drives()
         ideals = [
@@ -277,8 +251,8 @@ class Replanner:
 
     def _count_obstacles(self) -> Obstacles:
         return Obstacles(
-            sum([queue.open_tasks for queue in self._queues.live.values()]),
-            sum([queue.open_tasks for queue in self._queues.live.values() if not queue.single]),
+            sum([queue.open_tasks for queue in self._queues.swept.values()]),
+            sum([queue.open_tasks for queue in self._queues.swept.values() if not queue.single]),
             self._buffer.used_bytes,
             sum([node.away for node in self._context.nodes]) + (not self._copies_known),
         )
@@ -295,23 +269,13 @@ class Replanner:
         fraction = 1 if quiet else 1 - RETRY_FRACTION
         return any(left < fraction * was for left, was in zip(now, self._obstacles, strict=True))
 
-    def _indexed(self, readers: Readers) -> None:
-        self.busy = False
-        self._queues.use(readers)
-        for campaign in readers.campaigns:
-            queue = self._queues.all[campaign]
-            if queue.campaign.active and not queue.live:
-                self._queues.start(queue)
-
     def _start(self) -> None:
         queues, admission, files = self._queues, self._admission, self._catalog.files
         active = sorted(
-            (queue for queue in queues.live.values() if queue.open_tasks or queue.held),
+            (queue for queue in queues.swept.values() if queue.open_tasks or queue.held),
             key=_seniority,
         )
-        self._retried = {c: tasks for c, tasks in self._retried.items() if c in queues.live}
-        waiting = [queue for queue in queues.on_tape if self.waits(queue)]
-        waiting = [queue for queue in waiting if _stays_single(queue) or self._tape_known]
+        waiting = self.entrance.waits_for_a_plan() if self._tape_known else []
         waiting.sort(key=lambda queue: -queue.campaign.facts.priority)
         cartridge, position = files.cartridge, files.position
         if detours := self._media.detours:
@@ -322,7 +286,7 @@ class Replanner:
         lent = any(n.away and n.facts.share_bytes > n.target_bytes for n in self._context.nodes)
         aside = copy_snapshot.aside(self._buffer)
         demand = Demand(
-            wants=[self._want(queue) for queue in active],
+            wants=[self.entrance.want(queue) for queue in active],
             size=files.size,
             cartridge=cartridge,
             position=position,
@@ -330,14 +294,15 @@ class Replanner:
             drives=self._drives(),
             spare_shares=() if sorted(spare) == sorted(self._buffer.shares) else spare,
             on_disk=self._buffer.files(),
-            leaving=np.r_[self._buffer.leaving(), aside if lent else aside[:0]],
+            leaving=np.r_[self._unstaged(), aside if lent else aside[:0]],
+            barred=admission.requests.barred_files(),
             closed=admission.closed,
             replaced=(*files.replaced, files.entries(list(detours))),
             past=[self._past(queue) for queue in self._cast() if queue not in active],
             last=self._catalog.site.put_last,
         )
-        joiners = [self._want(queue, joining=True) for queue in waiting]
-        self.busy, self._stale = True, False
+        joiners = [self.entrance.want(queue, joining=True) for queue in waiting]
+        self.busy, self._stale, self._barring = True, False, admission.requests.barring
         full_shares = self._nominal_shares(draining=False)
         yielding = self._yielding()
         if self._blockage != admission.blockage():
@@ -348,7 +313,7 @@ class Replanner:
         work = partial(
             propose, demand, joiners, full_shares, aside, yielding, halted, unheard, sick
         )
-        additions = Additions(self._context, queues, [queue.campaign for queue in waiting])
+        additions = Additions(self._context, queues, [], waiting)
         sharing = Sharing(self._context, self._buffer, demand, joiners, self._gap_bytes())
         begun = _Begun(
             admission.drained,
@@ -359,9 +324,13 @@ class Replanner:
             yielding,
         )
         self._context.run(
-            lambda: sharing.choose(additions.index_after(work)),
+            lambda: sharing.choose(_indexed(work(), additions)),
             partial(self._proposed, partial(self._planned, begun, additions, sharing), sharing),
         )
+
+    def _unstaged(self) -> Ints:
+        """Return the files that a proof must count, though they are neither staged nor on order."""
+        return np.concatenate([self._buffer.leaving(), self._admission.requests.booking.unread()])
 
     def _cast(self) -> list[TaskQueue]:
         """The campaigns over which the fixed orders were last proven."""
@@ -369,24 +338,6 @@ class Replanner:
 
     def _past(self, queue: TaskQueue) -> Want:
         return Want(queue.id, queue.campaign.tasks, np.zeros(queue.campaign.tasks.count, np.bool_))
-
-    def _want(self, queue: TaskQueue, *, joining: bool = False) -> Want:
-        campaign, swept = queue.campaign, joining and queue.id in self.second_sweep
-        is_open = campaign.state <= (TaskState.DEFERRED if swept else LAST_CLAIMING)
-        if joining and (retried := self._retried.get(queue.id)) is not None:
-            is_open[retried] |= campaign.state[retried] == TaskState.DEFERRED
-        tasks = (campaign.waiting if joining else None) or campaign.tasks
-        held = np.isin(campaign.state, HELD_STATES, kind="table") if queue.held else None
-        if more := tasks.count - len(is_open):
-            is_open = np.pad(is_open, (0, more), constant_values=True)
-            held = None if held is None else np.pad(held, (0, more))
-        return Want(
-            campaign=queue.id,
-            tasks=tasks,
-            open=is_open,
-            priority=campaign.facts.priority,
-            held=held,
-        )
 
     def _proposed(
         self, then: Callable[[Proposal, dict[int, int]], None], sharing: Sharing, proposal: Proposal
@@ -416,8 +367,8 @@ class Replanner:
         self.busy, self.crowded_out = False, {} if self._stale else proposal.crowded_out
         self.choice, self._obstacles = sharing.choice, None
         self._in_the_way, self._weighed = proposal.in_the_way, begun.yielding
-        admission, queues, plan = self._admission, self._queues, proposal.progress.plan
-        on_disk = np.r_[self._buffer.files(), self._buffer.leaving()]
+        admission, plan = self._admission, proposal.progress.plan
+        on_disk = np.r_[self._buffer.files(), self._unstaged()]
         counts_on_absent = bool(plan.starts) and sum(plan.demand.shares) > begun.sure_bytes
         if counts_on_absent:
             on_disk = np.r_[on_disk, copy_snapshot.aside(self._buffer)]
@@ -457,7 +408,7 @@ class Replanner:
             for _ in range(begun.answers):
                 self._answers.pop(0)()
         complete &= self._blockage is None or self._blockage != admission.blockage()
-        if not complete or any(self.waits(queue) for queue in queues.on_tape):
+        if not complete or self.entrance.waits_for_a_plan():
             self._obstacles = Obstacles(*map(max, begun.obstacles, self._count_obstacles()))
         # Admission stops while the buffer drains, or while a plan that was overtaken is made again.
         admission.apart = proposal.apart
@@ -500,41 +451,17 @@ class Replanner:
             context.record(r.OrdersProven(context.now, cast, plan.demand.last))
         for want in wants:
             queue = self._queues.all[want.campaign]
-            if queue.id not in joiners or not self.waits(queue):
-                continue
-            self.returning.discard(queue.id)
-            if queue.live:
-                self._reopen(queue, want)
-            else:
-                context.set_phase(queue.id, Phase.ACTIVE)
-
-    def _reopen(self, queue: TaskQueue, want: Want) -> None:
-        state = queue.campaign.state
-        left = (state == TaskState.DEFERRED) & ~want.open
-        tasks = np.flatnonzero((state == TaskState.DEFERRED) & want.open)
-        swept = queue.id in self.second_sweep and not left.any()
-        if swept:
-            self.second_sweep.remove(queue.id)
-        if not left[self._retried.get(queue.id, tasks)].any():
-            self._retried.pop(queue.id, None)
-        if len(tasks):
-            cause = Cause.LATER_SWEEP if swept else Cause.OWNER
-            self._context.set_tasks(queue.id, tasks, TaskState.OPEN, REOPENED[cause], cause)
+            if queue.id in joiners and self.entrance.waits(queue):
+                self.entrance.let_in(queue, want)
 
 
-def _may_read(queue: TaskQueue) -> bool:
-    facts = queue.campaign.facts
-    unread = any(facts.counts[: TaskState.COMMITTED]) or queue.campaign.waiting is not None
-    return facts.phase != Phase.CANCELLED and unread
+def _indexed(proposal: Proposal, additions: Additions) -> Proposal:
+    additions.index(only=proposal.joiners)
+    return proposal
 
 
 def _could_start(queue: TaskQueue) -> bool:
     return queue.campaign.facts.phase == Phase.QUEUED and not queue.stalled
-
-
-def _stays_single(queue: TaskQueue) -> bool:
-    tasks = queue.campaign.waiting or queue.campaign.tasks
-    return len(tasks.inputs) == tasks.count
 
 
 def _seniority(queue: TaskQueue) -> tuple[float, int]:

@@ -25,7 +25,7 @@ class Route:
     takes: Flags  # by kind
     feeds: Floats  # by column: its part of the bytes
     shelf: Ints
-    errand: bool  # it takes nothing, and is there for debts alone
+    for_debts: bool  # it takes nothing else
     narrow: bool = False  # it leaves out other campaigns' files
     cursor: int = 0  # in the shelf
     resting: bool = False  # it has more to read and may not now, and its drive is running dry
@@ -84,16 +84,16 @@ class Router:
         is_front = np.zeros(self._count, np.bool_)
         is_front[cartridge[followed & leads & (tight | soon)]] = True
         fronts = np.flatnonzero(is_front)
-        errands = ~is_front[cartridge] | (tight & ~leads)
+        apart = ~is_front[cartridge] | (tight & ~leads)
         if bid.pressed:
-            yield from self._debts(bid, lots[errands & (readers @ bid.helps)], is_front)
+            yield from self._debts(bid, lots[apart & (readers @ bid.helps)], is_front)
         if bid.fresh:
             ripe_bytes = RIPE_TOLLS * self._toll_bytes
-            yield from self._debts(bid, lots[errands & followed], is_front, ripe_bytes)
+            yield from self._debts(bid, lots[apart & followed], is_front, ripe_bytes)
             yield from self._debts(bid, lots[followed & leads & tight], is_front)
             yield from self._fresh(bid, filters, busy, fronts)
         if len(roomy := fronts[~self.are_tight(fronts)]):
-            yield self._visit(bid, int(roomy[plan.rank[roomy].argmin()]), filters)
+            yield self.visit(bid, int(roomy[plan.rank[roomy].argmin()]), filters)
         is_front[cartridge[leads & (tight | soon)]] = True
         yield from self._debts(bid, lots[readers @ bid.kin], is_front)
         if bid.fresh:
@@ -116,7 +116,7 @@ class Router:
             wanted = ~kinds.again | (self._oldest <= self._progress.column[campaign])
         return self.anything & wanted
 
-    def _visit(self, bid: Bid, cartridge: int, filters: Filters | None) -> Route:
+    def visit(self, bid: Bid, cartridge: int, filters: Filters | None) -> Route:
         campaign = bid.campaign
         route = self.route(cartridge, campaign, self.takes(campaign, None), filters)
         fraction = route.feeds[self._progress.column[campaign]]
@@ -154,7 +154,7 @@ class Router:
             if not is_front[cartridge]:
                 yield self.route(cartridge, bid.campaign, self.nothing, None)
                 continue
-            route = self._visit(bid, cartridge, None)
+            route = self.visit(bid, cartridge, None)
             if self.is_tight(cartridge):  # it joins the front where that is
                 leads = plan.kinds.role[plan.lot_kind[plan.lot[route.shelf]]] == LEAD
                 route.cursor = int((leads & (progress.state[route.shelf] == OWED)).argmax())
@@ -194,7 +194,7 @@ class Router:
             score[cartridges == cartridge] = np.inf
             if not tight[best] and bid.narrow is None:
                 self.turn = int(plan.rank[cartridge])
-            yield self._visit(bid, cartridge, filters)
+            yield self.visit(bid, cartridge, filters)
 
     def _alone(self, bid: Bid, filters: Filters, busy: Flags) -> Iterator[Route]:
         """A file that is minor to one task may be another's only input. A campaign that has

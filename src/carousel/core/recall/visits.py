@@ -10,6 +10,7 @@ from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.node import LiveNode
 from carousel.core.plan.demand import Ints
+from carousel.core.plan.fairness import Lane
 from carousel.core.recall.failing import mount_cost_s
 from carousel.core.recall.media import Media
 from carousel.core.recall.obstacles import Obstacles
@@ -45,6 +46,16 @@ class Visit:
         self.ended = False
         self.failed: set[int] = set()  # files that it could not read, which get another mount
         self.is_retry = False  # of files that keep failing
+        self.withdrawn = False  # its reads have been asked back
+        self.lane: Lane | None = None  # whose share of the drives it uses
+        self.on_errand = False  # it reads for requests, and the sweep leaves it alone
+
+    def serve(self, lane: Lane | None, *, on_errand: bool = False) -> None:
+        self.lane, self.on_errand = lane, on_errand
+        self.more |= on_errand
+
+    def want_more(self, low_bytes: float) -> None:
+        self.low_bytes = low_bytes
 
 
 class Visits:
@@ -188,7 +199,11 @@ class Visits:
 
     def withdraw(self, visit: Visit) -> None:
         self._take_back += visit.pending
+        visit.withdrawn = True
         self.close(visit)
+
+    def feed_later(self, visit: Visit) -> None:
+        self.hungry[visit.id] = visit
 
     def divert_from(self, store: Store) -> None:
         """A drive would wait at the first read for a node that is out of reach."""

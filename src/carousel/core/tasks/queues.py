@@ -1,7 +1,6 @@
 """Brings tasks into their campaigns' queues as their inputs are staged, and takes them out."""
 
 import math
-from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -12,17 +11,16 @@ from numpy.typing import NDArray
 from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.store import Copy
 from carousel.core.catalog.files import parts_of
-from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints, distinct
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.backlog import PARKED, RESTING
-from carousel.core.tasks.readers import Readers
+from carousel.core.tasks.readers import WIDE_READERS, Readers, Run
 from carousel.locality import prefetch
 from carousel.protocol.listing import among
 
 HELD_STATES = (TaskState.HELD, TaskState.UNREADABLE)
-WIDE_READERS = 64  # a file with more is handled with arrays rather than task by task
 # A file can make millions of tasks ready at once. They join the queue this many at a time, so
 # that other campaigns get their turn.
 BULK_CHUNK = 1_024
@@ -36,8 +34,7 @@ class _Search(NamedTuple):
     """Tasks that may have all their inputs."""
 
     queue: TaskQueue
-    numbers: Ints  # each is a task plus `base`
-    base: int
+    tasks: Ints
 
 
 class _Scan(NamedTuple):
@@ -52,9 +49,14 @@ class TaskQueues:
         self._context, self._buffer = context, buffer
         self._files = context.catalog.files
         self.all: list[TaskQueue] = []  # by campaign id
-        self.on_tape: list[TaskQueue] = []  # all but the steps, which read outputs
+        self.on_tape: dict[int, TaskQueue] = {}  # those that may yet read a file
         self.live: dict[int, TaskQueue] = {}  # of those
-        self.running: dict[int, TaskQueue] = {}  # the live ones, and the live steps
+        self.seats: set[int] = set()  # campaigns that are in the sweep whenever they are live
+        self.swept: dict[int, TaskQueue] = {}  # the live ones with a seat
+        self.requests: dict[int, TaskQueue] = {}  # the live ones without
+        self.booked: dict[int, TaskQueue] = {}  # the requests with several inputs a task
+        # The live ones and the live steps, but for requests that have nothing staged or running.
+        self.running: dict[int, TaskQueue] = {}
         self.waiting: dict[int, TaskQueue] = {}  # those with tasks in `ready` or `again`
         self.readers: Readers | None = None
         self.churn_bytes = math.inf  # backlog gained or lost since the budgets last looked
@@ -63,7 +65,7 @@ class TaskQueues:
         self._allowance, self._files_left = MAX_INPUTS_SEARCHED, buffer.portions.files
         self._unweighed: set[TaskQueue] = set()  # what their held tasks keep may have changed
         self._maybe_held: dict[TaskQueue, list[Ints]] = {}  # all that are held, while those are few
-        self._indexed: list[TaskQueue] = []
+        self._awaiting: set[int] = set()
         self.add_new()
 
     @property
@@ -77,8 +79,8 @@ class TaskQueues:
                 deferred = campaign.flags & np.uint8(TaskFlag.WAS_DEFERRED)
                 queue.suspect[np.flatnonzero(campaign.failures | deferred)] = True
             self.all.append(queue)
-            if not campaign.step:
-                self.on_tape.append(queue)
+            if not campaign.step and _may_read(queue):
+                self.on_tape[queue.id] = queue
 
     def advance(self) -> None:
         """Once a step, before dispatch."""
@@ -88,11 +90,20 @@ class TaskQueues:
         while self._unweighed:
             self.weigh_held(self._unweighed.pop())
 
-    def use(self, readers: Readers) -> None:
-        self.readers = readers
-        self._indexed = [self.all[campaign] for campaign in readers.campaigns]
-        for queue in self._indexed:
-            queue.distinct = readers.distinct[queue.id]
+    def index(self, runs: list[Run], counts: dict[int, int], distinct: dict[int, float]) -> None:
+        """Take further tasks into the index of readers. See `Readers.add`."""
+        self.readers = self.readers or Readers()
+        self.readers.add(runs, counts)
+        for campaign, fraction in distinct.items():
+            self.all[campaign].distinct = fraction
+        for campaign in counts.keys() - self.on_tape.keys():
+            self.readers.finished(campaign)
+
+    def await_nodes(self, nodes: dict[int, list[int]]) -> None:
+        """Set every queue's `awaited`: these have some, and the others none."""
+        for campaign in self._awaiting | nodes.keys():
+            self.all[campaign].awaited = nodes.get(campaign, [])
+        self._awaiting = set(nodes)
 
     def share_slots(self, campaign: int, slot_weight: float, rank_weight: float) -> None:
         queue = self.all[campaign]
@@ -102,7 +113,48 @@ class TaskQueues:
         queue.live, self.running[queue.id] = True, queue
         if not queue.campaign.step:
             self.live[queue.id] = queue
-        self.churn_bytes = math.inf
+            self._file(queue)
+            self.let_sleep(queue)
+        self.upset(queue)
+
+    def seat(self, queue: TaskQueue) -> None:
+        self.seats.add(queue.id)
+        if queue.live:
+            self.start(queue)
+
+    def unseat(self, queue: TaskQueue) -> None:
+        """Free the seat of a campaign that is not live."""
+        self.seats.discard(queue.id)
+
+    def _file(self, queue: TaskQueue) -> None:
+        for table in (self.swept, self.requests, self.booked):
+            table.pop(queue.id, None)
+        if queue.live:
+            (self.swept if queue.id in self.seats else self.requests)[queue.id] = queue
+            if not (queue.single or queue.id in self.seats):
+                self.booked[queue.id] = queue
+
+    def stir(self, queue: TaskQueue) -> None:
+        """Have a request looked after again, since one of its tasks is under way."""
+        if queue.live:
+            self.running[queue.id] = queue
+
+    def let_sleep(self, queue: TaskQueue) -> None:
+        """Stop looking after a request that only waits for tape."""
+        troubled = queue.held or queue.breaker.tripped or queue.breaker.accused or queue.parked
+        if queue.id in self.requests and not (queue.at_work or troubled):
+            del self.running[queue.id]
+
+    def retire(self, queue: TaskQueue) -> bool:
+        """Drop a campaign that will never read a file again. Say whether it is such a one."""
+        if queue.id not in self.on_tape or _may_read(queue):
+            return False
+        self.stop(queue)
+        self.unseat(queue)
+        del self.on_tape[queue.id]
+        if self.readers and queue.id in self.readers.indexed:
+            self.readers.finished(queue.id)
+        return True
 
     def stop(self, queue: TaskQueue) -> None:
         queue.live, queue.held_bytes = False, 0
@@ -112,46 +164,36 @@ class TaskQueues:
         self.live.pop(queue.id, None)
         self.running.pop(queue.id, None)
         self.waiting.pop(queue.id, None)
-        self.churn_bytes = math.inf
+        self.upset(queue)
+        self._file(queue)
 
     def staged(self, copies: list[Copy]) -> None:
         """Queue the tasks for which one of these was the last input."""
         readers = self.readers
         if readers is None:
             return
-        first_at, task_at, bases = readers.first_at, readers.task_at, readers.bases
-        indexed, now, servable = self._indexed, self._context.now, self._buffer.servable_at
-        gained_bytes = 0
-        if len(copies) >= prefetch.LEAST_BATCH:
-            self._prefetch_readers(readers, [copy.file for copy in copies if servable[copy.file]])
-        for copy in copies:
-            file = copy.file
-            if not servable[file]:
+        queues, now, servable = self.all, self._context.now, self._buffer.servable_at
+        copies, gained_bytes = [copy for copy in copies if servable[copy.file]], 0
+        pairs, wide = readers.pairs([copy.file for copy in copies])
+        for place, campaign, task in pairs:
+            queue = queues[campaign]
+            taken = queue.place_at[task] or task in queue.runs
+            if taken or not queue.live or queue.campaign.state_at[task]:
+                queue.missing.pop(task, None)  # a count that skips a file would be too high
+                if queue.held and queue.campaign.state_at[task] in HELD_STATES:
+                    self._unweighed.add(queue)
+                if task in queue.resting and queue.resting[task].for_input:
+                    self.wake(queue, task)
                 continue
-            row, end = first_at[file], first_at[file + 1]
-            if end - row > WIDE_READERS:
-                self._staged_wide(readers, file)
-                continue
-            while row < end:  # a slice would cost more than its one or two tasks
-                number = task_at[row]
-                row += 1
-                k = bisect_right(bases, number) - 1
-                queue, task = indexed[k], number - bases[k]
-                taken = queue.place_at[task] or task in queue.runs
-                if taken or not queue.live or queue.campaign.state_at[task]:
-                    queue.missing.pop(task, None)  # a count that skips a file would be too high
-                    if queue.held and queue.campaign.state_at[task] in HELD_STATES:
-                        self._unweighed.add(queue)
-                    if task in queue.resting and queue.resting[task].for_input:
-                        self.wake(queue, task)
-                    continue
-                size = copy.size if queue.single else self._count_down(queue, task)
-                if size is not None:
-                    if not queue.ready:
-                        self.waiting[queue.id] = queue
-                    queue.push(now, task, size)
-                    gained_bytes += size
+            size = copies[place].size if queue.single else self._count_down(queue, task)
+            if size is not None:
+                if not queue.ready:
+                    self.waiting[campaign] = self.running[campaign] = queue
+                queue.push(now, task, size)
+                gained_bytes += size
         self.churn_bytes += gained_bytes
+        for file in wide:
+            self._staged_wide(readers, file)
 
     def found(self, files: Ints) -> None:
         """Do likewise for any number of files, which may take several steps."""
@@ -173,13 +215,19 @@ class TaskQueues:
             queue.missing.clear()
         self._unweighed.update(queue for queue in chosen if queue.held)
         most = self._buffer.portions.files
-        if sum(len(q.campaign.tasks.inputs) for q in chosen) < most < len(self._buffer.by_file):
+        inputs = sum([len(queue.campaign.tasks.inputs) for queue in chosen])
+        if inputs < most and (
+            inputs < len(self._buffer.by_file) > most or self._are_requests(chosen)
+        ):
             for queue in chosen:
                 self._list(queue, np.arange(queue.campaign.tasks.count))
         else:
             campaigns = frozenset(queue.id for queue in chosen)
             self._scans.append(_Scan(self._buffer.by_file.staged_files(most), campaigns))
             self._scan_some()
+
+    def _are_requests(self, queues: list[TaskQueue]) -> bool:
+        return all(queue.id in self.requests for queue in queues)
 
     def _scan_some(self) -> None:
         """The scans take turns."""
@@ -208,9 +256,9 @@ class TaskQueues:
         for file in files[wide].tolist():
             if campaigns is None:
                 self._staged_wide(readers, file)
-            for campaign, numbers, base in readers.views(file) if campaigns else ():
+            for campaign, tasks in readers.views(file) if campaigns else ():
                 if campaign in (campaigns or ()):
-                    self.offer(self.all[campaign], numbers, base=base)
+                    self.offer(self.all[campaign], tasks)
 
     def _list(self, queue: TaskQueue, tasks: Ints) -> None:
         """Queue those of these distinct tasks that are open and have their inputs, at once."""
@@ -222,11 +270,11 @@ class TaskQueues:
         sizes = self._files.size.take(queue.campaign.tasks.inputs_of(tasks))
         return sizes if len(sizes) == len(tasks) else np.add.reduceat(sizes, _starts(queue, tasks))
 
-    def offer(self, queue: TaskQueue, tasks: Ints, *, base: int = 0) -> None:
+    def offer(self, queue: TaskQueue, tasks: Ints) -> None:
         """Queue those of these distinct tasks that are open and have their inputs. If they are
         very many, that takes several steps.
         """
-        self._searches.append(_Search(queue, tasks, base))
+        self._searches.append(_Search(queue, tasks))
         self._search()
 
     def _search(self) -> None:
@@ -234,12 +282,12 @@ class TaskQueues:
         while self._searches and self._allowance > 0:
             search = self._searches.popleft()
             queue, batch = search.queue, search.queue.campaign.tasks
-            if not (queue.live and len(search.numbers)):
+            if not (queue.live and len(search.tasks)):
                 continue
             count = max(MAX_INPUTS_SEARCHED * batch.count // len(batch.inputs), 1)
-            if len(rest := search.numbers[count:]):
-                self._searches.append(search._replace(numbers=rest))
-            if len(tasks := self._with_inputs(queue, search.numbers[:count] - search.base)):
+            if len(rest := search.tasks[count:]):
+                self._searches.append(search._replace(tasks=rest))
+            if len(tasks := self._with_inputs(queue, search.tasks[:count])):
                 queue.push_bulk(tasks)
                 if queue.listed < BULK_CHUNK:
                     self.refill(queue)
@@ -297,6 +345,7 @@ class TaskQueues:
             return False
         queue.rest(task, size := self.input_bytes(queue, task), until, for_input=for_input)
         self.churn_bytes += size
+        self.stir(queue)
         return True
 
     def wake(self, queue: TaskQueue, task: int, avoid: str = "") -> None:
@@ -310,6 +359,7 @@ class TaskQueues:
 
     def recount_held(self, queue: TaskQueue) -> None:
         queue.held = queue.count_held()
+        self.stir(queue)
         self._unweighed.add(queue)
 
     def reopen(self, queue: TaskQueue, tasks: Ints) -> None:
@@ -325,11 +375,14 @@ class TaskQueues:
         if queue.place[tasks].any():
             queue.drop_closed(queue.campaign.state)
             self.settle(queue)
-            self.upset()
+            self.upset(queue)
 
-    def upset(self) -> None:
-        """What the campaigns pin, or whether they can run, has changed by an unknown amount."""
-        self.churn_bytes = math.inf
+    def upset(self, queue: TaskQueue | None = None) -> None:
+        """What the campaigns pin, or whether they can run, has changed by an unknown amount. The
+        sweep's budgets need not hear of it if that is only one request.
+        """
+        if queue is None or queue.id not in self.requests:
+            self.churn_bytes = math.inf
 
     def reset_churn(self) -> None:
         self.churn_bytes = 0
@@ -373,21 +426,16 @@ class TaskQueues:
         """Whether an open task reads a claimed file. Held tasks stage nothing more."""
         if self.readers is None:
             return False
-        readers = self.readers
-        first, end = readers.first_at[file], readers.first_at[file + 1]
-        if end - first > WIDE_READERS:
+        pairs, wide = self.readers.pairs([file])
+        if wide:
             return any(
-                (self.all[campaign].campaign.state[part - base] == TaskState.OPEN).any()
-                for campaign, numbers, base in readers.views(file)
+                (self.all[campaign].campaign.state[part] == TaskState.OPEN).any()
+                for campaign, tasks in self.readers.views(file)
                 if campaign in self.live
-                for part in parts_of(numbers.astype(np.int32, copy=False))
+                for part in parts_of(tasks.astype(np.int32, copy=False))
             )
-        for number in readers.task_at[first:end]:
-            k = bisect_right(readers.bases, number) - 1
-            queue = self._indexed[k]
-            if queue.live and not queue.campaign.state_at[number - readers.bases[k]]:
-                return True
-        return False
+        live = self.live
+        return any(c in live and not live[c].campaign.state_at[task] for _, c, task in pairs)
 
     def open_readers(self, files: Ints) -> list[tuple[TaskQueue, Ints]]:
         found = []
@@ -397,21 +445,6 @@ class TaskQueues:
             if queue.live and len(tasks):
                 found.append((queue, distinct(tasks)))
         return found
-
-    def _prefetch_readers(self, readers: Readers, files: list[int]) -> None:
-        first_at, task_at = readers.first_at, readers.task_at
-        prefetch.rows(files, first_at)
-        rows = [row for file in files for row in (first_at[file], first_at[file + 1] - 1)]
-        prefetch.rows(rows, task_at)
-        numbers = sorted({task_at[row] for row in rows if 0 <= row < len(task_at)})
-        start = 0
-        while start < len(numbers):
-            k = bisect_right(readers.bases, numbers[start]) - 1
-            queue, base = self._indexed[k], readers.bases[k]
-            end = bisect_left(numbers, readers.bases[k + 1], start)
-            tasks, start = [number - base for number in numbers[start:end]], end
-            prefetch.rows(tasks, queue.place_at, queue.campaign.state_at)
-            prefetch.entries(queue.runs, tasks)
 
     def _prefetch_ready(self, queue: TaskQueue, count: int) -> None:
         """All that dispatch needs of the next tasks."""
@@ -424,10 +457,10 @@ class TaskQueues:
 
     def _gained(self, queue: TaskQueue, size: int) -> None:
         self.churn_bytes += size
-        self.waiting[queue.id] = queue
+        self.waiting[queue.id] = self.running[queue.id] = queue
 
     def _staged_wide(self, readers: Readers, file: int) -> None:
-        for campaign, numbers, base in readers.views(file):
+        for campaign, tasks in readers.views(file):
             queue = self.all[campaign]
             queue.missing.clear()
             if queue.held:
@@ -435,7 +468,7 @@ class TaskQueues:
             for task, rest in list(queue.resting.items()):
                 if rest.for_input and file in queue.campaign.inputs(task):
                     self.wake(queue, task)
-            self.offer(queue, numbers, base=base)
+            self.offer(queue, tasks)
 
     def _count_down(self, queue: TaskQueue, task: int) -> int | None:
         """The task's input bytes, if all its inputs are staged."""
@@ -447,6 +480,12 @@ class TaskQueues:
                 return self.input_bytes(queue, task)
         queue.missing[task] = left
         return None
+
+
+def _may_read(queue: TaskQueue) -> bool:
+    facts = queue.campaign.facts
+    unread = any(facts.counts[: TaskState.COMMITTED]) or facts.growing or queue.campaign.waiting
+    return facts.phase != Phase.CANCELLED and bool(unread)
 
 
 def _is_held(states: NDArray[np.uint8]) -> Flags:

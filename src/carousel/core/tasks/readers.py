@@ -1,90 +1,268 @@
-"""From a file to the tasks that read it."""
+"""From a file to the tasks that read it. Adding a campaign costs only what that campaign reads.
+
+The index is a few *runs*, each sorted by file. A large task list is a run by itself. Small ones are
+merged whenever two runs are of like size, so their number grows only with the logarithm.
+"""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 from scipy.sparse import csr_array
 
 from carousel.core.catalog.bulk import TaskBatch
-from carousel.core.plan.demand import Ints
+from carousel.core.plan.demand import Ints, run_starts, spans
+
+WIDE_READERS = 64  # a file with more in one run is handled with arrays rather than task by task
+MAX_MERGED = 2**20  # pairs of a file and a task: a merge happens on the loop
+TABLE_SPAN = 16  # a large run has a table by file, unless its files lie this thinly
+FEW_FILES = 16  # are quicker to look up one by one
+
+Pair = tuple[int, int, int]  # a file's place among those asked for, a campaign and a task
+
+
+class Run:
+    """Tasks in order of the files that they read. A run never changes, so threads may read it."""
+
+    def __init__(self, files: Ints, tasks: Ints, campaigns: Ints, members: dict[int, int]) -> None:
+        self.files, self.tasks, self.campaigns = files, tasks, campaigns
+        self.members = members  # how many rows each campaign has
+        self.file_at, self.task_at, self.campaign_at = files.data, tasks.data, campaigns.data
+
+    def rows(self, files: Ints) -> tuple[Ints, Ints]:
+        """Return each file's first row, and how many it has."""
+        files = files.astype(self.files.dtype, copy=False)
+        starts = self.files.searchsorted(files)
+        return starts, self.files.searchsorted(files, "right") - starts
+
+    def row(self, file: int) -> tuple[int, int]:
+        """Return one file's first row, and the one after its last."""
+        files = self.file_at
+        start = bisect_left(files, file)
+        if start == len(files) or files[start] != file:
+            return start, start
+        return start, bisect_right(files, file, start)
+
+    def without(self, campaigns: set[int]) -> "Run":
+        kept = np.flatnonzero(~np.isin(self.campaigns, list(campaigns)))
+        members = {c: rows for c, rows in self.members.items() if c not in campaigns}
+        return Run(self.files[kept], self.tasks[kept], self.campaigns[kept], members)
+
+
+class _TabledRun(Run):
+    """One campaign's tasks, where file `low + n` has the rows from `first[n]` to `first[n + 1]`."""
+
+    def __init__(self, campaign: int, low: int, first: Ints, tasks: Ints) -> None:
+        campaigns = np.broadcast_to(np.int32(campaign), len(tasks))
+        super().__init__(tasks[:0], tasks, campaigns, {campaign: len(tasks)})
+        self._low, self._first, self._first_at = low, first, first.data
+
+    def rows(self, files: Ints) -> tuple[Ints, Ints]:
+        starts = self._first.take(files - self._low, mode="clip")
+        return starts, self._first.take(files - (self._low - 1), mode="clip") - starts
+
+    def row(self, file: int) -> tuple[int, int]:
+        first, place = self._first_at, file - self._low
+        return (first[place], first[place + 1]) if 0 <= place < len(first) - 1 else (0, 0)
+
+
+def index(campaign: int, batch: TaskBatch, begin: int = 0) -> Run:
+    """Make the run for a campaign's tasks from `begin` on. This is slow and pure."""
+    offsets, inputs = batch.offsets[begin:], batch.inputs[batch.offsets[begin] :]
+    low, high = int(inputs.min()), int(inputs.max())
+    if len(inputs) >= MAX_MERGED // 2 and high - low < TABLE_SPAN * len(inputs):
+        kind = np.int32 if len(inputs) < 2**31 else np.int64
+        edges = np.ones(len(inputs), np.bool_), inputs - low, (offsets - offsets[0]).astype(kind)
+        by_file = csr_array(edges, (len(offsets) - 1, high - low + 1)).tocsc()
+        return _TabledRun(campaign, low, by_file.indptr, np.add(by_file.indices, begin))
+    order = np.argsort(inputs, kind="stable")
+    tasks = np.repeat(np.arange(begin, batch.count, dtype=np.int32), np.diff(offsets))
+    campaigns = np.full(len(inputs), campaign, np.int32)
+    return Run(inputs[order], tasks[order], campaigns, {campaign: len(inputs)})
+
+
+def merged(runs: list[Run]) -> list[Run]:
+    """Return as few runs as these can be merged into. This is slow and pure."""
+    found, bins, rows = [], [list[Run]()], 0
+    for run in runs:
+        if not _may_merge(run):
+            found.append(run)
+        elif (rows := rows + len(run.tasks)) <= MAX_MERGED:
+            bins[-1].append(run)
+        else:
+            bins.append([run])
+            rows = len(run.tasks)
+    return found + [_merge(its) for its in bins if its]
+
+
+def _may_merge(run: Run) -> bool:
+    return len(run.tasks) < MAX_MERGED // 2
+
+
+def _merge(runs: list[Run]) -> Run:
+    if len(runs) == 1:
+        return runs[0]
+    files = np.concatenate([run.files for run in runs])
+    order, members = np.argsort(files, kind="stable"), dict[int, int]()
+    for run in runs:
+        members |= {c: members.get(c, 0) + rows for c, rows in run.members.items()}
+    tasks = np.concatenate([run.tasks for run in runs])[order]
+    return Run(files[order], tasks, np.concatenate([run.campaigns for run in runs])[order], members)
+
+
+def distinct_fraction(batch: TaskBatch, run: Run, size: Ints) -> float:
+    """Return the part of the bytes that a campaign's tasks read which is distinct files."""
+    if isinstance(run, _TabledRun):
+        used = np.zeros(len(size), np.bool_)
+        used[batch.inputs] = True
+        count, distinct_bytes = int(np.count_nonzero(used)), size.sum(where=used)
+    else:
+        count, distinct_bytes = len(files := run.files[run_starts(run.files)]), size[files].sum()
+    if count == len(batch.inputs) or not distinct_bytes:
+        return 1.0
+    return float(distinct_bytes / size[batch.inputs].sum(dtype=np.float64))
 
 
 class Readers:
-    """File `f` is read by the tasks numbered `tasks[first[f]:first[f + 1]]`, in rising order.
+    """Campaigns that have finished may still turn up, until half of their run has."""
 
-    The tasks of `campaigns[k]` are numbered from `bases[k]`. Building this is slow and pure.
-    """
+    def __init__(self) -> None:
+        self._runs: tuple[Run, ...] = ()
+        self.indexed: dict[int, int] = {}  # by campaign: how many of its tasks
+        self._finished: set[int] = set()
+        self._finished_rows: dict[Run, int] = {}
 
-    def __init__(self, batches: dict[int, TaskBatch], size: Ints) -> None:
-        self.campaigns = list(batches)
-        self.bases = [0]
-        edges = sum(len(batch.inputs) for batch in batches.values())
-        kind = np.int32 if edges < 2**31 else np.int64
-        offsets = np.zeros(sum(batch.count for batch in batches.values()) + 1, kind)
-        for batch in batches.values():
-            base = self.bases[-1]
-            offsets[base : base + batch.count + 1] = batch.offsets + offsets[base]
-            self.bases.append(base + batch.count)
-        inputs = np.concatenate([offsets[:0], *(batch.inputs for batch in batches.values())])
-        shape = (self.bases[-1], len(size))
-        by_file = csr_array((np.ones(edges, np.bool_), inputs, offsets), shape).tocsc()
-        self.first: Ints = by_file.indptr
-        self.tasks: Ints = by_file.indices
-        self.first_at, self.task_at = self.first.data, self.tasks.data
-        self.distinct = {key: _distinct(batch, size) for key, batch in batches.items()}
+    def add(self, runs: list[Run], counts: dict[int, int]) -> None:
+        """Take in these runs, after which so many tasks of each campaign are indexed."""
+        self.indexed |= counts
+        found = [*self._runs, *runs]
+        small = sorted(filter(_may_merge, found), key=lambda run: -len(run.tasks))
+        while len(small) > 1 and len(small[-2].tasks) <= 2 * len(small[-1].tasks):
+            both = small.pop(-2), small.pop()
+            run = _merge(list(both))
+            self._finished_rows[run] = sum([self._finished_rows.pop(it, 0) for it in both])
+            found = [it for it in found if it not in both] + [run]
+            small += [run] * _may_merge(run)
+        self._runs = tuple(found)
+
+    def __copy__(self) -> "Readers":
+        """Return an index for a thread to search, which no later task will join."""
+        still = Readers()
+        still._runs = self._runs
+        return still
+
+    def finished(self, campaign: int) -> None:
+        """Note that the campaign will never read a file again."""
+        self._finished.add(campaign)
+        for run in [run for run in self._runs if campaign in run.members]:
+            self._finished_rows[run] = self._finished_rows.get(run, 0) + run.members[campaign]
+            if 2 * self._finished_rows[run] >= len(run.tasks):
+                self._clean(run)
+
+    def _clean(self, run: Run) -> None:
+        gone, runs = self._finished & run.members.keys(), [r for r in self._runs if r is not run]
+        del self._finished_rows[run]
+        self._runs = (*runs, run.without(gone)) if len(gone) < len(run.members) else tuple(runs)
+        for campaign in gone:
+            if not any(campaign in other.members for other in runs):
+                self._finished.remove(campaign)
+                del self.indexed[campaign]
 
     def may_read(self, campaign: int, file: int) -> bool:
         """A campaign that is not in this index may read anything."""
-        if campaign not in self.campaigns:
+        if campaign not in self.indexed:
             return True
-        if file >= len(self.first) - 1:
-            return False
-        k, first, end = self.campaigns.index(campaign), self.first_at[file], self.first_at[file + 1]
-        at = bisect_left(self.task_at, self.bases[k], first, end)
-        return bool(at < end and self.task_at[at] < self.bases[k + 1])
+        return any(reader == campaign for reader, _ in self.views(file))
 
     def counts(self, files: Ints) -> Ints:
-        """How many readers each has."""
-        last = len(self.first) - 1
-        return self.first[np.minimum(files + 1, last)] - self.first[np.minimum(files, last)]
+        """Return how many readers each has."""
+        counts = np.zeros(len(files), np.int64)
+        for run in self._runs:
+            counts += run.rows(files)[1]
+        return counts
 
-    def views(self, file: int) -> Iterator[tuple[int, Ints, int]]:
-        """For each campaign that reads it: the numbers of those tasks, uncopied, and their base."""
-        first, end = self.first_at[file], self.first_at[file + 1]
-        while first < end:
-            k = bisect_right(self.bases, self.task_at[first]) - 1
-            stop = bisect_left(self.task_at, self.bases[k + 1], first, end)
-            yield self.campaigns[k], self.tasks[first:stop], self.bases[k]
-            first = stop
+    def views(self, file: int) -> Iterator[tuple[int, Ints]]:
+        """Yield the tasks that read a file, by campaign. Those of a large one are not copied."""
+        for run in self._runs:
+            start, end = run.row(file)
+            if start < end:
+                for campaign, its in _by_campaign(run, slice(start, end)):
+                    yield campaign, run.tasks[start:end][its]
+
+    def pairs(self, files: list[int]) -> tuple[Iterable[Pair], list[int]]:
+        """Return the readers of these files in their order, and apart the files that are wide."""
+        if len(files) >= FEW_FILES:
+            return self._many_pairs(np.array(files, np.int32))
+        pairs, wide = list[Pair](), []
+        for place, file in enumerate(files):
+            before = len(pairs)
+            for run in self._runs:
+                row, end = run.row(file)
+                if end - row > WIDE_READERS:
+                    wide.append(file)
+                    del pairs[before:]
+                    break
+                while row < end:
+                    pairs.append((place, run.campaign_at[row], run.task_at[row]))
+                    row += 1
+        return pairs, wide
+
+    def _many_pairs(self, files: Ints) -> tuple[Iterable[Pair], list[int]]:
+        found, wide = [run.rows(files) for run in self._runs], np.zeros(len(files), np.bool_)
+        for _, counts in found:
+            wide |= counts > WIDE_READERS
+        parts = [np.zeros((3, 0), np.int64)]
+        for run, (starts, counts) in zip(self._runs, found, strict=True):
+            if (counts := counts * ~wide).any():
+                rows, places = spans(starts, counts), np.arange(len(files)).repeat(counts)
+                parts.append(np.array([places, run.campaigns[rows], run.tasks[rows]]))
+        table = np.concatenate(parts, axis=1)
+        columns = table[:, table[0].argsort(kind="stable")].tolist()
+        return zip(*columns, strict=True), files[wide].tolist()
 
     def of(self, files: Ints, most: int | None = None) -> Iterator[tuple[int, Ints, Ints]]:
-        """For each campaign, the pairs of a file and a task that reads it, as two columns.
+        """Yield for each campaign the pairs of a file and a task that reads it, as two columns.
 
-        With `most`, only so many of each file's readers, spread evenly over them.
+        With `most`, only so many of a file's readers in each campaign, spread evenly over them.
         """
-        files = files[files < len(self.first) - 1]
-        starts = self.first[files].astype(np.int64)
-        counts = self.first[files + 1] - starts
-        if most is not None and counts.max(initial=0) > most:
-            taken = np.minimum(counts, most)
-            nth = np.arange(taken.sum()) - np.repeat(np.cumsum(taken) - taken, taken)
-            nth = nth * np.repeat(counts - 1, taken) // np.repeat(np.maximum(taken - 1, 1), taken)
-            rows = np.repeat(starts, taken) + nth
-        else:
-            taken = counts
-            rows = np.repeat(starts - (np.cumsum(taken) - taken), taken) + np.arange(taken.sum())
-        tasks, file = self.tasks[rows], np.repeat(files, taken)
-        owner = np.searchsorted(np.array(self.bases, tasks.dtype), tasks, "right") - 1
-        for k in np.flatnonzero(np.bincount(owner)).tolist():
-            its = np.flatnonzero(owner == k)
-            yield self.campaigns[k], file[its], tasks[its] - self.bases[k]
+        found: dict[int, list[tuple[Ints, Ints]]] = {}
+        for run in self._runs:
+            (starts, counts), its_files = run.rows(files), files
+            if most is not None and len(run.members) > 1 and counts.max(initial=0) > most:
+                starts, counts, its_files = _split_wide(run, starts, counts, files, most)
+            taken = counts if most is None else np.minimum(counts, most)
+            rows = spans(np.zeros_like(starts), taken)
+            if not len(rows):
+                continue
+            if len(rows) < counts.sum():
+                rows = rows * np.repeat(counts - 1, taken) // np.maximum(taken - 1, 1).repeat(taken)
+            rows, file = rows + starts.repeat(taken), its_files.repeat(taken)
+            for campaign, its in _by_campaign(run, rows):
+                found.setdefault(campaign, []).append((file[its], run.tasks[rows[its]]))
+        for campaign, parts in sorted(found.items()):
+            if len(parts) == 1:
+                yield campaign, *parts[0]
+            else:
+                its_files, tasks = map(np.concatenate, zip(*parts, strict=True))
+                yield campaign, its_files, tasks
 
 
-def _distinct(batch: TaskBatch, size: Ints) -> float:
-    """The part of a campaign's input bytes, summed over its tasks, that is distinct files."""
-    used = np.zeros(len(size), np.bool_)
-    used[batch.inputs] = True
-    if np.count_nonzero(used) == len(batch.inputs) or not (distinct_bytes := size[used].sum()):
-        return 1.0
-    return float(distinct_bytes / size[batch.inputs].sum(dtype=np.float64))
+def _split_wide(run: Run, starts: Ints, counts: Ints, files: Ints, most: int) -> list[Ints]:
+    """Split the rows of each file that has more than `most` into one stretch for each campaign."""
+    wide = counts > most
+    parts = [(starts[~wide], counts[~wide], files[~wide])]
+    for start, count, file in zip(starts[wide], counts[wide], files[wide], strict=True):
+        firsts = run_starts(run.campaigns[start : start + count])
+        parts.append((start + firsts, np.diff(firsts, append=count), np.full(len(firsts), file)))
+    return list(map(np.concatenate, zip(*parts, strict=True)))
+
+
+def _by_campaign(run: Run, rows: Ints | slice) -> Iterator[tuple[int, Ints | slice]]:
+    """Yield each campaign that has some of these rows, with their places among them."""
+    if len(run.members) == 1:
+        yield next(iter(run.members)), slice(None)
+        return
+    order = (campaigns := run.campaigns[rows]).argsort(kind="stable")
+    starts = run_starts(campaigns := campaigns[order]).tolist()
+    for start, end in zip(starts, [*starts[1:], len(order)], strict=True):
+        yield campaigns.item(start), order[start:end]

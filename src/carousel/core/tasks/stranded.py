@@ -8,7 +8,8 @@ from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.store import ORDERED, Copy, Store
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
-from carousel.core.tasks.queues import WIDE_READERS, TaskQueues
+from carousel.core.tasks.queues import TaskQueues
+from carousel.core.tasks.readers import WIDE_READERS
 
 FIRST_FILES = 1_024
 
@@ -20,13 +21,12 @@ def review(
     being_read: Callable[[Copy], bool],
 ) -> None:
     """Bring each queue's `awaited` up to date."""
-    awaited: dict[int, list[int]] = {campaign: [] for campaign in queues.live}
+    awaited: dict[int, list[int]] = {}
     for store in buffer.stores:
         if store.node.away:
             for campaign in _waiting_for(store, queues, being_read):
-                awaited[campaign].append(store.node.facts.id)
-    for queue in queues.live.values():
-        queue.awaited = awaited[queue.id]
+                awaited.setdefault(campaign, []).append(store.node.facts.id)
+    queues.await_nodes(awaited)
 
 
 def _waiting_for(store: Store, queues: TaskQueues, being_read: Callable[[Copy], bool]) -> set[int]:

@@ -39,6 +39,7 @@ class Workforce:
         self.returned = 0  # workers that came with a link to an earlier leader behind them
         self.changed = True  # since the queues' slots were counted
         self._counted_at, self._recount_due = -math.inf, False
+        self._census: Census | None = None
         self.has_deadlines = False  # so that what a worker suits changes with time alone
         self._offers: list[tuple[Worker, list[Result]]] = []  # yet to be judged
         self._by_name: dict[str, Worker] = {}
@@ -292,6 +293,11 @@ class Workforce:
         for worker in list(pool.passed):
             self.file(worker)
 
+    def count_slots_of(self, queue: TaskQueue) -> None:
+        """Work out what a new campaign can run on, among the workers as they were last counted."""
+        if self._census:
+            queue.slots, queue.hosts, queue.most_memory_bytes = self._census.capacity(queue)
+
     def count_slots(self) -> None:
         """Work out what each unfinished campaign can run on."""
         self.changed, self._recount_due = False, False
@@ -302,7 +308,7 @@ class Workforce:
             w for w in self._by_name.values() if not w.leaving and w.host.name not in drained
         ]
         self.has_deadlines = any(worker.deadline < math.inf for worker in staying)
-        census = Census(staying, self.hosts.values(), now)
+        self._census = census = Census(staying, self.hosts.values(), now)
         for queue in [queue for queue in self._queues.all if not queue.campaign.ended]:
             capacity = census.capacity(queue)
             if bool(capacity.slots) != bool(queue.slots):
@@ -322,6 +328,7 @@ class Workforce:
             if run is None:
                 size = self._queues.input_bytes(queue, held.task)
                 run = worker.take(held.attempt, queue, held.task, size)
+                self._queues.stir(queue)
             if held.running_s >= 0:
                 run.started = self._context.now - held.running_s
             if not queue.campaign.can_win(run.task, run.attempt):

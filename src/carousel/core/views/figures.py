@@ -3,6 +3,7 @@
 import heapq
 from collections import Counter, deque
 from collections.abc import Iterable
+from copy import copy as shallow
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import islice, pairwise
@@ -81,7 +82,7 @@ class Figures:
     def mark(self) -> None:
         self.stalls.observe()
         self.forecaster.measures.observe()
-        done = {queue.id: committed(queue) for queue in self._of.queues.all}
+        done = {queue.id: committed(queue) for queue in self._of.queues.running.values()}
         now, visits = self._context.now, self._of.visits
         taken = sum([visit.mounted for visit in visits.open.values()])
         self._marks.append(_Mark(now, visits.read_bytes, visits.mounts, taken, done))
@@ -286,7 +287,7 @@ class Figures:
 
     def _recount(self) -> Job:
         """The work reads states as they change, which blurs the count by a moment's commits."""
-        readers, sizes = self._of.queues.readers, self._catalog.files.size
+        readers, sizes = shallow(self._of.queues.readers), self._catalog.files.size
         states = {queue.id: queue.campaign.state for queue in self._of.queues.live.values()}
         counted, staged = self._of.buffer.counted, self._of.buffer.servable
         until = self._context.now + len(self._of.buffer.by_file) // FILES_PER_COUNT_S
@@ -342,7 +343,9 @@ class Figures:
     def _campaign(self, queue: TaskQueue, count: _Count, unstarted: int) -> s.CampaignStatus:
         campaign, facts = queue.campaign, queue.campaign.facts
         counts, done, reason = facts.counts, committed(queue), why(self._context, self._of, queue)
-        rate = self._rate(done, self._marks[0].committed.get(queue.id, 0))
+        seen = (mark.committed[queue.id] for mark in self._marks if queue.id in mark.committed)
+        is_new = facts.declared.at >= self._marks[0].at
+        rate = self._rate(done, 0 if is_new else next(seen, done))
         stalled, ended = (
             self.stalls.stalled(queue, reason),
             not (campaign.unfinished or queue.forming),

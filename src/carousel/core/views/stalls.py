@@ -61,24 +61,27 @@ class Stalls:
     def observe(self) -> None:
         """Call at each round, and before any question."""
         now, of = self._context.now, self._of
-        for queue in of.queues.all:
-            if pulse := self._commits.get(queue.id):
-                pulse.feel(committed(queue), now)
-            else:
-                fresh = not committed(queue)
-                self._commits[queue.id] = Pulse(committed(queue), -math.inf if fresh else now)
+        for queue in of.queues.running.values():
+            self._pulse(queue)
         self._reads.feel(of.visits.read_files, now)
         if not of.visits.reading and any(
-            q.runs and self._working(q) for q in of.queues.live.values()
+            q.runs and not q.campaign.step and self._working(q) for q in of.queues.running.values()
         ):
             self._reads.at = now  # the drives wait for tasks, so their silence means nothing
+
+    def _pulse(self, queue: TaskQueue) -> Pulse:
+        done, now = committed(queue), self._context.now
+        if not (pulse := self._commits.get(queue.id)):
+            pulse = self._commits[queue.id] = Pulse(done, now if done else -math.inf)
+        pulse.feel(done, now)
+        return pulse
 
     def still_s(self, queue: TaskQueue) -> float:
         """Since it last committed or was steered, as far as this leader knows."""
         context, steered_at = self._context, _steered_at(queue.campaign)
         if steered_at == self._steered_before.get(queue.id):
             steered_at = -math.inf
-        return context.now - max(self._commits[queue.id].at, steered_at, context.started_at)
+        return context.now - max(self._pulse(queue).at, steered_at, context.started_at)
 
     def stalled(self, queue: TaskQueue, why: Why) -> bool:
         """An owner's pause or suspension is no stall, though what it holds up may be."""

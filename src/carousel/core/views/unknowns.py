@@ -21,9 +21,11 @@ def why_unknown(context: Context, of: Observed, forecaster: Forecaster, queue: T
     """Nothing, if its end is known."""
     if not queue.campaign.step and (obstacle := tape_obstacle(context, of, queue)):
         return obstacle.message
-    progress, closed = of.admission.progress, of.admission.closed
-    if needed := progress and closed and closed & {*progress.left_bytes(queue.id).nonzero()[0]}:
+    closed = of.admission.closed
+    if needed := closed and closed & (of.admission.cartridges_left(queue) or set()):
         return f"it needs {context.catalog.files.cartridge_names[min(needed)]}, which is held"
+    if queue.id in of.queues.requests:
+        return _own_tasks(context, of, queue)
     if reason := _own_tasks(context, of, queue) or _others(of, forecaster, queue):
         return reason
     if not forecaster.covers(queue.id):

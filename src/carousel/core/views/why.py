@@ -13,7 +13,7 @@ from carousel.core.peers.shortage import shortage, ways_around
 from carousel.core.recall.orders import Lack
 from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
 from carousel.core.tasks.retries import outlasting_alarm
-from carousel.core.views import rivals, room, steps
+from carousel.core.views import rivals, room, steps, waits
 from carousel.core.views.observed import Observed
 from carousel.core.views.peers import absence
 from carousel.core.views.rivals import MAX_RIVALS
@@ -69,10 +69,12 @@ def _by_phase(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         return Why(limit="owner", message="it is suspended, and claims nothing", commands=resume)
     if facts.paused:
         return Why(limit="owner", message="it is paused", commands=resume)
-    only_waits = queue.live and not (queue.open_tasks or queue.held) and of.replanner.waits(queue)
+    only_waits = queue.live and not (queue.open_tasks or queue.held) and of.entrance.waits(queue)
     if facts.phase == Phase.QUEUED or only_waits:
         if stranded := room.stranded(context, of, queue):
             return stranded
+        if of.entrance.lacks_room(queue):
+            return waits.for_entry(of, queue)
         message = room.waiting(of, queue)
         stalled = [of.queues.all[other] for other in sorted(of.admission.budgets.standing)]
         message += f"; part of the buffer stands idle for {_names(stalled)}" * bool(stalled)
@@ -226,10 +228,10 @@ def _from_alarm(alarm: Alarm) -> Why:
 
 def tape_obstacle(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     """An outage, if the campaign still has files to read."""
-    outage, progress = tape_outage(context, of), of.admission.progress
+    outage = tape_outage(context, of)
     if outage is None or queue.ready_tasks() + len(queue.runs) >= queue.open_tasks:
         return None
-    unread = not progress or progress.left_bytes(queue.id).any()
+    unread = of.admission.cartridges_left(queue) != set()
     return outage if unread or of.visits.reading else None
 
 
@@ -289,7 +291,7 @@ def _no_worker(context: Context, of: Observed, queue: TaskQueue) -> tuple[str, l
 
 def _by_others(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     admission = of.admission
-    if admission.lack is Lack.NOTHING:
+    if admission.lack is Lack.NOTHING or queue.id in of.queues.requests:
         return None
     indirect = set() if queue.runs else rivals.blockers(of, queue)
     blockers = [
@@ -345,8 +347,12 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
     admission, site, progress = of.admission, context.catalog.site, of.admission.progress
     if progress is None:
         return Why(limit="buffer", message="the storage nodes have yet to report what they hold")
-    cartridges = set(progress.left_bytes(queue.id).nonzero()[0].tolist())
     staged = queue.ready_tasks() + len(queue.runs) >= queue.open_tasks
+    if (cartridges := admission.cartridges_left(queue)) is None and not staged:
+        return Why(limit="drives", message="its files are being worked into the sweep")
+    cartridges = cartridges or set()
+    if not staged and (barred := waits.barred(of, queue, cartridges)):
+        return _blocked("campaign", *barred)
     if staged or (not cartridges and not of.visits.reading):
         if not staged and progress.plan.largest_bytes > max(of.buffer.shares, default=0):
             return room.too_small(context, of, queue)
@@ -367,6 +373,8 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
             commands=[shlex.join(["carousel", "hold", name, "--undo"]) for name in names],
             blocked=True,
         )
+    if queue.id in of.queues.requests:
+        return waits.of_request(of, queue, len(cartridges))
     if not progress.plan.fits(of.buffer.shares) and admission.lack is not Lack.NOTHING:
         return room.too_small(context, of, queue)
     if admission.frozen and queue.id not in admission.exempt:

@@ -1,0 +1,299 @@
+"""Lets campaigns in, and decides which of them have a seat in the sweep.
+
+A campaign with one input a task cannot gridlock the buffer, and gets its claims at once. A request
+with several gets them once its room is booked. Only one with several and a seat waits for a plan.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterable
+from functools import partial
+
+import numpy as np
+
+from carousel.core.buffer.copies import Buffer
+from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.catalog.campaign import LAST_CLAIMING
+from carousel.core.catalog.records import Cause, Phase, TaskState
+from carousel.core.context import Context
+from carousel.core.plan.demand import Ints, Want, distinct
+from carousel.core.recall.additions import Additions
+from carousel.core.recall.admission import Admission
+from carousel.core.recall.stops import Line
+from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.tasks.queues import HELD_STATES, TaskQueues
+
+REOPENED = {Cause.OWNER: "by the owner", Cause.LATER_SWEEP: "a later sweep has begun"}
+
+
+class Entrance:
+    def __init__(
+        self,
+        context: Context,
+        parts: tuple[Buffer, TaskQueues, Admission],
+        replan: Callable[[], None],
+    ) -> None:
+        self._context, self._catalog, self._replan = context, context.catalog, replan
+        self._buffer, self._queues, self._admission = parts
+        self._requests, self._limits = self._admission.requests, context.settings.seats
+        self.returning: set[int] = set()  # campaigns that stand aside, and may come back
+        self.second_sweep: set[int] = set()  # campaigns whose deferred tasks are due
+        self.retried: dict[int, Ints] = {}  # by campaign: tasks that wait to be open again
+        self.indexing = False
+        self._news = dict(self._queues.on_tape)  # to be looked at in this step
+        self._unindexed: dict[int, TaskQueue] = {}
+        self._unseated: dict[int, TaskQueue] = {}  # they are large, and no seat was free
+        self._unbooked: dict[Line, dict[int, TaskQueue]] = {}  # requests that wait for room
+        self._seen: object = None  # how things stood when those were last tried
+        self._seats = len(self._queues.seats)
+
+    def consider(self, queue: TaskQueue) -> None:
+        """The campaign, or some of its tasks, may now wait to be let in."""
+        if queue.id in self._queues.on_tape:
+            self._news[queue.id] = queue
+            self._context.wake(self._context.now)
+
+    def waits(self, queue: TaskQueue) -> bool:
+        """Whether it, or some of its tasks, have yet to be let in."""
+        phase = queue.campaign.facts.phase
+        if phase == Phase.ACTIVE:
+            again = queue.id in self.second_sweep or queue.id in self.retried
+            return again or queue.campaign.waiting is not None
+        if phase == Phase.QUEUED:
+            return True
+        return phase == Phase.ASIDE and queue.id in self.returning
+
+    def waits_for_a_plan(self) -> list[TaskQueue]:
+        seated = (self._queues.all[campaign] for campaign in sorted(self._queues.seats))
+        return [queue for queue in seated if self.waits(queue) and not _stays_single(queue)]
+
+    def lacks_room(self, queue: TaskQueue) -> bool:
+        """Whether it waits for a booking or for a seat, which no plan will change."""
+        unbooked = queue.id in self._unbooked.get(self._requests.line_of(queue), ())
+        return self.waits(queue) and (unbooked or queue.id in self._unseated)
+
+    def lacks_a_seat(self, queue: TaskQueue) -> bool:
+        return queue.id in self._unseated
+
+    def retry(self, queue: TaskQueue, tasks: Ints) -> None:
+        """Have these deferred tasks open again, once there is room."""
+        earlier = self.retried.get(queue.id, tasks[:0])
+        self.retried[queue.id] = distinct(np.concatenate([earlier, tasks]))
+        self.consider(queue)
+
+    def set_returning(self, queue: TaskQueue, returning: bool) -> None:
+        """Whether a campaign that stands aside should come back, if there is room."""
+        if not returning:
+            self.returning.discard(queue.id)
+        elif queue.id not in self.returning:
+            self.returning.add(queue.id)
+            self.consider(queue)
+
+    def sweep_again(self, queue: TaskQueue) -> None:
+        """Let a campaign's deferred tasks in, once there is room."""
+        if queue.id not in self.second_sweep:
+            self.second_sweep.add(queue.id)
+            self.consider(queue)
+
+    def stopped(self, queue: TaskQueue) -> None:
+        self.second_sweep.discard(queue.id)
+        self.retried.pop(queue.id, None)
+        self.consider(queue)
+
+    def seat(self, queues: Iterable[TaskQueue]) -> None:
+        """Have these requests planned with the sweep, since their own way has failed."""
+        for queue in queues:
+            if queue.id not in self._queues.seats and len(self._queues.seats) < self._limits.most:
+                self._queues.seat(queue)
+                self._unseated.pop(queue.id, None)
+                self._replan()
+
+    def is_stuck(self) -> bool:
+        return bool(self._unbooked)
+
+    def seat_the_stuck(self, stuck: list[TaskQueue]) -> None:
+        """Seat these requests, and the first that wait for a booking, if nothing at all moves."""
+        firsts = [next(iter(waiting.values())) for waiting in self._unbooked.values()]
+        moving = (
+            q.runs or (q.ready and not q.stalled)
+            for q in self._queues.running.values()
+            if not q.stuck
+        )
+        if self._admission.knows_the_buffer and self._admission.quiet and not any(moving):
+            self.seat(stuck + [queue for queue in firsts if not queue.stalled])
+
+    def advance(self) -> None:
+        queues = self._queues
+        if len(queues.seats) < self._seats:
+            self._news |= self._unseated
+        news, self._news = self._news, {}
+        for queue in news.values():
+            if queue.id in queues.on_tape:
+                self._find_seat(queue)
+                self._admit(queue)
+        self._seats = len(queues.seats)
+        if not self.indexing and (self._unindexed or queues.readers is None):
+            self._index()
+        if self._unbooked:
+            self._book_some()
+
+    def want(self, queue: TaskQueue, *, joining: bool = False) -> Want:
+        """Return its part of the demand. With `joining`, that has the tasks that wait, too."""
+        campaign, swept = queue.campaign, joining and queue.id in self.second_sweep
+        is_open = campaign.state <= (TaskState.DEFERRED if swept else LAST_CLAIMING)
+        if joining and (retried := self.retried.get(queue.id)) is not None:
+            is_open[retried] |= campaign.state[retried] == TaskState.DEFERRED
+        tasks = (campaign.waiting if joining else None) or campaign.tasks
+        held = np.isin(campaign.state, HELD_STATES, kind="table") if queue.held else None
+        if more := tasks.count - len(is_open):
+            is_open = np.pad(is_open, (0, more), constant_values=True)
+            held = None if held is None else np.pad(held, (0, more))
+        return Want(queue.id, tasks, is_open, campaign.facts.priority, held)
+
+    def let_in(self, queue: TaskQueue, want: Want | None = None) -> None:
+        """Give claims to the campaign, or to those of its tasks that waited and that `want` has."""
+        self.returning.discard(queue.id)
+        if not queue.live:
+            self._context.set_phase(queue.id, Phase.ACTIVE)
+        elif queue.id in self.second_sweep or queue.id in self.retried:
+            self._reopen(queue, want or self.want(queue, joining=True))
+
+    def _reopen(self, queue: TaskQueue, want: Want) -> None:
+        state = queue.campaign.state
+        wanted = want.open[: len(state)]
+        left = (state == TaskState.DEFERRED) & ~wanted
+        tasks = np.flatnonzero((state == TaskState.DEFERRED) & wanted)
+        swept = queue.id in self.second_sweep and not left.any()
+        if swept:
+            self.second_sweep.remove(queue.id)
+        if not left[self.retried.get(queue.id, tasks)].any():
+            self.retried.pop(queue.id, None)
+        if len(tasks):
+            cause = Cause.LATER_SWEEP if swept else Cause.OWNER
+            self._context.set_tasks(queue.id, tasks, TaskState.OPEN, REOPENED[cause], cause)
+
+    def _find_seat(self, queue: TaskQueue) -> None:
+        queues, campaign = self._queues, queue.campaign
+        self._unseated.pop(queue.id, None)
+        if not (campaign.active or self.waits(queue)):
+            queues.unseat(queue)
+            return
+        proven = campaign.active and queue.id in self._catalog.site.in_fixed_order
+        if queue.id in queues.seats or (self._is_small(queue) and not proven):
+            return
+        if _stays_single(queue):
+            free = len(queues.seats) < self._limits.singles
+        else:
+            party_of = self._catalog.party_of
+            taken = Counter(party_of(queues.all[other].campaign)[0] for other in queues.seats)
+            free = taken[party_of(campaign)[0]] < self._limits.most - len(queues.seats)
+        if free or (campaign.active and not queue.single):
+            queues.seat(queue)
+            self._replan()
+        else:
+            self._unseated[queue.id] = queue
+
+    def _is_small(self, queue: TaskQueue) -> bool:
+        campaign, limit_bytes = queue.campaign, self._catalog.site.buffer_limit_bytes
+        room_bytes = min(self._context.settings.cap_bytes, limit_bytes or np.inf)
+        if (
+            campaign.facts.growing
+            or campaign.waiting
+            or len(campaign.tasks.inputs) > self._limits.request_inputs
+        ):
+            return False
+        if campaign.facts.input_bytes <= self._limits.request_fraction * room_bytes:
+            return True
+        size_bytes = self._catalog.files.bytes_of(distinct(campaign.tasks.inputs))
+        return bool(size_bytes <= self._limits.request_fraction * room_bytes)
+
+    def _admit(self, queue: TaskQueue) -> None:
+        queues, campaign, seated = self._queues, queue.campaign, queue.id in self._queues.seats
+        grows = campaign.waiting and _stays_single(queue) and self.waits(queue)
+        if not queues.readers or queue.id not in queues.readers.indexed or grows:
+            self._unindexed[queue.id] = queue
+            return
+        if campaign.active and not queue.live:
+            queues.start(queue)
+            self._requests.started(queue)
+        if not self.waits(queue):
+            return
+        if _stays_single(queue):
+            self.let_in(queue)
+        elif not (seated or queue.id in self._unseated):
+            self._unbooked.setdefault(self._requests.line_of(queue), {})[queue.id] = queue
+            self._seen = None
+        if seated:
+            self._replan()
+
+    def _index(self) -> None:
+        """A request is indexed on the spot, so that it starts in the same step."""
+        asked, self._unindexed, self.indexing = list(self._unindexed.values()), {}, True
+        growing = [queue for queue in asked if _stays_single(queue) and self.waits(queue)]
+        additions = Additions(self._context, self._queues, asked, growing)
+        done = partial(self._indexed, asked, additions)
+        seated = any(queue.id in self._queues.seats for queue in asked)
+        if additions.inputs <= self._limits.request_inputs and not seated:
+            additions.index()
+            done(None)
+        else:
+            self._context.run(additions.index, done)
+
+    def _indexed(self, asked: list[TaskQueue], additions: Additions, _: None) -> None:
+        self.indexing = False
+        additions.let_in()
+        for queue in asked:
+            if queue.id in self._queues.on_tape:
+                self._admit(queue)
+        if self._unindexed:
+            self._context.wake(self._context.now)
+
+    def _book_some(self) -> None:
+        """Each line's requests are booked in their order, and the lines take turns."""
+        admission, requests = self._admission, self._requests
+        seen = requests.counts, self._buffer.room_bytes, admission.proof
+        if seen == self._seen or not admission.knows_the_buffer:
+            return
+        self._seen = seen
+        for line in sorted(self._unbooked, key=lambda line: admission.turns.standing(line.lane)):
+            waiting = self._unbooked[line]
+            while waiting and self._is_settled(queue := next(iter(waiting.values())), line):
+                del waiting[queue.id]
+            if waiting:
+                requests.refuse()
+            else:
+                del self._unbooked[line]
+
+    def _is_settled(self, queue: TaskQueue, line: Line) -> bool:
+        """Book the request's room and let it in, or seat it. False if it must go on waiting."""
+        admission, requests = self._admission, self._requests
+        if not self.waits(queue) or queue.id in self._queues.seats:
+            return True
+        want = self.want(queue, joining=True)
+        files = distinct(want.tasks.inputs_of(np.flatnonzero(want.open)))
+        size_bytes, cost_bytes = (
+            self._catalog.files.bytes_of(files),
+            requests.booking.cost_bytes(files),
+        )
+        if size_bytes > requests.room_bytes(line) and not requests.holds_nothing(line):
+            return False
+        if cost_bytes > admission.spare_bytes:
+            requests.ask_for_room(line, cost_bytes)
+            return False
+        if any(not other.single for other in self._queues.swept.values()):
+            if not admission.proof:
+                return False
+            if not admission.count_early(files):
+                self.seat([queue])
+                return queue.id in self._queues.seats
+        requests.booking.add(files)
+        requests.charge(line, size_bytes)
+        self.let_in(queue, want)
+        return True
+
+
+def _tasks_of(queue: TaskQueue) -> TaskBatch:
+    return queue.campaign.waiting or queue.campaign.tasks
+
+
+def _stays_single(queue: TaskQueue) -> bool:
+    return len(_tasks_of(queue).inputs) == _tasks_of(queue).count

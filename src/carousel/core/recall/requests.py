@@ -1,0 +1,263 @@
+"""The campaigns outside the sweep: what each has yet to read, and how much room it may hold.
+
+A *request* has claims and a queue like any campaign, and its tasks run whoever read their files. It
+is in no plan, so its coming and going cost only what it asks for.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from carousel.core.buffer.copies import Buffer
+from carousel.core.catalog.records import TaskState
+from carousel.core.context import Context
+from carousel.core.plan.demand import Ints, distinct
+from carousel.core.plan.fairness import Lane
+from carousel.core.recall.booking import Booking
+from carousel.core.recall.media import Media
+from carousel.core.recall.stops import Due, Line, Stops
+from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.tasks.queues import TaskQueues
+from carousel.core.tasks.readers import WIDE_READERS
+from carousel.protocol.tape import Timing
+
+POOL_FRACTION = 1 / 2  # of the buffer: for all requests, while the sweep has a campaign
+BARRING_FACTOR = 2  # times its limit: past this, nobody reads the files of an account's requests
+RECOUNT_FRACTION = 1 / 128  # of the buffer: the accounts are counted again after so much is ordered
+ASKED_FRACTION = (
+    1 / 64
+)  # of the buffer: the most that the sweep leaves for one line that lacks room
+LISTED_PER_STEP, LISTING_COST = 200_000, 1_000  # in inputs; each campaign costs so many besides
+
+
+class Account(NamedTuple):
+    """What is stalled or held has an account of its own, so that it stops no healthy request."""
+
+    group: str
+    owner: str | None  # None for the whole group
+    stalled: bool
+
+
+class Requests:
+    def __init__(self, context: Context, buffer: Buffer, queues: TaskQueues, media: Media) -> None:
+        self._context, self._files = context, context.catalog.files
+        self._buffer, self._queues, self._media = buffer, queues, media
+        self.stops, self.booking = Stops(), Booking(self._files, buffer, queues)
+        self._asked: dict[Line, float] = {}  # the room that lines have lacked in the buffer
+        self._refused = False
+        self.counts = 0  # of the accounts
+        self.changed = False  # there may be a stop that no drive has been offered
+        self.barring: frozenset[int] = frozenset()  # requests whose files nobody may read
+        self.stalled_bytes = 0.0  # that requests pin until an owner or a pool acts
+        self.last_seen_at = -np.inf  # when there last was a request
+        self._unlisted: tuple[dict[int, None], ...] = {}, {}  # the healthy, and the stalled
+        self._awaiting_workers: dict[int, TaskQueue] = {}  # listed as stalled, though not paused
+        self._charges: dict[Account, float] = {}
+        self._total_bytes, self._counted_at = 0.0, (0, 0)
+        self._barred: set[Account] = set()
+        self._timing: Timing | None = None
+
+    def lane_of(self, queue: TaskQueue) -> Lane:
+        group, owner = self._context.catalog.party_of(queue.campaign)
+        return Lane(group, owner, queue.campaign.facts.priority, queue.id in self._queues.requests)
+
+    def line_of(self, queue: TaskQueue) -> Line:
+        return Line(self.lane_of(queue), queue.stalled)
+
+    def relist(self, queues: Iterable[TaskQueue]) -> None:
+        """Have these campaigns' stops found anew, if they are requests."""
+        for queue in queues:
+            if queue.id in self._queues.requests:
+                self._unlisted[queue.stalled][queue.id] = None
+                self.last_seen_at = self._context.now
+
+    def started(self, queue: TaskQueue) -> None:
+        """A new leader has found this campaign with claims."""
+        self.relist([queue])
+        if queue.id in self._queues.booked:
+            self.booking.add(distinct(queue.campaign.claimed_inputs()))
+
+    def review_workers(self) -> None:
+        """Workers have come or gone, so stalled requests may be able to run."""
+        able = [q for q in self._awaiting_workers.values() if not (q.live and q.stalled)]
+        for queue in able:
+            del self._awaiting_workers[queue.id]
+        self.relist(able)
+
+    def lost(self, files: Ints) -> None:
+        """These files are neither on disk nor on order any longer."""
+        readers, requests = self._queues.readers, self._queues.requests
+        for campaign, its, _ in readers.of(files, WIDE_READERS) if readers and requests else ():
+            if queue := requests.get(campaign):
+                self._add_stops(queue, its := distinct(its[~self._buffer.counted[its]]))
+                if not queue.single:
+                    self.booking.add(its)
+
+    def offer_again(self, needed: bool) -> None:
+        self.changed |= needed
+
+    def offered(self) -> None:
+        self.changed = False
+
+    def list_some(self, timing: Timing) -> None:
+        """Find the stops of the requests that wait for that, as far as one step may."""
+        allowance, self._timing = LISTED_PER_STEP, timing
+        for waiting in self._unlisted:
+            while waiting and allowance > 0:
+                del waiting[campaign := next(iter(waiting))]
+                if queue := self._queues.requests.get(campaign):
+                    allowance -= len(queue.campaign.tasks.inputs) + LISTING_COST
+                    self._add_stops(queue, self.unread(queue))
+        if any(self._unlisted):
+            self._context.wake(self._context.now)
+
+    def unread(self, queue: TaskQueue, cartridge: int | None = None) -> Ints:
+        """Return the files, with repeats, that its open tasks lack: anywhere, or on a cartridge."""
+        tasks = queue.campaign.tasks
+        lacking = ~self._buffer.counted[tasks.inputs]
+        if cartridge is not None:
+            lacking &= self._media.cartridges(tasks.inputs) == cartridge
+        is_open = queue.campaign.state[tasks.tasks_at(lacking)] == TaskState.OPEN
+        return np.asarray(tasks.inputs[lacking][is_open])
+
+    def bytes_of(self, files: Ints) -> int:
+        return int(self._files.size[files].sum())
+
+    def take_stop(self, line: Line, cartridge: int) -> tuple[Due, Ints, Ints]:
+        """Remove a stop. Return its requests, their files in the order in which they lie, and those
+        of the files that have room booked.
+        """
+        due, files, booked = {}, [np.zeros(0, np.int32)], [np.zeros(0, np.int32)]
+        for campaign, due_at in self.stops.take(line, cartridge).items():
+            if not (queue := self._queues.requests.get(campaign)):
+                continue
+            if (now_in := self.line_of(queue)) != line:
+                self._add_stop(now_in, queue, cartridge, due_at)
+                continue
+            due[campaign] = due_at
+            files.append(its := self.unread(queue, cartridge))
+            booked += [its] * (not queue.single)
+        found = distinct(np.concatenate(files))
+        order = np.argsort(self._media.positions(found), kind="stable")
+        return due, found[order], np.concatenate(booked)
+
+    def _add_stops(self, queue: TaskQueue, files: Ints) -> None:
+        """A request's stops go by when it would end if it had one drive from its start."""
+        if not len(files):
+            return
+        cartridges, line = distinct(self._media.cartridges(files)), self.line_of(queue)
+        spans = queue.campaign.facts.spans
+        due_at = spans[-1][0] if spans and spans[-1][1] is None else self._context.now
+        if timing := self._timing:
+            due_at += self.bytes_of(files) / timing.drive_bytes_per_s
+            due_at += len(cartridges) * toll_s(timing)
+        for cartridge in cartridges.tolist():
+            self._add_stop(line, queue, cartridge, due_at)
+
+    def _add_stop(self, line: Line, queue: TaskQueue, cartridge: int, due_at: float) -> None:
+        self.stops.add(line, cartridge, {queue.id: due_at})
+        self.changed = True
+        if line.stalled and not queue.campaign.facts.paused:
+            self._awaiting_workers[queue.id] = queue
+
+    def room_bytes(self, line: Line) -> float:
+        """Return what a line may order now, as far as its owner's and its group's limits go.
+
+        Each may hold as much as all requests together have left, a group twice that, and what is
+        stalled half. So however many fill their part, the next one finds room.
+        """
+        return min(self._limit(a) - self._charges.get(a, 0) for a in _accounts(*line))
+
+    def holds_nothing(self, line: Line) -> bool:
+        return not self._charges.get(_accounts(*line)[1])
+
+    def charge(self, line: Line, size: int) -> None:
+        """Count a read that has been ordered for a line."""
+        self._total_bytes += size
+        for account in _accounts(*line):
+            self._charges[account] = self._charges.get(account, 0) + size
+
+    @property
+    def kept_bytes(self) -> float:
+        """The free room that the sweep must leave."""
+        return self.booking.kept_bytes + sum(self._asked.values())
+
+    @property
+    def holds_any(self) -> bool:
+        """Whether anybody waits on the strength of the last count."""
+        return bool(self.barring or self.kept_bytes or self.stalled_bytes or self._refused)
+
+    def refuse(self) -> None:
+        """Note that a booking has been put off."""
+        self._refused = True
+
+    def ask_for_room(self, line: Line, size: float) -> None:
+        """Have the sweep leave this much, until the next count."""
+        self._asked[line] = min(size, ASKED_FRACTION * self._buffer.room_bytes)
+
+    def is_stale(self, read_bytes: int, used_bytes: int) -> bool:
+        """Whether to count again, when so much has been read in all and so much is in use."""
+        read_then, used_then = self._counted_at
+        moved_bytes = max(read_bytes - read_then, used_then - used_bytes)
+        return moved_bytes > RECOUNT_FRACTION * self._buffer.room_bytes
+
+    def recount(self, on_order: list[tuple[Line, int]], read_bytes: int, used_bytes: int) -> None:
+        """Count what each account holds, and find which requests are barring."""
+        self._charges, self._total_bytes, self._counted_at = {}, 0, (read_bytes, used_bytes)
+        self._asked.clear()
+        self.counts, self._refused = self.counts + 1, False
+        self.booking.recount()
+        for line, size in on_order:
+            self.charge(line, size)
+        self.stalled_bytes = 0
+        for queue in (self._queues.running | self._queues.booked).values():
+            if queue.id not in self._queues.requests:
+                continue
+            line, facts = self.line_of(queue), queue.campaign.facts
+            held_bytes = queue.pinned_bytes + queue.running_bytes
+            if not queue.single:
+                held_bytes = (facts.input_bytes - facts.committed_input_bytes) * queue.distinct
+            stalled_bytes = held_bytes if line.stalled else min(queue.held_bytes, held_bytes)
+            self.charge(line._replace(stalled=True), int(stalled_bytes))
+            self.charge(line._replace(stalled=False), int(held_bytes - stalled_bytes))
+            self.stalled_bytes += stalled_bytes
+        self.barring = self._find_barring()
+
+    def _find_barring(self) -> frozenset[int]:
+        """Others' reads leave files on disk for a request, so past a point those must wait."""
+        self._barred = {
+            account
+            for account, charge in self._charges.items()
+            if charge
+            > max(self._limit(account), 0) * (1 if account in self._barred else BARRING_FACTOR)
+        }
+        return frozenset(
+            queue.id
+            for queue in (self._queues.requests.values() if self._barred else ())
+            if queue.single
+            and queue.open_tasks
+            and not self._barred.isdisjoint(
+                _accounts(lane := self.lane_of(queue), queue.stalled)
+                + _accounts(lane, True) * bool(queue.held)
+            )
+        )
+
+    def barred_files(self) -> Ints:
+        """Return the files that nobody may read for now."""
+        queues = filter(None, map(self._queues.requests.get, sorted(self.barring)))
+        return distinct(np.concatenate([np.zeros(0, np.int32), *map(self.unread, queues)]))
+
+    def _limit(self, account: Account) -> float:
+        pool_bytes = self._buffer.room_bytes * (POOL_FRACTION if self._queues.swept else 1)
+        factor = (2 if account.owner is None else 1) / (2 if account.stalled else 1)
+        return factor * (pool_bytes - self._total_bytes)
+
+
+def toll_s(timing: Timing) -> float:
+    """Return about what a visit costs a drive beside its reading."""
+    return 2 * (timing.mount_s + timing.unmount_s) + timing.locate_s
+
+
+def _accounts(lane: Lane, stalled: bool) -> tuple[Account, ...]:
+    return Account(lane.group, None, stalled), Account(lane.group, lane.owner, stalled)

@@ -1,0 +1,82 @@
+"""Where the requests have files to read, and in which order each lane goes there.
+
+A *stop* is one lane's business on one cartridge. It names only campaigns: their unread files are
+worked out when a drive gets there, so a file that comes by other means needs no bookkeeping.
+"""
+
+from collections.abc import Callable, Iterable
+from heapq import heappop, heappush
+from typing import NamedTuple
+
+from carousel.core.plan.fairness import Lane
+
+Due = dict[int, float]  # by campaign: the time by which its stops are sorted
+
+
+class Line(NamedTuple):
+    """Requests that cannot run now have a line of their own, which gets only idle drives."""
+
+    lane: Lane
+    stalled: bool
+
+
+class Stops:
+    def __init__(self) -> None:
+        self._at: dict[int, dict[Line, Due]] = {}  # by cartridge
+        self._heaps: dict[Line, list[tuple[float, int]]] = {}  # of times and cartridges
+        self._parked: dict[int, set[Line]] = {}  # by cartridge: out of the heaps while it is shut
+        self.counts: dict[Line, int] = {}
+
+    def add(self, line: Line, cartridge: int, due: Due) -> None:
+        here = self._at.setdefault(cartridge, {})
+        if line not in here:
+            self.counts[line] = self.counts.get(line, 0) + 1
+        here.setdefault(line, {}).update(due)
+        heappush(self._heaps.setdefault(line, []), (min(due.values()), cartridge))
+
+    def take(self, line: Line, cartridge: int) -> Due:
+        """Remove the line's stop there, if it has one, and return its campaigns."""
+        here = self._at.get(cartridge, {})
+        if line not in here:
+            return {}
+        due = here.pop(line)
+        if not here:
+            del self._at[cartridge]
+        self.counts[line] -= 1
+        if not self.counts[line]:
+            del self.counts[line]
+            self._heaps.pop(line, None)
+        return due
+
+    def at(self, line: Line, cartridge: int) -> Due:
+        return self._at.get(cartridge, {}).get(line, {})
+
+    def lines_at(self, cartridge: int) -> Iterable[Line]:
+        return self._at.get(cartridge, ())
+
+    @property
+    def lines(self) -> Iterable[Line]:
+        """Those that may have a stop on a cartridge that is not shut."""
+        return self._heaps
+
+    def first(self, line: Line, is_shut: Callable[[Line, int], bool]) -> int | None:
+        """Return the cartridge of the line's most urgent stop. Those that are shut are parked."""
+        heap = self._heaps.get(line, [])
+        while heap:
+            cartridge = heap[0][1]
+            if line in self._at.get(cartridge, ()):
+                if not is_shut(line, cartridge):
+                    return cartridge
+                self._parked.setdefault(cartridge, set()).add(line)
+            heappop(heap)
+        self._heaps.pop(line, None)
+        return None
+
+    def unpark(self, cartridges: Iterable[int] | None = None) -> bool:
+        """These cartridges, or any, may no longer be shut. Say whether a stop was parked there."""
+        before = len(self._parked)
+        for cartridge in list(self._parked) if cartridges is None else cartridges:
+            for line in sorted(self._parked.pop(cartridge, ())):
+                if due := self._at.get(cartridge, {}).get(line):
+                    heappush(self._heaps.setdefault(line, []), (min(due.values()), cartridge))
+        return len(self._parked) < before

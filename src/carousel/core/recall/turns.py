@@ -1,0 +1,64 @@
+"""Whose turn it is at the drives: who holds and wants how many, under the rule of `Fairness`."""
+
+from collections import Counter
+
+from carousel.core.context import Context
+from carousel.core.plan.fairness import Fairness, Lane, Standing
+from carousel.core.recall.budgets import Budgets
+from carousel.core.recall.failing import mount_cost_s
+from carousel.core.recall.outlook import Outlook
+from carousel.core.recall.requests import Requests
+from carousel.core.recall.visits import Visits
+
+MEMORY_MOUNTS, HORIZON_MOUNTS = 800, 8  # at a real library, about a day and a quarter of an hour
+LIGHT_FRACTION = 1 / 8  # of all drives over that day: lighter users of requests are served alike
+
+
+class Turns:
+    def __init__(self, context: Context, parts: tuple[Visits, Requests, Budgets, Outlook]) -> None:
+        self._context = context
+        self._visits, self._requests, self._budgets, self._outlook = parts
+        self._fairness = Fairness(context.now)
+        self._light = 0.0
+        self._hungry: list[Lane] = []  # of the sweep: they could use another drive
+
+    def refresh(self) -> None:
+        """Call this before a decision, and after any that has moved a drive."""
+        if not (timing := self._visits.timing):
+            return
+        held = Counter(visit.lane for visit in self._visits.feeding.values() if visit.lane)
+        wanted: dict[Lane, float] = {}
+        for campaign, account in self._budgets.accounts.items():
+            allotment = self._outlook.allotments.get(campaign)
+            able = not (account.queue.stalled or campaign in self._budgets.soft)
+            if allotment and account.unread and able:
+                lane = self._requests.lane_of(account.queue)
+                wanted[lane] = wanted.get(lane, 0) + allotment.appetite
+        self._hungry = [lane for lane, drives in wanted.items() if drives > held[lane]]
+        for line in self._requests.stops.lines:
+            if not line.stalled:
+                wanted[line.lane] = self._requests.stops.counts.get(line, 0)
+        for lane, drives in held.items():
+            wanted[lane] = wanted.get(lane, 0) + drives * lane.of_requests
+        mount_s, shares = mount_cost_s(timing), self._context.catalog.site.groups.shares
+        self._fairness.set_pace(MEMORY_MOUNTS * mount_s, HORIZON_MOUNTS * mount_s)
+        self._light = LIGHT_FRACTION * MEMORY_MOUNTS * mount_s * len(self._visits.drives)
+        self._fairness.update(self._context.now, held, wanted, shares)
+
+    @property
+    def sweep_is_hungry(self) -> bool:
+        return bool(self._hungry)
+
+    def standing(self, lane: Lane) -> Standing:
+        return self._fairness.standing(lane)
+
+    def place_in_line(self, lane: Lane) -> Standing:
+        """Return a lane's standing among those of requests."""
+        return self._fairness.standing(lane, self._light)
+
+    def lead(self, lane: Lane, other: Lane) -> float:
+        return self._fairness.lead(lane, other)
+
+    def sweeps_lead(self, lane: Lane) -> float:
+        """Return the most by which a part of the sweep that wants a drive comes before a lane."""
+        return max([self._fairness.lead(other, lane) for other in self._hungry], default=0)

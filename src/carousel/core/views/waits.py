@@ -1,0 +1,81 @@
+"""Why a request waits, and whom requests keep waiting."""
+
+from itertools import islice
+
+import numpy as np
+
+from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.views.observed import Observed
+from carousel.core.views.rivals import MAX_RIVALS
+from carousel.protocol.status import Why
+from carousel.units import count, size
+
+
+def for_entry(of: Observed, queue: TaskQueue) -> Why:
+    """Say why a campaign with several inputs a task has no claims yet."""
+    if of.entrance.lacks_a_seat(queue):
+        taken = count(len(of.queues.seats), "large campaign")
+        return Why(limit="campaign", message=f"it is queued until one of {taken} has ended")
+    holders = _holders(of, queue)
+    return Why(
+        limit="buffer",
+        message="it is queued until the buffer has room for all its files at once",
+        blockers=[other.campaign.name for other in holders],
+        commands=_ways_to_free(holders),
+    )
+
+
+def barred(of: Observed, queue: TaskQueue, left: set[int]) -> tuple[str, list[TaskQueue]] | None:
+    """Return a reason and the culprits, if all that a campaign lacks would stay for others."""
+    admission, requests = of.admission, of.admission.requests
+    if queue.id in of.queues.requests:
+        line = requests.line_of(queue)
+        if not left or any((line, cartridge) not in of.errands.waiting for cartridge in left):
+            return None
+        files = requests.unread(queue)
+    elif left or not (admission.progress and requests.barring):
+        return None
+    else:
+        files = admission.progress.plan.demand.barred
+    over, readers = requests.barring | admission.budgets.hard, of.queues.readers
+    sharers = np.array([campaign for campaign, _, _ in readers.of(files, 1)] if readers else [])
+    if queue.id not in sharers:
+        return None
+    culprits = [of.queues.all[c] for c in sharers.tolist() if c in over and c != queue.id]
+    if not culprits:
+        return None
+    names = ", ".join(other.campaign.name for other in culprits[:MAX_RIVALS])
+    names += f" and {count(len(culprits) - MAX_RIVALS, 'other')}" * (len(culprits) > MAX_RIVALS)
+    return f"its remaining files wait for {names}, which may hold no more of the buffer", culprits
+
+
+def of_request(of: Observed, queue: TaskQueue, cartridges: int) -> Why:
+    """Say what sets the pace of a request that has files to read."""
+    requests = of.admission.requests
+    line = requests.line_of(queue)
+    if line in of.errands.cramped:
+        holders = _holders(of, queue)
+        used = f"{size(of.buffer.used_bytes)} of {size(of.buffer.room_bytes)} is in use"
+        whose = "its owner's requests hold their part of the buffer"
+        return Why(
+            limit="buffer",
+            message=f"its reads wait for room: {used if requests.room_bytes(line) > 0 else whose}",
+            blockers=[other.campaign.name for other in holders],
+            commands=_ways_to_free(holders),
+        )
+    if not cartridges:
+        return Why(limit="drives", message="its last files are on their way from tape")
+    message = f"it has {count(cartridges, 'cartridge')} left to read"
+    if (others := sum(requests.stops.counts.values()) - cartridges) > 0:
+        message += f", and other requests wait for {count(others, 'mount')}"
+    return Why(limit="drives", message=message)
+
+
+def _holders(of: Observed, queue: TaskQueue) -> list[TaskQueue]:
+    """Return the campaigns that pin most of the buffer while their tasks do not run."""
+    others = [q for q in of.queues.running.values() if q is not queue and q.pinned_bytes]
+    return list(islice(sorted(others, key=lambda other: -other.pinned_bytes), MAX_RIVALS))
+
+
+def _ways_to_free(holders: list[TaskQueue]) -> list[str]:
+    return [f"carousel suspend {other.campaign.name}" for other in holders if other.standing]

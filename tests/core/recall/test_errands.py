@@ -1,0 +1,137 @@
+"""Requests beside a production: served at once, in their group's turn, and with no plan."""
+
+import pytest
+
+from carousel.core.catalog.records import GroupSet
+from carousel.protocol.commands import HoldCartridge, Limit
+from tests.support.scheduler import READ_S, Site, each, tidy
+
+FILES, PER_CARTRIDGE, BUFFER = 6_000, 600, 640  # so a campaign of up to ten files is a request
+VISIT_S = 100  # allows for the end of a read, the way back, an unmount, a mount and a locate
+
+
+def site_with_production(drives=2, files=FILES, **shares):
+    site = Site(tidy(FILES, PER_CARTRIDGE), (BUFFER,), drives, {"grid": (4, 10)})
+    for name, share in shares.items():
+        site.engine.context.record(GroupSet(site.now, name, share))
+    site.submit("reco", each(range(files)), group="production")
+    site.wait(200)
+    return site
+
+
+def far_files(site):
+    """One from each cartridge that nothing has been read from."""
+    last = range(PER_CARTRIDGE - 1, FILES, PER_CARTRIDGE)
+    return [file for file in last if not site.reads[file - PER_CARTRIDGE + 1]]
+
+
+def test_a_request_takes_a_drive_at_once_and_the_sweep_reads_on_where_it_ends():
+    site = site_with_production()
+    plan, file = site.engine.scheduler.admission.progress, far_files(site)[0] - 300
+    site.submit("one", [[file]])
+    site.until(lambda: "one" in site.ends, within_s=2 * VISIT_S + 20)
+    site.wait(20 * READ_S)
+    assert site.reads[file + 1] and site.engine.scheduler.admission.progress is plan
+    site.finish()
+    assert set(site.reads.values()) == {1}
+
+
+def test_a_request_for_a_mounted_cartridge_costs_no_mount():
+    site = site_with_production()
+    file = site.read_order[-1] // PER_CARTRIDGE * PER_CARTRIDGE + PER_CARTRIDGE - 1
+    site.submit("one", [[file]])
+    site.until(lambda: "one" in site.ends, within_s=2 * VISIT_S)
+    assert site.engine.scheduler.visits.mounts == 2
+
+
+def test_hundreds_of_requests_are_accepted_and_outlive_a_failover():
+    site = Site(tidy(FILES, PER_CARTRIDGE), (BUFFER,))
+    site.command(Limit(drives=0))
+    for number in range(300):
+        assert site.submit(f"r{number}", each(range(3 * number, 3 * number + 5))).changed
+    site.command(Limit(lift=True))
+    site.wait(300)
+    site.fail_over()
+    site.finish()
+    assert len(site.reads) == 902 and set(site.reads.values()) == {1}
+    assert not site.engine.scheduler.queues.on_tape
+
+
+def test_a_flood_leaves_a_production_its_share_and_a_light_group_its_quick_answers():
+    site = site_with_production(drives=4, files=4_200, production=0.75)
+    for number in range(180):
+        site.submit(f"f{number}", each(range(4_200 + 10 * number, 4_210 + 10 * number)), group="f")
+    before = len(site.read_order)
+    site.wait(2_000)
+    flood = sum(file >= 4_200 for file in site.read_order[before:])
+    assert 0.1 < flood / (len(site.read_order) - before) < 0.3
+    site.submit("light", [[next(f for f in far_files(site) if f < 4_200)]], group="team")
+    site.until(lambda: "light" in site.ends, within_s=3 * VISIT_S)
+
+
+def test_paused_requests_keep_only_their_part_of_the_buffer_and_stop_only_their_sharers():
+    site = Site(tidy(FILES, PER_CARTRIDGE), (BUFFER,), 2, {"grid": (4, 10)})
+    site.command(Limit(drives=0))
+    for number in range(100):
+        site.submit(f"p{number}", each(range(10 * number, 10 * number + 10)))
+        site.tell(f"p{number}", "pause")
+    site.submit("reco", each(range(2_000)))
+    site.command(Limit(lift=True))
+    site.wait(30_000)
+    reco = site.status("reco")
+    assert 1_000 < reco.committed < 2_000 and site.used_bytes < site.cap_bytes * 0.6
+    assert reco.why.commands[0].startswith("carousel suspend p")
+    site.submit("new", [[5_000]])
+    site.until(lambda: "new" in site.ends, within_s=2 * VISIT_S)
+    for number in range(100):
+        site.tell(f"p{number}", "resume")
+    site.finish()
+    assert set(site.reads.values()) == {1}
+
+
+def test_a_request_waits_for_a_held_cartridge_and_says_so():
+    site = site_with_production()
+    file = far_files(site)[0]
+    name = site.catalog.files.cartridge_names[site.catalog.files.cartridge[file]]
+    site.command(HoldCartridge(cartridge=name))
+    site.submit("one", [[file]])
+    site.wait(500)
+    assert site.status("one").why.blockers == [name] and not site.reads[file]
+    site.command(HoldCartridge(cartridge=name, held=False))
+    site.until(lambda: "one" in site.ends, within_s=2 * VISIT_S + 20)
+
+
+@pytest.mark.parametrize("fail_over", [False, True])
+def test_a_request_with_several_inputs_needs_no_plan_beside_a_large_one(fail_over):
+    site = Site(tidy(FILES, PER_CARTRIDGE), (BUFFER,), 2, {"grid": (4, 10)})
+    site.submit("pairs", [[file, file + 1] for file in range(0, 3_000, 2)])
+    site.wait(200)
+    plan = site.engine.scheduler.admission.progress
+    site.submit("wide", [[1_799, 2_399, 5_999], [2_999, 5_999]])
+    assert site.engine.scheduler.admission.progress is plan
+    assert list(site.engine.scheduler.queues.booked) == [1]
+    if fail_over:
+        site.wait(60)
+        site.fail_over()
+    site.until(lambda: site.status("wide").state == "done", within_s=6 * VISIT_S)
+    site.finish()
+    assert set(site.reads.values()) == {1}
+
+
+def test_requests_with_several_inputs_that_would_overfill_the_buffer_take_turns():
+    site = Site(tidy(FILES, PER_CARTRIDGE), (BUFFER,))
+    site.command(Limit(drives=0))
+    for number in range(150):
+        site.submit(f"w{number}", [list(range(number, FILES, PER_CARTRIDGE))])
+    last = site.status("w149")
+    assert last.state == "queued" and "room for all its files" in last.why.message
+    site.command(Limit(lift=True))
+    site.finish()
+    assert set(site.reads.values()) == {1}
+
+
+def test_a_request_goes_on_when_its_cartridge_has_rested_though_nothing_else_moves():
+    site = Site(tidy(FILES, PER_CARTRIDGE), (BUFFER,))
+    site.engine.scheduler.visits.obstacles._rest_until(0, site.now + 5_000)
+    site.submit("one", [[5]])
+    site.until(lambda: "one" in site.ends, within_s=5_000 + 2 * VISIT_S)
