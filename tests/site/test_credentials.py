@@ -38,7 +38,7 @@ COORDINATOR = {
     r"GET /v1/(inventory|people|decisions|hooks|campaigns/x/(outdated|log))": READERS,
     r"GET /through/v1/x": READERS,
     r"GET /v1/(uploads/x|consensus/backup)": OPERATORS,
-    r"POST /v1/(uploads|inventory|campaigns|plan|commands|audit)": OPERATORS,
+    r"POST /v1/(uploads|sent|inventory|campaigns|plan|commands|audit)": OPERATORS,
     r"POST /through/v1/x": OPERATORS,
     r"OPTIONS /v1/(status|history|cartridges)": ANYONE,  # a browser's preflight
     r"(POST|PUT|GET) /v1/consensus/(standing|invite|reach|hold|echo|rival|epoch|blobs/x)": NODES,
