@@ -95,4 +95,4 @@ after a restore, `collect` and `--link` took far more than the 350 that were for
 
 The checker's `backup` part keeps every check, once it resumes the held campaigns, which it never had. Its `productions` part keeps `steps`, `redone`, `delivers`
 and `frees_outputs` under all its faults. But that run (seed 1, at a load of 50 and more) broke four other checks: `claims` 5,758 times, `no_rereads` 797,
-`decisions_hold` 60 and `resumes` 6. Their cause is not known, and its record was not kept.
+`decisions_hold` 60 and `resumes` 6. The first three came from [a jump of the machine's date](a-jump-of-the-date.md).

@@ -1,0 +1,46 @@
+# 5,758 early deletes that were a jump of the date
+
+## The problem
+
+Eight large changes had just landed side by side. On `f600984`, at a load above 50, the lab's `productions` part (seed 1) broke `claims` 5,758 times,
+`no_rereads` 797, `decisions_hold` 60 and `resumes` 6. The record was not kept. `claims` is promise 1, so nothing else could be trusted until this was explained.
+
+## The cause
+
+The suspects were the new columns of staged copies, and a checker that no longer understood the product. Both guesses were wrong.
+
+The first three checks have one thing in common: each compares a manifest's `committed_at` with a time from the record. Checks that count or compare bytes had all been kept. If commits
+look late, a sound delete looks early, a second read looks needless, and a commit falls after its `cancel`.
+
+The record keeps monotonic time, from the date at its first row. A leader stamps commits with the date at the start of its term, plus monotonic time. The kernel's log showed that the
+virtual machine had been frozen and resumed while that lab's disks were mounted. `time() - monotonic()` was 111.4 s larger afterwards than in a record from before. So each later leader stamped its commits 111.4 s late by the record's clock.
+
+| `productions`, seed 1, load 120 to 150 | `claims` | `no_rereads` | `decisions_hold` |
+| --- | --- | --- | --- |
+| `f600984` | 0 | 0 | 0 |
+| `c24dfbe` | 0 | 0 | 0 |
+| every Python process's date put forward by 111.4 s in mid-run, judged with no note of that | 2,213 | 121 | 10 |
+| the same record, with the note | 0 | 0 | 0 |
+
+All three runs ended after 9 to 12 of their 19 faults, for the reason under [Another mistake](#another-mistake).
+
+**`resumes` is not explained.** It does not use the date, and the jump did not break it. The worst of 15 failovers in those runs took 4.5 s. A machine that is being frozen, or has just been resumed with its caches dropped,
+may well stall for over 5 s, but that is a guess.
+
+## The cure
+
+The judge already knew of dates that a test had set, by two days, and took the meaning of a stamp that was nearest to the run's end. That is wrong for a jump that is shorter than the run. It also left productions and restores out.
+
+| option | verdict |
+| --- | --- |
+| keep the record by the date | no: a leader keeps its old date until its term ends, and every span across the jump would be wrong |
+| call such a run void | loses a run of 10 minutes, on just the machines where a jump is common |
+| take the meaning nearest to the end of the winning command | the earliest meaning, which could hide an early delete |
+| take the latest meaning that is not after the first answer that showed the commit | chosen. With no jump it is the stamp itself, as before |
+
+`poll` notes each jump, and the verdict lists it. `tests/checker/test_history.py` deletes a file 0.2 s early under jumps both ways. The old judge missed that after a jump backward, so it was also too lenient.
+
+## Another mistake
+
+A look at a destination used `Path.rglob`, which fails if a folder goes meanwhile. `collect` removes folders, and the look comes right after it. At a load of 130 that ended the load in 4 runs of 4, with a bare
+`FileNotFoundError`. It now uses `os.walk`, and a client's failure is recorded with its traceback.
