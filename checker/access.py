@@ -4,6 +4,9 @@ import ssl
 import tomllib
 from pathlib import Path
 
+# The largest page. All campaigns of a run must fit on it.
+STATUS = "/v1/status?limit=500"
+
 
 def config(cluster: Path) -> dict:
     return tomllib.loads((cluster / "cluster.toml").read_text())

@@ -45,6 +45,8 @@ def complete(h: History) -> Found:
                 yield f"no copy was ever seen on {node}"
             if not any(r["node"] == node for r in h.between("buffer", audit["at"], math.inf)):
                 yield f"{node} was not watched to the end"
+    if any(row.get("unlisted") for row in h.rows["status"]):
+        yield "the run had more campaigns than one status lists"
     for row in h.rows["error"]:
         yield f"a client failed: {row['message']}"
     for row in h.rows["refusal"]:

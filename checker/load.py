@@ -33,7 +33,7 @@ AT_MOST, FURTHER_AFTER_S = 8, 20
 SHAPES = ["single", "several", "single", "shared", "long"]
 SCRIPTS = [[], ["suspend", "resume"], ["cancel"], ["pause", "resume", "abandon"]]
 # Beside those, so many owners each submit one small campaign after another.
-SMALL_AT_ONCE, SMALL_GAP_S = 3, 8
+SMALL_AT_ONCE, SMALL_GAP_S, SMALL_IN_ALL = 3, 8, 300
 SMALL_SHAPES = ["few", "pairs", "few", "chain", "common"]
 # Half of the small campaigns keep to so many files, and so share inputs with each other.
 POPULAR_FILES = 12
@@ -142,7 +142,7 @@ class Load:
 
     def small_campaigns(self, seed: int, owner: int) -> None:
         """Submit one after another, until the load ends."""
-        for number in itertools.count(owner, SMALL_AT_ONCE):
+        for number in range(owner, SMALL_IN_ALL, SMALL_AT_ONCE):
             draw = random.Random(f"{seed} small {number}")
             if self.ending.wait(draw.uniform(0, SMALL_GAP_S)):
                 return

@@ -9,7 +9,7 @@ import aiohttp
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from checker.access import headers, tls, urls
+from checker.access import STATUS, headers, tls, urls
 from checker.history import PRODUCED
 from checker.record import Recorder
 
@@ -48,7 +48,7 @@ class Poller:
         return call, None
 
     async def _status(self, node: str) -> None:
-        call, body = await self._get(node, "/v1/status", STATUS_TIMEOUT_S)
+        call, body = await self._get(node, STATUS, STATUS_TIMEOUT_S)
         if body:
             status = json.loads(body)
             campaigns = {
@@ -62,6 +62,7 @@ class Poller:
                 **call,
                 epoch=status["epoch"],
                 campaigns=campaigns,
+                unlisted=status["campaigns_matching"] - len(status["campaigns"]),
                 storage={s["name"]: s["state"] for s in status["storage"]},
                 racks={s["name"]: s["rack"] for s in status["storage"]},
                 lost=sum(c["outputs_lost"] for c in status["campaigns"]),

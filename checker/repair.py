@@ -80,7 +80,7 @@ def look(cluster: Path, absent: Collection[str] = ()) -> View:
 
     view = View({name: get(name, "/v1/member") for name in urls if name not in absent}, {})
     if view.leader:
-        view.status = get(view.leader, "/v1/status")
+        view.status = get(view.leader, access.STATUS)
     return view
 
 

@@ -108,6 +108,10 @@ def both_copies_in_one_rack(rows):
     of(rows, "status")[-1]["racks"] = {"s1": "a", "s2": "a", "s3": "b"}
 
 
+def a_campaign_off_the_page(rows):
+    of(rows, "status")[-1]["unlisted"] = 1
+
+
 def a_stale_answer(rows):
     statuses = of(rows, "status")
     statuses[-1]["campaigns"]["single0"][1] -= 1
@@ -473,7 +477,7 @@ DOCTORED = {
     "stops_without_majority": [a_delete_with_no_majority, a_commit_with_no_majority],
     "catches_up": [a_coordinator_left_behind],
     "books": [books_that_do_not_balance, a_task_never_run],
-    "complete": [a_node_not_watched],
+    "complete": [a_node_not_watched, a_campaign_off_the_page],
 }
 
 
