@@ -5,7 +5,7 @@ states. Sites also have XRootD's `prepare`, S3's restore and commands of their o
 
 Now `tape/gateway/` owns visits, windows, retries, pins and slowing down. An adapter makes one try of a call, and says one of three
 things when it fails: not done, refused, or reply lost. A poll gives each file's state, and whether its pin bears the request's name.
-That bit replaces all knowledge of dialects outside the adapter. Only the REST adapter exists, so the interface is a guess until a second has used it.
+That bit replaces all knowledge of dialects outside the adapter. [Three more adapters](more-adapters.md) have since used the interface.
 
 ## Mismatches with real servers
 
@@ -32,3 +32,16 @@ release counts only if a ping then gets the API's own answer, which catches a ma
 
 Counting the pins of a stage with no reply was considered. A burst of 503s, which staged nothing, would then leave no room for four hours.
 Those pins, those of a lost folder, and an EOS release that never arrived cannot be undone through this API, and stay a known issue.
+
+## Its speed
+
+The rewrite cost none. `bench/tape_gateway.py` with TLS, three nodes and four drives ran alternately with `f013c15`, three times each, on a machine with a load over 50. The smaller
+sizes had `FILE_BYTES` changed, and 1,600 files at once.
+
+| | `f013c15` | now |
+| --- | --- | --- |
+| 12 files of 500 MB, GB/s | 2.19, 2.30, 2.52 | 2.23, 2.47, 2.75 |
+| 6,000 of 200 kB, seconds | 9.5, 10.3, 11.2 | 9.9, 10.4, 10.5 |
+| 6,000 of 20 kB, seconds | 5.5, 5.6, 5.7 | 5.3, 5.5, 5.6 |
+
+The gateway has 11 MB more. With small files it takes 0.7 to 0.9 of a core in both, for 600 to 1,100 files a second.

@@ -132,6 +132,12 @@ class RestConfig(DoorConfig, frozen=True, kw_only=True, tag="rest"):
     activity: str | None = None  # passed to the site as `targetedMetadata`
 
 
+class XrootdConfig(DoorConfig, frozen=True, kw_only=True, tag="xrootd"):
+    """A site that takes XRootD's `prepare`."""
+
+    server: str  # roots://host:port, on which files have the same paths as under `url`
+
+
 class S3Config(GatewayConfig, frozen=True, kw_only=True, tag="s3"):
     """An S3 store whose archived objects need `RestoreObject`."""
 
@@ -153,7 +159,7 @@ class CommandsConfig(GatewayConfig, frozen=True, kw_only=True, tag="commands"):
     cancel_command: Words | None = None
 
 
-AnyGatewayConfig = RestConfig | S3Config | CommandsConfig
+AnyGatewayConfig = RestConfig | XrootdConfig | S3Config | CommandsConfig
 AnyTapeConfig = LibraryConfig | AnyGatewayConfig
 
 

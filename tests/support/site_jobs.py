@@ -86,3 +86,8 @@ def run_main_job(shell: Shell, files: dict[str, bytes], put: Callable[[str, byte
         eventually(lambda: not shell.staged())
         in_use = {"staging", "held", "releasing"}
         eventually(lambda: not in_use & {pin.state for pin in record.pins(shell.site.data("tape"))})
+
+
+def in_doubt(shell: Shell) -> set[str]:
+    """The paths that the gateway says may be pinned still, since it was killed during a call."""
+    return {pin.path for pin in record.pins(shell.site.data("tape"))}

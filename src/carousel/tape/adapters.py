@@ -2,16 +2,19 @@
 
 from pathlib import Path
 
-from carousel.config import AnyGatewayConfig, CommandsConfig, RestConfig
+from carousel.config import AnyGatewayConfig, CommandsConfig, RestConfig, XrootdConfig
 from carousel.tape.commands import CommandsAdapter
 from carousel.tape.gateway.adapter import Adapter
 from carousel.tape.rest.adapter import RestAdapter
+from carousel.tape.xrootd import XrootdAdapter
 
 
 def adapter_for(config: AnyGatewayConfig, folder: Path) -> Adapter:
     """Call it inside the event loop."""
     if isinstance(config, RestConfig):
         return RestAdapter(config, folder)
+    if isinstance(config, XrootdConfig):
+        return XrootdAdapter(config, folder)
     if isinstance(config, CommandsConfig):
         return CommandsAdapter(config, folder)
     from carousel.tape.s3 import S3Adapter  # botocore is slow to import

@@ -157,3 +157,17 @@ async def test_a_revoked_server_is_sent_nothing(tmp_path, revoked):
         with pytest.raises(NotDone if revoked else Refused, match="revoked" if revoked else "404"):
             await site.connect()
     assert bool(calls) != revoked
+
+
+async def test_a_grid_client_is_given_the_same_credentials(tmp_path):
+    _, files = site_tls(make_site(tmp_path / "other"), ask_certificate=True)
+    (tmp_path / "token").write_text("opaque\n")
+    keys = {"certificate_file": str(files.certificate), "key_file": str(files.key)}
+    ours = with_keys(tmp_path, token_file="token", authorities=str(files.authority), **keys)
+    assert await ours.environment() == {
+        "BEARER_TOKEN": "opaque",
+        "X509_CERT_FILE": str(files.authority),
+        "X509_USER_CERT": str(files.certificate),
+        "X509_USER_KEY": str(files.key),
+        "XrdSecGSICREATEPROXY": "0",
+    }

@@ -24,6 +24,7 @@ RENEW_S = 600  # how long a command's token is used, if it does not say when it 
 LEAST_RENEW_S = 1  # between two runs of the command, or a quarter of a poll if that is more
 MARGIN_S = 2  # a certificate must outlast the handshake
 WARN_FRACTION, WARN_S = 1 / 10, 7 * 86_400  # of its life, and at most: the warning before it ends
+_PROXY_CERT_INFO = x509.ObjectIdentifier("1.3.6.1.5.5.7.1.14")  # of RFC 3820
 
 
 class _Claims(msgspec.Struct):
@@ -126,6 +127,7 @@ class Credentials:
         command = config.token_command
         self._command = _TokenCommand(command, folder, pause_s) if command else None
         self._valid_s = -math.inf, math.inf  # from and until when the certificate is
+        self._is_proxy = False
         self._files = self._certificate, self._key, self._authorities
         self._stamp: list[int] = []
         self._context: ssl.SSLContext | None = None
@@ -151,6 +153,21 @@ class Credentials:
             ago = duration(time.time() - expiry_s)
             raise BadInput(f"the token {whence} expired {ago} ago: renew it")
         return {"Authorization": f"Bearer {token}"}
+
+    async def environment(self) -> dict[str, str]:
+        """The same for a grid client's program, in the variables that those read."""
+        self.context()
+        found: dict[str, object] = {}
+        if header := (await self.headers()).get("Authorization"):
+            found["BEARER_TOKEN"] = header.removeprefix("Bearer ")
+        if self._is_proxy:
+            found["X509_USER_PROXY"] = self._certificate
+        elif shown := self._certificate:
+            found |= {"X509_USER_CERT": shown, "X509_USER_KEY": self._key or shown}
+            found["XrdSecGSICREATEPROXY"] = 0
+        if trusted := self._authorities:
+            found["X509_CERT_DIR" if trusted.is_dir() else "X509_CERT_FILE"] = trusted
+        return {name: str(value) for name, value in found.items()}
 
     def refused(self) -> None:
         """Note that the site did not accept the token."""
@@ -212,6 +229,7 @@ class Credentials:
             # With no password given, OpenSSL would stop to ask for one on the terminal.
             context.load_cert_chain(self._certificate, self._key, password="")
             chain = x509.load_pem_x509_certificates(self._certificate.read_bytes())
+            self._is_proxy = any(it.oid == _PROXY_CERT_INFO for it in chain[0].extensions)
             first_to_end = min(chain, key=lambda certificate: certificate.not_valid_after_utc)
             self._valid_s = (
                 first_to_end.not_valid_before_utc.timestamp(),

@@ -398,7 +398,9 @@ class Gateway:
         elif hold:
             self._holds.release(hold)
         if evicted:
-            self._count(why := f"the site evicted {job.path} before it was copied")
+            why = f"the site evicted {job.path} before it was copied"
+            if hold:  # otherwise it is empty, and this site needs even that staged
+                self._count(why)
             self._stage_again(job, why)
         self._busy -= 1
 

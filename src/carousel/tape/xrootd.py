@@ -1,0 +1,132 @@
+"""XRootD's `prepare` as the gateway's adapter, through the `xrdfs` program.
+
+The bytes come from the site's HTTPS door. As in EOS, a pin is taken to be a count that any eviction
+lowers, so a release is never repeated.
+"""
+
+import re
+import shutil
+import time
+import uuid
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from carousel.config import XrootdConfig
+from carousel.errors import BadInput, Forbidden, TooFast, Unavailable
+from carousel.tape.gateway import programs
+from carousel.tape.gateway.adapter import News, NotDone, Refused, ReplyLost
+from carousel.tape.gateway.door import Door, canonical
+
+CALL_TIMEOUT_S = 300
+TAKE_UP_S = 10  # a server may answer a `prepare` before it has begun on it
+# Left alone, the client tries to connect for ten minutes.
+_ONE_TRY = {"XRD_CONNECTIONRETRY": "1", "XRD_CONNECTIONWINDOW": "30"}
+_SERVER = re.compile(r"x?roots?://[^/?\s]+/*")
+_ANSWERED = 54  # the status of `xrdfs` after an error from the server
+_OVERLOADED = "[3024]"
+_NOT_LOGGED_IN = re.compile(r"\[FATAL\] (Auth|Login) failed")
+_NOT_SENT = re.compile(r"cannot start|\[FATAL\] (Connection error|Invalid address|TLS error|Hand)")
+
+
+class _File(msgspec.Struct):
+    """Its part of the answer to `query prepare`, as EOS gives it and FTS reads it."""
+
+    path: str
+    path_exists: bool = False
+    online: bool = False
+    requested: bool = False
+    has_reqid: bool = False
+    error_text: str = ""
+
+
+class _Answer(msgspec.Struct):
+    responses: list[_File]
+
+
+class XrootdAdapter(Door):
+    open_requests: int | None = None
+    stages_empty_files = False
+
+    def __init__(self, config: XrootdConfig, folder: Path) -> None:
+        if not _SERVER.fullmatch(config.server):
+            raise BadInput("[tape] server should look like roots://host:port")
+        if not shutil.which("xrdfs"):
+            raise BadInput('[tape] kind = "xrootd" needs the program xrdfs, of the XRootD client')
+        super().__init__(config, folder)
+        self._folder, self.endpoint = folder, config.server
+        self.name = self._root.host or ""
+        self._made_s: dict[str, float] = {}  # by request
+
+    async def connect(self) -> None:
+        await self.ping()
+
+    async def ping(self) -> None:
+        await self._xrdfs("query config", "version")
+
+    async def stage(self, paths: Sequence[str]) -> str:
+        printed = await self._xrdfs("prepare -s", *paths)
+        if not (request := printed.decode(errors="replace")):
+            raise ReplyLost(f"{self.endpoint} gave the request no id")
+        self._made_s[request] = time.monotonic()
+        return request
+
+    async def poll(self, request: str, paths: Sequence[str]) -> dict[str, News]:
+        printed = await self._xrdfs("query prepare", request, *paths)
+        try:
+            answer = msgspec.json.decode(printed, type=_Answer, strict=False)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            why = f"{self.endpoint} does not answer `query prepare` in the JSON that FTS reads"
+            raise Refused(f"{why}: {error}") from None
+        fresh = request in self._made_s and time.monotonic() < self._made_s[request] + TAKE_UP_S
+        found = {canonical(file.path): _news(file, fresh) for file in answer.responses}
+        return {path: found.get(path, News("unlisted")) for path in paths}
+
+    async def cancel(self, request: str, paths: Sequence[str]) -> None:
+        await self._xrdfs("prepare -a", request, *paths)
+
+    async def release(self, request: str, paths: Sequence[str]) -> None:
+        await self._xrdfs("prepare -e", *paths)
+
+    async def forget(self, request: str) -> None:
+        self._made_s.pop(request, None)
+
+    async def locality(self, path: str) -> tuple[str | None, str | None]:
+        news = (await self.poll(str(uuid.uuid4()), [path]))[path]
+        if news.state in ("failed", "unlisted"):
+            return None, news.error or None
+        return "DISK" if news.state == "on_disk" else "TAPE", None
+
+    async def _xrdfs(self, verb: str, *words: str) -> bytes:
+        if cut := [word for word in words if "?" in word]:
+            raise Refused(f"XRootD would take {cut[0]} to end at its `?`")
+        try:
+            env = await self._credentials.environment() | _ONE_TRY
+        except BadInput as error:
+            raise NotDone(error) from None
+        what, command = f"xrdfs {self.endpoint} {verb}", ["xrdfs", self.endpoint, *verb.split()]
+        try:
+            printed = await programs.run(
+                what, [*command, *words], self._folder, CALL_TIMEOUT_S, env
+            )
+        except programs.ProgramFailed as failure:
+            raise self._translated(str(failure), failure.status) from None
+        return printed.strip(b"\0 \n")
+
+    def _translated(self, detail: str, status: int | None) -> Exception:
+        if status == _ANSWERED:
+            return NotDone(TooFast(detail)) if _OVERLOADED in detail else Refused(detail)
+        if _NOT_LOGGED_IN.search(detail):
+            self._credentials.refused()
+            return NotDone(Forbidden(f"{detail}; check the token or the certificate in [tape]"))
+        return NotDone(Unavailable(detail)) if _NOT_SENT.search(detail) else ReplyLost(detail)
+
+
+def _news(file: _File, fresh: bool) -> News:
+    """An error may be left over from an earlier recall, so being on disk wins."""
+    if file.online:
+        return News("on_disk", pinned=True)
+    if file.error_text or not file.path_exists:
+        return News("failed", file.error_text or "the site has no such file")
+    return News("waiting" if fresh or (file.requested and file.has_reqid) else "dropped")
