@@ -62,7 +62,7 @@ class Run(coordinators.Run):
 
     def fail_over(self) -> None:
         before, name = self.client.status(), self.leader()
-        began = time.time()
+        self.figures["staged"], began = before.buffer.files, time.time()
         self.cluster.kill(name)
         self.until(lambda status: status.buffer.files > 0.97 * before.buffer.files)
         self.figures["buffer_known_s"] = round(time.time() - began, 1)
@@ -113,7 +113,6 @@ def leader(args: argparse.Namespace, folder: Path) -> dict[str, object]:
         run.generate()
         run.start()
         run.fill()
-        run.figures["staged"] = run.client.status().buffer.files
         run.figures["cores"] = run.measure("steady")
         run.fail_over()
         if args.all:

@@ -370,7 +370,7 @@ class Admission:
             self._rescue(course)
         if self.lack is Lack.ROOM and not self.frozen and course.starter:
             self._serve_bystanders(course)
-        if not orders.allowance:
+        if (course.starter and course.starter.was_cut_short()) or not orders.allowance:
             visits.changed = True
             self._context.wake(self._context.now)
 

@@ -78,8 +78,11 @@ class Course:
             self._early_price = EARLY_FACTOR * cartridges / max(int(early.sum()), 1)
 
     def catch_up(self, files: Ints) -> None:
-        """Allow for copies that this plan did not order, in the next calls of `follow_some`."""
-        self._come = np.r_[self._come, self._not_struck(files)]
+        """Allow for copies that this plan did not order. `follow_some` tells the starter of them."""
+        files = distinct(self._not_struck(files))
+        self.progress.strike_all(files := files[self._buffer.counted[files]])
+        if self.starter:
+            self._come = np.r_[self._come, files]
 
     @property
     def behind(self) -> bool:
@@ -97,7 +100,7 @@ class Course:
                 self._want_at_once(self.starter, files)
         if len(self._come):
             files, self._come = np.split(self._come, [portions.files])
-            progress.strike_all(files := distinct(progress.among(files[counted[files]])))
+            files = distinct(progress.among(files[counted[files]]))
             if self.starter:
                 tight = self.router.are_tight(self.plan.demand.cartridge[files])
                 self.starter.ordered_all(files, tight | (self._outlook.cramp > OFTEN))

@@ -44,6 +44,7 @@ class Starter:
         # By the guard's turn. When room is short, one front then gets it all and sweeps up the
         # others' stakes, where taking them as they come would widen every front at once.
         self.due: list[tuple[int, int]] = []
+        self._cut_short = False
         self.relief: list[int] = []  # to go before those while stakes clog; the best is last
         self._barred: list[int] = []  # due, with an input that may not be read
         self.barred_bytes: dict[int, float] = {}  # by campaign: what those keep on disk
@@ -124,8 +125,12 @@ class Starter:
         self._barred, self.barred_bytes, self._passed = [], {}, {}
 
     def start_due(self, filters: Filters, room_bytes: float) -> float:
-        """Return the room that is left."""
+        """Start some thousands at most, and return the room that is left."""
+        least = len(self.due) - MAX_AT_ONCE
         while self.due:
+            if len(self.due) == least:
+                self._cut_short = True
+                break
             task = self.due[0][1]
             cost_bytes = self._start(task, filters, filters.due_task, room_bytes)
             if cost_bytes == NO_ROOM:
@@ -136,6 +141,11 @@ class Starter:
             else:
                 room_bytes -= cost_bytes
         return room_bytes
+
+    def was_cut_short(self) -> bool:
+        """Say whether due tasks have been left for another step since the last call."""
+        was, self._cut_short = self._cut_short, False
+        return was
 
     def start_turns(self, turns: Ints, filters: Filters, room_bytes: float) -> None:
         """Start the tasks that have these turns in the guard's order."""
