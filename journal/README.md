@@ -30,6 +30,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [promise-one](promise-one.md) | what it means that a file stays until its last reader has committed |
 | [claims](claims.md) | counting claims, and the numbers that void old work |
 | [judging-deletes](judging-deletes.md) | when a staged copy may be deleted |
+| [staged-in-columns](staged-in-columns.md) | ten million staged files: columns, listings in pages, and a portion in each step |
 | [barriers](barriers.md) | how a storage node says that earlier deletes have ended |
 
 ## Coordinators and faults

@@ -11,7 +11,7 @@ which [names the others](../many-campaigns.md).
 
 **3 million staged files on one node.** Its hello passes a frame's 64 MiB. To send it in parts would be easy, and was not done: in the scheduler's test
 rig, on a busy machine, a new leader took 14 s over a node with one million copies. Three million would hold each leader in turn for many leases, which is worse
-than one node that is refused. The leader would have to take a listing in steps, with rules for a node that is half known (`tests/net/test_parts.py`, expected to fail).
+than one node that is refused. The leader would have to take a listing in steps, with rules for a node that is half known. [It now does](../staged-in-columns.md).
 
 **Huge repeated cells.** Cells were measured only in uploads small enough for a thread. A larger one went to a child unmeasured, so a few kilobytes could
 unpack to 100 GB there. A repeated cell is in its row group's dictionary, which the group's first row brings, so those are now measured: 0.1 s for 10

@@ -12,7 +12,6 @@ from enum import IntEnum, auto
 import numpy as np
 
 from carousel.core.buffer.room import Room
-from carousel.core.buffer.room import under_limit as under_limit
 from carousel.core.buffer.store import (
     DELETING,
     GONE,

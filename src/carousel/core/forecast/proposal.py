@@ -7,7 +7,7 @@ from itertools import islice
 
 import numpy as np
 
-from carousel.core.buffer.copies import under_limit
+from carousel.core.buffer.room import under_limit
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context

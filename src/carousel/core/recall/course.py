@@ -78,7 +78,7 @@ class Course:
             self._early_price = EARLY_FACTOR * cartridges / max(int(early.sum()), 1)
 
     def catch_up(self, files: Ints) -> None:
-        """Allow for copies that this plan did not order. `follow_some` tells the starter of them."""
+        """Allow for copies that this plan did not order. `follow_some` tells the starter."""
         files = distinct(self._not_struck(files))
         self.progress.strike_all(files := files[self._buffer.counted[files]])
         if self.starter:

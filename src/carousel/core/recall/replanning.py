@@ -8,7 +8,8 @@ from typing import NamedTuple
 import numpy as np
 
 from carousel.core.buffer import copy_snapshot
-from carousel.core.buffer.copies import Buffer, under_limit
+from carousel.core.buffer.copies import Buffer
+from carousel.core.buffer.room import under_limit
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import LAST_CLAIMING
