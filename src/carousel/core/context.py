@@ -92,6 +92,7 @@ class Scheduling(Part, Protocol):
 class Context:
     def __init__(self, catalog: Catalog, settings: Settings, epoch: int, now: float) -> None:
         self.catalog, self.settings, self.epoch = catalog, settings, epoch
+        catalog.files.keep_still_for_plans()
         self.durations = settings.durations
         self.now = self.started_at = now
         self.ready = Ready()

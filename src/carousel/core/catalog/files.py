@@ -26,6 +26,13 @@ def count_into(counts: NDArray[np.int32], files: NDArray[np.int32]) -> None:
         np.add.at(counts, part, np.int32(1))
 
 
+def _copied(column: NDArray[Any]) -> NDArray[Any]:
+    """Return a copy that has room to grow."""
+    other = extended(np.zeros(0, column.dtype), len(column))
+    other[:] = column
+    return other
+
+
 class Entries(NamedTuple):
     """Some files, as they were listed."""
 
@@ -58,10 +65,15 @@ class Files:
         self.cartridge_ids: dict[str, int] = {}
         self.total_bytes = self.largest_bytes = 0
         self.replaced: tuple[Entries, ...] = ()  # by each move or correction, the oldest first
+        self._planned_on = False
         self._prepared: tuple[FileBatch, Files] | None = None
 
     def __len__(self) -> int:
         return len(self.size)
+
+    def keep_still_for_plans(self) -> None:
+        """From now on, a change replaces `size` and `cartridge`, which a plan may be reading."""
+        self._planned_on = True
 
     def bytes_of(self, files: NDArray[np.int32]) -> int:
         return sum(int(self.size.take(part).sum()) for part in parts_of(files))
@@ -124,22 +136,37 @@ class Files:
             raise ValueError("moved files need an `id` column")
         self._prepared = None
         self.replaced += (self.entries(batch.ids),)
+        if self._planned_on:
+            self.cartridge = _copied(self.cartridge)
         self._place(batch.ids, batch)
         self.datasets = self.datasets.renamed(batch.ids, batch.datasets)
 
     def correct(self, batch: FileBatch, floor: int) -> None:
-        """`size` becomes a new array, since a plan that is being made may be reading it."""
         self.move(batch)
         ids = np.asarray(batch.ids)
-        self.total_bytes -= self.bytes_of(np.setdiff1d(ids, self.retired))
-        self.size = self.size.copy()
+        old = self.size[np.setdiff1d(ids, self.retired)]
+        if self._planned_on and (self.size[ids] != batch.size).any():
+            self.size = _copied(self.size)
         self.size[ids], self.floor[ids] = batch.size, floor
         self.corrected[ids[batch.rewritten]] = floor
         self.retired = (np.union1d if batch.retired else np.setdiff1d)(self.retired, ids)
-        self.total_bytes += 0 if batch.retired else int(batch.size.sum())
-        listed = np.ones(len(self), np.bool_)
-        listed[self.retired] = False
-        self.largest_bytes = int(self.size.max(initial=0, where=listed))
+        new = batch.size[: 0 if batch.retired else None]
+        self.total_bytes += int(new.sum()) - int(old.sum())
+        if old.max(initial=0) < self.largest_bytes or new.max(initial=0) >= self.largest_bytes:
+            self.largest_bytes = int(new.max(initial=self.largest_bytes))
+        else:
+            self.largest_bytes = self._largest_up_to(self.largest_bytes)
+
+    def _largest_up_to(self, most_bytes: int) -> int:
+        """Return the size of the largest listed file, which is known to be at most this."""
+        largest_bytes = 0
+        for start in range(0, len(self), PART_ROWS):
+            sizes = self.size[start : start + PART_ROWS].copy()
+            retired = self.retired[slice(*self.retired.searchsorted([start, start + PART_ROWS]))]
+            sizes[retired - start] = 0
+            if (largest_bytes := int(sizes.max(initial=largest_bytes))) == most_bytes:
+                break
+        return largest_bytes
 
     def _place(self, rows: slice | NDArray[Any], batch: FileBatch) -> None:
         self.adler32[rows] = batch.adler32

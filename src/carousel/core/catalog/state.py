@@ -261,17 +261,19 @@ class Catalog:
         self.site.inventory.append(record)
 
     def _files_corrected(self, record: r.FilesCorrected) -> None:
-        batch, before = self._attached.pop(record.blob), self.files.size
+        batch = self._attached.pop(record.blob)
         if not isinstance(batch, FileBatch):
             raise TypeError(f"blob {record.blob} is not an inventory")
         self.files.correct(batch, record.floor)
         self.site.corrected_floor = record.floor
-        resized = self.files.size != before
-        for campaign in self.campaigns:
+        before, growth = self.files.replaced[-1], np.zeros(len(self.files), np.int64)
+        growth[before.ids] = batch.size - before.size  # its other pages are never touched
+        resized = np.zeros(len(self.files), np.bool_)
+        resized[before.ids] = changes = batch.size != before.size
+        for campaign in self.campaigns if changes.any() else ():
             chosen = resized[campaign.tasks.inputs]
             state, facts = campaign.state[campaign.tasks.tasks_at(chosen)], campaign.facts
-            files = campaign.tasks.inputs[chosen]
-            more_bytes = self.files.size[files] - before[files]
+            more_bytes = growth[campaign.tasks.inputs[chosen]]
             facts.input_bytes += int(more_bytes.sum())
             facts.committed_input_bytes += int(more_bytes[state >= COMMITTED].sum())
             facts.superseded_input_bytes += int(more_bytes[state > COMMITTED].sum())

@@ -17,7 +17,6 @@ from carousel.core.plan.demand import (
     Floats,
     Ints,
     Masks,
-    dense_ids,
     ranks,
     sorting_order,
 )
@@ -25,6 +24,7 @@ from carousel.core.plan.guard import Fallback, find_fallback, improvise_fallback
 from carousel.core.plan.joins import Joins, has_joins
 from carousel.core.plan.layout import Layout, spread
 from carousel.core.plan.lists import task_lists
+from carousel.core.plan.lots import parts, sort_into_lots
 
 PLAIN, LEAD, MINOR = range(3)  # what a file is to the tasks with several inputs
 NEVER = 2**31 - 1  # the turn of a file that is not to be read in passing
@@ -123,8 +123,6 @@ class Plan:
 
 def make_plan(demand: Demand) -> Plan:
     count, readers = demand.cartridges, _readers(demand)
-    files = np.flatnonzero(readers.any(axis=1)).astype(np.int32)
-    files = files[sorting_order(demand.cartridge[files])]
     role, masks = np.zeros(len(demand.size), np.uint8), [readers] * 4
     rank, starts, fallback = ranks(np.argsort(spread(count))), None, None
     if has_joins(demand):
@@ -137,31 +135,31 @@ def make_plan(demand: Demand) -> Plan:
         role[starts.inputs] = MINOR
         role[starts.inputs[starts.leads]] = LEAD
         masks = [readers, _readers(demand, alone=True), *_neighbours(joins, starts, readers)]
-    kind, kinds = _kinds(len(demand.wants), files, role, _read_before(demand), *masks)
-    cartridge, size = demand.cartridge[files], demand.size[files]
-    lots, keys = dense_ids(cartridge.astype(np.int64) * max(len(kinds.role), 1) + kind)
-    lot = np.full(len(demand.size), -1, np.int32)
-    lot[files] = lots
-    lot_cartridge, lot_kind = np.divmod(keys, max(len(kinds.role), 1))
-    to_read = ~np.isin(files, demand.on_disk, kind="table")
-    task_bytes = (
-        np.add.reduceat(demand.size[starts.inputs], starts.offsets[:-1]) if starts else size
-    )
+    again, campaigns = _read_before(demand), len(demand.wants)
+    traits = [role, again.view(np.uint8)] if starts else [again.view(np.uint8)]
+    traits += [column for mask in (masks if starts else masks[:1]) for column in mask.T]
+    lots = sort_into_lots(demand, _any(readers), traits)
+    example = lots.example
+    tables = [np.unpackbits(mask[example], 1, campaigns, "little").astype(bool) for mask in masks]
+    task_bytes = max(lots.largest_claimed_bytes, 1)
+    if starts:
+        sizes = np.add.reduceat(demand.size[starts.inputs], starts.offsets[:-1])
+        task_bytes = int(sizes.max(initial=task_bytes))
     return Plan(
         demand=demand,
-        files=files,
-        first_file=np.searchsorted(cartridge, np.arange(count + 1)),
-        lot=lot,
-        first_lot=np.searchsorted(lot_cartridge, np.arange(count + 1)),
-        lot_cartridge=lot_cartridge,
-        lot_kind=lot_kind,
-        lot_bytes=np.bincount(lots, np.maximum(size, 1), len(keys)).astype(np.float64),
-        kinds=kinds,
+        files=lots.files,
+        first_file=lots.first_file,
+        lot=lots.lot,
+        first_lot=np.searchsorted(lots.lot_cartridge, np.arange(count + 1)),
+        lot_cartridge=lots.lot_cartridge,
+        lot_kind=lots.lot_kind,
+        lot_bytes=lots.lot_bytes,
+        kinds=Kinds(role[example], again[example], *tables),
         rank=rank,
         starts=starts,
         fallback=fallback,
-        largest_bytes=int(size.max(initial=0, where=to_read)),
-        largest_task_bytes=int(max(size.max(initial=1), task_bytes.max(initial=1))),
+        largest_bytes=lots.largest_bytes,
+        largest_task_bytes=task_bytes,
     )
 
 
@@ -178,7 +176,7 @@ def shortfall(demand: Demand) -> int | None:
 
 def least_buffer_bytes(demand: Demand) -> int:
     """What must be on disk at once in the most frugal order found, gaps on the nodes left out."""
-    least_bytes = int(demand.size.max(initial=0, where=_readers(demand).any(axis=1)))
+    least_bytes = int(demand.size.max(initial=0, where=_any(_readers(demand))))
     if not has_joins(demand):
         return least_bytes
     joins = Joins(demand)
@@ -197,15 +195,32 @@ def _readers(demand: Demand, *, alone: bool = False) -> Masks:
         if want.joined:
             counts = np.diff(want.tasks.offsets)
             is_open = np.repeat(is_open & (counts == 1) if alone else is_open, counts)
-        masks[:, number // 8][want.tasks.inputs[is_open]] |= np.uint8(1 << number % 8)
+        _mark(masks[:, number // 8], want.tasks.inputs, is_open, 1 << number % 8)
     return masks
 
 
+def _any(masks: Masks) -> Flags:
+    return np.asarray(masks[:, 0] != 0 if masks.shape[1] == 1 else masks.any(axis=1))
+
+
+def _mark(column: NDArray[np.uint8], files: Ints, chosen: Flags, bit: int) -> None:
+    """Set a bit for the chosen files. A part of them that is one range of ids is done at once."""
+    for part in parts(len(files)):
+        its, wanted = files[part], chosen[part]
+        if not wanted.any():
+            continue
+        if its[-1] - its[0] == len(its) - 1 and (its[1:] > its[:-1]).all():
+            column[its[0] : its[-1] + 1] |= wanted * np.uint8(bit)
+        else:
+            column[its[wanted]] |= np.uint8(bit)
+
+
 def _read_before(demand: Demand) -> Flags:
-    done = np.zeros(len(demand.size), np.bool_)
+    done = np.zeros(len(demand.size), np.uint8)
     for want in demand.wants:
-        done[want.tasks.inputs_of(np.flatnonzero(~want.open))] = True
-    return done
+        ended = np.repeat(~want.open, np.diff(want.tasks.offsets)) if want.joined else ~want.open
+        _mark(done, want.tasks.inputs, ended, 1)
+    return done.view(np.bool_)
 
 
 def _starts(demand: Demand, joins: Joins, layout: Layout, fallback: Fallback | None) -> Starts:
@@ -272,18 +287,3 @@ def _neighbours(joins: Joins, starts: Starts, readers: Masks) -> tuple[Masks, Ma
     np.bitwise_or.at(of_chain, chain, of_task)
     linked[starts.inputs[cold]] |= of_chain[chain[joins.task[cold]]]
     return partners, linked | partners
-
-
-def _kinds(
-    campaigns: int, files: Ints, role: NDArray[np.uint8], again: Flags, *masks: Masks
-) -> tuple[Ints, Kinds]:
-    kind, count = np.zeros(len(files), np.int32), 1
-    distinct = masks[:1] if masks[1] is masks[0] else masks
-    columns = [role << 1 | again, *(column for mask in distinct for column in mask.T)]
-    for column in columns:
-        kind, keys = dense_ids(kind.astype(np.int64) << 8 | column[files])
-        count = len(keys)
-    example = np.empty(count, np.int32)
-    example[kind] = files
-    tables = [np.unpackbits(mask[example], 1, campaigns, "little").astype(bool) for mask in masks]
-    return kind, Kinds(role[example], again[example], *tables)

@@ -22,8 +22,7 @@ class Progress:
         self.plan, kinds = plan, len(plan.kinds.role)
         self.campaigns = [want.campaign for want in plan.demand.wants]
         self.column = {campaign: column for column, campaign in enumerate(self.campaigns)}
-        self.state = np.zeros(len(plan.lot), np.uint8)  # by file
-        self.state[plan.files] = UNREAD
+        self.state = (plan.lot >= 0).view(np.uint8)  # by file: UNREAD if the plan has it
         on_disk = np.r_[plan.demand.on_disk, plan.demand.barred]  # neither is to be read
         on_disk = on_disk[plan.lot[on_disk] >= 0]
         self.state[on_disk] = DONE
