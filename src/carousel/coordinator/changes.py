@@ -18,7 +18,7 @@ from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.core.campaigns import settings
 from carousel.core.catalog.bulk import TaskBatch
-from carousel.core.forecast import proposal, step_proposal
+from carousel.core.forecast import proposal, request_proposal, step_proposal
 from carousel.errors import BadInput, Conflict, NotFound
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol import destination, template
@@ -176,16 +176,19 @@ async def plan(leading: LeaderContext, submission: Submission) -> Forecast:
         answer = await _resolve(leading, submission, path, left)
         if not answer.accepted:
             raise BadInput(answer.outcome.message)
+        spec, tasks = submission.spec, await asyncio.to_thread(tables.MappedTasks, path)
         engine = leading.leader.engine_now()
-        measures = engine.scheduler.figures.forecaster.measures
-        picture = proposal.of_cluster(engine.context, engine.scheduler, measures)
-        if reading := submission.spec.outputs_of:
-            return await _plan_step(leading, picture, submission.spec, reading)
-        tasks = await asyncio.to_thread(tables.MappedTasks, path)
+        context, parts = engine.context, engine.scheduler
+        if not spec.outputs_of and request_proposal.suits(context, tasks):
+            site = request_proposal.of_cluster(
+                context, parts, parts.figures.forecaster, spec, tasks
+            )
+            return await leading.offload.run(0, request_proposal.forecast, site, spec)
+        picture = proposal.of_cluster(context, parts, parts.figures.forecaster.measures)
+        if reading := spec.outputs_of:
+            return await _plan_step(leading, picture, spec, reading)
         rows = len(leading.catalog.files) + len(tasks.inputs)
-        return await leading.offload.run_large(
-            rows, proposal.forecast, picture, submission.spec, tasks
-        )
+        return await leading.offload.run_large(rows, proposal.forecast, picture, spec, tasks)
 
 
 async def _plan_step(

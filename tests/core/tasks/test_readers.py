@@ -3,6 +3,7 @@
 from random import Random
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from carousel.core.catalog.bulk import TaskBatch
@@ -45,3 +46,16 @@ def test_it_finds_every_reader_as_campaigns_come_grow_and_finish(monkeypatch, se
     for campaign in lists:
         index.finished(campaign)
     assert not index.indexed
+
+
+@pytest.mark.parametrize("begin", [0, 130])
+def test_whole_ranges_of_files_are_found_without_a_table(monkeypatch, begin):
+    monkeypatch.setattr(readers, "MAX_MERGED", 16)
+    files = np.r_[5:200, 300:500, 501:700].astype(np.int32)
+    run = readers.index(3, TaskBatch(pa.table({"files": files})), begin)
+    assert np.shares_memory(run.files, files)
+    known, asked = readers.Readers(), np.arange(710, dtype=np.int32)
+    known.add([run], {3: len(files)})
+    expected = [(file, 3, task) for task, file in enumerate(files.tolist())][begin:]
+    assert list(known.pairs(asked.tolist())[0]) == expected
+    assert [(f, *x[1:]) for f in range(710) for x in known.pairs([f])[0]] == expected

@@ -85,16 +85,21 @@ class Picture:
         return replace(self, running=self.running | {spec.name: (want, work)})
 
 
-def of_cluster(context: Context, of: Parts, measures: Measures) -> Picture:
-    """Call this on the leader's loop, and `forecast` beside it."""
-    catalog, drives = context.catalog, of.drives or len(of.visits.drives)
+def means(context: Context, of: Parts) -> tuple[Timing, tuple[int, ...], int]:
+    """Return the library's timing, the nodes' shares and the number of drives."""
+    drives = of.drives or len(of.visits.drives)
     shares = [node.target_bytes for node in context.nodes if node.target_bytes]
     if of.timing is None or not drives or not shares:
         raise Unavailable(
             "the tape service and a storage node must have joined before a cluster can forecast: "
             "see `carousel status`, or plan against a file with --inventory"
         )
-    files, limited = catalog.files, under_limit(shares, catalog.site.buffer_limit_bytes)
+    return of.timing, under_limit(shares, context.catalog.site.buffer_limit_bytes), drives
+
+
+def of_cluster(context: Context, of: Parts, measures: Measures) -> Picture:
+    """Call this on the leader's loop, and `forecast` beside it."""
+    (timing, limited, drives), files = means(context, of), context.catalog.files
     demand = Demand(
         [], files.size, files.cartridge, files.position, limited, drives, on_disk=of.buffer.files()
     )
@@ -110,7 +115,7 @@ def of_cluster(context: Context, of: Parts, measures: Measures) -> Picture:
                 stalled.add(campaign.name)
     return Picture(
         at=context.now,
-        timing=of.timing,
+        timing=timing,
         slots=of.slots,
         demand=demand,
         file_name=files.names.__getitem__,

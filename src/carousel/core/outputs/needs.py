@@ -223,7 +223,7 @@ class Needs:
         if campaign.id not in self._columns:
             if not needs.any():
                 return
-            self._columns[campaign.id] = np.zeros(campaign.tasks.count, np.uint8)
+            self._columns[campaign.id] = extended(np.zeros(0, np.uint8), campaign.tasks.count)
             self._counts[campaign.id] = np.zeros(len(Need), np.int64)
         column = self._column(campaign)
         old = column[tasks]

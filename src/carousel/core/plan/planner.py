@@ -200,7 +200,11 @@ def _readers(demand: Demand, *, alone: bool = False) -> Masks:
 
 
 def _any(masks: Masks) -> Flags:
-    return np.asarray(masks[:, 0] != 0 if masks.shape[1] == 1 else masks.any(axis=1))
+    """`masks.any(axis=1)` takes ten times as long over such short rows."""
+    found: Flags = masks[:, 0] != 0
+    for column in masks.T[1:]:
+        found |= column != 0
+    return found
 
 
 def _mark(column: NDArray[np.uint8], files: Ints, chosen: Flags, bit: int) -> None:

@@ -11,6 +11,7 @@ from carousel.core.plan.certificate import gap_bytes
 from carousel.core.plan.demand import Demand, Ints, Want
 from carousel.core.plan.guard import Fallback, find_fallback
 from carousel.core.plan.joins import Joins, has_joins
+from carousel.core.plan.lots import parts
 from carousel.core.plan.planner import (
     Plan,
     least_buffer_bytes,
@@ -60,8 +61,7 @@ def propose(
     `unheard_bytes`, all copies are known but at most so many, on nodes that have not been heard.
     No task of the campaigns that are `sick` is then put first.
     """
-    # A repack writes to the column of cartridges.
-    running = replace(demand, cartridge=demand.cartridge.copy())
+    running = demand
 
     def including(joiners: list[Want]) -> Demand:
         chosen = {want.campaign for want in joiners}
@@ -124,7 +124,7 @@ def in_the_way(demand: Demand, want: Want, yielding: frozenset[int]) -> frozense
         for campaign, its in own.items()
         if campaign in yielding and campaign != want.campaign
     }
-    empty = replace(demand.emptied(), cartridge=demand.cartridge.copy())
+    empty = demand.emptied()
 
     def fits_without(gone: frozenset[int]) -> bool:
         wants = [its for its in (own | {want.campaign: want}).values() if its.campaign not in gone]
@@ -174,6 +174,9 @@ def _fits_whole(demand: Demand, sizes: Ints) -> bool:
 def misfit(name: str, demand: Demand, file_name: Callable[[int], str]) -> Misfit | None:
     """Why a campaign's open tasks could not finish even with the whole buffer to themselves."""
     want, total_bytes = demand.wants[0], sum(demand.shares)
+    largest = (demand.size[want.tasks.inputs[part]].max() for part in parts(want.tasks.count))
+    if not want.joined and max(largest, default=0) <= max(demand.shares):
+        return None
     tasks, sizes = want.tasks, demand.size[want.tasks.inputs]
     if not want.open.all():
         sizes *= np.repeat(want.open, np.diff(tasks.offsets))
@@ -198,7 +201,6 @@ def misfit(name: str, demand: Demand, file_name: Callable[[int], str]) -> Misfit
         )
     if not want.joined or _fits_whole(demand, sizes):
         return None
-    demand = replace(demand, cartridge=demand.cartridge.copy())  # a repack writes to the column
     if (need_bytes := shortfall(demand)) is None:
         return None
     return Misfit(

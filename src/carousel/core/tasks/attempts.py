@@ -58,7 +58,7 @@ class TaskQueue(Backlog):
         self.held_bytes = 0
         self.awaited: list[int] = []  # the nodes that are away with inputs of its open tasks
         # Tasks that are known to fail say nothing about a release, so the breaker leaves them out.
-        self.suspect = np.zeros(campaign.tasks.count, np.bool_)
+        self.suspect = extended(np.zeros(0, np.bool_), campaign.tasks.count)
         self.suspect_at = self.suspect.data
         self.assigned = 0  # attempts of the others
         self.slots = 0  # on the workers that can take its tasks, those briefly away included

@@ -46,7 +46,7 @@ class Rest:
 class Backlog:
     def __init__(self, tasks: int, most_ready: int) -> None:
         self._most_ready = most_ready
-        self.place = np.zeros(tasks, np.uint8)
+        self.place = extended(np.zeros(0, np.uint8), tasks)
         self.place_at = self.place.data
         self.ready: deque[Entry] = deque()
         self.overflow = Overflow()  # what follows `ready`, which is never empty unless this is

@@ -12,10 +12,12 @@ from scipy.sparse import csr_array
 
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.plan.demand import Ints, run_starts, spans
+from carousel.core.plan.lots import parts as parts_of
 
 WIDE_READERS = 64  # a file with more in one run is handled with arrays rather than task by task
 MAX_MERGED = 2**20  # pairs of a file and a task: a merge happens on the loop
 TABLE_SPAN = 16  # a large run has a table by file, unless its files lie this thinly
+RANGE_FILES = 64  # it has a list of ranges instead, if they are so long on average
 FEW_FILES = 16  # are quicker to look up one by one
 
 Pair = tuple[int, int, int]  # a file's place among those asked for, a campaign and a task
@@ -66,9 +68,47 @@ class _TabledRun(Run):
         return (first[place], first[place + 1]) if 0 <= place < len(first) - 1 else (0, 0)
 
 
+class _RangedRun(Run):
+    """One campaign's tasks of one input each, where the files rise in a few unbroken ranges, as
+    those of whole datasets do. It needs no table.
+    """
+
+    def __init__(self, campaign: int, files: Ints, tasks: Ints, starts: Ints) -> None:
+        campaigns = np.broadcast_to(np.int32(campaign), len(tasks))
+        super().__init__(files, tasks, campaigns, {campaign: len(tasks)})
+        self._starts, self._lows = starts, files[starts]  # of each range: its first row and file
+        self._ends = np.r_[starts[1:], len(files)]
+        self._at = self._lows.tolist(), starts.tolist(), self._ends.tolist()
+
+    def rows(self, files: Ints) -> tuple[Ints, Ints]:
+        its = (self._lows.searchsorted(files, "right") - 1).clip(0)
+        rows = self._starts[its] + (files - self._lows[its])
+        inside = (self._starts[its] <= rows) & (rows < self._ends[its])
+        return rows * inside, inside.astype(np.int64)
+
+    def row(self, file: int) -> tuple[int, int]:
+        lows, starts, ends = self._at
+        its = bisect_right(lows, file) - 1
+        row = starts[its] + file - lows[its]
+        return (row, row + 1) if its >= 0 and row < ends[its] else (0, 0)
+
+
+def _ranges(files: Ints) -> Ints | None:
+    """Return where each unbroken range of the files begins, if they rise and those are few."""
+    starts, count = [np.zeros(1, np.int64)], 1
+    for part in parts_of(len(files) - 1):
+        steps = files[part.start + 1 : part.stop + 1] - files[part]
+        starts.append(breaks := np.flatnonzero(steps != 1) + part.start + 1)
+        if steps.min() < 1 or (count := count + len(breaks)) * RANGE_FILES > len(files):
+            return None
+    return np.concatenate(starts)
+
+
 def index(campaign: int, batch: TaskBatch, begin: int = 0) -> Run:
     """Make the run for a campaign's tasks from `begin` on. This is slow and pure."""
     offsets, inputs = batch.offsets[begin:], batch.inputs[batch.offsets[begin] :]
+    if batch.single and len(inputs) >= MAX_MERGED // 2 and (starts := _ranges(inputs)) is not None:
+        return _RangedRun(campaign, inputs, offsets[:-1].astype(np.int32, copy=False), starts)
     low, high = int(inputs.min()), int(inputs.max())
     if len(inputs) >= MAX_MERGED // 2 and high - low < TABLE_SPAN * len(inputs):
         kind = np.int32 if len(inputs) < 2**31 else np.int64
@@ -112,6 +152,8 @@ def _merge(runs: list[Run]) -> Run:
 
 def distinct_fraction(batch: TaskBatch, run: Run, size: Ints) -> float:
     """Return the part of the bytes that a campaign's tasks read which is distinct files."""
+    if isinstance(run, _RangedRun):
+        return 1.0
     if isinstance(run, _TabledRun):
         used = np.zeros(len(size), np.bool_)
         used[batch.inputs] = True

@@ -1,0 +1,161 @@
+"""Small requests beside one open campaign over a very large inventory. Prints one JSON line.
+
+    python bench/bigopen.py FOLDER --files 200000000    # builds the site, and stops it
+    python bench/bigopen.py FOLDER                      # starts it and times it; repeat at will
+
+The site is that of bigsite.py, but `big` is open. A coordinator needs 0.1 GB of memory and 0.06 GB
+of disk for each million files.
+"""
+
+import argparse
+import contextlib
+import json
+import multiprocessing
+import random
+import threading
+import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from pathlib import Path
+
+import bigsite
+import polars as pl
+from bigsite import DAILY_FILES, SMALL_FILES, Bench, spread, timed, until, write_listing
+
+from carousel.client import Client
+from carousel.errors import Conflict, Unavailable
+from carousel.protocol.commands import ChangeCampaign, HoldCartridge, Limit
+
+PART_FILES = 5_000_000
+SAMPLES, ADDS, CROWD = 100, 10, 400
+
+
+class OpenBench(Bench):
+    def build(self):
+        self.start()
+        files, began = self.args.files, time.monotonic()
+        for first in range(0, files, PART_FILES):
+            path, count = self.folder / "part.parquet", min(PART_FILES, files - first)
+            self.cli("inventory", "add", write_listing(path, first, count, self.cartridge_files))
+        self.note(inventory_add_s=round(time.monotonic() - began), rss_inventory_gb=self.memory())
+        for number in range(-(-files // self.cartridge_files)):
+            self.client.command(HoldCartridge(cartridge=f"BIG{number}", held=True))
+        inputs = 'inputs.datasets = ["run*", "steady"]\ninputs.open = true'
+        big = self.campaign_file("big", inputs, ("sh", "-c", "sleep 1; echo ok", ">", "said"))
+        self.note(big_submit_s=timed(self.client.submit, big))
+        self.commits()
+        self.note(rss_big_campaign_gb=self.memory())
+
+    def measure(self, run):
+        self.real = pl.read_csv(self.folder / "cluster/real.csv")["file"].to_list()
+        self.run_number, self.client = run, self.connect()
+        threading.Thread(target=self.watch_memory, daemon=True).start()
+        began = time.monotonic()
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(self.cli, "up")
+            self.note(restart_s=self.recover(began), rss_restart_gb=self.memory())
+        self.time_submits()
+        self.time_adds()
+        self.note(plan_cli_s=[timed(self.cli, "plan", self.small()) for _ in range(3)])
+        self.note(rss_requests_gb=self.memory())
+        began = time.monotonic()
+        self.kill([self.leader()])
+        self.note(failover_s=self.recover(began), rss_failover_gb=self.memory())
+        self.time_crowd()
+
+    def small(self):
+        first = self.smalls * SMALL_FILES % (len(self.real) - SMALL_FILES)
+        self.smalls += 1
+        name = f"small{self.run_number}-{self.smalls}"
+        return self.listed(name, self.real[first : first + SMALL_FILES], priority=9)
+
+    def recover(self, began):
+        """Until `status` answers, a new request commits, and `big` commits 16 more."""
+        until(self.answers)
+        found = {"answers": time.monotonic() - began}
+        self.client.submit(path := self.small())
+        until(lambda: self.client.campaign(path.stem).committed)
+        found["request_commits"] = time.monotonic() - began
+        self.commits()
+        found["big_commits"] = time.monotonic() - began
+        return {name: round(seconds, 1) for name, seconds in found.items()}
+
+    def answers(self):
+        with contextlib.suppress(Unavailable):
+            return self.client.status()
+        return None
+
+    def scattered(self):
+        """A request for files from all over the inventory, on cartridges that are held."""
+        rows = [random.randrange(self.args.files) for _ in range(SMALL_FILES)]
+        runs = [(f"run{row // 2_000:06}", row % 2_000) for row in rows]
+        names = [f"/archive/data/{run}/{run}.physics.RAW._{n:04}.data" for run, n in runs]
+        self.smalls += 1
+        return self.listed(f"small{self.run_number}-{self.smalls}", names)
+
+    def time_submits(self):
+        for kind in self.small, self.scattered:
+            paths = [kind() for _ in range(SAMPLES)]
+            times = [timed(self.client.submit, path) for path in paths]
+            self.note(**{f"submit_{kind.__name__}_s": spread(times)})
+            self.cancel(paths)
+
+    def cancel(self, paths):
+        for path in paths:
+            with contextlib.suppress(Conflict):  # it has ended
+                self.client.command(ChangeCampaign(campaign=path.stem, verb="cancel"))
+
+    def time_adds(self):
+        times, tasks = {"add_s": [], "add_taken_in_s": []}, self.client.campaign("big").tasks
+        for day in range(2 * ADDS * self.run_number, 2 * ADDS * (self.run_number + 1)):
+            first, path = self.args.files + day * DAILY_FILES, self.folder / "day.parquet"
+            files = pl.read_parquet(write_listing(path, first, DAILY_FILES, 2**31))  # after BIG0's
+            dataset = pl.lit("other") if day % 2 else pl.col("dataset")
+            files.with_columns(dataset=dataset).write_parquet(path)
+            kind = "add_s" if day % 2 else "add_taken_in_s"
+            times[kind].append(timed(self.client.add_inventory, path))
+        if self.client.campaign("big").tasks != tasks + ADDS * DAILY_FILES:
+            raise RuntimeError("the open campaign has not taken in just its own files")
+        self.note(**{name: spread(seconds) for name, seconds in times.items()})
+
+    def time_crowd(self):
+        """Eight clients, each a process, submit at once while the drives are lent out."""
+        self.client.command(Limit(drives=0))
+        paths = [self.small() for _ in range(CROWD)]
+        with ProcessPoolExecutor(8, multiprocessing.get_context("spawn")) as pool:
+            found = list(pool.map(submit_all, [self.folder] * 8, [paths[n::8] for n in range(8)]))
+        began, ended, times = zip(*found, strict=True)
+        rate = round((CROWD - 8) / (max(ended) - min(began)))
+        self.note(submits_per_s=rate, crowded_submit_s=spread([s for its in times for s in its]))
+        self.cancel(paths)
+        self.client.command(Limit(lift=True))
+
+
+def submit_all(folder, paths):
+    with Client(folder / "cluster") as client:
+        client.submit(paths[0])  # which imports the readers of tables
+        began, times = time.monotonic(), [timed(client.submit, path) for path in paths[1:]]
+    return began, time.monotonic(), times
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--files", type=int, help="to build the site with")
+    parser.add_argument("--memory-gb", type=float, default=100, help="past which the run stops")
+    args = parser.parse_args()
+    building, saved = args.files is not None, args.folder / "site.json"
+    args.folder.mkdir(parents=True, exist_ok=not building)
+    site = {"files": args.files, "runs": 0} if building else json.loads(saved.read_text())
+    saved.write_text(json.dumps(site | {"runs": site["runs"] + (not building)}))
+    vars(args).update(files=site["files"], coordinators=3, campaigns=CROWD, samples=SAMPLES)
+    bigsite.FILE_BYTES = 10**6  # so that any 100 files are a request, in the buffer of 10 GB
+    bench = OpenBench(args)
+    try:
+        bench.build() if building else bench.measure(site["runs"])
+    finally:
+        bench.cli("down")
+        print(json.dumps(bench.figures), flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,93 @@
+"""Small requests are answered from the index, and its loss costs nothing but time."""
+
+import multiprocessing
+
+import polars as pl
+import pytest
+
+from carousel.coordinator import tables
+from carousel.core.forecast import proposal, request_proposal
+from carousel.inputs import inventory, selection
+from carousel.inputs.archive import Archive
+from carousel.protocol.commands import CampaignSpec, Limit
+from carousel.protocol.forecast import Forecast
+from tests.support.leaders import FILES, playing
+from tests.support.requests import campaign, prepare, small
+
+
+def listing(folder, first, count):
+    numbers = range(first, first + count)
+    rows = {"file": [f"/new/{n}" for n in numbers], "position": numbers}
+    pl.DataFrame(rows | {"size": 1, "cartridge": "N", "dataset": "new"}).write_csv(
+        folder / "new.csv"
+    )
+    return inventory.read(folder / "new.csv")
+
+
+def by_pattern(name, pattern, **rules):
+    rules = selection.Rules(kind="patterns", source="in", **rules)
+    rows = pl.DataFrame({"name": [pattern], "line": 1})
+    return CampaignSpec(name=name, command=["true"]), selection.pack(rules, rows)
+
+
+async def test_small_requests_start_no_process_and_open_no_earlier_blob(tmp_path, monkeypatch):
+    async with small(tmp_path) as (rig, client):
+        await client.command(Limit(drives=0))
+        await client.add_inventory(listing(tmp_path, 0, 3))
+        await client.submit(by_pattern("open", "/new/*", open=True))
+        blobs = rig.site.data("c1") / "consensus/blobs"
+        earlier, opened = set(blobs.iterdir()), []
+        for name in "read", "check":
+            real = getattr(tables.checked, name)
+            monkeypatch.setattr(tables.checked, name, lambda x, f=real: opened.append(x) or f(x))
+        monkeypatch.setattr(multiprocessing, "get_context", pytest.fail)
+        await client.submit(campaign(tmp_path, "more", 7))
+        outcome = await client.add_inventory(listing(tmp_path, 2, 3))
+        assert "2 files added" in outcome.message and "takes in 2 more tasks" in outcome.message
+        assert (await client.task_story("open", "4")).now[1].startswith("reads /new/4:")
+        assert opened and not earlier & set(opened)
+
+
+async def test_a_question_that_reads_much_goes_to_a_process(tmp_path, monkeypatch):
+    async with small(tmp_path) as (_, client):
+        real, started = multiprocessing.get_context, []
+        monkeypatch.setattr(multiprocessing, "get_context", lambda x: started.append(x) or real(x))
+        allowing = Archive.allowing
+        monkeypatch.setattr(Archive, "allowing", lambda archive, _: allowing(archive, 9))
+        answer = await client.submit(by_pattern("all", "/raw/*"))
+        assert answer.submitted.outcome.tasks == FILES and started
+
+
+async def test_a_start_that_was_killed_while_it_indexed_is_taken_up(tmp_path):
+    """It may leave drafts, merged runs, and sheets that never reached the disk whole."""
+    async with playing(tmp_path) as (rig, client):
+        async with rig.coordinator():
+            await prepare(rig, client)
+            await client.command(Limit(drives=0))
+            await client.add_inventory(listing(tmp_path, 0, 3))
+            await client.submit(by_pattern("open", "/new/*", open=True))
+            await client.add_inventory(listing(tmp_path, 3, 3))
+        folder = rig.site.data("c1") / "index"
+        cut, zeroed, absent = sorted(folder.glob("*.1"))
+        cut.write_bytes(cut.read_bytes()[:-100])
+        zeroed.write_bytes(bytes(zeroed.stat().st_size))
+        absent.rename(draft := folder / "draft-1")
+        async with rig.coordinator():
+            outcome = await client.add_inventory(listing(tmp_path, 0, 7))
+            assert "1 file added and 0 moved" in outcome.message
+            assert (await client.campaign("open")).tasks == 7
+            assert not (await client.submit(campaign(tmp_path, "reco"))).submitted.outcome.changed
+        assert not draft.exists()
+
+
+async def test_on_a_large_site_a_request_is_planned_by_itself(tmp_path, monkeypatch):
+    async with small(tmp_path) as (_, client):
+        await client.add_inventory(listing(tmp_path, 0, 3))
+        spec, files = by_pattern("new", "/raw/[0-2]")
+        played = await client.plan(spec, files, Forecast, False)
+        monkeypatch.setattr(request_proposal, "LARGE_SITE_FILES", 0)
+        monkeypatch.setattr(proposal, "of_cluster", pytest.fail)
+        alone = await client.plan(spec, files, Forecast, False)
+        for fact in "tasks", "files", "input_bytes", "cartridges", "least_buffer_bytes", "refusal":
+            assert getattr(alone, fact) == getattr(played, fact)
+        assert alone.shared_bytes == alone.input_bytes == 3 * 10**9  # `reco` has yet to read them
