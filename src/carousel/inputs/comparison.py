@@ -46,30 +46,30 @@ def _named(archive: Archive, offered: pa.Table) -> Ids:
 def _near(archive: Archive, places: pl.DataFrame) -> list[Ids]:
     """Find the files that lie within the stretch that these places take on each cartridge."""
     cartridge, start, end = pl.col("cartridge"), pl.col("start"), pl.col("end")
+    most_bytes = pl.lit(places["size"].max(), pl.Int64)
 
     def copies(files: pl.DataFrame) -> pl.DataFrame:
         both = (
             files.select(pl.col("^id$"), cartridge=f"{copy}cartridge", start=f"{copy}position")
             for copy in _COPIES
         )
-        # A correction may give a file's old place the largest size that is offered.
         return pl.concat(its.with_columns(end=start + files["size"]) for its in both)
 
+    # A correction may leave a file its old place, with the largest size that is offered.
     stretches = (
         copies(places)
         .drop_nulls("cartridge")
         .group_by("cartridge")
-        .agg(first=start.min(), last=pl.max_horizontal(end.max(), start.max() + _most(places)))
+        .agg(first=start.min(), last=start.max() + most_bytes)
     )
-    found = []
+    found, first, last = [], stretches["first"].min(), stretches["last"].max()
     for ids in archive.parts(archive.labelled("cartridge", stretches["cartridge"])):
+        size, *starts = archive.take(ids, ["size", "position", "second_position"])
+        inside = [(its + size >= first) & (its <= last) & (its >= 0) for its in starts]
+        ids = ids[(inside[0] | inside[1]).fill_null(True).to_numpy()]  # numbers are read quickly
         near = copies(archive.take(ids, _PLACES).with_columns(id=ids)).join(stretches, cartridge)
         found.append(near.filter(end >= pl.col("first"), start <= pl.col("last"))["id"].to_numpy())
     return found
-
-
-def _most(places: pl.DataFrame) -> pl.Expr:
-    return pl.lit(places["size"].max(), pl.Int64)
 
 
 def _on(archive: Archive, ids: Ids, change: Callable[[pa.Table], Changes]) -> Changes:

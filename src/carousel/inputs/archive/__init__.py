@@ -138,7 +138,8 @@ class Archive:
             return self.names(ids)
         self._spend(len(ids))
         rows, (changed, at) = ids.astype(np.int64), _among(self._changed, ids)
-        rows[changed] = len(self) + self._changed_at[at[changed]]
+        if len(self._changed):
+            rows[changed] = len(self) + self._changed_at[at[changed]]
         kind, segments = WITH_ORDERS.field(name).type, self._added + self._changes
         kind = pa.large_string() if kind == pa.string() else kind
         parts = list(by_part(self._firsts, rows))

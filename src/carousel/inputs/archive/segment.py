@@ -88,7 +88,9 @@ class Segment:
             return pa.nulls(len(rows))
         excess = self.sheet.use(partial(_excess, stored, rows))
         nulls = excess == 0 if stored.nullable else None
-        numbers = pa.array(excess.astype(np.int64) + stored.base, mask=nulls)
+        numbers = pa.array(
+            np.add(excess, stored.base, dtype=np.int64, casting="unsafe"), mask=nulls
+        )
         return numbers if stored.labels is None else self.labels(name).take(numbers)
 
 
