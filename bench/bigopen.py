@@ -33,9 +33,14 @@ class OpenBench(Bench):
     def build(self):
         self.start()
         files, began = self.args.files, time.monotonic()
-        for first in range(0, files, PART_FILES):
-            path, count = self.folder / "part.parquet", min(PART_FILES, files - first)
+
+        def add(first):
+            path, count = self.folder / f"{first}.parquet", min(PART_FILES, files - first)
             self.cli("inventory", "add", write_listing(path, first, count, self.cartridge_files))
+            path.unlink()
+
+        with ThreadPoolExecutor(2) as clients:  # one reads its listing while the other's is added
+            list(clients.map(add, range(0, files, PART_FILES)))
         self.note(inventory_add_s=round(time.monotonic() - began), rss_inventory_gb=self.memory())
         for number in range(-(-files // self.cartridge_files)):
             self.client.command(HoldCartridge(cartridge=f"BIG{number}", held=True))

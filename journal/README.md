@@ -104,6 +104,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | entry | about |
 | --- | --- |
 | [reading-users-files](reading-users-files.md) | refusing rather than guessing, in the files that users write |
+| [inventory-index](inventory-index.md) | names on disk behind a derived index; task lists without names, in pieces; plans made by parts |
 | [correcting-the-inventory](correcting-the-inventory.md) | correcting an entry while campaigns run |
 | [open-campaigns](open-campaigns.md) | campaigns that grow |
 | [redo](redo.md) | a redo that holds, and one account of it |

@@ -194,6 +194,12 @@ class TaskBatch:
             part.offsets = self.offsets[: count + 1]
         return part
 
+    def among(self, files: NDArray[Any]) -> "TaskBatch":
+        """Return the same tasks, with each input's place among these rising files as its id."""
+        same = self.head(self.count)
+        same.inputs = files.searchsorted(self.inputs).astype(np.int32)
+        return same
+
     def tail(self, first: int) -> "TaskBatch":
         """Return the tasks from `first` on, under their names here."""
         return TaskBatch(self.table(np.arange(first, self.count)))

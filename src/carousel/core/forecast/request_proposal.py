@@ -79,14 +79,12 @@ def of_cluster(
         no_drives=not of.drives,
         tape_factor=forecaster.measures.tape_factor,
     )
-    own = tasks.head(tasks.count)
-    own.inputs = files.searchsorted(tasks.inputs).astype(np.int32)
     mounts = len(distinct(columns[1][~of.buffer.counted[files]]))
     # The lines take turns, so each may have as many stops before this one's last.
     before = sum([min(count, mounts) for count in of.admission.requests.stops.counts.values()])
     busy = bool(mounts) and len(of.visits.open) >= drives
     wait_s = toll_s(timing) * (before / drives + 1 / 2) * busy
-    return Excerpt(picture, own, _rivals(context, of, forecaster, files), wait_s)
+    return Excerpt(picture, tasks.among(files), _rivals(context, of, forecaster, files), wait_s)
 
 
 def _rivals(context: Context, of: Parts, forecaster: Forecaster, files: Ints) -> list[_Rival]:
