@@ -11,6 +11,7 @@ from msgspec import Meta
 
 from carousel.errors import BadInput, NotFound, VersionMismatch
 from carousel.protocol.commands import Count, Name, Seconds, Strict
+from carousel.protocol.location import WEBDAV_URL, place_of
 from carousel.protocol.tape import TAPE
 from carousel.units import parse_size
 
@@ -163,6 +164,18 @@ AnyGatewayConfig = RestConfig | XrootdConfig | S3Config | CommandsConfig
 AnyTapeConfig = LibraryConfig | AnyGatewayConfig
 
 
+class Endpoint(Strict, frozen=True, kw_only=True):
+    """A WebDAV folder under which campaigns may deliver. The other keys are a `DoorConfig`'s."""
+
+    url: Annotated[str, Meta(pattern=WEBDAV_URL)]
+    token_file: str | None = None
+    token_command: Words | None = None
+    token_hosts: list[str] = []
+    certificate_file: str | None = None
+    key_file: str | None = None
+    authorities: str | None = None
+
+
 class Timers(Strict, frozen=True, kw_only=True):
     """In wall seconds."""
 
@@ -191,6 +204,7 @@ class Cluster(Strict, frozen=True, kw_only=True):
         default_factory=lambda: [TAPE]
     )
     tape: AnyTapeConfig
+    endpoint: list[Endpoint] | None = None
     timers: Timers = msgspec.field(default_factory=Timers)
 
     @property
@@ -277,6 +291,24 @@ class Site:
             if node.name == name:
                 return node
         raise NotFound(f"{self.folder / FILE_NAME} has no storage node named {name!r}")
+
+
+def endpoint_of(folder: Path, url: str) -> tuple[Endpoint, str]:
+    """Find the nearest endpoint above a WebDAV destination, and the destination's folder under it.
+
+    This reads cluster.toml again, so that a new endpoint needs no restart.
+    """
+    place, endpoints = place_of(url), _load(folder / FILE_NAME).endpoint or []
+    above = {
+        it: endpoint for endpoint in endpoints if place.startswith(it := place_of(endpoint.url))
+    }
+    if not above:
+        raise BadInput(
+            f"{url} is under no [[endpoint]] of {FILE_NAME}: an operator must add one for a WebDAV "
+            "server. An S3 server's address goes in the storage nodes' AWS_ENDPOINT_URL"
+        )
+    nearest = max(above, key=len)
+    return above[nearest], place.removeprefix(nearest)
 
 
 def _is_loopback(host: str) -> bool:

@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from carousel.config import endpoint_of
 from carousel.coordinator import growth, preparation, steps, superseding, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
@@ -40,6 +41,7 @@ from carousel.protocol.commands import (
     Redo,
 )
 from carousel.protocol.forecast import Forecast
+from carousel.protocol.location import is_webdav
 
 
 async def _check_command(command: list[str], required_outputs: list[str], scope: Scope) -> None:
@@ -76,6 +78,7 @@ async def _resolve(
     await _check_command(submission.spec.command, submission.spec.required_outputs, scope)
     if submission.spec.destination:
         destination.check(submission.spec.destination)
+        _require_endpoint(leading, submission.spec.destination.url)
     if reading := submission.spec.outputs_of:
         await _check_reading(leading, submission.spec.name, reading)
         tables.write(TASKS_SCHEMA.empty_table(), tasks)
@@ -214,12 +217,18 @@ async def _plan_step(
     )
 
 
+def _require_endpoint(leading: LeaderContext, url: str) -> None:
+    if is_webdav(url):
+        endpoint_of(leading.site.folder, url)
+
+
 async def command(leading: LeaderContext, command: Command, caller: Caller) -> Outcome:
     if isinstance(command, Amend | Redo):
         await _check_new_command(leading, command)
     if change := isinstance(command, Amend) and command.destination:
         if change.url is not None:
             destination.check_url(change.url)
+            _require_endpoint(leading, change.url)
         if change.path is not None:
             destination.check_template(change.path)
     if isinstance(command, ChangeCampaign) and command.verb == "close":

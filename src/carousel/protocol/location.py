@@ -4,6 +4,12 @@ import re
 from functools import lru_cache
 
 _ESCAPE = re.compile(rb"%([0-9A-Fa-f]{2})")
+# Its path needs no quoting, which not every server undoes, and has no part that leads upwards.
+WEBDAV_URL = r"^(davs|https)://[A-Za-z0-9.:\[\]-]+(/(?!\.\.?(/|\Z))[A-Za-z0-9._~-]*)*\Z"
+
+
+def is_webdav(url: str) -> bool:
+    return url.startswith(("davs://", "https://"))
 
 
 def is_folder(url: str) -> bool:
@@ -17,6 +23,7 @@ def place_of(url: str) -> str:
         raw = _ESCAPE.sub(lambda match: bytes([int(match[1], 16)]), url.encode())
         url = raw.decode(errors="replace").removeprefix("file://")
     store, mark, path = ("/", "", url) if url.startswith("/") else url.partition("://")
+    store = "davs" if store == "https" else store
     return store + mark + "".join(f"{part}/" for part in path.split("/") if part not in ("", "."))
 
 

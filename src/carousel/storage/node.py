@@ -103,7 +103,7 @@ class StorageNode:
         self._last_share = LastShare(data / "share")
         self.outputs = Outputs(data / "outputs", self._config.output_bytes, self._link.send)
         self._space = Space(folder, self.buffer, self.outputs, self._link.send)
-        self._exporter = Exporter(name, self.outputs, data / "deliveries", [data, *site.own_paths])
+        self._exporter = Exporter(site, name, self.outputs, data)
         self._client = StorageClient(site, "node")
         self._large_copies = asyncio.Semaphore(LARGE_COPIES_AT_ONCE)
         self._tasks: set[asyncio.Task[None]] = set()

@@ -7,7 +7,7 @@ import hashlib
 import logging
 import os
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -18,13 +18,16 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from carousel import streams
+from carousel.config import Site
 from carousel.errors import CarouselError, Conflict, Corrupt, NotFound, Unavailable
 from carousel.protocol import delivery as m
 from carousel.protocol import destination, paths
+from carousel.protocol.location import is_webdav
 from carousel.protocol.worker import OutputFile
 from carousel.storage.export import manifests, mounts
 from carousel.storage.export.bucket import Bucket
 from carousel.storage.export.drafts import Drafts
+from carousel.storage.export.endpoints import Endpoints
 from carousel.storage.export.folder import Folder
 from carousel.storage.export.place import Draft, PathClosed, Place, Write
 from carousel.storage.export.store import Store
@@ -50,16 +53,18 @@ class _Job:
 
 
 class Exporter:
-    def __init__(self, node: str, outputs: Outputs, notes: Path, own: Sequence[Path] = ()) -> None:
-        self._own = [path.resolve() for path in own]
-        self._node, self._outputs, self._drafts = node, outputs, Drafts(notes)
-        self._buckets: dict[str, Bucket] = {}
+    def __init__(self, site: Site, node: str, outputs: Outputs, data: Path) -> None:
+        self._own = [path.resolve() for path in (data, *site.own_paths)]
+        self._node, self._outputs, self._drafts = node, outputs, Drafts(data / "deliveries")
+        self._endpoints = Endpoints(site.folder, node)
+        self._probed: dict[str, Place] = {}  # by URL
         self._opening: dict[str, threading.Lock] = {}  # by URL: probes of one node share a name
         self._under_way: dict[str, asyncio.Event] = {}  # by the name of the note
         self._stopping = threading.Event()
 
     def close(self) -> None:
         self._stopping.set()
+        self._endpoints.close()
 
     async def carry_out(
         self, order: m.Order, wanted: Callable[[], bool]
@@ -86,7 +91,7 @@ class Exporter:
         finally:
             threads.shutdown(wait=False)
         if answer.outage:
-            self._buckets.pop(order.url, None)  # the next probe says what is wrong
+            self._probed.pop(order.url, None)  # the next probe says what is wrong
         return answer
 
     def _run_order(self, job: _Job) -> m.OrderDone:
@@ -147,7 +152,7 @@ class Exporter:
         await asyncio.gather(*(work() for _ in range(PARCELS_AT_ONCE)))
         answer.outage = answer.outage or min(denials, default="")
         if answer.refused:  # a store's maintenance page looks like a file at every path
-            self._buckets.pop(job.order.url, None)
+            self._probed.pop(job.order.url, None)
             await asyncio.get_running_loop().run_in_executor(
                 threads, lambda: self._open(job.order.url).check(job.order.mark)
             )
@@ -198,9 +203,13 @@ class Exporter:
         if folder := destination.folder_of(url):
             return Folder(folder, self._own)
         with (probing := self._opening.setdefault(url, threading.Lock())):
-            bucket = self._buckets.get(url) or Bucket(_store(url), self._node, probing)
-            self._buckets[url] = bucket
-        return bucket
+            place = self._probed.get(url) or (
+                self._endpoints.open(url)
+                if is_webdav(url)
+                else Bucket(_store(url), self._node, probing)
+            )
+            self._probed[url] = place
+        return place
 
     def _tidy(self, name: str, place: Place | None = None) -> None:
         if note := self._drafts.read(name):

@@ -72,7 +72,8 @@ def _loads(authority: Path) -> bool:
 class _TokenCommand:
     """Runs `token_command` again when half of its last token's life has passed."""
 
-    def __init__(self, command: list[str], folder: Path, pause_s: float) -> None:
+    def __init__(self, command: list[str], folder: Path, pause_s: float, section: str) -> None:
+        self._section = section
         self._command, self._folder, self._pause_s = command, folder, pause_s
         self._token, self._due_s, self._ran_s = "", -math.inf, -math.inf
         self._refused = False  # since the last run
@@ -96,7 +97,7 @@ class _TokenCommand:
         return bool(self._token) and (_expiry_s(self._token) or math.inf) > time.time()
 
     async def _renew(self) -> None:
-        what = f"[tape] token_command {self._command[0]}"
+        what = f"{self._section} token_command {self._command[0]}"
         try:
             printed = await programs.run(what, self._command, self._folder, COMMAND_TIMEOUT_S)
             self._token, self.error = _token_in(printed, f"{what} should print"), ""
@@ -109,7 +110,9 @@ class _TokenCommand:
 
 
 class Credentials:
-    def __init__(self, config: DoorConfig, folder: Path) -> None:
+    def __init__(self, config: DoorConfig, folder: Path, section: str = "[tape]") -> None:
+        """Errors name the `section` of cluster.toml that these settings came from."""
+        self._section = section
         self._token, self._certificate, self._key, self._authorities = (
             None if name is None else folder / Path(name).expanduser()
             for name in (
@@ -120,12 +123,12 @@ class Credentials:
             )
         )
         if self._key and not self._certificate:
-            raise BadInput("[tape] has a key_file but no certificate_file")
+            raise BadInput(f"{section} has a key_file but no certificate_file")
         if self._token and config.token_command:
-            raise BadInput("[tape] takes a token_file or a token_command, but not both")
+            raise BadInput(f"{section} takes a token_file or a token_command, but not both")
         pause_s = max(config.poll_s / config.time_scale / 4, LEAST_RENEW_S)
         command = config.token_command
-        self._command = _TokenCommand(command, folder, pause_s) if command else None
+        self._command = _TokenCommand(command, folder, pause_s, section) if command else None
         self._valid_s = -math.inf, math.inf  # from and until when the certificate is
         self._is_proxy = False
         self._files = self._certificate, self._key, self._authorities
@@ -144,7 +147,7 @@ class Credentials:
     async def headers(self) -> dict[str, str]:
         """An expired token is never sent: EOS would not refuse it, but deny every file."""
         if self._command:
-            token, whence = await self._command.token(), "from [tape] token_command"
+            token, whence = await self._command.token(), f"from {self._section} token_command"
         elif self._token:
             token, whence = read_token(self._token), f"in {self._token}"
         else:

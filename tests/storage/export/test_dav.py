@@ -1,0 +1,209 @@
+"""Delivery to a real XRootD server, over WebDAV."""
+
+import asyncio
+import contextlib
+import zlib
+
+import pytest
+
+from carousel.client import Client
+from carousel.errors import BadInput
+from carousel.protocol import delivery as m
+from carousel.protocol import destination
+from carousel.storage.export import dav
+from tests.support.clusters import Shell, write_files
+from tests.support.exports import LARGE, SMALL, arrived, deliver, packed, parcel, standing, tree
+from tests.support.exports import rig as rig
+from tests.support.s3_servers import Valve
+from tests.support.sites import until
+from tests.support.storage import spoil_output
+from tests.support.xrootd_server import CHECKSUMS, needs_xrootd
+from tests.support.xrootd_server import grid as grid
+
+pytestmark = needs_xrootd
+OWN = "{output_id}/{file}"
+FILES = {"small": SMALL, "large": LARGE, "empty": b"", "a b/x y#1%41é+&.dat": b"odd"}
+
+
+def serve(grid, rig, *lines, credential="token"):
+    return grid.add_endpoint(rig.site.folder, grid.enter_context(grid.server(*lines)), credential)
+
+
+def under(folder, files):
+    return {f"{folder}/{name}": data for name, data in files.items()}
+
+
+@pytest.mark.parametrize("kind", ["checksums", "no checksums", "redirector"])
+async def test_files_arrive_once_with_their_adler32(rig, grid, kind):
+    lines = [CHECKSUMS] * (kind != "no checksums")
+    if kind == "redirector":
+        port = grid.enter_context(grid.server(*lines))
+        lines += [f"xrootd.redirect localhost:{port} open /out", "http.desthttps yes"]
+    url, its = serve(grid, rig, *lines), await parcel(rig, 1, FILES, OWN)
+    answer = await deliver(rig, f"{url}/a/b", its)
+    assert not answer.outage
+    assert answer.arrived[0].adler32s == list(map(zlib.adler32, FILES.values()))
+    assert tree(grid.out) == under("a/b/1-id", FILES)
+    first = (grid.out / "a/b/1-id/large").stat()
+    assert (
+        await deliver(rig, f"{url}/a/b".replace("davs", "https"), its)
+    ).arrived == answer.arrived
+    assert (grid.out / "a/b/1-id/large").stat().st_mtime_ns == first.st_mtime_ns
+
+
+@pytest.mark.parametrize("name", ["taken", "taken?x", "taken/under", "folder", "takené", "n" * 300])
+async def test_nothing_that_is_there_is_touched(rig, grid, name):
+    (grid.out / "1-id/folder").mkdir(parents=True)
+    for path in (before := {"1-id/taken": b"theirs", "1-id/folder/file": b"theirs"}):
+        (grid.out / path).write_bytes(b"theirs")
+    url = serve(grid, rig, CHECKSUMS)
+    sound = await parcel(rig, 2, {"a": SMALL}, OWN)
+    answer = await deliver(rig, url, await parcel(rig, 1, {name: b"ours"}, OWN), sound)
+    assert ([it.attempt for it in answer.refused], arrived(answer)) == ([1], [2])
+    assert tree(grid.out) == before | {"2-id/a": SMALL}
+
+
+async def test_a_path_that_two_tasks_could_share_is_refused_where_a_move_overwrites(rig, grid):
+    answer = await deliver(rig, serve(grid, rig), await parcel(rig, 1, {"a": SMALL}, "{file}"))
+    assert "ignores Overwrite: F" in answer.outage and not tree(grid.out)
+
+
+async def test_a_cut_off_upload_is_never_at_its_path(rig, grid, monkeypatch):
+    monkeypatch.setattr("carousel.storage.export.TIDY_EVERY_S", 0.05)
+    its = await parcel(rig, 1, {"large": LARGE}, OWN)
+    with contextlib.ExitStack() as serving:
+        port = serving.enter_context(grid.server(CHECKSUMS))
+        valve = grid.enter_context(contextlib.closing(Valve(port, len(LARGE) // 2)))
+        url = grid.add_endpoint(rig.site.folder, valve.port)
+        delivery = asyncio.create_task(deliver(rig, url, its))
+        await until(valve.stuck.is_set)
+    valve.opened.set()
+    assert (await delivery).outage
+    assert [path.suffix for path in (grid.out / "1-id").iterdir()] == [".part"]
+    with grid.server(CHECKSUMS, port=port):
+        assert arrived(await deliver(rig, url, its)) == [1]
+    assert tree(grid.out) == {"1-id/large": LARGE}
+
+
+@pytest.mark.parametrize("lines", [[CHECKSUMS], []], ids=["by checksum", "by reading"])
+async def test_bytes_that_change_on_the_way_are_not_delivered(rig, grid, monkeypatch, lines):
+    def changed(size, pieces):
+        return real(size, lambda: (it.replace(SMALL, SMALL[::-1]) for it in pieces()))
+
+    real, url = dav.Body, serve(grid, rig, *lines)
+    monkeypatch.setattr(dav, "Body", changed)
+    answer = await deliver(rig, url, await parcel(rig, 1, {"a": SMALL}, OWN))
+    assert "did not read back" in answer.outage and not tree(grid.out)
+
+
+async def test_a_bad_copy_on_the_node_is_not_the_sites_fault(rig, grid):
+    its = await parcel(rig, 1, {"large": LARGE}, OWN)
+    spoil_output(rig.site, "s1", 1)
+    answer = await deliver(rig, serve(grid, rig, CHECKSUMS), its)
+    assert (answer.absent, answer.outage, tree(grid.out)) == ([1], "", {})
+
+
+@pytest.mark.parametrize("credential", ["token", "proxy"])
+async def test_credentials_are_read_again_once_renewed(rig, grid, credential):
+    renew, its = getattr(grid, f"renew_{credential}"), await parcel(rig, 1, {"a": SMALL}, OWN)
+    renew(-10)
+    url = serve(grid, rig, CHECKSUMS, credential=credential)
+    assert "renew it" in (await deliver(rig, url, its)).outage
+    renew()
+    assert arrived(await deliver(rig, url, its)) == [1]
+
+
+async def test_a_token_that_may_not_write_is_named_but_not_shown(rig, grid):
+    grid.renew_token(scope="storage.read:/")
+    answer = await deliver(rig, serve(grid, rig), await parcel(rig, 1, {"a": SMALL}, OWN))
+    assert "403" in answer.outage and "credentials" in answer.outage
+    assert (grid.folder / "token").read_text()[-30:-1] not in answer.outage
+
+
+async def test_a_node_goes_only_where_its_own_file_says(rig, grid):
+    answer = await deliver(rig, serve(grid, rig) + "side", await parcel(rig, 1, {"a": SMALL}, OWN))
+    assert "under no [[endpoint]]" in answer.outage
+
+
+async def test_an_output_that_no_node_has_is_looked_for(rig, grid):
+    url = serve(grid, rig)
+    await deliver(rig, url, await parcel(rig, 1, {"a": SMALL}, OWN))
+    answer = await deliver(rig, url, *(packed(n, {"a": SMALL}, OWN) for n in (1, 2)))
+    assert (arrived(answer), answer.absent) == ([1], [2])
+
+
+async def test_manifests_are_read_back_in_order(rig, grid):
+    url = serve(grid, rig, CHECKSUMS)
+    entries = [m.Entry("superseded", f"{n}-id", "reco", "t", n, n, 1) for n in range(3)]
+    for n, entry in enumerate(entries, 1):
+        await rig.ask(lambda token, n=n, it=entry: m.WriteManifest(token, url, "", "r/1", n, [it]))
+    answer = await rig.ask(lambda token: m.ReadManifests(token, url, "", "r/1", 1))
+    assert (answer.entries, answer.through) == (entries[1:], 3)
+    answer = await rig.ask(lambda token: m.ReadManifests(token, url, "", "r/2", 0))
+    assert (answer.outage, answer.through) == ("", 0)
+
+
+@pytest.mark.parametrize(
+    ("url", "cause"),
+    [
+        ("davs://se/out/../raw", "must look like"),
+        ("davs://se/out/%2e%2e/raw", "must look like"),
+        ("davs:///out", "must look like"),
+        ("https://me:hush@se/out", "secret"),
+        ("davs://se/out?authz=hush", "secret"),
+    ],
+)
+def test_a_url_cannot_lead_out_of_its_endpoint_or_hold_a_secret(url, cause):
+    with pytest.raises(BadInput, match=cause) as refusal:
+        destination.check_url(url)
+    assert "hush" not in str(refusal.value)
+
+
+@pytest.mark.timeout(300)
+def test_a_campaign_is_delivered_redone_collected_and_restored(tmp_path, grid):
+    shell, raw = Shell(tmp_path), write_files(tmp_path / "raw", 6, 100_000)
+    shell.init("--time-scale", 5_000, "--coordinators", 1)
+    port = grid.enter_context(grid.server(CHECKSUMS))
+    place = {"url": f"davs://localhost:{port}/out/reco", "path": OWN, "drop": True}
+    copy = ["cp", "{input}", "{output}/{input_name}"]
+    campaign = shell.campaign("copy", copy, {"datasets": ["raw"]}, destination=place)
+    with shell.cluster() as local, Client(shell.site) as client:
+        shell("inventory", "add", shell.json("library", "ingest", "raw")["inventory"])
+        assert "under no [[endpoint]]" in shell.run("submit", campaign, status=2).stderr
+        grid.add_endpoint(shell.site.folder, port)
+        shell("submit", campaign)
+        shell("wait", "copy")
+        assert sorted(standing(grid.out / "reco").values()) == sorted(raw.values())
+        shell("backup", "catalog.tar")
+        redo = [
+            "redo",
+            "copy",
+            "--name",
+            "fix",
+            "--task",
+            0,
+            "--yes",
+            "--",
+            "echo",
+            "good",
+            ">",
+            "a",
+        ]
+        shell(*redo)
+        shell("wait", "copy")
+        shell("collect", "copy", "--yes")
+        shell("wait", "copy")
+        assert tree(grid.out / "reco") == standing(grid.out / "reco")
+        assert len(list((grid.out / "reco").glob("[0-9]*"))) == len(raw)
+        local.stop("c1")
+        shell("restore", "catalog.tar", "--yes")
+        local.start()
+        local.wait_ready()
+        shell("wait", "copy", status=3)
+        shell("resume", "copy")
+        shell("wait", "copy", status=7)
+        row = client.campaign("copy")
+        assert (row.delivered, row.outputs_lost) == (len(raw) - 1, 1)
+        shell(*redo)
+        shell("wait", "copy")
+    assert list(standing(grid.out / "reco").values()).count(b"good\n") == 1

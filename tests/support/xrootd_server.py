@@ -1,0 +1,186 @@
+"""A real XRootD server that takes files over HTTPS, from WLCG tokens and X.509 proxies."""
+
+import base64
+import contextlib
+import datetime as dt
+import http.server
+import json
+import os
+import secrets
+import shutil
+import ssl
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import padding, rsa
+
+from carousel import files
+from carousel.consensus import die_with_parent
+from carousel.net.ports import free_port
+from tests.support.sites import eventually
+
+needs_xrootd = pytest.mark.skipif(not shutil.which("xrootd"), reason="XRootD is not installed")
+PEM = serialization.Encoding.PEM
+WRITING = "storage.read:/ storage.create:/ storage.modify:/"
+# RFC 3820's proxyCertInfo, with the policy "inherit all".
+PROXY = x509.UnrecognizedExtension(
+    x509.ObjectIdentifier("1.3.6.1.5.5.7.1.14"), bytes.fromhex("300c300a06082b06010505071501")
+)
+SETTINGS = """
+xrd.port {port}
+xrd.protocol XrdHttp:{port} libXrdHttp.so
+xrd.allow host localhost
+xrd.allow host 127.0.0.1
+xrd.tls {site}/host.pem {site}/host.pem
+xrd.tlsca certfile {site}/ca.pem
+all.adminpath {site}/{port}
+all.pidpath {site}/{port}
+all.export /out
+all.export /.well-known r/o
+oss.localroot {site}/disk
+ofs.authorize
+acc.authdb {site}/rights
+ofs.authlib ++ libXrdAccSciTokens.so config={site}/issuers
+http.header2cgi Authorization authz
+http.gridmap {site}/gridmap
+"""
+CHECKSUMS = "xrootd.chksum adler32"
+
+
+def _issue(name, by, extensions, life_s=86_400, prefix=()):
+    key, now = rsa.generate_private_key(65537, 2048), dt.datetime.now(dt.UTC)
+    subject = x509.Name([*prefix, x509.NameAttribute(x509.NameOID.COMMON_NAME, name)])
+    issuer, signer = (by[0].subject, by[1]) if by else (subject, key)
+    draft = x509.CertificateBuilder(issuer, subject, key.public_key(), x509.random_serial_number())
+    draft = draft.not_valid_before(now - dt.timedelta(hours=1))
+    draft = draft.not_valid_after(now + dt.timedelta(seconds=life_s))
+    usage = x509.KeyUsage(True, False, bool(by), False, False, not by, not by, False, False)
+    for extension in [
+        *extensions,
+        (usage, True),
+        (x509.SubjectKeyIdentifier.from_public_key(key.public_key()), False),
+        (x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key()), False),
+    ]:
+        draft = draft.add_extension(*extension)
+    return draft.sign(signer, hashes.SHA256()), key
+
+
+def _pem(certificate, key) -> bytes:
+    plain = serialization.PrivateFormat.TraditionalOpenSSL, serialization.NoEncryption()
+    return certificate.public_bytes(PEM) + key.private_bytes(PEM, *plain)
+
+
+def _b64(data: bytes) -> str:
+    return base64.urlsafe_b64encode(data).rstrip(b"=").decode()
+
+
+class GridSite(contextlib.ExitStack):
+    """Its `folder` needs a short path, since a server makes a socket in it."""
+
+    def __init__(self, folder: Path) -> None:
+        super().__init__()
+        self.folder, self.out = folder, folder / "disk/out"
+        self.out.mkdir(parents=True)
+        ca = _issue("Made-up CA", None, [(x509.BasicConstraints(True, None), True)])
+        host = _issue(
+            "localhost", ca, [(x509.SubjectAlternativeName([x509.DNSName("localhost")]), False)]
+        )
+        self._user, self._key = _issue("helix", ca, []), rsa.generate_private_key(65537, 2048)
+        (folder / "ca.pem").write_bytes(ca[0].public_bytes(PEM))
+        (folder / "host.pem").write_bytes(_pem(*host))
+        (folder / "host.pem").chmod(0o600)
+        modulus = self._key.public_key().public_numbers().n.to_bytes(256, "big")
+        keys = [{"kty": "RSA", "alg": "RS256", "kid": "k", "e": "AQAB", "n": _b64(modulus)}]
+        self._issuer = self.serve_json(
+            lambda _: {"issuer": self._issuer, "jwks_uri": f"{self._issuer}/k", "keys": keys}
+        )
+        rules = f"[Global]\naudience = helix\n[Issuer i]\nissuer = {self._issuer}\nbase_path = /\n"
+        (folder / "issuers").write_text(rules)
+        (folder / "rights").write_text("u * /.well-known rl\nu producer /out a\n")
+        (folder / "gridmap").write_text('"/CN=helix" producer\n')
+        self.renew_token()
+
+    def renew_token(self, life_s: int = 3_600, scope: str = WRITING) -> None:
+        now = int(time.time())
+        claims = {"iss": self._issuer, "sub": "someone", "aud": "helix", "wlcg.ver": "1.0"}
+        claims |= {"jti": secrets.token_hex(8), "scope": scope, "iat": now, "nbf": now}
+        parts = [{"alg": "RS256", "kid": "k", "typ": "JWT"}, claims | {"exp": now + life_s}]
+        text = ".".join(_b64(json.dumps(part).encode()) for part in parts)
+        signature = self._key.sign(text.encode(), padding.PKCS1v15(), hashes.SHA256())
+        files.write_atomic(self.folder / "token", f"{text}.{_b64(signature)}\n".encode())
+
+    def renew_proxy(self, life_s: int = 3_600) -> None:
+        """Write it as `voms-proxy-init` does: the proxy, its key, and the user's certificate."""
+        user = self._user[0]
+        made = _issue("1", self._user, [(PROXY, True)], life_s, list(user.subject))
+        files.write_atomic(self.folder / "proxy", _pem(*made) + user.public_bytes(PEM))
+
+    def serve_json(self, answer: Callable[[object], object]) -> str:
+        """Answer each request's JSON with JSON, over HTTPS, and give the server's URL."""
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                body = json.dumps(answer(json.loads(sent or "null"))).encode()
+                self.send_response(200)
+                self.send_header("Content-Length", str(len(body)))
+                self.end_headers()
+                self.wfile.write(body)
+
+            def do_POST(self):
+                self.do_GET()
+
+            def log_message(self, *_):
+                pass
+
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(self.folder / "host.pem")
+        server = self.enter_context(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        server.socket = context.wrap_socket(server.socket, True, do_handshake_on_connect=False)
+        threading.Thread(target=server.serve_forever, args=[0.05], daemon=True).start()
+        self.callback(server.shutdown)
+        return f"https://localhost:{server.server_address[1]}"
+
+    @contextlib.contextmanager
+    def server(self, *lines: str, port: int = 0) -> Iterator[int]:
+        """Run an XRootD on the site's disk, and give its port."""
+        port, folder = port or free_port(), self.folder
+        settings, log = folder / f"{port}.cfg", folder / f"{port}.log"
+        settings.write_text(SETTINGS.format(port=port, site=folder) + "\n".join([*lines, ""]))
+        as_user = ["unshare", "--map-user=1000"] * (os.geteuid() == 0)  # it refuses to run as root
+        tethered = [sys.executable, "-I", die_with_parent.__file__, str(os.getpid())]
+        command = [*as_user, *tethered, shutil.which("xrootd"), "-c", settings]
+        env = os.environ | {"XDG_CACHE_HOME": str(folder / str(port))}
+        with (
+            log.open("w") as out,
+            subprocess.Popen(command, cwd=folder, env=env, stdout=out, stderr=out) as server,
+        ):
+            try:
+                eventually(lambda: f":{port} initialization completed" in log.read_text())
+                yield port
+            finally:
+                server.kill()
+
+    def add_endpoint(self, cluster: Path, port: int, credential: str = "token") -> str:
+        """Put it in the cluster's file as an operator would, and give its URL."""
+        key, url = (
+            {"token": "token_file", "proxy": "certificate_file"},
+            f"davs://localhost:{port}/out",
+        )
+        with (cluster / "cluster.toml").open("a") as file:
+            file.write(f'\n[[endpoint]]\nurl = "{url}"\nauthorities = "{self.folder}/ca.pem"\n')
+            file.write(f'{key[credential]} = "{self.folder / credential}"\n')
+        return url
+
+
+@pytest.fixture
+def grid(tmp_path_factory):
+    with GridSite(tmp_path_factory.mktemp("x")) as site:
+        yield site
