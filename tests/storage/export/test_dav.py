@@ -37,17 +37,17 @@ def under(folder, files):
 async def test_files_arrive_once_with_their_adler32(rig, grid, kind):
     lines = [CHECKSUMS] * (kind != "no checksums")
     if kind == "redirector":
-        port = grid.enter_context(grid.server(*lines))
-        lines += [f"xrootd.redirect localhost:{port} open /out", "http.desthttps yes"]
+        port = grid.enter_context(grid.server(*lines, "ofs.trace open"))
+        lines += [f"xrootd.redirect localhost:{port} /out", "http.desthttps yes"]
     url, its = serve(grid, rig, *lines), await parcel(rig, 1, FILES, OWN)
     answer = await deliver(rig, f"{url}/a/b", its)
     assert not answer.outage
     assert answer.arrived[0].adler32s == list(map(zlib.adler32, FILES.values()))
     assert tree(grid.out) == under("a/b/1-id", FILES)
+    assert kind != "redirector" or ".part" in (grid.folder / f"{port}.log").read_text()
     first = (grid.out / "a/b/1-id/large").stat()
-    assert (
-        await deliver(rig, f"{url}/a/b".replace("davs", "https"), its)
-    ).arrived == answer.arrived
+    again = await deliver(rig, f"{url}/a/b".replace("davs", "https"), its)
+    assert again.arrived == answer.arrived
     assert (grid.out / "a/b/1-id/large").stat().st_mtime_ns == first.st_mtime_ns
 
 

@@ -17,7 +17,7 @@ from functools import cache
 from http.client import HTTPException, HTTPResponse
 from pathlib import Path
 from typing import Any, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 from msgspec.structs import asdict
 from yarl import URL
@@ -130,7 +130,7 @@ class DavClient:
                 _loop().call_soon_threadsafe(self._credentials.refused)
             if answer.status not in _REDIRECTS:
                 return answer
-            url = url.join(URL(answer.location, encoded=True))
+            url = _redirected(url, answer.location)
         raise Unavailable(f"{what} was redirected {MAX_REDIRECTS} times")
 
     async def _current_credentials(self) -> tuple[dict[str, str], ssl.SSLContext]:
@@ -150,6 +150,14 @@ class DavClient:
             link = context.wrap_socket(link, server_hostname=origin.host)
         link.settimeout(SILENCE_S)
         return link
+
+
+def _redirected(url: URL, location: str) -> URL:
+    """XRootD gives the path back with its quoting undone, which could name another file."""
+    (address, mark, query), plain = location.partition("?"), unquote(url.raw_path, "latin-1")
+    if address.endswith(plain):
+        address = address.removesuffix(plain) + url.raw_path
+    return url.join(URL(address + mark + query, encoded=True))
 
 
 def _has_ended(link: socket.socket) -> bool:

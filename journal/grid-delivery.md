@@ -1,0 +1,38 @@
+# Delivery to grid storage
+
+## The problem
+
+A model tester in the role of a production manager ranked this gap first: outputs could reach only a folder or an object store, with one identity for all.
+
+## What XRootD 5.9.2 does
+
+Asked with curl, before any code was written:
+
+| request | what happens |
+| --- | --- |
+| `PUT` with `If-None-Match: *` on a file | 201, and the file is replaced |
+| `MOVE` with `Overwrite: F` onto a file | 201, and the file is replaced |
+| `MOVE` to `m%20b` | the file is called `m%20b`, while a `PUT` decodes its path |
+| `PUT` to `q%3Fb` | the file is called `q` |
+| a redirect for `y%2541` (found later, by a test) | its `Location` has `y%41`, so a client that follows it asks for `yA` |
+| `HEAD` of a folder; of a path under a file | 200 with a size; 500 |
+| `Expect: 100-continue` | `100 Continue` with `Connection: Close`, and the connection stays open |
+
+## Decisions
+
+**A draft and a move.** A plain `PUT` is the grid's custom, but it truncates what is there, and a cut-off one stays at its path. A late
+`PUT` from a paused node would then destroy a file whose other copies were dropped. Each write therefore has a draft with a random name, which no other request
+can touch once it has been checked. A late `MOVE` can only put the same output's whole file in its own place. Paths that two
+outputs could share need a server that honours `Overwrite: F`, which is probed, as for object stores. The price: a draft cannot be cleared by another node, and a server
+that forbids renaming cannot be used. From memory, EOS in front of CTA is one.
+
+**The site's Adler-32 in place of reading back,** for a draft only. It guards against accidents in bytes whose SHA-256 was checked as they were sent. A file that is
+there already is still read through: Adler-32 is too weak to say that another's small file has our content.
+
+**How a name is spelt in a move is probed,** with a name that has `%40`. To send only what needs no quoting would have refused spaces, which tasks' names often have.
+
+**Credentials belong to the operator.** The first sketch had `token_file` in the campaign. Any owner could then have had a node send any local file, such as its own token,
+to a server of their choice. A name for a credential is not enough either, since the token would still go to any URL. An `[[endpoint]]` ties the two, and the campaign needs no new key.
+
+**Wrong guess: aiohttp.** The first client used it, and every upload failed: its parser refuses the answer that follows XRootD's `100 Continue`. Uploads must wait for that line,
+or a redirector gets the bytes. By their source, urllib3 does not wait, and botocore's connection waits only a second. So the request's head is written by hand, and `http.client` parses the answer.
