@@ -16,8 +16,8 @@ from carousel.config import CommandsConfig
 from carousel.errors import Unavailable
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.storage import mounted, wire
+from carousel.storage.access import programs
 from carousel.storage.client import Source, SourceBroke
-from carousel.tape.gateway import programs
 from carousel.tape.gateway.adapter import Download, News, NotDone, Refused
 
 CALL_TIMEOUT_S = 300  # for every command but `stage_command`

@@ -15,7 +15,7 @@ import msgspec
 
 from carousel.config import XrootdConfig
 from carousel.errors import BadInput, Forbidden, TooFast, Unavailable
-from carousel.tape.gateway import programs
+from carousel.storage.access import programs
 from carousel.tape.gateway.adapter import News, NotDone, Refused, ReplyLost
 from carousel.tape.gateway.door import Door, canonical
 

@@ -22,9 +22,9 @@ from OpenSSL import crypto
 
 from carousel.config import RestConfig
 from carousel.errors import BadInput
-from carousel.tape.gateway import credentials
+from carousel.storage.access import credentials
+from carousel.storage.access.credentials import Credentials
 from carousel.tape.gateway.adapter import NotDone, Refused
-from carousel.tape.gateway.credentials import Credentials
 from carousel.tape.rest.adapter import RestAdapter
 from tests.support.sites import PATIENCE_S, make_site, until
 from tests.support.tape import site_tls

@@ -24,15 +24,16 @@ from yarl import URL
 
 from carousel.config import DoorConfig, Endpoint
 from carousel.errors import Conflict, Unavailable
+from carousel.protocol.location import place_of
 from carousel.storage import pull
+from carousel.storage.access.credentials import Credentials
 from carousel.storage.export.place import PathClosed
-from carousel.tape.gateway.credentials import Credentials
-from carousel.tape.gateway.door import KEEPALIVE_S, checked_url
 
 T = TypeVar("T")
 
 SECTION = "[[endpoint]]"
 CONNECT_S = 30
+KEEPALIVE_S = 4  # less than servers keep an idle connection
 SILENCE_S = 300  # a site may read a large file through before it gives its checksum
 READ_BYTES = 1 << 20
 MAX_REDIRECTS = 8
@@ -75,7 +76,7 @@ class DavClient:
     """Any thread may use it."""
 
     def __init__(self, endpoint: Endpoint, folder: Path) -> None:
-        self.root = checked_url(endpoint.url.rstrip("/"), f"{SECTION} url")
+        self.root = URL(place_of(endpoint.url).rstrip("/")).with_scheme("https")
         self._token_hosts, self._lock = endpoint.token_hosts, threading.Lock()
         door = DoorConfig(staged_bytes=1, **asdict(endpoint))  # nothing is staged through it
         self._credentials = Credentials(door, folder, SECTION)
@@ -153,11 +154,12 @@ class DavClient:
 
 
 def _redirected(url: URL, location: str) -> URL:
-    """XRootD gives the path back with its quoting undone, which could name another file."""
-    (address, mark, query), plain = location.partition("?"), unquote(url.raw_path, "latin-1")
-    if address.endswith(plain):
-        address = address.removesuffix(plain) + url.raw_path
-    return url.join(URL(address + mark + query, encoded=True))
+    """XRootD gives the path back with a `%` unquoted, which would name another file."""
+    target = url.join(URL(location, encoded=True))
+    twice_unquoted = unquote(unquote(url.raw_path, "latin-1"), "latin-1")
+    if unquote(target.raw_path, "latin-1") == twice_unquoted:
+        return target.with_path(url.raw_path, encoded=True, keep_query=True)
+    return target
 
 
 def _has_ended(link: socket.socket) -> bool:

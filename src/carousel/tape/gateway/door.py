@@ -12,9 +12,9 @@ from carousel.config import DoorConfig, Listener
 from carousel.errors import BadInput
 from carousel.net import http
 from carousel.storage import pull
+from carousel.storage.access.credentials import Credentials
 from carousel.storage.client import Source, SourceBroke
 from carousel.tape.gateway.adapter import Download
-from carousel.tape.gateway.credentials import Credentials
 
 COPY_TIMEOUT = aiohttp.ClientTimeout(sock_connect=30, sock_read=pull.SILENCE_S)
 # Less than servers keep an idle connection: a POST on one that is closing is a lost reply.

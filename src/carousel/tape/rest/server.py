@@ -18,8 +18,8 @@ from carousel.config import LibraryConfig
 from carousel.errors import BadInput, CarouselError, NotFound, TooFast
 from carousel.eventlog import EventLog
 from carousel.net import accept_queue, http
+from carousel.storage.access.credentials import read_token
 from carousel.tape.cartridge import Extent
-from carousel.tape.gateway.credentials import read_token
 from carousel.tape.gateway.door import canonical
 from carousel.tape.logs import SITE_LOG
 from carousel.tape.machine import chunks_of

@@ -1,4 +1,4 @@
-"""What the gateway shows a site. Tokens and proxies are short-lived, so both are read again."""
+"""What a node shows a site. Tokens and proxies are short-lived, so both are read again."""
 
 import asyncio
 import base64
@@ -14,7 +14,7 @@ from cryptography import x509
 from carousel.config import DoorConfig
 from carousel.errors import BadInput
 from carousel.storage import wire
-from carousel.tape.gateway import programs, revocation
+from carousel.storage.access import programs, revocation
 from carousel.units import duration, moment
 
 log = logging.getLogger(__name__)
