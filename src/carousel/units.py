@@ -51,6 +51,18 @@ def parse_duration(text: str) -> float:
         raise BadInput(f"{text!r} is not {wanted}") from None
 
 
+def parse_percent(text: str) -> float:
+    """Return the fraction of a whole that a text such as `10%` names."""
+    match = _QUANTITY.fullmatch(text.strip().removesuffix("%"))
+    if not (match and "%" in text and not match[2] and 0 < Decimal(match[1]) <= 100):
+        raise BadInput(f'{text!r} is not a percentage above 0 and up to 100, such as "10%"')
+    return float(Decimal(match[1]) / 100)
+
+
+def percent(fraction: float) -> str:
+    return f"{round(100 * fraction, 2):g}%"
+
+
 def _parse(text: str, units: dict[str, int], bare: bool, wanted: str) -> Decimal:
     match = _QUANTITY.fullmatch(text.lower())
     if not match or not (match[2] in units or (bare and not match[2])):

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from carousel.cli import common
+from carousel.cli import common, groups
 from carousel.cli.common import (
     DEFAULT_CLUSTER,
     CampaignArgument,
@@ -26,6 +26,7 @@ def token_create(
     name: NameArgument,
     role: Annotated[PersonRole, typer.Option(help="What they may do.")],
     to: Annotated[Path, typer.Option(metavar="DIR", help="A new folder, to hand to them.")],
+    group: Annotated[str | None, typer.Option(help="Whose share an owner's campaigns use.")] = None,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
@@ -35,7 +36,7 @@ def token_create(
     operator may steer everything.
     """
     with common.connect(cluster) as client:
-        outcome = client.issue_token(name, role, to)
+        outcome = client.issue_token(name, role, to, group)
     common.emit(outcome, as_json, f"{outcome.message}. Hand them {to}, to use with --cluster.")
 
 
@@ -55,12 +56,12 @@ def token_list(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = F
         people = client.people()
     rows = [
         [
-            *(person.name, person.role, moment(person.issued_at)),
+            *(person.name, person.role, person.group or "", moment(person.issued_at)),
             *(moment(person.revoked_at) if person.revoked_at else "", " ".join(person.campaigns)),
         ]
         for person in people
     ]
-    text = common.table(["NAME", "ROLE", "ISSUED", "REVOKED", "OWNS"], rows)
+    text = common.table(["NAME", "ROLE", "GROUP", "ISSUED", "REVOKED", "OWNS"], rows)
     common.emit(people, as_json, text if rows else "Nobody has a named token.")
 
 
@@ -99,5 +100,6 @@ def register(app: typer.Typer) -> None:
     token.command("list")(token_list)
     token.command("revoke")(token_revoke)
     app.add_typer(token, name="token", rich_help_panel=common.REPAIR)
+    groups.register(app)
     app.command(rich_help_panel=common.STEER)(assign)
     app.command(rich_help_panel=common.SEE)(decisions)

@@ -224,6 +224,7 @@ def campaign(now: CampaignStatus, detail: CampaignDetail) -> str:
         *[f"Redoes    {now.redoes}, whose figures include these"] * bool(now.redoes),
         f"Priority  {now.priority}",
         *[f"Owner     {now.owner}"] * bool(now.owner),
+        *[f"Group     {now.group}"] * bool(now.group),
         *[f"Delivery  {detail.destination}"] * bool(detail.destination),
         "",
         why(now),

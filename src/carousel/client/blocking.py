@@ -121,6 +121,7 @@ class Client:
     delete_outputs = _blocking(AsyncClient.delete_outputs)
     task_log = _blocking(AsyncClient.task_log)
     issue_token = _blocking(AsyncClient.issue_token)
+    groups = _blocking(AsyncClient.groups)
     people = _blocking(AsyncClient.people)
     decisions = _blocking(AsyncClient.decisions)
     hooks = _blocking(AsyncClient.hooks)

@@ -42,7 +42,7 @@ from carousel.protocol.commands import (
     PersonRole,
     Sent,
 )
-from carousel.protocol.people import CALL_HEADER, Decision, HookStatus, Person, TaskLog
+from carousel.protocol.people import CALL_HEADER, Decision, Group, HookStatus, Person, TaskLog
 from carousel.protocol.status import (
     MAX_PAGE_CAMPAIGNS,
     CampaignQuery,
@@ -192,10 +192,15 @@ class AsyncClient:
             answer.log.text = await kept_logs.read(self.site, self._role, answer.kept)
         return answer.log
 
-    async def issue_token(self, name: str, role: PersonRole, folder: Path | str) -> Outcome:
+    async def issue_token(
+        self, name: str, role: PersonRole, folder: Path | str, group: str | None = None
+    ) -> Outcome:
         """Make a folder with a named token, for its holder to use as the cluster's folder."""
         with tokens.personal_folder(self.site, Path(folder)) as digest:
-            return await self.command(IssueToken(name=name, role=role, sha256=digest))
+            return await self.command(IssueToken(name=name, role=role, sha256=digest, group=group))
+
+    async def groups(self) -> list[Group]:
+        return await self._get("/v1/groups", list[Group])
 
     async def people(self) -> list[Person]:
         return await self._get("/v1/people", list[Person])

@@ -14,6 +14,7 @@ from carousel.coordinator import webhooks
 from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog.claims import gone
 from carousel.core.catalog.state import Catalog
+from carousel.core.people.groups import check_priority
 from carousel.errors import BadInput, Forbidden
 from carousel.net import http
 from carousel.protocol import commands as c
@@ -28,6 +29,14 @@ _SUBJECTS = ("campaign", "name", "node", "cartridge", "host")
 
 
 def check_command(request: web.Request, catalog: Catalog, command: c.Command) -> None:
+    _check_right(request, catalog, command)
+    if isinstance(command, c.Amend) and command.priority is not None:
+        campaign = catalog.campaign(command.campaign)
+        if command.priority != campaign.facts.priority:
+            check_priority(catalog, catalog.group_of(campaign), command.priority, campaign.name)
+
+
+def _check_right(request: web.Request, catalog: Catalog, command: c.Command) -> None:
     """An owner may steer their own campaigns, and nothing else."""
     identity = request[http.IDENTITY]
     if identity.person and getattr(command, "program", None):
@@ -63,11 +72,27 @@ def check_command(request: web.Request, catalog: Catalog, command: c.Command) ->
 
 def check_submission(request: web.Request, catalog: Catalog, spec: c.CampaignSpec) -> None:
     """Where outputs leave the nodes, a step that reads them decides when, and paces its parent."""
+    check_group(request, catalog, spec)
     if spec.outputs_of and spec.outputs_of.campaign in catalog.campaign_ids:
         parent = catalog.campaign(spec.outputs_of.campaign).root
         drops = any(member.destination and member.destination.drop for member in parent.family)
         if parent.spec.intermediate or drops:
             _require_owner(request, catalog, parent.name)
+
+
+def check_group(request: web.Request, catalog: Catalog, spec: c.CampaignSpec) -> None:
+    """Refuse a new campaign whose group or priority is not its submitter's to ask for."""
+    if spec.name in catalog.campaign_ids:  # a repeat, or a name that is refused anyway
+        return
+    identity, people = request[http.IDENTITY], catalog.site.people
+    if spec.group:
+        if identity.role == "owner" and spec.group != people.group_for(identity.person, None):
+            raise Forbidden(
+                f"{identity.person} is not in the group {spec.group}, and to name another's group "
+                "takes an operator: leave `group` out"
+            )
+        catalog.site.groups.require(spec.group)
+    check_priority(catalog, people.group_for(identity.person, spec.group), spec.priority, spec.name)
 
 
 def _require_owner(request: web.Request, catalog: Catalog, name: str) -> None:

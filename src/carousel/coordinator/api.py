@@ -33,6 +33,7 @@ from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.watch import Watch
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.people import groups
 from carousel.errors import BadInput, CarouselError, Unavailable
 from carousel.net import http, hub, wire
 from carousel.net.forward import forward
@@ -118,6 +119,7 @@ class Api:
             "/v1/campaigns/{name}/outdated": _outdated,
             "/v1/campaigns/{name}/log": _droppable(_log),
             "/v1/people": _confirmed(_people),
+            "/v1/groups": _confirmed(_groups),
             "/v1/decisions": _confirmed(_decisions),
             "/v1/hooks": _confirmed(_hooks),
             "/v1/uploads/{id}": _download,
@@ -363,6 +365,10 @@ async def _people(leading: LeaderContext, request: web.Request) -> object:
     return leading.engine.tokens.people()
 
 
+async def _groups(leading: LeaderContext, request: web.Request) -> object:
+    return groups.listed(leading.catalog)
+
+
 async def _decisions(leading: LeaderContext, request: web.Request) -> object:
     return access.decisions(leading.catalog, request.query.get("campaign"))
 
@@ -405,6 +411,7 @@ async def _submit(leading: LeaderContext, request: web.Request) -> object:
 
 async def _plan(leading: LeaderContext, request: web.Request) -> object:
     bounds.check_submission(submission := await _body(request, Submission))
+    access.check_group(request, leading.catalog, submission.spec)
     with _uploaded(leading, submission) as submission:
         return await changes.plan(leading, submission)
 

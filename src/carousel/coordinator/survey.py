@@ -121,7 +121,7 @@ class Survey:
         for row in status.campaigns:
             campaign = catalog.campaign(row.name)
             outputs.deliveries.describe(row)
-            row.owner = catalog.owner_of(campaign)
+            row.owner, row.group = catalog.owner_of(campaign), catalog.group_of(campaign) or None
             row.outputs_lost = outputs.lost(campaign.id)
             row.outputs_out_of_reach = outputs.out_of_reach(campaign.id)
             row.outputs_degraded = outputs.degraded(campaign.id, doubted)

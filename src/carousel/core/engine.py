@@ -23,6 +23,7 @@ from carousel.core.peers.greetings import Greetings
 from carousel.core.peers.presence import Kind, Presence, State
 from carousel.core.peers.roster import Roster
 from carousel.core.peers.tape_services import TapeServices
+from carousel.core.people import groups
 from carousel.core.people.log_tails import LogTails
 from carousel.core.people.notices import HookCommand, Notices
 from carousel.core.people.tokens import Change, TokenCommand, Tokens
@@ -210,6 +211,9 @@ class Engine(Generic[S]):
         with self._answering(now, request):
             if isinstance(command, TokenCommand):
                 self._carry_out(request, self.tokens.change(command), command.dry_run)
+            elif isinstance(command, groups.GroupCommand):
+                change = groups.change(self.context.catalog, now, command)
+                self._carry_out(request, change, command.dry_run)
             elif isinstance(command, HookCommand):
                 by_owner = self.signer.current and self.signer.current.by_owner
                 change = self.notices.change(command, "owner" if by_owner else "operator")

@@ -386,7 +386,7 @@ class Scheduler(Observed):
                 self.admission.enforce_limits()
                 if isinstance(record, r.CartridgeHeld):
                     self.replanner.replan()
-            case r.GroupSet() | r.OwnerChanged():
+            case r.GroupSet() | r.GroupRemoved() | r.TokenIssued() | r.OwnerChanged():
                 self._party_changed(record)
             case r.HostDrained():
                 self.workforce.review_host(record.host)
@@ -396,10 +396,16 @@ class Scheduler(Observed):
         self.admission.requests.relist(self.queues.requests.values())
         self.replanner.replan()
 
-    def _party_changed(self, record: r.GroupSet | r.OwnerChanged) -> None:
-        requests = self.queues.requests
-        one = isinstance(record, r.OwnerChanged) and [self.queues.all[record.campaign]]
-        self.admission.requests.relist(one or requests.values())
+    def _party_changed(self, record: r.Record) -> None:
+        queues = self.queues.all
+        if isinstance(record, r.OwnerChanged):
+            root = queues[record.campaign].campaign
+            supplier = root.step and root.step.supplier
+            queues = [queues[x.id] for x in root.family + (supplier.family if supplier else [])]
+        elif isinstance(record, r.TokenIssued):
+            owner_of = self._context.catalog.owner_of
+            queues = [queue for queue in queues if owner_of(queue.campaign) == record.name]
+        self.admission.requests.relist(queues)
 
     def _phase_changed(self, record: r.PhaseChanged) -> None:
         queue = self.queues.all[record.campaign]

@@ -1,6 +1,6 @@
 """What operators ask for. Each command is safe to repeat, and answered once it is durable."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Literal, get_args
 
 import msgspec
 from msgspec import Meta
@@ -216,6 +216,24 @@ class IssueToken(Command, frozen=True, kw_only=True):
     name: Name
     role: PersonRole
     sha256: Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
+    group: Name | None = None  # of an owner
+
+
+GroupSetting = Literal["share", "max_priority"]
+GROUP_SETTINGS: tuple[str, ...] = get_args(GroupSetting)
+
+
+class SetGroup(Command, frozen=True, kw_only=True):
+    """Make a group, or change it. None leaves a setting as it is."""
+
+    name: Name
+    share: Annotated[float, Meta(gt=0, le=1)] | None = None
+    max_priority: Priority | None = None
+    unset: list[GroupSetting] = []
+
+
+class RemoveGroup(Command, frozen=True, kw_only=True):
+    name: str
 
 
 class RevokeToken(Command, frozen=True, kw_only=True):
@@ -253,7 +271,7 @@ class TestHook(Command, frozen=True, kw_only=True):
 
 AnyCommand = (
     ChangeCampaign | ChangeTasks | Amend | Limit | HoldCartridge | DrainWorker | ChangeNode | Redo
-    | DeleteOutputs | Collect
+    | DeleteOutputs | Collect | SetGroup | RemoveGroup
     | IssueToken | RevokeToken | SetOwner | SetHook | RemoveHook | TestHook
 )  # fmt: skip
 

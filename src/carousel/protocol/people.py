@@ -19,6 +19,14 @@ class Person(View, kw_only=True):
     issued_at: float
     revoked_at: float | None = None
     campaigns: list[str] = []  # that they own
+    group: str | None = None
+
+
+class Group(View, kw_only=True):
+    name: str
+    share: float | None = None  # of the site
+    max_priority: int | None = None
+    members: list[str] = []  # the names of valid tokens
 
 
 class Decision(View, kw_only=True):

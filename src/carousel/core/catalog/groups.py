@@ -3,6 +3,9 @@
 import msgspec
 
 from carousel.core.catalog import records as r
+from carousel.errors import BadInput
+
+GroupRecord = r.GroupSet | r.GroupRemoved
 
 
 class Groups(msgspec.Struct):
@@ -13,5 +16,12 @@ class Groups(msgspec.Struct):
         """The part of the site that each group has been promised, if any."""
         return {name: group.share for name, group in self.by_name.items() if group.share}
 
-    def apply(self, record: r.GroupSet) -> None:
-        self.by_name[record.name] = record
+    def require(self, name: str) -> None:
+        if name not in self.by_name:
+            raise BadInput(f"there is no group named {name!r}: `carousel group list` has the names")
+
+    def apply(self, record: GroupRecord) -> None:
+        if isinstance(record, r.GroupSet):
+            self.by_name[record.name] = record
+        else:
+            del self.by_name[record.name]

@@ -26,6 +26,11 @@ class People(msgspec.Struct):
     decisions: list[r.Signed] = []
     repeats: dict[str, int] = {}  # by call: the number of its latest copy
     deletes: list[tuple[int, bool, int]] = []  # the fields of each `DeleteEnded`
+    groups: dict[str, str] = {}  # by name, as that name's latest token says
+
+    def group_for(self, owner: str | None, named: str | None) -> str:
+        """Return the group of a campaign: its owner's, or else the one that it names, if any."""
+        return self.groups.get(owner or "") or named or ""
 
     def valid(self) -> dict[str, Token]:
         return {key: token for key, token in self.tokens.items() if token.revoked_at is None}
@@ -34,6 +39,7 @@ class People(msgspec.Struct):
         match record:
             case r.TokenIssued():
                 self.tokens[record.sha256] = Token(record.name, record.role, record.at)
+                self.groups[record.name] = record.group or ""
             case r.TokenRevoked():
                 self.tokens[record.sha256].revoked_at = record.at
             case r.OwnerChanged(owner=None):

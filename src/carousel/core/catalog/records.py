@@ -568,6 +568,7 @@ class TokenIssued(Record):
     name: str
     role: PersonRole
     sha256: str
+    group: str | None = None
 
 
 class TokenRevoked(Record):
@@ -629,6 +630,11 @@ class GroupSet(Record):
 
     name: str
     share: float | None = None  # of the drives, the buffer and the slots
+    max_priority: int | None = None
+
+
+class GroupRemoved(Record):
+    name: str
 
 
 class NoticeSent(Record):
@@ -650,7 +656,7 @@ AnyRecord = (
     | CopiesListed | SplitChosen | OrdersProven | LaterSweep | OutputsVouched
     | OutputsGone | InputsResized
     | NodeTidied | AttemptsVoided | SupersededCounted | SharesKnown | OutputsAccepted
-    | WithdrawnCounted | GroupSet | DropsUndone
+    | WithdrawnCounted | GroupSet | GroupRemoved | DropsUndone
     | OutputsUnflagged | MountSeen | Manifested | ManifestsRead | RedoForgotten
 )  # fmt: skip
 

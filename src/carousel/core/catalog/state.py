@@ -25,7 +25,7 @@ from carousel.core.catalog.campaign import (
 )
 from carousel.core.catalog.changes import Changes
 from carousel.core.catalog.files import PART_ROWS, Files, count_into, parts_of
-from carousel.core.catalog.groups import Groups
+from carousel.core.catalog.groups import GroupRecord, Groups
 from carousel.core.catalog.hooks import HookRecord, Hooks
 from carousel.core.catalog.node import Node
 from carousel.core.catalog.people import People, PeopleRecord
@@ -143,7 +143,7 @@ class Catalog:
             r.SplitChosen: self._split_chosen,
             r.LaterSweep: self._later_sweep,
             r.OutputsVouched: self._outputs_vouched,
-            r.GroupSet: lambda record: self.site.groups.apply(record),
+            **dict.fromkeys(get_args(GroupRecord), lambda record: self.site.groups.apply(record)),
             r.Noted: lambda note: self.apply(notes.typed(note)),
             r.RestoredFromBackup: self._restored,
             r.OutputsAccepted: self._outputs_accepted,
@@ -197,8 +197,11 @@ class Catalog:
         """Return the group and the owner whose share it uses. With no groups, all share one."""
         if not self.site.groups.by_name:
             return "", ""
+        return self.group_of(campaign), self.owner_of(campaign) or ""
+
+    def group_of(self, campaign: Campaign) -> str:
         root = campaign.root.supplies or campaign.root
-        return root.spec.group or "", self.owner_of(campaign) or ""
+        return self.site.people.group_for(self.owner_of(root), root.spec.group)
 
     def step_supplied_by(self, name: str) -> Campaign | None:
         """The step with shared files, if any, whose supplier has this name."""

@@ -3,6 +3,7 @@
 from carousel.core.catalog import records as r
 from carousel.core.context import Context
 from carousel.core.interface import Peer
+from carousel.core.people.groups import check_priority
 from carousel.errors import BadInput, Conflict, NotFound, TooLarge
 from carousel.protocol import commands as c
 from carousel.protocol.people import Person
@@ -51,6 +52,7 @@ class Tokens:
                 issued_at=token.issued_at,
                 revoked_at=token.revoked_at,
                 campaigns=[its for its, owner in owners.items() if owner == name],
+                group=self._people.groups.get(name) or None,
             )
             for name, token in sorted(latest.items())
         ]
@@ -58,6 +60,11 @@ class Tokens:
     def _issue(self, issue: c.IssueToken) -> Change:
         name, valid = issue.name, self._people.valid()
         what = f"{name} has a token as {'a' if issue.role == 'reader' else 'an'} {issue.role}"
+        if issue.group:
+            what += f", in the group {issue.group}"
+            self._context.catalog.site.groups.require(issue.group)
+            if issue.role != "owner":
+                raise BadInput("only an owner has a group: an operator's campaigns name theirs")
         if name.lower() in ROLE_TOKENS:
             raise BadInput(f"{name} is the name of a role: name the token after who will hold it")
         if known := self._people.tokens.get(issue.sha256):
@@ -65,12 +72,14 @@ class Tokens:
                 raise Conflict(f"this token of {known.name} was revoked: make one in a new folder")
             if (known.name, known.role) != (name, issue.role):
                 raise Conflict(f"this token is that of the {known.role} {known.name} already")
+            if (self._people.groups.get(name) or None) != issue.group:
+                raise Conflict(f"to change the group of {name}, revoke the token and make another")
             return what, []
         if any(token.name.lower() == name.lower() for token in valid.values()):
             raise Conflict(f"{name} has a token: revoke it first. They will keep their campaigns")
         if len(valid) >= MAX_TOKENS:
             raise TooLarge(f"{MAX_TOKENS:,} tokens are valid, which is the limit: revoke one")
-        return what, [r.TokenIssued(self._context.now, name, issue.role, issue.sha256)]
+        return what, [r.TokenIssued(self._context.now, name, issue.role, issue.sha256, issue.group)]
 
     def _revoke(self, name: str) -> Change:
         person = self._person(name)
@@ -86,7 +95,12 @@ class Tokens:
         same = self._context.catalog.owner_of(root) == owner
         if (step := root.supplies) and not same:
             raise Conflict(f"{root.name} belongs to whoever owns {step.name}: assign that")
+        group = self._people.group_for(owner, root.spec.group)
+        for member in root.family:
+            if not (same or member.ended):
+                check_priority(self._context.catalog, group, member.facts.priority, member.name)
         what = f"{root.name} belongs to {owner or 'the operators'}"
+        what += f", in the group {group}" * bool(group)
         return what, [] if same else [r.OwnerChanged(self._context.now, root.id, owner)]
 
     def _person(self, name: str) -> Person:

@@ -1,0 +1,84 @@
+"""The groups among which a site is shared."""
+
+from collections.abc import Callable
+from typing import Annotated, Any
+
+import typer
+
+from carousel.cli import common
+from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, DryRunOption, JsonOption
+from carousel.cli.sending import send
+from carousel.errors import BadInput
+from carousel.protocol import commands
+from carousel.protocol.commands import GroupSetting
+from carousel.units import parse_percent, percent
+
+NameArgument = Annotated[str, typer.Argument(help="The group's name.")]
+
+
+def _option(metavar: str, text: str) -> Any:
+    return typer.Option(metavar=metavar, help=f"{text}; or `none`.")
+
+
+def group_set(
+    name: NameArgument,
+    share: Annotated[str | None, _option("N%", "Its part of the drives and the slots")] = None,
+    max_priority: Annotated[str | None, _option("N", "The highest that it may ask for")] = None,
+    dry_run: DryRunOption = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Make a group, or change its settings. Those that are not given stay as they are."""
+    texts: dict[GroupSetting, tuple[str | None, Callable[[str], Any]]] = {
+        "share": (share, parse_percent),
+        "max_priority": (max_priority, _whole_number),
+    }
+    unset = [key for key, (text, _) in texts.items() if text == "none"]
+    given: dict[str, Any] = {
+        key: parse(text)
+        for key, (text, parse) in texts.items()
+        if text is not None and key not in unset
+    }
+    send(cluster, commands.SetGroup(name=name, unset=unset, dry_run=dry_run, **given), as_json)
+
+
+def _whole_number(text: str) -> int:
+    try:
+        return int(text)
+    except ValueError:
+        raise BadInput(f"{text!r} is not a whole number, or `none`") from None
+
+
+def group_remove(
+    name: NameArgument,
+    dry_run: DryRunOption = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Remove a group that has no member and no unfinished campaign."""
+    send(cluster, commands.RemoveGroup(name=name, dry_run=dry_run), as_json)
+
+
+def group_list(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False) -> None:
+    """Each group, with its share, its limits and its members."""
+    with common.connect(cluster) as client:
+        groups = client.groups()
+    rows = [
+        [
+            group.name,
+            percent(group.share) if group.share else "",
+            "" if group.max_priority is None else group.max_priority,
+            " ".join(group.members),
+        ]
+        for group in groups
+    ]
+    text = common.table(["GROUP", "SHARE", "MAX PRIORITY", "MEMBERS"], rows)
+    common.emit(groups, as_json, text if rows else "There are no groups.")
+
+
+def register(app: typer.Typer) -> None:
+    group = typer.Typer(no_args_is_help=True, help="Share the site among groups of people.")
+    group.command("set")(group_set)
+    group.command("list")(group_list)
+    group.command("remove")(group_remove)
+    app.add_typer(group, name="group", rich_help_panel=common.REPAIR)

@@ -1,0 +1,71 @@
+"""Groups, their members and their limits, on a running cluster."""
+
+import pytest
+
+from carousel.client import Client
+from carousel.errors import BadInput, Conflict
+from carousel.protocol import commands as c
+from tests.support.clusters import Shell, write_files
+
+RAW = {"datasets": ["raw"]}
+COPY = ["cp", "{input}", "{output}/{input_name}"]
+SLOW = ["sleep", "600"]
+BAD_INPUT, FORBIDDEN = 2, 5
+
+
+@pytest.fixture(scope="module")
+def carousel(tmp_path_factory):
+    shell = Shell(folder := tmp_path_factory.mktemp("groups"))
+    write_files(folder / "raw", 3, 1_000)
+    shell.init("--time-scale", 5_000)
+    with shell.cluster() as shell.local, Client(shell.site) as shell.client:
+        shell.client.add_inventory(folder / shell.json("library", "ingest", "raw")["inventory"])
+        shell("group", "set", "students", "--share", "10%", "--max-priority", "0")
+        shell.client.command(c.SetGroup(name="reco", share=0.7))
+        shell("token", "create", "ann", "--role", "owner", "--group", "students", "--to", "ann")
+        shell.client.issue_token("bob", "owner", folder / "bob", group="reco")
+        yield shell
+
+
+def test_a_group_keeps_the_settings_that_are_not_given(carousel):
+    carousel("group", "set", "guests", "--share", "20%", "--max-priority", "-5")
+    assert "nothing to change" in carousel("group", "set", "guests")
+    carousel("group", "set", "guests", "--share", "none")
+    guests, _, students = carousel.client.groups()
+    assert (guests.share, guests.max_priority, students.members) == (None, -5, ["ann"])
+    assert "10%" in carousel("group", "list", "-c", "ann")
+    carousel("group", "remove", "guests")
+    assert [group.name for group in carousel.client.groups()] == ["reco", "students"]
+
+
+def test_what_cannot_hold_is_refused(carousel):
+    with pytest.raises(Conflict, match="can have 20% at most"):
+        carousel.client.command(c.SetGroup(name="greedy", share=0.21))
+    with pytest.raises(Conflict, match="tokens of ann"):
+        carousel.client.command(c.RemoveGroup(name="students"))
+    with pytest.raises(BadInput, match="no group named 'studnets'"):
+        carousel.client.issue_token("cy", "owner", carousel.site.folder / "cy", group="studnets")
+    assert "10%" in carousel("group", "set", "reco", "--share", "0.5", status=BAD_INPUT)
+    carousel("group", "set", "students", "--share", "30%", "-c", "ann", status=FORBIDDEN)
+
+
+def test_only_an_operator_names_a_group_and_a_member_brings_their_own(carousel):
+    named = carousel.campaign("named", COPY, RAW, group="reco")
+    assert "takes an operator" in carousel("submit", named, "-c", "ann", status=FORBIDDEN)
+    carousel("submit", carousel.campaign("typo", COPY, RAW, group="rcco"), status=BAD_INPUT)
+    carousel("submit", named, "--wait")
+    assert carousel.client.campaign("named").group == "reco"
+    carousel("assign", "named", "ann")
+    carousel("redo", "named", "--name", "again", "--revision", 1, "--yes", "-c", "ann")
+    assert {carousel.client.campaign(name).group for name in ("named", "again")} == {"students"}
+
+
+def test_a_priority_above_the_groups_highest_is_refused(carousel):
+    eager = carousel.campaign("eager", SLOW, RAW, priority=5)
+    assert "highest is 0" in carousel("submit", eager, "-c", "ann", status=BAD_INPUT)
+    carousel("submit", eager, "-c", "bob")
+    assert "highest is 0" in carousel("assign", "eager", "ann", status=BAD_INPUT)
+    carousel("amend", "eager", "--priority", 0, "-c", "bob")
+    carousel("assign", "eager", "ann")
+    carousel("amend", "eager", "--priority", 1, "-c", "ann", status=BAD_INPUT)
+    carousel("cancel", "eager", "--yes")
