@@ -264,6 +264,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [new-filter-drops-notices](new-filter-drops-notices.md) | `notify add` with another `--only` or `--campaign` dropped the notices that waited |
 | [new-filter-loses-a-clearing](new-filter-loses-a-clearing.md) | A hook whose filter changed as an alarm ended never heard that it cleared |
 | [new-gateway-holds-sound-files](new-gateway-holds-sound-files.md) | A spell of wrong bytes holds sound files if the gateway has been served none. A file is [never convicted](../failing-files.md) now |
+| [new-leader-and-failing-files](new-leader-and-failing-files.md) | A new leader forgot which files had failed in an outage, and showed a held campaign as running. The catalog and the campaign's own tasks now tell it |
 | [new-leader-never-seeks](new-leader-never-seeks.md) | A new leader could fail to look for lost outputs at their destination |
 | [no-alarm-beside-failing](no-alarm-beside-failing.md) | A bad release's probes hid the stall of the campaign that it held up |
 | [no-destination-deletes-undelivered](no-destination-deletes-undelivered.md) | `amend --no-destination` said that undelivered outputs stay, and intermediate ones were deleted at once |

@@ -57,6 +57,7 @@ def test_a_new_leader_keeps_the_holds_and_the_intervals():
     reads = site.reads[5]
     for _ in range(10):
         site.fail_over()
+        assert site.status("all").state == "held"
         site.wait(600)
         assert (site.status("all").unreadable, site.status("all").state) == (1, "held")
     assert site.reads[5] <= reads + 1
@@ -158,9 +159,30 @@ def test_a_try_that_gets_no_room_takes_the_ordinary_way(monkeypatch, whole_cartr
     site.finish()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for the index of readers")
 def test_a_new_leader_shows_a_lasting_hold_at_once():
     site = spoiled(Site(tidy(20)), [5], each(range(20)))
     site.wait(DAY_S)
     site.fail_over()
     assert site.status("all").state == "held"
+
+
+def test_a_new_leader_tells_a_lasting_hold_from_another_campaign_s_new_one():
+    site = spoiled(Site(tidy(40)), [5, 35], each(range(20)))
+    site.wait(DAY_S)
+    site.submit("late", each(range(20, 40)))
+    site.until(lambda: site.status("late").unreadable)
+    site.fail_over()
+    assert (site.status("all").state, site.status("late").state) == ("held", "running")
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_the_first_file_after_an_outage_brings_the_tries_forward_once(fails_over):
+    site = spoiled(Site(tidy(60)), [5], each([5]))
+    site.wait(3 * DAY_S)
+    for name, file, tries in [("second", 35, 1), ("third", 55, 0)]:
+        reads = site.reads[5]
+        if fails_over:
+            site.fail_over()
+        site.submit(name, each([file]))
+        site.wait(20 * MOUNT_S)
+        assert site.reads[5] == reads + tries

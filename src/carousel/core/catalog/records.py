@@ -493,6 +493,7 @@ class FilesFailing(Record):
     reason: str
     tries: int
     due_at: float  # of the next try
+    none_since: bool = False  # no file at all has come since the last of these joined
 
 
 class CartridgeHeld(Record):

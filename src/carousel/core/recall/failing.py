@@ -50,6 +50,8 @@ class FailingFiles:
             files = dict.fromkeys(r.unpack(stored.files).tolist())
             self.entries[cartridge] = Entry(stored.reason, files, stored.tries, stored.due_at)
             context.timers.set(stored.due_at, self._fall_due, cartridge)
+            if stored.none_since:
+                self._since_success.add(cartridge)
 
     def __contains__(self, file: int) -> bool:
         entry = self.entries.get(self._files.cartridge.item(file))
@@ -119,6 +121,7 @@ class FailingFiles:
         One that comes speaks for those of its cartridge for which its try had no room.
         """
         for cartridge in sorted(self._since_success & self.entries.keys()):
+            self._changed.add(cartridge)
             if self.entries[cartridge].tries > 1:  # they failed in an outage, which is over
                 self._fall_due(cartridge)
         self._since_success.clear()
@@ -149,7 +152,8 @@ class FailingFiles:
         for cartridge in sorted(self._changed):
             entry = self.entries.get(cartridge) or Entry("")
             stored = r.pack(list(entry.files)), entry.why, entry.tries, entry.due_at
-            self._context.record(r.FilesFailing(self._context.now, cartridge, *stored))
+            none_since = cartridge in self._since_success
+            self._context.record(r.FilesFailing(self._context.now, cartridge, *stored, none_since))
         self._changed.clear()
 
     def _close(self, cartridge: int) -> None:

@@ -160,7 +160,12 @@ class Media:
         if not queue.campaign.facts.counts[TaskState.UNREADABLE]:
             return False
         readers, failing = self._queues.readers, self.failing
-        if readers is None or failing.shrunk or self._recheck or not queue.live:
+        if readers is None or self._recheck or not queue.live:  # as under a new leader
+            held = np.flatnonzero(queue.campaign.state == int(TaskState.UNREADABLE))
+            inputs = queue.campaign.tasks.inputs_of(held.astype(np.int32))
+            recent = np.isin(inputs, failing.files(only_recent=True)).any()
+            return bool(recent or not np.isin(inputs, failing.files()).any())
+        if failing.shrunk:
             return True
         if self._awaiting[0] != failing.version:
             found = readers.of(failing.files(only_recent=True))
