@@ -56,12 +56,15 @@ the column of cartridges, in case a repack wrote to it; now the repack copies. A
 - The check for overlaps read five columns of each neighbour: 0.23 s on a cartridge of a million files, and 0.10 s when it reads the numbers first.
 - `masks.any(axis=1)` was a third of a plan with nine or more campaigns.
 
+Three scripts that flip a bit in a task list of 8 no longer find such a blob, since short lists now travel in the log. One with a list of 5,008 took
+their place. It also rots a piece of the list, and every 61st byte of the leader's index, and all outputs were right.
+
 The figures above are single runs on a machine with a load of 50 to 150, and are CPU times where they can be. [performance.md](../docs/performance.md) has those at 200 million.
 
 ## What still grows with the site
 
 - An open campaign that takes files in, and any campaign with a seat, causes a new plan beside the loop. Nothing waits for it but the reads of those files.
-- `story` of a file, a correction and an open campaign's look each pass over the task lists in memory.
+- A correction and an open campaign's look each pass over the task lists in memory. `story` of a file looks at every campaign, though only at the likely parts of a long list.
 - A pattern with no fixed beginning reads every name. Grouping by `files` patterns holds the chosen names in memory, to sort them.
 - `plan` of a campaign that is no request still plays the whole site in a process.
 - Each change of the inventory stays a blob and a sheet of its own, and is opened at each start.

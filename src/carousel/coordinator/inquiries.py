@@ -223,14 +223,9 @@ async def file_story(leading: LeaderContext, name: str) -> Story:
 
 
 def _all_readers(campaigns: list[Campaign], file: int) -> list[tuple[Campaign, list[int]]]:
-    return [(it, _readers(it, file)) for it in campaigns if (it.tasks.inputs == file).any()]
-
-
-def _readers(campaign: Campaign, file: int) -> list[int]:
-    """Those that still claim the file come first."""
-    tasks = campaign.tasks.tasks_at(campaign.tasks.inputs == file)
-    ordered: list[int] = tasks[np.argsort(campaign.state[tasks], kind="stable")].tolist()
-    return ordered
+    """In each campaign, the tasks that still claim the file come first."""
+    found = ((it, tasks) for it in campaigns if len(tasks := it.tasks.reading(file)))
+    return [(it, tasks[np.argsort(it.state[tasks], kind="stable")].tolist()) for it, tasks in found]
 
 
 def _task_now(leading: LeaderContext, campaign: Campaign, task: int) -> str:

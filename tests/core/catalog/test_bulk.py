@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from carousel.core.catalog import bulk
 from carousel.core.catalog.bulk import Ranges, TaskBatch
 from carousel.core.catalog.datasets import Datasets
 from carousel.core.catalog.texts import ABSENT
@@ -47,6 +48,16 @@ def test_a_list_grows_in_pieces_and_its_earlier_forms_stand(first):
         assert whole(tasks) == whole(pickle.loads(pickle.dumps(tasks))) == expected
         assert whole(fourth.head(tasks.count)) == expected
     assert fourth.head(3).rows_named(["0", "2", "3"]).tolist() == [0, 2, ABSENT]
+
+
+def test_the_readers_of_a_file_are_found_in_any_part_of_a_growing_list(monkeypatch):
+    monkeypatch.setattr(bulk, "SEARCHED_INPUTS", 3)
+    inputs = [[1], [2], [9], [3], [4], [2], [20, 3], [5, 30]]
+    first = named(inputs[:6])
+    assert first.reading(2).tolist() == [1, 5]
+    longer = first.plus(TaskBatch(pa.table({"files": inputs[6:]})))
+    for file in range(32):
+        assert longer.reading(file).tolist() == [n for n, its in enumerate(inputs) if file in its]
 
 
 def test_datasets_are_ranges_that_a_move_splits_and_joins():

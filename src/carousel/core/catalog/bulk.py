@@ -12,6 +12,7 @@ from carousel.core.catalog.texts import ABSENT, Chunk, Numerals, Texts, decoded
 
 NO_CARTRIDGE = -1
 FIELD = "field:"  # before the name of a column whose cells are placeholders
+SEARCHED_INPUTS = 1 << 16  # at a time
 LARGE_ROWS, ROOM_ROWS = 1 << 20, 1 << 29
 
 _counting = np.zeros(0, np.int32)  # 0, 1, 2 and so on: the offsets of every list of single inputs
@@ -154,7 +155,7 @@ class TaskBatch:
         return _counted(self.count + 1)
 
     def __getstate__(self) -> dict[str, Any]:
-        unsent = {"offsets"} if self.single else set()
+        unsent = {"_bounds", "offsets"} if self.single else {"_bounds"}
         return {key: vars(self)[key] for key in vars(self).keys() - unsent} | {"_longer": None}
 
     @property
@@ -236,6 +237,23 @@ class TaskBatch:
         starts = range(0, self.count, LARGE_ROWS)
         parts = (np.arange(start, min(start + LARGE_ROWS, self.count)) for start in starts)
         return all(a.array(rows).equals(b.array(rows)) for rows in parts for a, b in pairs)
+
+    @cached_property
+    def _bounds(self) -> tuple[NDArray[Any], NDArray[Any]]:
+        starts = np.arange(0, len(self.inputs), SEARCHED_INPUTS)
+        return np.minimum.reduceat(self.inputs, starts), np.maximum.reduceat(self.inputs, starts)
+
+    def reading(self, file: int) -> NDArray[Any]:
+        """Return the tasks that read a file. A long list is searched only where it may be."""
+        if len(self.inputs) <= SEARCHED_INPUTS:
+            return self.tasks_at(self.inputs == file)
+        least, most = self._bounds
+        starts = np.flatnonzero((least <= file) & (file <= most)) * SEARCHED_INPUTS
+        found = (
+            at + np.flatnonzero(self.inputs[at : at + SEARCHED_INPUTS] == file) for at in starts
+        )
+        rows = np.concatenate([starts[:0], *found])
+        return rows if self.single else np.searchsorted(self.offsets, rows, "right") - 1
 
     def tasks_at(self, chosen: NDArray[np.bool_]) -> NDArray[np.int32]:
         """The task of each chosen entry of `inputs`."""
