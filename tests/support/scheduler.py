@@ -16,7 +16,7 @@ from carousel.core.portions import Portions
 from carousel.core.scheduler import Scheduler
 from carousel.core.validate import validate
 from carousel.inputs.resolve import TASKS_SCHEMA
-from carousel.protocol.commands import CampaignSpec, ChangeCampaign, ChangeTasks
+from carousel.protocol.commands import CampaignSpec, ChangeCampaign, ChangeTasks, IssueToken
 from carousel.sim.nodes import Nodes
 from carousel.sim.scenario import Library, Pool, Scenario, Work
 from carousel.sim.wire import Observer
@@ -182,6 +182,9 @@ class Site(Observer):
         farm.scripts[name] = Script(len(farm.scripts), name, work, farm.events)
         declared = CampaignSpec(name=name, command=["stand-in"], **spec)
         return self._ask(self.engine.submit, declared, name, TaskBatch(work.tasks))
+
+    def join(self, owner, group):
+        self.command(IssueToken(name=owner, role="owner", sha256=owner, group=group))
 
     def command(self, command, tasks=None):
         named = tasks and np.array(tasks, np.int32)

@@ -30,6 +30,7 @@ Send = Annotated[
 Unsend = Annotated[list[str] | None, _option("Likewise.", "NAME")]
 Pools = Annotated[Text, _option("With commas between them; or `all`.", "NAMES")]
 Retries = Annotated[int | None, _option("Further attempts after a failure.", "N")]
+MaxRunning = Annotated[int | None, _option("Attempts at a time; 0 for no limit.", "N")]
 FinalCodes = Annotated[Text, _option("They hold a task at once; or `none`.", "N,N")]
 TemporaryCodes = Annotated[Text, _option("They use no retry; or `none`.", "N,N")]
 MemoryGrowth = Annotated[float | None, _option("For a task that ran out of memory.", "FACTOR")]

@@ -141,6 +141,7 @@ def amend(
     unsend: settings.Unsend = None,
     pools: settings.Pools = None,
     retries: settings.Retries = None,
+    max_running: settings.MaxRunning = None,
     final_exit_codes: settings.FinalCodes = None,
     temporary_exit_codes: settings.TemporaryCodes = None,
     may_fail: settings.MayFail = None,
@@ -170,6 +171,7 @@ def amend(
         (final_exit_codes, temporary_exit_codes, may_fail), cores=cores, retries=retries,
         intermediate=intermediate, memory_growth=memory_growth, time_growth=time_growth,
         keep_logs=keep_logs, trace_processes=trace_processes, discard_unread=discard_unread,
+        max_running=max_running,
     )  # fmt: skip
     change = commands.Amend(
         campaign=campaign,

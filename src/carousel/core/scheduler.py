@@ -405,6 +405,7 @@ class Scheduler(Observed):
         elif isinstance(record, r.TokenIssued):
             owner_of = self._context.catalog.owner_of
             queues = [queue for queue in queues if owner_of(queue.campaign) == record.name]
+        self.queues.find_parties(queues)
         self.admission.requests.relist(queues)
 
     def _phase_changed(self, record: r.PhaseChanged) -> None:

@@ -100,6 +100,7 @@ class CampaignSpec(Strict, frozen=True, kw_only=True):
     memory_growth: Growth = 1
     time_growth: Growth = 1
     group: Name | None = None  # whose share of the site it uses
+    max_running: Count = 0  # attempts at a time; 0 for no limit
 
 
 class SettingsChange(Strict, frozen=True, kw_only=True):
@@ -123,6 +124,7 @@ class SettingsChange(Strict, frozen=True, kw_only=True):
     temporary_exit_codes: ExitCodes | None = None
     memory_growth: Growth | None = None
     time_growth: Growth | None = None
+    max_running: Count | None = None
 
 
 class Command(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag=True):

@@ -1,6 +1,8 @@
 """An attempt joins a campaign's queue to a worker. These are the books of all three."""
 
 import math
+import sys
+from collections import Counter
 from collections.abc import Callable
 
 import msgspec
@@ -12,6 +14,7 @@ from carousel.core.catalog.records import TaskState
 from carousel.core.durations import Durations
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import Presence
+from carousel.core.plan.fairness import Party
 from carousel.core.tasks.backlog import Backlog
 from carousel.core.tasks.breaker import Breaker
 from carousel.core.tasks.runtimes import RunTimes
@@ -25,6 +28,8 @@ FRESH_FRACTION = (
 MAX_GROWTHS = 20
 PATIENCE = 4  # times as long as the slowest that is known, for a task or for a mount and a read
 NOT_STARTED = -math.inf
+
+Parties = tuple[Party, Party]  # a group, and an owner in it
 
 
 class TaskQueue(Backlog):
@@ -64,6 +69,8 @@ class TaskQueue(Backlog):
         self.slots = 0  # on the workers that can take its tasks, those briefly away included
         self.hosts = 0
         self.slot_weight = self.rank_weight = 1.0
+        self.parties: Parties = ("",), ("", "")  # whose share of the slots it uses
+        self.load = 0  # its attempts that hold a slot or wait for one
         self.last_served = 0  # rises with the ids of attempts
         self.breaker = Breaker()
         self.times = RunTimes(spec.estimate_s)
@@ -76,6 +83,7 @@ class TaskQueue(Backlog):
         self.pools = frozenset(spec.pools or pools)
         self.needs = Resources(spec.cores, spec.memory_bytes, spec.scratch_bytes)
         self.has_needs = self.needs != Resources()
+        self.max_running = spec.max_running or sys.maxsize
 
     def grown(self, task: int) -> tuple[Resources, float | None]:
         """The needs and the time limit of a task that has run out of either."""
@@ -133,6 +141,7 @@ class TaskQueue(Backlog):
     def startable_tasks(self) -> int:
         """How many would be handed out now, if there were slots enough."""
         count = self.ready_tasks() + (0 if self.outlasted else len(self.outlasting))
+        count = min(count, max(self.max_running - self.load, 0))
         if self.breaker.tripped:
             count = min(count, self.breaker.probes)
         return count if self.allowance is None else min(count, max(self.allowance, 0))
@@ -256,6 +265,9 @@ class Pool:
         self.spare: dict[Worker, Peer] = {}  # those with none, but with room for a waiting attempt
         self.passed: dict[Worker, None] = {}  # taken out of those two: they fit none of `refused`
         self.refused: set[int] = set()
+        # By group and by owner: the attempts that hold a slot or wait for one, and the latest's id.
+        self.held: Counter[Party] = Counter()
+        self.served: Counter[Party] = Counter()
 
 
 class Worker:
@@ -358,13 +370,17 @@ class Worker:
         """Enter the attempt in the books of the worker and of the queue."""
         host, runs = self.host, queue.runs
         run = self.runs[attempt] = Run(
-            attempt, queue, task, size, self, queue.assigned, host.assigned
+            attempt, queue, task, size, self, queue.assigned, host.assigned, queue.parties
         )
         runs[task] = (*runs[task], run) if task in runs else (run,)
         if not queue.suspect_at[task]:
             queue.assigned += 1
         host.assigned += 1
         self.load += 1
+        queue.load += 1
+        for party in queue.parties:
+            self.pool.held[party] += 1
+            self.pool.served[party] = attempt
         if queue.has_needs:
             run.needs = (
                 queue.grown(task)[0] if task in queue.campaign.facts.shortfalls else queue.needs
@@ -386,6 +402,7 @@ class Run(msgspec.Struct, eq=False):
     worker: Worker
     serial: int  # how many of the queue's attempts came before it
     host_serial: int  # and of the host's
+    parties: Parties  # the queue's, as they were when it was assigned
     started: float = NOT_STARTED
     in_slot: bool = True
     needs: Resources | None = None  # as they were when it was assigned

@@ -1,8 +1,10 @@
-"""Hands ready tasks to workers. Campaigns share the slots by weight, and each runs first the tasks
-that have pinned the buffer longest.
+"""Hands ready tasks to workers. Campaigns get slots in the order of `slot_shares`, and each runs
+first the tasks that have pinned the buffer longest.
 """
 
 import math
+from collections import defaultdict
+from functools import partial
 from itertools import islice
 
 import numpy as np
@@ -14,6 +16,15 @@ from carousel.core.peers import domains
 from carousel.core.tasks.attempts import DEADLINE_MARGIN, NOT_STARTED, Pool, Run, TaskQueue, Worker
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.runtimes import OVERDUE_FACTOR, RunTimes
+from carousel.core.tasks.slot_shares import (
+    LINE_UP_S,
+    SHORTLIST,
+    Crowd,
+    Urgency,
+    own_urgency,
+    rank_requests,
+    urgency_in,
+)
 from carousel.core.tasks.suspects import set_aside
 from carousel.core.tasks.workforce import Workforce
 from carousel.locality import prefetch
@@ -23,6 +34,7 @@ from carousel.protocol.worker import Assign, Attempt, Input, Payload
 # queued. With fewer, one could wait on one worker while another had nothing to do.
 PREFETCH_BACKLOG = 1 / 8
 MAX_ASSIGNED_PER_STEP = 2_000
+TURNS_PER_WORKER = 8  # among groups or owners: the parts in which its free slots are given out
 MAX_RUNS_EXAMINED = 4_096  # the oldest, in one look for stragglers
 DUPLICATE_FRACTION = 1 / 50  # of a campaign's running tasks may have a second attempt
 TAIL_DUPLICATE_FRACTION = 1 / 4  # or so many, when nothing else is left to start
@@ -36,6 +48,7 @@ class Dispatcher:
         self._context, self._buffer = context, buffer
         self._queues, self._workforce = queues, workforce
         self._allowance = 0
+        self._crowds: defaultdict[Pool, Crowd] = defaultdict(Crowd)
 
     @property
     def outputs_blocked(self) -> bool:
@@ -49,47 +62,80 @@ class Dispatcher:
             return
         blocked = self.outputs_blocked
         self._allowance = MAX_ASSIGNED_PER_STEP
-        self._queues.begin_dispatch()
         for pool in self._workforce.pools.values():
             if not (pool.idle or pool.spare or pool.passed):
                 continue
-            queues = self._startable(pool, blocked)
-            if not queues:
-                continue
-            if pool.passed and any(queue.id not in pool.refused for queue in queues):
-                self._workforce.recall_passed(pool)
-            if pool.idle:
-                self._serve(pool, queues, ahead=False)
-            if pool.spare and (queues := self._may_wait(pool, queues)):
-                self._serve(pool, queues, ahead=True)
+            if len(waiting) > SHORTLIST:
+                self._offer_to_crowd(pool, blocked)
+            elif queues := self._startable(pool, blocked):
+                rank_requests(queues, self._queues.requests)
+                self._offer(pool, queues)
         if self._allowance <= 0:
             self._context.wake(self._context.now)
 
-    def _may_wait(self, pool: Pool, queues: list[TaskQueue]) -> list[TaskQueue]:
+    def _offer(
+        self, pool: Pool, queues: list[TaskQueue], most: int = MAX_ASSIGNED_PER_STEP
+    ) -> bool:
+        """Give the pool's workers about so many tasks of these, at most. Say if any were taken."""
+        before, floor = self._allowance, max(self._allowance - most, 0)
+        urgency = urgency_in(pool, queues, self._context.catalog.site.groups)
+        for queue in queues:
+            queue.begin_step()
+        if pool.passed and any(queue.id not in pool.refused for queue in queues):
+            self._workforce.recall_passed(pool)
+        if pool.idle:
+            self._serve(pool, queues, urgency, floor, ahead=False)
+        if pool.spare and (queues := self._may_wait(pool, queues, urgency)):
+            self._serve(pool, queues, urgency, floor, ahead=True)
+        return self._allowance < before
+
+    def _offer_to_crowd(self, pool: Pool, outputs_blocked: bool) -> None:
+        """A newcomer to the crowd is first seen at the next line-up."""
+        crowd, context = self._crowds[pool], self._context
+        may_start = partial(self._may_start, pool, outputs_blocked)
+        if due := context.now >= crowd.due_at:
+            queues = [queue for queue in self._startable(pool, outputs_blocked) if queue.slots]
+            rank_requests(queues, self._queues.requests)
+            due_at = context.now + LINE_UP_S * len(self._queues.waiting)
+            crowd.line_up(queues, urgency_in(pool, queues, context.catalog.site.groups), due_at)
+        else:
+            context.wake(crowd.due_at)
+        # An offer ends before a line's part of the shortlist can run dry, and lose it its turn.
+        while (pool.idle or pool.spare or pool.passed) and (queues := crowd.shortlist(may_start)):
+            if not self._offer(pool, queues, crowd.depth):
+                break
+        for queues in crowd.the_rest() if due and (pool.idle or pool.passed) else ():
+            self._offer(pool, [queue for queue in queues if may_start(queue)])
+
+    def _may_wait(self, pool: Pool, queues: list[TaskQueue], urgency: Urgency) -> list[TaskQueue]:
         """Those whose attempts may wait on a busy worker. Tasks with needs and probes may not, so
         no less urgent one may take the next free slot from them that way.
         """
         plain = [queue for queue in queues if not (queue.has_needs or queue.breaker.tripped)]
         if len(plain) in (0, len(queues)):
             return plain
-        now = self._context.now
-        for queue in sorted(self._startable(pool, self.outputs_blocked), key=_urgency):
-            if queue in plain or not (queue.slots and queue.ready_tasks()):
+        now, blocked = self._context.now, self.outputs_blocked
+        for queue in sorted(queues, key=urgency):
+            if queue in plain or not (queue.slots and self._may_start(pool, blocked, queue)):
                 continue
             if any(worker.suits(queue, now) for worker in pool.spare):
-                return [other for other in plain if _urgency(other) < _urgency(queue)]
+                return [other for other in plain if urgency(other) < urgency(queue)]
         return plain
 
     def _startable(self, pool: Pool, outputs_blocked: bool) -> list[TaskQueue]:
-        return [
-            queue
-            for queue in self._queues.waiting.values()
-            if pool.name in queue.pools
+        waiting = self._queues.waiting.values()
+        return [queue for queue in waiting if self._may_start(pool, outputs_blocked, queue)]
+
+    def _may_start(self, pool: Pool, outputs_blocked: bool, queue: TaskQueue) -> bool:
+        return (
+            pool.name in queue.pools
+            and queue.id in self._queues.waiting
             and queue.campaign.may_run
+            and queue.load < queue.max_running
             and (queue.frees_room or not outputs_blocked)
             and (queue.allowance is None or queue.allowance > 0)
-            and (not queue.breaker.tripped or queue.breaker.probes)
-        ]
+            and (not queue.breaker.tripped or queue.breaker.probes > 0)
+        )
 
     def place_outlasting(self) -> None:
         """Give the tasks that have outlasted a worker to those that should stay longest."""
@@ -111,13 +157,13 @@ class Dispatcher:
         barred = (self.outputs_blocked and not queue.frees_room) or (
             breaker.tripped and not breaker.probes
         )
-        if not able or barred or not queue.campaign.may_run:
+        if not able or barred or not queue.campaign.may_run or queue.load >= queue.max_running:
             return False
         # Of those that name no deadline, one that has already stayed so long, or else the newest.
         worker = max(able, key=lambda w: (w.deadline, now - w.joined_at > least_s, w.joined_at))
         self._queues.wake(queue, task)
         queue.latest_retry_first()
-        self._assign(worker, worker.last_peer, [queue], 1)
+        self._assign(worker, worker.last_peer, [queue], own_urgency, 1)
         self._workforce.file(worker)
         return True
 
@@ -178,18 +224,22 @@ class Dispatcher:
             ]
             self._workforce.cancel(waiting[:free], only_waiting=True)
 
-    def _serve(self, pool: Pool, queues: list[TaskQueue], *, ahead: bool) -> None:
-        """Go round the workers, giving each its whole part of what is ready in one message."""
+    def _serve(
+        self, pool: Pool, queues: list[TaskQueue], urgency: Urgency, floor: int, *, ahead: bool
+    ) -> None:
+        """Go round the workers, giving each its whole part of what is ready in one message, until
+        the step's allowance is down to `floor`.
+        """
         workers, now = pool.spare if ahead else pool.idle, self._context.now
         keep = int(PREFETCH_BACKLOG * pool.slots) if ahead else 0
         backlog = sum([queue.listed + len(queue.again) for queue in queues]) - keep
         if any(queue.bulk for queue in queues):
             backlog = MAX_ASSIGNED_PER_STEP
         ids, some_needs = {queue.id for queue in queues}, any(queue.has_needs for queue in queues)
-        queues.sort(key=_urgency)
+        queues.sort(key=urgency)
         refusals = 0
         turns: list[Worker] = []
-        while queues and backlog > 0 and refusals < len(workers) and self._allowance > 0:
+        while queues and backlog > 0 and refusals < len(workers) and self._allowance > floor:
             # To find its first, a dict steps over all that have left it. So take many at a time.
             if not turns:
                 turns = list(islice(workers, backlog))[::-1]
@@ -204,18 +254,18 @@ class Dispatcher:
                     pool.refused = pool.refused & ids if pool.passed else ids
                     pool.passed[worker] = None
                     continue
-                suited.sort(key=_urgency)
-            given = self._assign(worker, peer, suited, count if count < room else room)
+                suited.sort(key=urgency)
+            given = self._assign(worker, peer, suited, urgency, count if count < room else room)
             backlog, refusals = backlog - given, 0 if given else refusals + 1
             self._workforce.file(worker)
 
-    def _assign(self, worker: Worker, peer: Peer, queues: list[TaskQueue], count: int) -> int:
+    def _assign(
+        self, worker: Worker, peer: Peer, queues: list[TaskQueue], urgency: Urgency, count: int
+    ) -> int:
         """Keep `queues` in order of urgency, and take out those that run dry."""
         attempts: list[Attempt] = []
-        turn, durable_first = 0, False
-        kept_s = (
-            math.inf
-        )  # until it has room for a more urgent task, which smaller ones would starve
+        turn, durable_first, shared = 0, False, urgency is not own_urgency
+        kept_s = math.inf  # until it has room for a more urgent task, which small ones would starve
         while turn < len(queues) and (most := count - len(attempts)):
             queue = queues[turn]
             ready, breaker = queue.ready, queue.breaker
@@ -227,6 +277,9 @@ class Dispatcher:
                     kept_s = min(kept_s, worker.free_in_s(queue.needs, self._context.now))
             if breaker.tripped:
                 most = min(breaker.probes, 1)
+            most = min(most, max(queue.max_running - queue.load, 0))
+            if shared:
+                most = min(most, -(-count // TURNS_PER_WORKER))
             if queue.allowance is not None:
                 most = min(most, max(queue.allowance, 0))
             if (
@@ -257,10 +310,10 @@ class Dispatcher:
                 count = count if self._allowance > 0 else len(attempts)
             if queue.bulk or not ready:
                 self._queues.settle(queue)
-            if not (ready or queue.again):
+            if spent := not (ready or queue.again) or queue.load >= queue.max_running:
                 del queues[turn]
-            elif not turn and len(queues) > 1:
-                queues.sort(key=_urgency)
+            if len(queues) > 1 and (shared or not (turn or spent)):
+                queues[turn:] = sorted(queues[turn:], key=urgency)
         if attempts:
             self._allowance -= len(attempts)
             # Until it is durable, a step's task could yet come to mean other inputs.
@@ -330,13 +383,6 @@ def _late(runs: list[Run], times: RunTimes, now: float) -> list[tuple[Run, float
     ages_s = now - np.array([run.started for run in runs])
     lateness = ages_s / times.overdue_s(np.array([run.input_bytes for run in runs], np.float64))
     return [(runs[row], lateness[row]) for row in np.flatnonzero(lateness > 1).tolist()]
-
-
-def _urgency(queue: TaskQueue) -> tuple[float, int]:
-    """Those of one rank take turns at a first slot, since they may outnumber the slots."""
-    if queue.comes_last:
-        return math.inf, queue.last_served
-    return len(queue.runs) / queue.slot_weight + 1 / queue.rank_weight, queue.last_served
 
 
 def _payload(queue: TaskQueue) -> Payload:

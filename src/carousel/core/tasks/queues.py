@@ -79,8 +79,15 @@ class TaskQueues:
                 deferred = campaign.flags & np.uint8(TaskFlag.WAS_DEFERRED)
                 queue.suspect[np.flatnonzero(campaign.failures | deferred)] = True
             self.all.append(queue)
+            self.find_parties([queue])
             if not campaign.step and _may_read(queue):
                 self.on_tape[queue.id] = queue
+
+    def find_parties(self, queues: list[TaskQueue]) -> None:
+        """Call this when the group or the owner of these may have changed."""
+        for queue in queues:
+            group, owner = self._context.catalog.party_of(queue.campaign)
+            queue.parties = (group,), (group, owner)
 
     def advance(self) -> None:
         """Once a step, before dispatch."""
@@ -324,10 +331,6 @@ class TaskQueues:
         else:
             queue.push(self._context.now, task, size)
         self._gained(queue, size)
-
-    def begin_dispatch(self) -> None:
-        for queue in self.waiting.values():
-            queue.begin_step()
 
     def take(self, queue: TaskQueue, most: int) -> list[tuple[float, int, int]]:
         if queue.prefetched <= 0 and queue.taken + most >= prefetch.LEAST_BATCH:

@@ -297,6 +297,7 @@ class Workforce:
         """Work out what a new campaign can run on, among the workers as they were last counted."""
         if self._census:
             queue.slots, queue.hosts, queue.most_memory_bytes = self._census.capacity(queue)
+            queue.slots = min(queue.slots, queue.max_running)
 
     def count_slots(self) -> None:
         """Work out what each unfinished campaign can run on."""
@@ -314,6 +315,7 @@ class Workforce:
             if bool(capacity.slots) != bool(queue.slots):
                 self._queues.upset()
             queue.slots, queue.hosts, queue.most_memory_bytes = capacity
+            queue.slots = min(queue.slots, queue.max_running)
         for pool in self.pools.values():
             self.recall_passed(pool)
 
@@ -369,6 +371,9 @@ class Workforce:
     def _free_slot(self, run: Run) -> None:
         run.in_slot = False
         run.worker.load -= 1
+        run.queue.load -= 1
+        for party in run.parties:
+            run.worker.pool.held[party] -= 1
         if run.started != NOT_STARTED:
             run.queue.times.slot_s += self._context.now - run.started
         if run.needs:

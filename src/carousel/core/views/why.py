@@ -258,6 +258,12 @@ def _by_workers(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         if any(node.output_full for node in context.nodes):
             return _outputs_full(context, message)
         return Why(limit="outputs", message=message, commands=ways_around(context))
+    if waiting and queue.load >= queue.max_running:
+        message = (
+            f"it runs {count(queue.load, 'task')}, and its max_running is {queue.max_running:,}"
+        )
+        amend = f"carousel amend {queue.campaign.name} --max-running N"
+        return Why(limit="slots", message=message, commands=[amend])
     if not rivals.short_of_slots(of, queue):
         return None
     tasks = f"{count(queue.ready_tasks(), 'task')} ready"

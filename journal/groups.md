@@ -1,0 +1,28 @@
+# Groups: whose campaign, whose slot, whose room
+
+## The problem
+
+Slots were shared by campaign, and owners chose their own priority. So an owner with nine campaigns got nine times the slots of an owner with one, and one
+level of priority more took 16 of 17. Unfetched outputs of one owner stopped a production at 0 of 100 tasks.
+
+## Membership
+
+A campaign's group is derived: its owner's, or else the one that its root's file names. Writing the group into the spec at `submit` was the other way. It needs a
+rule each for redos, suppliers, `assign` and a person who moves, and a repeated `submit` would no longer match the stored spec.
+
+## Slots
+
+The drives go by use over the last day ([requests](requests.md)). For slots, three rules were weighed, on paper only:
+
+| rule | verdict |
+| --- | --- |
+| Use beyond the share, with the drives' memory | A group that had borrowed an idle farm would get no slot for hours once another came. |
+| Slots held now, minus the share | A share of under one slot never gets one: with 1% of four slots, it is 0.04 short, and the other group 0.96. |
+| **The same, but who holds none goes first** | Chosen. It has no history to lose in a failover, and errs by under one slot for each group. |
+
+The division of what is not promised is the drives' own. Requests had all weighed the same for slots, whatever their priority, since only the plan gave weights. Dispatch now ranks them.
+
+With more than 128 campaigns waiting, dispatch lines them up by group and owner, once in 0.1 ms for each of them, and compares only the heads of the lines. An index kept
+at every change of every queue would see newcomers at once, but a campaign's key changes with each start and end of any task of its group.
+
+On real processes, with 4 slots and two equal groups, one ran nine campaigns at priority 1000 and the other one at 100. Each committed 24 tasks in 25 s.
