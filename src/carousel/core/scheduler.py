@@ -174,8 +174,8 @@ class Scheduler(Observed):
         return self.production.halted(root)
 
     def crowded_out(self, campaign: int) -> bool:
-        lacks_room = self.entrance.lacks_room(self.queues.all[campaign])
-        return lacks_room or campaign in self.replanner.crowded_out
+        queue = self.queues.all[campaign]
+        return self.entrance.is_crowded_out(queue) or campaign in self.replanner.crowded_out
 
     def deleting_for(self, campaign: int) -> set[int]:
         readers, queue = self.queues.readers, self.queues.all[campaign]

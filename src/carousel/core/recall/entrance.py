@@ -43,6 +43,7 @@ class Entrance:
         self._unindexed: dict[int, TaskQueue] = {}
         self._unseated: dict[int, TaskQueue] = {}  # they are large, and no seat was free
         self._unbooked: dict[Line, dict[int, TaskQueue]] = {}  # requests that wait for room
+        self._at_limit: set[Line] = set()  # of those lines: their requests hold all that they may
         self._seen: object = None  # how things stood when those were last tried
         self._seats = len(self._queues.seats)
 
@@ -70,6 +71,11 @@ class Entrance:
         """Whether it waits for a booking or for a seat, which no plan will change."""
         unbooked = queue.id in self._unbooked.get(self._requests.line_of(queue), ())
         return self.waits(queue) and (unbooked or queue.id in self._unseated)
+
+    def is_crowded_out(self, queue: TaskQueue) -> bool:
+        """Whether it waits for other campaigns to end. Any other wait may be over in a moment."""
+        at_limit = self._requests.line_of(queue) in self._at_limit
+        return self.lacks_room(queue) and (at_limit or self.lacks_a_seat(queue))
 
     def lacks_a_seat(self, queue: TaskQueue) -> bool:
         return queue.id in self._unseated
@@ -254,6 +260,7 @@ class Entrance:
         if seen == self._seen or not admission.knows_the_buffer:
             return
         self._seen = seen
+        self._at_limit.clear()
         for line in sorted(self._unbooked, key=lambda line: admission.turns.standing(line.lane)):
             waiting = self._unbooked[line]
             while waiting and self._is_settled(queue := next(iter(waiting.values())), line):
@@ -275,6 +282,7 @@ class Entrance:
             requests.booking.cost_bytes(files),
         )
         if size_bytes > requests.room_bytes(line) and not requests.holds_nothing(line):
+            self._at_limit.add(line)
             return False
         if cost_bytes > admission.spare_bytes:
             requests.ask_for_room(line, cost_bytes)
