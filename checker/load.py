@@ -34,6 +34,8 @@ SHAPES = ["single", "several", "single", "shared", "long"]
 SCRIPTS = [[], ["suspend", "resume"], ["cancel"], ["pause", "resume", "abandon"]]
 # Beside those, so many owners each submit one small campaign after another.
 SMALL_AT_ONCE, SMALL_GAP_S, SMALL_IN_ALL = 3, 8, 300
+# They pause once no large one has come for so long, or a stall would never end in stillness.
+SMALL_FOR_S = 2 * FURTHER_AFTER_S
 SMALL_SHAPES = ["few", "pairs", "few", "chain", "common"]
 # Half of the small campaigns keep to so many files, and so share inputs with each other.
 POPULAR_FILES = 12
@@ -84,6 +86,7 @@ class Load:
     def __init__(self, recorder: Recorder, client: Client, record: Path, files: int) -> None:
         self._recorder, self._client, self._record, self._files = recorder, client, record, files
         self._names: list[str] = []
+        self.added_at = time.monotonic()  # of the latest large campaign
         self.ending = threading.Event()
         self.given_up = threading.Event()
 
@@ -144,7 +147,10 @@ class Load:
         """Submit one after another, until the load ends."""
         for number in range(owner, SMALL_IN_ALL, SMALL_AT_ONCE):
             draw = random.Random(f"{seed} small {number}")
-            if self.ending.wait(draw.uniform(0, SMALL_GAP_S)):
+            self.ending.wait(draw.uniform(0, SMALL_GAP_S))
+            while time.monotonic() > self.added_at + SMALL_FOR_S and not self.ending.wait(RETRY_S):
+                continue
+            if self.ending.is_set():
                 return
             shape = SMALL_SHAPES[number % len(SMALL_SHAPES)]
             name, tasks = f"{shape}{number}", draw_small_tasks(draw, shape, self._files)
@@ -253,14 +259,14 @@ def run(
             productions.add_hook()
             others += [pool.submit(productions.run, seed, files) for _ in range(production.AT_ONCE)]
         others += [pool.submit(load.small_campaigns, seed, n) for n in range(SMALL_AT_ONCE)]
-        numbers, added_at = itertools.count(), time.monotonic()
+        numbers = itertools.count()
         while not (record / "stop").exists():
             if any(owner.done() and owner.exception() for owner in owners + others):
                 break
-            most = AT_MOST if time.monotonic() > added_at + FURTHER_AFTER_S else AT_ONCE
+            most = AT_MOST if time.monotonic() > load.added_at + FURTHER_AFTER_S else AT_ONCE
             if sum(not owner.done() for owner in owners) < most:
                 owners.append(pool.submit(load.campaign, seed, next(numbers)))
-                added_at = time.monotonic()
+                load.added_at = time.monotonic()
             time.sleep(0.5)
         load.ending.set()
         load.settle(owners + others)
