@@ -36,3 +36,25 @@ to a server of their choice. A name for a credential is not enough either, since
 
 **Wrong guess: aiohttp.** The first client used it, and every upload failed: its parser refuses the answer that follows XRootD's `100 Continue`. Uploads must wait for that line,
 or a redirector gets the bytes. By their source, urllib3 does not wait, and botocore's connection waits only a second. So the request's head is written by hand, and `http.client` parses the answer.
+
+## Waiting for tape
+
+The first plan had a new durable state, between delivered and dropped. Every reader of the delivered flag would then have had to choose between the two: `drop`, intermediates,
+`outputs --delete`, verdicts of loss, restores. Instead *delivered* comes later. An output that waits for tape is simply still owed, and the order that delivers it is
+repeated until the node answers that it has arrived. No record and no flag is new, a new leader needs nothing, and a file that the site loses before archiving is written again.
+The price is that a manifest, and so a catalogue, hears of a file only once it is on tape. Likewise, an output whose two copies are lost while it waits counts as lost, though the site may have it.
+
+A repeat must not read the file, which may be a recall by then. So the path must have `{output_id}`: whatever is there came by a move of a checked draft. The site's size and Adler-32 are compared once more at the end.
+
+`{dataset}` is the first part of a path that can change for an output, by `inventory correct`. The tombstone then names a path with no file, and the file stays. The cure is for `collect`
+to take its paths from the manifests, or for the commit to hold the dataset. Neither is built.
+
+## Several destinations for a campaign, by file pattern
+
+Not built. What it will need:
+
+- An output is delivered when all its destinations have their parts. One set of flags is then enough for `drop`, but LISTED, RETRACTED and COLLECTED belong to a place, and need a column for each.
+- A parcel must keep all the output's files, since their offsets follow from their sizes, with a mask of those that go to this place. `ListedFile` needs nothing.
+- `Campaign.destination` and `.place` become lists, and couriers, clerks and outlets are keyed by campaign and place. `amend` needs a name for each destination.
+- A file that matches no pattern must keep its output from being dropped.
+- Credentials need nothing: they belong to endpoints already.

@@ -168,6 +168,21 @@ class GridSite(contextlib.ExitStack):
             finally:
                 server.kill()
 
+    def with_tape(self) -> dict[str, dict]:
+        """Offer `archiveinfo`. It says DISK, unless the result has an answer for that name."""
+
+        def describe(path: str) -> dict:
+            there = (self.folder / f"disk{path}").is_file()
+            usual = {"locality": "DISK"} if there else {"error": "no such file"}
+            return {"path": path} | said.get(path.rpartition("/")[2], usual)
+
+        said: dict[str, dict] = {}
+        api = {"uri": self.serve_json(lambda sent: list(map(describe, sent["paths"])))}
+        found = {"sitename": "helix", "endpoints": [api | {"version": "v1"}]}
+        (self.folder / "disk/.well-known").mkdir()
+        (self.folder / "disk/.well-known/wlcg-tape-rest-api").write_text(json.dumps(found))
+        return said
+
     def add_endpoint(self, cluster: Path, port: int, credential: str = "token") -> str:
         """Put it in the cluster's file as an operator would, and give its URL."""
         key, url = (

@@ -128,6 +128,9 @@ def amend(
     drop: Annotated[
         bool | None, typer.Option(help="Remove outputs from the nodes once delivered.")
     ] = None,
+    until: Annotated[
+        commands.Until | None, typer.Option(help="When an output counts as delivered.")
+    ] = None,
     no_destination: Annotated[
         bool, typer.Option("--no-destination", help="Deliver no more.")
     ] = False,
@@ -164,6 +167,7 @@ def amend(
         url=_destination_url(destination),
         path=destination_path,
         drop=drop,
+        until=until,
         remove=no_destination,
     )
     running = settings.change(

@@ -4,6 +4,7 @@ import numpy as np
 
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
+from carousel.core.outputs.parcels import datasets_of
 from carousel.protocol.worker import Attempt
 
 
@@ -15,9 +16,10 @@ def add(catalog: Catalog, campaign: Campaign, attempts: list[Attempt]) -> None:
     wants_dataset = any("{dataset}" in word for word in texts)
     if not (wants_dataset or root.tasks.columns):
         return
-    keys = root.versions.keys(campaign, np.array([attempt.task for attempt in attempts], np.int32))
+    tasks = [attempt.task for attempt in attempts]
+    keys = root.versions.keys(campaign, np.array(tasks, np.int32))
     columns = {name: cells.take(keys.tolist()) for name, cells in root.tasks.columns.items()}
-    if wants_dataset and "dataset" not in columns:
-        columns["dataset"] = catalog.files.datasets.take(root.versions.first_files(keys).tolist())
+    if wants_dataset:
+        columns["dataset"] = datasets_of(catalog, campaign, tasks)
     for row, attempt in enumerate(attempts):
         attempt.fields = {name: cells[row] for name, cells in columns.items()}

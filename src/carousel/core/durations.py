@@ -68,6 +68,7 @@ class Durations:
     manifest_order_s: float = 10
     longest_manifest_order_s: float = 640
     delivery_outage: Backoff = Backoff(0.1, 10)  # of a node whose order met an outage
+    delivery_archive: Backoff = Backoff(1, 600)  # until a site is asked again what is on tape
     delivery_refusal: Backoff = Backoff(1, 60)  # until refused outputs are tried again
 
     # What operators are told.

@@ -23,14 +23,19 @@ class Strict(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     """Written by users, so a misspelt key is an error."""
 
 
+Until = Literal["written", "on_tape"]
+
+
 class Destination(Strict, frozen=True, kw_only=True):
-    url: str  # a folder or an object store
+    url: str  # a folder, an object store or a WebDAV server
     path: str = "{campaign}/{task}/{file}"
     drop: bool = False  # remove outputs from the storage nodes once delivered
     replace_superseded: bool = False  # only read, from stored catalogs; it has no effect
+    until: Until = "written"  # when an output counts as delivered
 
     def __str__(self) -> str:
-        return f"{self.url.rstrip('/')}/{self.path}" + ", then dropped" * self.drop
+        stages = ", until on tape" * (self.until == "on_tape") + ", then dropped" * self.drop
+        return f"{self.url.rstrip('/')}/{self.path}{stages}"
 
 
 class DestinationChange(Strict, frozen=True, kw_only=True):
@@ -39,6 +44,7 @@ class DestinationChange(Strict, frozen=True, kw_only=True):
     url: str | None = None
     path: str | None = None
     drop: bool | None = None
+    until: Until | None = None
     remove: bool = False  # deliver no more
 
 

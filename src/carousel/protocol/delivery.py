@@ -49,6 +49,7 @@ class Parcel(Row):
     files: list[OutputFile]  # each with its checksum
     templates: list[str]  # it is written under the first, and may be found under any
     holders: list[str] = []  # which may have left drafts of it. With none, it is only looked for
+    dataset: str = ""  # if a template needs it
 
 
 class DeliverOutputs(Message):
@@ -58,6 +59,7 @@ class DeliverOutputs(Message):
     url: str  # of a folder or an object store
     mark: str  # that a folder must have
     parcels: list[Parcel]
+    on_tape: bool = False  # an output arrives only once the site has archived it
 
 
 class Arrival(Row):
@@ -84,6 +86,7 @@ class OutputsDelivered(Message):
     refused: list[Refusal] = []
     outage: str = ""  # the destination failed, and the rest were not tried
     failed: list[int] = []  # the attempts that met the outage
+    archiving: list[int] = []  # those whose files are there, but not yet on tape
 
 
 class OpenDestination(Message):

@@ -6,10 +6,11 @@ from urllib.parse import unquote, urlsplit
 
 from carousel.errors import BadInput
 from carousel.protocol.commands import Destination
-from carousel.protocol.location import WEBDAV_URL, is_folder, is_webdav
+from carousel.protocol.location import WEBDAV_URL, check_until, is_folder, is_webdav
 from carousel.protocol.paths import NOT_NAMES, PLACEHOLDER, PLACEHOLDERS, UNSAFE
 
 SCHEMES = ("s3", "gs", "az")
+NAMES = (*PLACEHOLDERS, "dataset")  # that a path may use
 NO_REPLACING = (
     "replace_superseded is gone: delivery never replaces a file. Put {output_id} in the "
     "destination's path, and remove superseded files with `carousel collect`"
@@ -35,6 +36,7 @@ def check(destination: Destination) -> None:
         raise BadInput(NO_REPLACING)
     check_url(destination.url)
     check_template(destination.path)
+    check_until(destination)
 
 
 def check_url(url: str) -> None:
@@ -53,8 +55,8 @@ def check_template(template: str) -> None:
     if UNSAFE.search(template):
         raise BadInput("the destination's path has a control character in it")
     names = PLACEHOLDER.findall(template)
-    if unknown := [name for name in names if name not in PLACEHOLDERS]:
-        known = ", ".join(f"{{{name}}}" for name in PLACEHOLDERS)
+    if unknown := [name for name in names if name not in NAMES]:
+        known = ", ".join(f"{{{name}}}" for name in NAMES)
         raise BadInput(f"the destination's path has {{{unknown[0]}}}; it may use {known}")
     if not {"task", "file", "attempt", "output_id"} & set(names):
         raise BadInput("the destination's path needs {task} or {file}, or all would share one")

@@ -1,7 +1,10 @@
-"""When two destinations are one place. It goes by their text."""
+"""Tells from their text what kind destinations are, and when two are one place."""
 
 import re
 from functools import lru_cache
+
+from carousel.errors import BadInput
+from carousel.protocol.commands import Destination
 
 _ESCAPE = re.compile(rb"%([0-9A-Fa-f]{2})")
 # Its path needs no quoting, which not every server undoes, and has no part that leads upwards.
@@ -10,6 +13,13 @@ WEBDAV_URL = r"^(davs|https)://[A-Za-z0-9.:\[\]-]+(/(?!\.\.?(/|\Z))[A-Za-z0-9._~
 
 def is_webdav(url: str) -> bool:
     return url.startswith(("davs://", "https://"))
+
+
+def check_until(destination: Destination) -> None:
+    """Raise BadInput if it waits for tape where nobody could tell what is on it."""
+    askable = is_webdav(destination.url) and "{output_id}" in destination.path
+    if destination.until == "on_tape" and not askable:
+        raise BadInput('until = "on_tape" needs a davs:// destination with {output_id} in its path')
 
 
 def is_folder(url: str) -> bool:

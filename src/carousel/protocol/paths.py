@@ -10,6 +10,7 @@ from carousel.protocol.delivery import MANIFESTS, Parcel
 PLACEHOLDERS = ("campaign", "task", "file", "attempt", "revision", "output_id")
 PLACEHOLDER = re.compile(r"\{([^{}]*)\}")
 UNSAFE = re.compile(r"[\x00-\x1f\x7f]")
+NO_DATASET = "no-dataset"
 NOT_NAMES = ("", ".", "..")
 
 
@@ -41,6 +42,7 @@ def paths_of(parcel: Parcel, template: str) -> list[str]:
     """Give the path of each of the parcel's files."""
     values = {"campaign": parcel.campaign, "task": parcel.task, "revision": parcel.revision}
     values |= {"attempt": parcel.key.attempt, "output_id": parcel.output_id}
+    values["dataset"] = parcel.dataset or NO_DATASET
     return [render(template, file=file.name, **values) for file in parcel.files]
 
 

@@ -87,11 +87,12 @@ async def test_a_cut_off_upload_is_never_at_its_path(rig, grid, monkeypatch):
 
 @pytest.mark.parametrize("lines", [[CHECKSUMS], []], ids=["by checksum", "by reading"])
 async def test_bytes_that_change_on_the_way_are_not_delivered(rig, grid, monkeypatch, lines):
-    def changed(size, pieces):
-        return real(size, lambda: (it.replace(SMALL, SMALL[::-1]) for it in pieces()))
+    class Changed(dav.Body):
+        def __init__(self, size, pieces):
+            super().__init__(size, lambda: (it.replace(SMALL, SMALL[::-1]) for it in pieces()))
 
-    real, url = dav.Body, serve(grid, rig, *lines)
-    monkeypatch.setattr(dav, "Body", changed)
+    url = serve(grid, rig, *lines)
+    monkeypatch.setattr(dav, "Body", Changed)
     answer = await deliver(rig, url, await parcel(rig, 1, {"a": SMALL}, OWN))
     assert "did not read back" in answer.outage and not tree(grid.out)
 

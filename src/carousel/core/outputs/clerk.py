@@ -96,7 +96,7 @@ class Clerk:
             context.timers.set(context.now + context.durations.delivery_outage.last_s, self._rested)
             return
         self.ledger_trouble = ""
-        entries = list(map(self._entry, parcels.parcels(self._campaign, commits, self._template)))
+        entries = list(map(self._entry, parcels.parcels(context.catalog, self._campaign, commits)))
         self._outlet.post(Posting(entries, self._holds, self._posted))
 
     def _rested(self) -> None:

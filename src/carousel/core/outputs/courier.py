@@ -19,6 +19,7 @@ from carousel.core.catalog.succession import unvouched
 from carousel.core.context import Context
 from carousel.core.interface import Commit, Lookup
 from carousel.core.outputs import parcels
+from carousel.core.outputs.archiving import Archiving
 from carousel.core.outputs.listings import record_listed
 from carousel.core.outputs.needs import PAGE_TASKS, Need, Needs, Tasks, pages
 from carousel.core.outputs.order_runner import Listeners
@@ -46,6 +47,7 @@ class Courier:
         self.campaign, self.destination, self.outlet = campaign, campaign.destinations[-1], outlet
         self._context, self._needs, self.stir = context, needs, partial(stir, self)
         self.senders = Senders(context, listeners, self, self.stir)
+        self.archiving = Archiving(context, campaign, partial(self.sweep_in, 0))
         self.refusal = "", ""  # the latest: its task's name, and its cause
         self.ledger_trouble = ""
         self._in_hand: set[int] = set()  # tasks: unread, being read, queued or ordered
@@ -172,11 +174,12 @@ class Courier:
         return self.campaign.holder_at[2 * task : 2 * task + 2]
 
     def order(self, token: int, commits: list[Commit]) -> DeliverOutputs:
-        packed = parcels.parcels(self.campaign, commits, self.destination.path)
+        packed = parcels.parcels(self._context.catalog, self.campaign, commits)
         for parcel in packed:
             if (task := parcel.key.task) not in self._lost:
                 parcel.holders = parcels.holders(self._context.catalog, self.campaign, task)
-        return DeliverOutputs(token, self.destination.url, self.outlet.mark, packed)
+        on_tape = self.destination.until == "on_tape"
+        return DeliverOutputs(token, self.destination.url, self.outlet.mark, packed, on_tape)
 
     def release(self, task: int) -> None:
         self._in_hand.discard(task)
@@ -192,6 +195,11 @@ class Courier:
             self._arrived.update(tasks)
             self._lost.difference_update(tasks)
             self.outlet.post(Posting(entries, self._holds, partial(self._listed, tasks)))
+        for task in (sent[attempt].key.task for attempt in answer.archiving):
+            self.archiving.add(task)
+            if self._refused[task] and self._is_owed(task):  # what was in its way has gone
+                self._counted()[1] -= 1
+                self._refused[task] = False
         for refusal in answer.refused:
             self._refuse(sent[refusal.attempt].key.task, refusal.cause)
         if absent := [sent[attempt] for attempt in answer.absent]:
@@ -302,7 +310,7 @@ class Courier:
         if willing and len(lost := lost[~listed]):
             self._lost.update(lost.tolist())
             found = np.union1d(found, lost)
-        return np.asarray(found)
+        return self.archiving.due(np.asarray(found))
 
     def _read(self, tasks: list[int], commits: list[Commit] | str) -> None:
         """The ledger has answered, or has said why it cannot."""

@@ -190,6 +190,7 @@ class Deliveries:
             status.keep_open("held" if held else "delivering", why)
         elif courier.campaign.root in self._context.backed_up and status.why.limit in _MILD:
             message = f"its outputs fill their part of the output area until {url} has them"
+            message += " on tape" * (courier.destination.until == "on_tape")
             message += f"; {trouble}" * bool(alarms)
             status.why = Why(limit="outputs", message=message, commands=cures)
         elif alarms and status.why.limit == "outputs" and courier.destination.drop:
@@ -212,6 +213,8 @@ class Deliveries:
             left = f"{count(untold, 'output')} still to list as superseded at {url}, or to collect"
             return left * bool(untold), False
         left = f"{count(sendable, 'output')} still to deliver to {url}"
+        if archiving := courier.archiving.count():
+            left += f", of which {archiving:,} wait there for the site to put them on tape"
         if stranded:
             left += f", {stranded:,} of them only on storage nodes that are written off"
         if (sent_at := courier.senders.first_sent_at()) is not None:

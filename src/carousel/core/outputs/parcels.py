@@ -50,11 +50,13 @@ def removable(campaign: Campaign, task: int) -> list[str]:
     return [template for template in own if "{output_id}" in template]
 
 
-def parcels(campaign: Campaign, commits: Sequence[Commit], template: str) -> list[Parcel]:
+def parcels(catalog: Catalog, campaign: Campaign, commits: Sequence[Commit]) -> list[Parcel]:
     """Pack these outputs, with no holders. Releases before 0.4.0 used the bare template."""
-    tasks = [commit.task for commit in commits]
+    tasks, template = [commit.task for commit in commits], campaign.destinations[-1].path
     names = campaign.tasks.names.take(tasks) if tasks else []
     remade = _remade(campaign, np.array(tasks, np.int64), template).tolist()
+    wanted = tasks and any("{dataset}" in there.path for there in campaign.destinations)
+    datasets = datasets_of(catalog, campaign, tasks) if wanted else [""] * len(tasks)
     return [
         Parcel(
             OutputKey(commit.campaign, commit.task, commit.attempt),
@@ -64,9 +66,19 @@ def parcels(campaign: Campaign, commits: Sequence[Commit], template: str) -> lis
             commit.revision,
             commit.files,
             [REDONE + template] * again + [template],
+            dataset=dataset,
         )
-        for commit, name, again in zip(commits, names, remade, strict=True)
+        for commit, name, again, dataset in zip(commits, names, remade, datasets, strict=True)
     ]
+
+
+def datasets_of(catalog: Catalog, campaign: Campaign, tasks: list[int]) -> list[str]:
+    """Give each task's cell of a column `dataset`, or else the dataset of its first input."""
+    root = campaign.root
+    keys = root.versions.keys(campaign, np.array(tasks, np.int32))
+    if "dataset" in root.tasks.columns:
+        return root.tasks.columns["dataset"].take(keys.tolist())
+    return catalog.files.datasets.take(root.versions.first_files(keys).tolist())
 
 
 def holders(catalog: Catalog, campaign: Campaign, task: int) -> list[str]:

@@ -13,7 +13,7 @@ from carousel.core.outputs.needs import Tasks
 from carousel.core.outputs.owed import SETTLED, elsewhere, flagged, has_one_path, owed
 from carousel.errors import BadInput, Conflict
 from carousel.protocol.commands import Destination, DestinationChange
-from carousel.protocol.location import place_of
+from carousel.protocol.location import check_until, place_of
 from carousel.units import count
 
 DELIVERED = np.uint8(r.TaskFlag.DELIVERED)
@@ -37,6 +37,8 @@ def change_destination(
         new = replace(member.destination or base, **settings) if base and settings else None
         if new == member.destination:
             continue
+        if new:
+            check_until(new)
         waiting += len(due := np.flatnonzero(owed(member, slice(None))))
         if new is None and len(due):
             records.append(r.OutputsFlagged(now, member.id, r.pack(due), r.TaskFlag.KEPT))
@@ -123,7 +125,9 @@ def _settled(member: Campaign) -> NDArray[np.uint16]:
 
 def _asks_more(old: Destination | None, new: Destination) -> bool:
     """An output is read back again before it is dropped."""
-    return old is None or (old.url, old.path) != (new.url, new.path) or new.drop > old.drop
+    if old is None or (old.url, old.path) != (new.url, new.path):
+        return True
+    return new.drop > old.drop or (old.until, new.until) == ("written", "on_tape")
 
 
 def redo_warning(parent: Campaign, delivered: int) -> str:

@@ -180,9 +180,10 @@ class Senders:
         del self._listeners[answer.token]
         self._context.timers.cancel(self._overdue, node.facts.id, answer.token)
         arrived = [arrival.attempt for arrival in answer.arrived]
-        self._failed.difference_update(arrived)
+        self._failed.difference_update(arrived, answer.archiving)
         self._client.answered(node, order.sent, answer)
-        ended = {*arrived, *answer.absent, *(refusal.attempt for refusal in answer.refused)}
+        ended = {*arrived, *answer.absent, *answer.archiving}
+        ended.update(refusal.attempt for refusal in answer.refused)
         returned = []
         for commit in () if order.overdue else order.commits:
             if commit.attempt in ended:

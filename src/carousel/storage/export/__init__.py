@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import dataclasses
-import hashlib
 import logging
 import os
 import threading
@@ -25,7 +24,9 @@ from carousel.protocol import destination, paths
 from carousel.protocol.location import is_webdav
 from carousel.protocol.worker import OutputFile
 from carousel.storage.export import manifests, mounts
+from carousel.storage.export.archive import NotOnTapeYet
 from carousel.storage.export.bucket import Bucket
+from carousel.storage.export.dav import Dav
 from carousel.storage.export.drafts import Drafts
 from carousel.storage.export.endpoints import Endpoints
 from carousel.storage.export.folder import Folder
@@ -46,6 +47,15 @@ class _Job:
     order: m.Order
     place: Place
     wanted: Callable[[], bool]
+
+    @property
+    def tape(self) -> Dav | None:
+        """Give the place, if outputs arrive only once it has them on tape."""
+        if not (isinstance(self.order, m.DeliverOutputs) and self.order.on_tape):
+            return None
+        if not isinstance(self.place, Dav):
+            raise Unavailable("only a WebDAV destination can say what is on tape")
+        return self.place
 
     def check_wanted(self) -> None:
         if not self.wanted():
@@ -133,6 +143,8 @@ class Exporter:
                 attempt = (parcel := parcels.pop()).key.attempt
                 try:
                     answer.arrived.append(await self._deliver(job, parcel, threads))
+                except NotOnTapeYet:
+                    answer.archiving.append(attempt)
                 except (NotFound, Corrupt):
                     answer.absent.append(attempt)
                 except Conflict as error:
@@ -228,7 +240,7 @@ class Exporter:
         files = list(zip(paths.paths_of(parcel, template), parcel.files, strict=True))
         _refuse_twins(files)
         contested = paths.may_clash(template)
-        arrival, start = m.Arrival(output.attempt, template), 0
+        writes, start = [], 0
         for path, file in files:
             paths.check_path(path)
             write = Write(
@@ -241,11 +253,17 @@ class Exporter:
                 contested,
                 job.check_wanted,
             )
-            arrival.adler32s.append(_send_file(place, write))
+            writes.append(write)
             start += file.size
+        try:
+            tape = job.tape
+            sums = tape.add_to_tape(writes) if tape else [_send_file(place, it) for it in writes]
+        except NotOnTapeYet:
+            self._drafts.forget(name)
+            raise
         place.check(job.order.mark)
         self._drafts.forget(name)
-        return arrival
+        return m.Arrival(output.attempt, template, sums)
 
     def _pieces(
         self, job: _Job, output: Output, start: int, end: int, piece_bytes: int
@@ -282,20 +300,17 @@ def _send_file(place: Place, write: Write) -> int:
         return sums[-1]
     if place.sha256(write.draft.path) != write.sha256:
         raise Conflict(f"{write.draft.path} is there already, with other content")
-    digest = hashlib.sha256()
-    for piece in summed(streams.CHUNK_BYTES):
-        digest.update(piece)
-    if digest.digest() != write.sha256:
-        raise Corrupt(f"{write.draft.path} is not the file that was committed")
-    return sums[-1]
+    return write.adler32()
 
 
 def _seek(job: _Job, parcel: m.Parcel) -> m.Arrival:
     """No node has this output, but it may have been delivered without the catalog knowing."""
     for _ in range(2):  # the second time, the destination has just shown that it works
         for template in parcel.templates:
-            files = zip(paths.paths_of(parcel, template), parcel.files, strict=True)
+            files = zip(its := paths.paths_of(parcel, template), parcel.files, strict=True)
             if all(job.place.sha256(path) == file.sha256 for path, file in files):
+                if tape := job.tape:
+                    tape.require_tape(its, [file.size for file in parcel.files])
                 job.place.check(job.order.mark)
                 return m.Arrival(parcel.key.attempt, template)
         job.place.prove(job.order.mark)

@@ -18,6 +18,7 @@ from carousel import streams
 from carousel.errors import Conflict, Corrupt, Unavailable
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.storage import pull
+from carousel.storage.export.archive import Archive, NotOnTapeYet, Whereabouts
 from carousel.storage.export.dav_client import Answer, Body, DavClient
 from carousel.storage.export.place import Draft, Write
 
@@ -31,6 +32,7 @@ class Dav:
     def __init__(self, client: DavClient, folder: str, node: str) -> None:
         """The `folder` is under the client's endpoint, and is empty or ends with a slash."""
         self._client, self._folder, self._node = client, folder, node
+        self._archive = Archive(client)
         self._literal = False  # XRootD 5 does not decode the new name in a MOVE
         self._guards = False  # whether it honours `Overwrite: F`
         self._make_folder(folder.rstrip("/"))
@@ -47,7 +49,7 @@ class Dav:
     @contextlib.contextmanager
     def _test_file(self) -> Iterator[str]:
         path = f"{self._folder}.carousel-{self._node}-{secrets.token_hex(8)}.probe"
-        self._ask("PUT", path, body=Body(len(_PROBE), lambda: iter([_PROBE]))).require()
+        self._ask("PUT", path, body=Body.of(_PROBE)).require()
         try:
             if self._ask("GET", path).require().body != _PROBE:
                 raise Unavailable("a test file did not read back as it was written")
@@ -112,6 +114,38 @@ class Dav:
             return (answer.size, answer.adler32) == (size, adler32)
         self._ask("GET", path, sink=(digest := hashlib.sha256()).update).require()
         return digest.digest() == sha256
+
+    def add_to_tape(self, writes: list[Write]) -> list[int]:
+        """Create the files that the site lacks. Once all are on tape, give their Adler-32s.
+
+        Each path has its output's id, so a file that is there is not read, which could recall it.
+        """
+        paths = [write.draft.path for write in writes]
+        found = self._locate(paths)
+        if new := [write for write, it in zip(writes, found, strict=True) if not it.locality]:
+            for write in new:
+                self.add(write)
+            found = self._locate(paths)
+        _require_tape(found, [write.size for write in writes])
+        return list(map(self._confirm, writes))
+
+    def require_tape(self, paths: list[str], sizes: list[int]) -> None:
+        """Raise NotOnTapeYet unless the site has archived all these files."""
+        _require_tape(self._locate(paths), sizes)
+
+    def _locate(self, paths: list[str]) -> list[Whereabouts]:
+        return self._archive.locate(list(map(self._whole, paths)))
+
+    def _confirm(self, write: Write) -> int:
+        """Compare what the site tells of an archived file. XRootD hides one that is offline."""
+        adler32, path = write.adler32(), self._whole(write.draft.path)
+        answer = self._ask("HEAD", path, pull.WANT_DIGEST)
+        if answer.status == pull.NO_DIGESTS:
+            answer = self._ask("HEAD", path)
+        same = answer.size == write.size and answer.adler32 in (adler32, NO_CHECKSUM)
+        if answer.require(404).status != 404 and not same:
+            raise Conflict(f"{write.draft.path} is on tape, with other content")
+        return adler32
 
     def sha256(self, path: str) -> bytes | None:
         if not self._is_file(path):
@@ -202,6 +236,11 @@ class Dav:
         sink: Callable[[bytes], object] | None = None,
     ) -> Answer:
         return self._client.request(method, self._client.url_of(path), headers, body, sink)
+
+
+def _require_tape(found: list[Whereabouts], sizes: list[int]) -> None:
+    if not all(list(map(Whereabouts.is_safe, found, sizes))):
+        raise NotOnTapeYet("the site has yet to archive it")
 
 
 def _parent(path: str) -> str:

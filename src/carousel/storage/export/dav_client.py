@@ -71,6 +71,10 @@ class Body:
     size: int
     pieces: Callable[[], Iterator[bytes]]
 
+    @classmethod
+    def of(cls, data: bytes) -> "Body":
+        return cls(len(data), lambda: iter([data]))
+
 
 class DavClient:
     """Any thread may use it."""

@@ -1,12 +1,14 @@
 """What delivery needs of a destination."""
 
+import hashlib
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Protocol
 
 import msgspec
 
-from carousel.errors import Unavailable
+from carousel import streams
+from carousel.errors import Corrupt, Unavailable
 
 
 class PathClosed(Unavailable):
@@ -32,6 +34,16 @@ class Write:
     holders: list[str]  # the nodes that may have left a draft of this file
     contested: bool  # another output may be given the same path
     check_wanted: Callable[[], None]  # raises once the order has lapsed
+
+    def adler32(self) -> int:
+        """Read the node's copy through, and raise Corrupt unless it is the one committed."""
+        digest, checksum = hashlib.sha256(), streams.Adler32()
+        for piece in self.pieces(streams.CHUNK_BYTES):
+            digest.update(piece)
+            checksum.update(piece)
+        if digest.digest() != self.sha256:
+            raise Corrupt(f"{self.draft.path} is not the file that was committed")
+        return checksum.value
 
 
 class Place(Protocol):

@@ -1,0 +1,86 @@
+"""Asks a site, through the WLCG Tape REST API, whether it has put delivered files on tape."""
+
+import re
+from typing import TypeVar
+
+import msgspec
+from yarl import URL
+
+from carousel.errors import CarouselError, Conflict, Unavailable
+from carousel.storage.export.dav_client import Answer, Body, DavClient
+
+T = TypeVar("T")
+
+DISCOVERY_PATH = "/.well-known/wlcg-tape-rest-api"
+PATHS_AT_ONCE = 200
+
+
+class NotOnTapeYet(CarouselError):
+    """An output's files are whole at the site, which has yet to archive them."""
+
+
+class Whereabouts(msgspec.Struct):
+    """What `archiveinfo` says of one file."""
+
+    path: str
+    locality: str | None = None
+    error: str | None = None
+
+    def is_safe(self, size: int) -> bool:
+        """Raise Conflict if waiting will not do. No site writes an empty file to tape."""
+        if self.locality in ("TAPE", "DISK_AND_TAPE") or (self.locality and not size):
+            return True
+        if self.error or self.locality in (None, "LOST"):
+            said = self.error or self.locality or "nothing"
+            raise Conflict(f"the site has not archived {self.path}, and says of it: {said}")
+        return False
+
+
+class _Api(msgspec.Struct):
+    uri: str
+    version: str
+
+
+class _Discovery(msgspec.Struct):
+    endpoints: list[_Api]
+
+
+class Archive:
+    def __init__(self, client: DavClient) -> None:
+        self._client = client
+        self._url: URL | None = None
+
+    def locate(self, paths: list[str]) -> list[Whereabouts]:
+        """The paths are under the client's endpoint."""
+        whole = [_canonical(f"{self._client.root.path}/{path}") for path in paths]
+        self._url = self._url or self._discover()
+        found: dict[str, Whereabouts] = {}
+        for at in range(0, len(whole), PATHS_AT_ONCE):
+            body = Body.of(msgspec.json.encode({"paths": whole[at : at + PATHS_AT_ONCE]}))
+            answer = self._client.request(
+                "POST", self._url, {"Content-Type": "application/json"}, body
+            )
+            found |= {_canonical(it.path): it for it in _decode(answer, list[Whereabouts])}
+        return [found.get(path) or Whereabouts(path) for path in whole]
+
+    def _discover(self) -> URL:
+        answer = self._client.request("GET", self._client.root.with_path(DISCOVERY_PATH))
+        apis = [] if answer.status == 404 else _decode(answer, _Discovery).endpoints
+        for api in apis:
+            if api.version == "v1" and api.uri.startswith("https://"):
+                return URL(api.uri) / "archiveinfo"
+        raise Unavailable(
+            "the site offers no Tape REST API over HTTPS, so it cannot say what is on tape: "
+            "amend with --until written"
+        )
+
+
+def _canonical(path: str) -> str:
+    return re.sub("/{2,}", "/", "/" + path)
+
+
+def _decode(answer: Answer, kind: type[T]) -> T:
+    try:
+        return msgspec.json.decode(answer.require().body, type=kind)
+    except msgspec.DecodeError as error:
+        raise Unavailable(f"the answer to {answer.request} makes no sense: {error}") from None
