@@ -27,8 +27,9 @@ class Archiving(Delivering):
         return int(flagged(self.catalog.campaigns[0], slice(None), TaskFlag.DROPPED).sum())
 
     def amend(self, **change):
-        self.command(c.Amend(campaign="reco", destination=c.DestinationChange(**change)))
+        answer = self.command(c.Amend(campaign="reco", destination=c.DestinationChange(**change)))
         self.wait(700)
+        return answer
 
 
 @pytest.fixture(autouse=True)
@@ -50,7 +51,6 @@ def test_an_amendment_holds_for_what_was_delivered_before():
     site = Archiving(path=OWN)
     site.amend(until="on_tape", drop=True)
     assert site.dropped() == 0
-    with pytest.raises(BadInput, match="davs://"):
-        site.amend(url="s3://results")
+    assert isinstance(site.amend(url="s3://results"), BadInput)
     site.amend(until="written")
     assert site.dropped() == 4
