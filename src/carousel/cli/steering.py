@@ -53,6 +53,8 @@ TASK_VERBS: dict[Literal["retry", "abandon", "defer"], str] = {
 }
 WITHDRAWING = ("suspend", "cancel", "abandon", "defer")
 
+UntilOption = Annotated[commands.Until | None, typer.Option(help="When an output is delivered.")]
+
 
 def _task_names(tasks: list[str] | None, file: Path | None) -> list[str] | None:
     if file is None:
@@ -128,9 +130,7 @@ def amend(
     drop: Annotated[
         bool | None, typer.Option(help="Remove outputs from the nodes once delivered.")
     ] = None,
-    until: Annotated[
-        commands.Until | None, typer.Option(help="When an output counts as delivered.")
-    ] = None,
+    until: UntilOption = None,
     no_destination: Annotated[
         bool, typer.Option("--no-destination", help="Deliver no more.")
     ] = False,
@@ -164,12 +164,9 @@ def amend(
     Example: `carousel amend reco -- reduce-2.1 {input} {output}`
     """
     delivery = commands.DestinationChange(
-        url=_destination_url(destination),
-        path=destination_path,
-        drop=drop,
-        until=until,
+        url=_destination_url(destination), path=destination_path, drop=drop, until=until,
         remove=no_destination,
-    )
+    )  # fmt: skip
     running = settings.change(
         (time_limit, memory, scratch), (env, unset_env), (send_, unsend), pools,
         (final_exit_codes, temporary_exit_codes, may_fail), cores=cores, retries=retries,
