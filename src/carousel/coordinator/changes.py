@@ -19,6 +19,7 @@ from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.core.campaigns import settings
 from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.catalog.records import Patterns
 from carousel.core.forecast import proposal, request_proposal, step_proposal
 from carousel.errors import BadInput, Conflict, NotFound
 from carousel.inputs.resolve import TASKS_SCHEMA
@@ -59,42 +60,33 @@ async def _check_new_command(leading: LeaderContext, change: Amend | Redo) -> No
         await _check_command(change.command or campaign.facts.commands[-1], [], scope)
 
 
-async def _scope_of(leading: LeaderContext, submission: Submission) -> Scope:
-    spec = submission.spec
-    columns: tuple[str, ...] = ()
-    if not spec.outputs_of:
-        upload = leading.uploads.path(submission.upload)
-        columns = await asyncio.to_thread(preparation.field_names, upload)
-    known = leading.catalog.campaign_ids
-    lenient = spec.name in known and leading.catalog.campaign(spec.name).scope.lenient
-    return Scope(columns, (*spec.sent, *(Path(path).name for path in spec.send)), lenient)
-
-
 async def _resolve(
     leading: LeaderContext, submission: Submission, tasks: Path, left: Path
-) -> Submitted:
+) -> tuple[Submitted, Patterns | None]:
     """Write the submission's tasks, unless it is not accepted, and any that are left out."""
-    scope = await _scope_of(leading, submission)
-    await _check_command(submission.spec.command, submission.spec.required_outputs, scope)
-    if submission.spec.destination:
-        destination.check(submission.spec.destination)
-        _require_endpoint(leading, submission.spec.destination.url)
-    if reading := submission.spec.outputs_of:
-        await _check_reading(leading, submission.spec.name, reading)
+    spec, known = submission.spec, leading.catalog.campaign_ids
+    lenient = spec.name in known and leading.catalog.campaign(spec.name).scope.lenient
+    if spec.destination:
+        destination.check(spec.destination)
+        _require_endpoint(leading, spec.destination.url)
+    if spec.outputs_of:
+        await asyncio.to_thread(preparation.check_payload, spec, (), lenient)
+        await _check_reading(leading, spec.name, spec.outputs_of)
         tables.write(TASKS_SCHEMA.empty_table(), tasks)
-        return Submitted(accepted=True, outcome=Outcome(changed=False, message=""))
+        return Submitted(accepted=True, outcome=Outcome(changed=False, message="")), None
     upload, unknown = leading.uploads.path(submission.upload), leading.uploads.fresh()
-    rows, work = await leading.weight(upload), (upload, submission, tasks, unknown, left)
     try:
-        count, news = await leading.ask_archive(rows, preparation.resolve_tasks, *work)
+        work = submission, lenient, [tasks, unknown, left]
+        found = await leading.ask_about_upload(preparation.resolve_tasks, upload, *work)
     finally:
         leading.uploads.settle(unknown)
-    return Submitted(
+    answer = Submitted(
         accepted=tasks.exists(),
-        outcome=Outcome(changed=False, message=news),
-        unknown=count,
-        unknown_upload=unknown.name if count else None,
+        outcome=Outcome(changed=False, message=found.news),
+        unknown=found.unknown,
+        unknown_upload=unknown.name if found.unknown else None,
     )
+    return answer, found.patterns
 
 
 async def _check_reading(leading: LeaderContext, name: str, reading: Reading) -> None:
@@ -143,16 +135,14 @@ async def submit(leading: LeaderContext, submission: Submission, caller: Caller)
     supplier = await caller.awaits(_supplier(leading, submission.spec))
     version = (await leading.archive()).version
     with leading.scratch() as tasks, leading.scratch() as left:
-        answer = await caller.awaits(_resolve(leading, submission, tasks, left))
+        answer, patterns = await caller.awaits(_resolve(leading, submission, tasks, left))
         if not answer.accepted:
             return answer
         blob, batch = await leading.publish_tasks(tasks)
         blob = await _as_first_submitted(leading, submission.spec.name, batch) or blob
         skipped = tables.upload_rows(left) if left.exists() else 0
         skipped_blob = await leading.blobs.publish(left) if skipped else None
-    news, upload = answer.outcome.message, leading.uploads.path(submission.upload)
-    fixed = submission.sample or submission.spec.outputs_of
-    patterns = None if fixed else await asyncio.to_thread(preparation.patterns, upload)
+    news = answer.outcome.message
     if supplier:
         with leading.scratch() as tasks:
             tables.write(supplier[1], tasks)
@@ -176,7 +166,7 @@ async def submit(leading: LeaderContext, submission: Submission, caller: Caller)
 async def plan(leading: LeaderContext, submission: Submission) -> Forecast:
     """What `submit` would lead to."""
     with leading.scratch() as path, leading.scratch() as left:
-        answer = await _resolve(leading, submission, path, left)
+        answer, _ = await _resolve(leading, submission, path, left)
         if not answer.accepted:
             raise BadInput(answer.outcome.message)
         spec, tasks = submission.spec, await asyncio.to_thread(tables.MappedTasks, path)

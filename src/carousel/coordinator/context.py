@@ -15,6 +15,7 @@ from carousel.config import Site
 from carousel.coordinator import preparation, steps, tables
 from carousel.coordinator.leader import Leader
 from carousel.coordinator.offload import THREAD_LIMIT_ROWS, Offload
+from carousel.coordinator.residents import Residents
 from carousel.coordinator.uploads import Uploads
 from carousel.core.catalog.bulk import EnclosedTasks, TaskBatch
 from carousel.core.catalog.campaign import Campaign
@@ -44,6 +45,7 @@ class LeaderContext:
         self.blobs, self.ledger = leader.replica.blobs, leader.replica.ledger
         self.inventory_lock, self.redo_lock = asyncio.Lock(), asyncio.Lock()
         self.growth_lock, self.looks = asyncio.Lock(), dict[int, Look]()  # by campaign
+        self.residents = Residents(offload)
         self.archives = leader.replica.archives
         self._archive = 0, Archive()  # after so many changes
 
@@ -92,6 +94,17 @@ class LeaderContext:
                 return result
         return await self.offload.run_large(THREAD_LIMIT_ROWS + 1, work, archive, *arguments)
 
+    async def ask_about_upload(
+        self, work: Callable[[Archive, Path, *Arguments], B], upload: Path, *arguments: *Arguments
+    ) -> B:
+        """Do likewise for work on an upload that is likely to be small, and may be one of many."""
+        archive, most_rows = await self.archive(), THREAD_LIMIT_ROWS
+        for result in await self.residents.run(
+            _if_small, archive, most_rows, work, upload, arguments
+        ):
+            return result
+        return await self.offload.run_large(most_rows + 1, work, archive, upload, *arguments)
+
     async def task_ids(self, campaign: Campaign, names: list[str]) -> NDArray[np.int32]:
         if campaign.step:
             return steps.rows_named(campaign, campaign.step, names)
@@ -104,6 +117,14 @@ class LeaderContext:
 
     async def file_ids(self, names: list[str]) -> NDArray[np.int32]:
         return await self.ask_archive(len(names), preparation.files_named, names)
+
+
+def _if_small(
+    archive: Archive, most_rows: int, work: Callable[..., B], upload: Path, rest: tuple[Any, ...]
+) -> list[B]:
+    if tables.upload_weight(upload, most_rows) > most_rows:
+        return []
+    return _unless_overrun(work, archive.allowing(most_rows), (upload, *rest))
 
 
 def _unless_overrun(work: Callable[..., B], archive: Archive, rest: tuple[Any, ...]) -> list[B]:

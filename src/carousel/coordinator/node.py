@@ -179,6 +179,8 @@ class Coordinator:
             )
             await first(leader.run(), notifier.run(), *chores, *sequels, memory.keep_pages_huge())
         finally:
+            if self.leading:
+                self.leading.residents.stop()
             self.leading = None
             self._leading.clear()
             self._uploads.clear()

@@ -54,7 +54,7 @@ class Offload:
         """
         if rows <= THREAD_LIMIT_ROWS:
             async with self._threads:
-                return await waits.in_thread(lambda: _alone(work, arguments))
+                return await waits.in_thread(lambda: alone(work, arguments))
         async with self._processes:
             with _process() as pipe:
                 result: T | Exception = await asyncio.to_thread(_ask, pipe, work, arguments)
@@ -83,7 +83,7 @@ def _process() -> Iterator[Connection]:
         process.kill()
 
 
-def _alone(work: Callable[..., T], arguments: tuple[Any, ...]) -> T:
+def alone(work: Callable[..., T], arguments: tuple[Any, ...]) -> T:
     try:
         return work(*arguments)
     except (CarouselError, OSError):
@@ -111,6 +111,6 @@ def _serve(pipe: Connection) -> None:
     with open(pipe.fileno(), "rb", closefd=False) as stream:
         work, arguments = pickle.load(stream)
     try:
-        pipe.send(_alone(work, arguments))
+        pipe.send(alone(work, arguments))
     except (CarouselError, OSError) as error:
         pipe.send(error)

@@ -1,6 +1,7 @@
 """From what a client sends to what the core takes. All of it is slow, and runs under `Offload`."""
 
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import polars as pl
@@ -14,7 +15,10 @@ from carousel.core.catalog.records import Patterns
 from carousel.errors import NotFound, TooLarge
 from carousel.inputs import comparison, lookup, resolve, sample, selection
 from carousel.inputs.archive import Archive
+from carousel.protocol import template
 from carousel.protocol.api import InventoryRequest, Submission
+from carousel.protocol.braces import Scope
+from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.sizes import require_small
 from carousel.units import count as count_of
 
@@ -34,26 +38,41 @@ def compare_inventory(
     return list(map(len, changes))
 
 
+class Resolution(NamedTuple):
+    unknown: int = 0  # how many inputs the inventory lacks
+    news: str = ""  # about those
+    patterns: Patterns | None = None  # of an open campaign
+
+
+def check_payload(spec: CampaignSpec, columns: tuple[str, ...], lenient: bool) -> None:
+    """Check a campaign's command and required outputs. The longest command takes seconds."""
+    scope = Scope(columns, (*spec.sent, *(Path(path).name for path in spec.send)), lenient)
+    template.check(spec.command, spec.required_outputs, scope)
+
+
 def resolve_tasks(
-    archive: Archive, upload: Path, submission: Submission, tasks: Path, unknown: Path, left: Path
-) -> tuple[int, str]:
-    """Write the tasks if they may run, any unknown inputs, and the tasks left out for them. Return
-    the count of the inputs and the news.
+    archive: Archive, upload: Path, submission: Submission, lenient: bool, paths: list[Path]
+) -> Resolution:
+    """Check a submission, and write three tables: its tasks if they may run, any unknown inputs,
+    and the tasks that are left out for those.
     """
+    tasks, unknown, left = paths
+    check_payload(submission.spec, field_names(upload), lenient)
     resolved = resolve.resolve_parts(tables.upload_parts(upload), archive, submission.skip_unknown)
     if len(resolved.tasks):
         count = submission.sample
         tables.write(
             sample.sample(resolved.tasks, archive, count) if count else resolved.tasks, tasks
         )
+    found = patterns(upload) if len(resolved.tasks) and not submission.sample else None
     if not len(resolved.unknown):
-        return 0, ""
+        return Resolution(patterns=found)
     pq.write_table(resolved.unknown, unknown)
     news = resolve.describe_unknown(resolved.unknown, advise=not submission.skip_unknown)
     if len(resolved.skipped):
         pq.write_table(resolved.skipped, left)
         news += f"; this leaves out {count_of(len(resolved.skipped), 'task')}"
-    return len(resolved.unknown), news
+    return Resolution(len(resolved.unknown), news, found)
 
 
 def field_names(upload: Path) -> tuple[str, ...]:
