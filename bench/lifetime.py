@@ -126,6 +126,7 @@ class Bench:
             began = time.monotonic()
             for name in names if key == "restart_s" else ():
                 self.local.start(name)
+            self.leader()
             submit_some(self.folder, range(self.count, self.count + 1), False)
             self.count += 1
             note(**{key: round(time.monotonic() - began, 1)})

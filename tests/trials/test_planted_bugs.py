@@ -263,7 +263,7 @@ def a_returning_node_starts_no_sweep(patch):
 def any_plan_counts_as_certified(patch):
     def propose(real, replanner, *arguments):
         real(*arguments)
-        for queue in replanner._queues.all:
+        for queue in replanner._queues.all.values():
             if queue.campaign.facts.phase == r.Phase.QUEUED:
                 replanner._context.set_phase(queue.id, r.Phase.ACTIVE)
                 replanner.replan()

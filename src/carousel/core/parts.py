@@ -35,7 +35,9 @@ class Parts:
         self.giving_way = GivingWay(context, queues, self.workforce, self.dispatcher)
         self.production = Production(context, queues, self.giving_way.stop)
         # Until the workers are back, a task whose inputs an earlier leader staged may be running.
-        self.awaits_workers = any(c.active and c.unfinished for c in context.catalog.campaigns)
+        self.awaits_workers = any(
+            c.active and c.unfinished for c in context.catalog.unfinished.values()
+        )
 
     @property
     def timing(self) -> tape.Timing | None:

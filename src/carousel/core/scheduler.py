@@ -330,13 +330,13 @@ class Scheduler(Observed):
         self._preemption_due = True
         if not isinstance(record, r.Declared | r.Settled | r.Signed):
             self.errands.review()
-        first = isinstance(record, r.Declared) and len(self.queues.all) == 0
+        first = isinstance(record, r.Declared) and not self.queues.known
         if isinstance(record, MOVED_BY) or first:  # which takes the share of a node that never came
             self.replanner.review_split()
         match record:
             case r.Declared():
                 self.queues.add_new()
-                self.workforce.count_slots_of(queue := self.queues.all[-1])
+                self.workforce.count_slots_of(queue := self.queues.all[self.queues.known - 1])
                 self.preemption.watch(queue)
                 self.entrance.consider(queue)
             case r.TasksListed():

@@ -122,7 +122,7 @@ def _progress(progress: Progress) -> None:
 
 
 def _queues(queues: TaskQueues) -> None:
-    live = {queue.id for queue in queues.all if queue.live}
+    live = {queue.id for queue in queues.all.existing() if queue.live}
     _same("live campaigns", queues.running.keys() | queues.requests.keys(), live)
     asleep = (queue for queue in queues.requests.values() if queue.id not in queues.running)
     _same("requests at work unseen", [q.id for q in asleep if q.at_work or q.held], [])
@@ -131,9 +131,9 @@ def _queues(queues: TaskQueues) -> None:
     _same(
         "those that read tape", set(queues.live), {q.id for q in queues.on_tape.values() if q.live}
     )
-    waiting = {queue.id for queue in queues.all if queue.ready or queue.again}
+    waiting = {queue.id for queue in queues.all.existing() if queue.ready or queue.again}
     _same("campaigns with tasks to run", set(queues.waiting), waiting)
-    for queue in queues.all:
+    for queue in queues.all.existing():
         _queue(queue)
 
 
@@ -175,5 +175,7 @@ def _workforce(workforce: Workforce, queues: TaskQueues) -> None:
     hosts = {name: host.workers for name, host in workforce.hosts.items() if host.workers}
     _same("workers by host", hosts, dict(Counter(worker.host.name for worker in workers)))
     held = {run for worker in workers for run in worker.runs.values()}
-    listed_runs = {run for queue in queues.all for runs in queue.runs.values() for run in runs}
+    listed_runs = {
+        run for queue in queues.all.existing() for runs in queue.runs.values() for run in runs
+    }
     _same("attempts that no worker holds", [run.attempt for run in listed_runs - held], [])

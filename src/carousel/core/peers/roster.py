@@ -216,7 +216,7 @@ class Roster:
         context = self._context
         most_bytes = shares.idle_bytes(context.settings, context.catalog)
         binds = len(context.nodes) > 1 and any(n.target_bytes > most_bytes for n in context.nodes)
-        idle = binds and all(campaign.ended for campaign in reversed(context.catalog.campaigns))
+        idle = binds and not context.catalog.unfinished
         before, self._idle_bytes = self._idle_bytes, most_bytes if idle else None
         self._changed |= self._idle_bytes != before
 

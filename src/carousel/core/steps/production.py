@@ -184,7 +184,7 @@ class Production:
             for member in root.family:
                 self._queues.all[member.id].allow(None)
         for reader in root.readers:
-            if reader.id < len(self._queues.all):
+            if reader.id < self._queues.known:
                 self._queues.all[reader.id].use_reserve(through)
 
     def _readers_of(self, root: Campaign) -> list[Reader]:

@@ -10,12 +10,14 @@ from numpy.typing import NDArray
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.store import Copy
+from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.files import parts_of
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints, distinct
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.backlog import PARKED, RESTING
+from carousel.core.tasks.queue_table import QueueTable
 from carousel.core.tasks.readers import WIDE_READERS, Readers, Run
 from carousel.locality import prefetch
 from carousel.protocol.listing import among
@@ -48,7 +50,8 @@ class TaskQueues:
     def __init__(self, context: Context, buffer: Buffer) -> None:
         self._context, self._buffer = context, buffer
         self._files = context.catalog.files
-        self.all: list[TaskQueue] = []  # by campaign id
+        self.all = QueueTable(self._make)
+        self.known = 0  # how many campaigns it has been told of
         self.on_tape: dict[int, TaskQueue] = {}  # those that may yet read a file
         self.live: dict[int, TaskQueue] = {}  # of those
         self.seats: set[int] = set()  # campaigns that are in the sweep whenever they are live
@@ -73,15 +76,22 @@ class TaskQueues:
         return bool(self._searches or self._scans)
 
     def add_new(self) -> None:
-        for campaign in self._context.catalog.campaigns[len(self.all) :]:
-            queue = TaskQueue(campaign, self._context.settings.pools, self._buffer.portions.ready)
-            if campaign.facts.failures and campaign.unfinished:
-                deferred = campaign.flags & np.uint8(TaskFlag.WAS_DEFERRED)
-                queue.suspect[np.flatnonzero(campaign.failures | deferred)] = True
-            self.all.append(queue)
-            self.find_parties([queue])
-            if not campaign.step and _may_read(queue):
-                self.on_tape[queue.id] = queue
+        campaigns = self._context.catalog.campaigns
+        for campaign in campaigns[self.known :]:
+            if campaign.step:
+                self.all[campaign.id] = self._make(campaign.id)
+            elif _may_read(campaign):
+                self.all[campaign.id] = self.on_tape[campaign.id] = self._make(campaign.id)
+        self.known = len(campaigns)
+
+    def _make(self, number: int) -> TaskQueue:
+        campaign = self._context.catalog.campaigns[number]
+        queue = TaskQueue(campaign, self._context.settings.pools, self._buffer.portions.ready)
+        if campaign.facts.failures and campaign.unfinished:
+            deferred = campaign.flags & np.uint8(TaskFlag.WAS_DEFERRED)
+            queue.suspect[np.flatnonzero(campaign.failures | deferred)] = True
+        self.find_parties([queue])
+        return queue
 
     def find_parties(self, queues: list[TaskQueue]) -> None:
         """Call this when the group or the owner of these may have changed."""
@@ -154,11 +164,12 @@ class TaskQueues:
 
     def retire(self, queue: TaskQueue) -> bool:
         """Drop a campaign that will never read a file again. Say whether it is such a one."""
-        if queue.id not in self.on_tape or _may_read(queue):
+        if queue.id not in self.on_tape or _may_read(queue.campaign):
             return False
         self.stop(queue)
         self.unseat(queue)
         del self.on_tape[queue.id]
+        self.all.let_go(queue.id)
         if self.readers and queue.id in self.readers.indexed:
             self.readers.finished(queue.id)
         return True
@@ -485,9 +496,9 @@ class TaskQueues:
         return None
 
 
-def _may_read(queue: TaskQueue) -> bool:
-    facts = queue.campaign.facts
-    unread = any(facts.counts[: TaskState.COMMITTED]) or facts.growing or queue.campaign.waiting
+def _may_read(campaign: Campaign) -> bool:
+    facts = campaign.facts
+    unread = any(facts.counts[: TaskState.COMMITTED]) or facts.growing or campaign.waiting
     return facts.phase != Phase.CANCELLED and bool(unread)
 
 

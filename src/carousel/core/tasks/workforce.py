@@ -310,7 +310,7 @@ class Workforce:
         ]
         self.has_deadlines = any(worker.deadline < math.inf for worker in staying)
         self._census = census = Census(staying, self.hosts.values(), now)
-        for queue in [queue for queue in self._queues.all if not queue.campaign.ended]:
+        for queue in [queue for queue in self._queues.all.values() if not queue.campaign.ended]:
             capacity = census.capacity(queue)
             if bool(capacity.slots) != bool(queue.slots):
                 self._queues.upset()

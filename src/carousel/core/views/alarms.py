@@ -42,7 +42,7 @@ def alarms(context: Context, of: Observed, status: Status) -> list[Alarm]:
 
 def _of_nodes(context: Context, of: Observed, status: Status) -> Iterator[Alarm]:
     outage = tape_outage(context, of)
-    waiting = [queue for queue in of.queues.live.values() if tape_obstacle(context, of, queue)]
+    waiting = outage and any(tape_obstacle(context, of, it) for it in of.queues.live.values())
     yield from of.visits.obstacles.alarms()
     if outage and (of.visits.peer is None or waiting) and not of.visits.obstacles.outage:
         yield Alarm("tape_down", "", outage.message, tuple(outage.commands))

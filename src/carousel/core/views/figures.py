@@ -35,11 +35,13 @@ from carousel.protocol.tape import Drive
 from carousel.units import count, duration, moment, size
 
 RATE_MARKS = 32  # rates are taken over this many rounds: about eight run times
+MAX_HUNGRY = 100  # campaigns by which a free slot is judged to be starved
 MAX_CHARTED = 100  # campaigns in a sample
 MAX_READERS_SAMPLED = 256  # of one file, to see which campaigns claim it
 # Counting the buffer by campaign takes time in proportion to its files, so a count stands for a
 # second for each this many.
 FILES_PER_COUNT_S = 20_000
+FILES_PER_CAMPAIGN = 40  # take as long to count as one more campaign that has any
 RECOUNT_FRACTION = 1 / 16  # of the files: so large a change does not wait for that time
 PHASES: dict[Phase, s.CampaignState] = {
     Phase.QUEUED: "queued",
@@ -118,7 +120,7 @@ class Figures:
     def status(self, ids: Iterable[int] | None = None) -> s.Status:
         """Return the site's figures, with the rows of these campaigns or of all."""
         context, files = self._context, self._catalog.files
-        campaigns = self.campaigns(range(len(self._of.queues.all)) if ids is None else ids)
+        campaigns = self.campaigns(range(self._of.queues.known) if ids is None else ids)
         count, left = self._count, self._left_by_cartridge()
         status = s.Status(
             at=context.now,
@@ -272,12 +274,16 @@ class Figures:
         changed = abs(files - self._count.files) > max(files * RECOUNT_FRACTION, FILES_PER_COUNT_S)
         if not (changed or self._context.now >= self._count.until):
             return None
-        if files <= FILES_PER_COUNT_S:
+        if self._effort() <= FILES_PER_COUNT_S:
             self._count = replace(self._count, until=-np.inf)
             return None
-        until = self._context.now + files // FILES_PER_COUNT_S
+        until = self._context.now + self._effort() // FILES_PER_COUNT_S
         self._count = replace(self._count, until=until, files=files)
         return self._recount()
+
+    def _effort(self) -> int:
+        """Say how long a count takes, as a number of files."""
+        return len(self._of.buffer.by_file) + FILES_PER_CAMPAIGN * len(self._count.by_campaign)
 
     def _counted(self) -> _Count:
         if self._context.now >= self._count.until:
@@ -288,17 +294,19 @@ class Figures:
     def _recount(self) -> Job:
         """The work reads states as they change, which blurs the count by a moment's commits."""
         readers, sizes = shallow(self._of.queues.readers), self._catalog.files.size
-        states = {queue.id: queue.campaign.state for queue in self._of.queues.live.values()}
+        live, by_file = self._of.queues.live.copy(), self._of.buffer.by_file
         counted, staged = self._of.buffer.counted, self._of.buffer.servable
-        until = self._context.now + len(self._of.buffer.by_file) // FILES_PER_COUNT_S
+        until = self._context.now + self._effort() // FILES_PER_COUNT_S
+        few = np.sort(np.fromiter(by_file, np.int64)) if len(by_file) <= FILES_PER_COUNT_S else None
 
         def count() -> _Count:
             by_campaign, staged_by_campaign, claimed = {}, {}, [np.zeros(0, np.int32)]
-            on_disk = np.flatnonzero(counted.copy())  # the loop may be writing to it
+            # A pass over the inventory, on a copy, since the loop may be writing to it.
+            on_disk = np.flatnonzero(counted.copy()) if few is None else few
             found = readers.of(on_disk, MAX_READERS_SAMPLED) if readers else ()
             for campaign, file, tasks in found:
-                if campaign in states:
-                    file = file[states[campaign][tasks] <= LAST_CLAIMING]
+                if campaign in live:
+                    file = file[live[campaign].campaign.state[tasks] <= LAST_CLAIMING]
                     file = file[np.diff(file, prepend=-1) != 0]
                     claimed.append(file[staged[file]])
                     by_campaign[campaign] = int(sizes[file].sum())
@@ -513,14 +521,12 @@ class Figures:
         )
 
     def _starved(self, pool: Pool) -> int:
-        hungry = [
-            queue
-            for queue in self._of.queues.live.values()
-            if pool.name in queue.pools
-            and not queue.stalled
-            and queue.open_tasks > len(queue.runs)
-            and not queue.ready_tasks()
-        ]
+        def is_hungry(queue: TaskQueue) -> bool:
+            if pool.name not in queue.pools or queue.stalled:
+                return False
+            return queue.open_tasks > len(queue.runs) and not queue.ready_tasks()
+
+        hungry = list(islice(filter(is_hungry, self._of.queues.live.values()), MAX_HUNGRY))
         return sum(
             worker.slots - worker.load
             for worker in pool.workers.values()

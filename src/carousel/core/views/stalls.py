@@ -52,7 +52,7 @@ class Stalls:
         self._reads = Pulse(0, context.now)
         self.tape_lost_at = context.now
         # These are by earlier leaders' clocks.
-        self._steered_before = {c.id: _steered_at(c) for c in context.catalog.campaigns}
+        self._steered_before = {n: _steered_at(c) for n, c in context.catalog.unfinished.items()}
 
     def gone(self, peer: Peer) -> None:
         if peer == self._of.visits.peer:
