@@ -64,7 +64,7 @@ class Residents:
         self._overlaps += self._asking >= max(len(self._all), 1)
         wanted = self._overlaps >= OVERLAPS_PER_RESIDENT and len(self._all) < MAX_RESIDENTS
         if wanted and (self._starting is None or self._starting.done()):
-            self._overlaps, self._starting = 0, asyncio.create_task(self._start())
+            self._overlaps, self._starting = 0, asyncio.create_task(self._start(work))
         self._asking += 1
         try:
             async with self._freed:
@@ -83,7 +83,7 @@ class Residents:
             resident.kill()
         self._all, self._idle = [], []
 
-    async def _start(self) -> None:
+    async def _start(self, work: Callable[..., Any]) -> None:
         with suppress(OSError, asyncio.IncompleteReadError):  # the threads will do
             pipe, env = asyncio.subprocess.PIPE, os.environ | {"POLARS_MAX_THREADS": "1"}
             command = sys.executable, "-P", "-m", __name__
@@ -92,7 +92,7 @@ class Residents:
             )
             resident = _Resident(process)
             try:
-                await resident.ask(pickle.dumps((None, bool, ())))
+                await resident.ask(pickle.dumps((None, _greet, (work,))))
             except BaseException:
                 resident.kill()
                 raise
@@ -130,14 +130,16 @@ class Residents:
             self._freed.notify_all()
 
 
+def _greet(archive: Archive, work: Callable[..., Any]) -> None:
+    """Do nothing. Being sent `work` has made the resident import all that it needs."""
+
+
 def _framed(data: bytes) -> bytes:
     return _LENGTH.pack(len(data)) + data
 
 
 def _serve() -> None:
     """Answer questions until the leader closes the pipe, or dies."""
-    import carousel.coordinator.context  # noqa: F401 (so that the first question is quick too)
-
     questions, answers, archive = sys.stdin.buffer, sys.stdout.buffer, Archive()
     sys.stdout = sys.stderr
     while head := questions.read(_LENGTH.size):
