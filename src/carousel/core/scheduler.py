@@ -397,14 +397,16 @@ class Scheduler(Observed):
         self.replanner.replan()
 
     def _party_changed(self, record: r.Record) -> None:
-        queues = self.queues.all
+        table = self.queues.all
         if isinstance(record, r.OwnerChanged):
-            root = queues[record.campaign].campaign
+            root = table[record.campaign].campaign
             supplier = root.step and root.step.supplier
-            queues = [queues[x.id] for x in root.family + (supplier.family if supplier else [])]
+            queues = [table[x.id] for x in root.family + (supplier.family if supplier else [])]
         elif isinstance(record, r.TokenIssued):
             owner_of = self._context.catalog.owner_of
-            queues = [queue for queue in queues if owner_of(queue.campaign) == record.name]
+            queues = [it for it in table.values() if owner_of(it.campaign) == record.name]
+        else:
+            queues = list(table.values())
         self.queues.find_parties(queues)
         self.admission.requests.relist(queues)
 

@@ -171,7 +171,9 @@ def _workforce(workforce: Workforce, queues: TaskQueues) -> None:
         parties = Counter(party for run in runs for party in run.parties)
         _same(f"slots held in {pool.name}", +pool.held, parties)
     loads = Counter(run.queue.id for w in workers for run in w.runs.values() if run.in_slot)
-    _same("loads of campaigns", {q.id: q.load for q in queues.all if q.load}, dict(loads))
+    _same(
+        "loads of campaigns", {q.id: q.load for q in queues.all.existing() if q.load}, dict(loads)
+    )
     hosts = {name: host.workers for name, host in workforce.hosts.items() if host.workers}
     _same("workers by host", hosts, dict(Counter(worker.host.name for worker in workers)))
     held = {run for worker in workers for run in worker.runs.values()}

@@ -57,7 +57,7 @@ def test_a_new_leader_makes_no_object_for_a_staged_file_and_reads_none_again(mon
         known.append(len(site.engine.scheduler.buffer.by_file))
     assert not made() and len(set(known)) > FILES / PORTIONS.files
     site.wait(100)
-    (queue,) = site.engine.scheduler.queues.all
+    (queue,) = site.engine.scheduler.queues.all.existing()
     assert queue.ready_tasks() + len(queue.runs) == FILES // width
     assert len(queue.ready) <= PORTIONS.ready
     site.wait(30_000)
