@@ -49,6 +49,12 @@ A repeat must not read the file, which may be a recall by then. So the path must
 `{dataset}` is the first part of a path that can change for an output, by `inventory correct`. The tombstone then names a path with no file, and the file stays. The cure is for `collect`
 to take its paths from the manifests, or for the commit to hold the dataset. Neither is built.
 
+## A cursor over the manifests
+
+The catalog's own manifest has neither Adler-32s nor an order of delivery, and adding both would cost bytes for each of 200 million files. The manifests at the destination have both, with rising numbers.
+A client could read them itself, but would need the destination's credentials and mounts. So the leader gives a node the order that a restore already uses, and passes on the answer. A poll with no news is answered from the
+catalog, which has the last number. One with news lists the whole folder: a manifest every 5 s for ten weeks is 1.2 million names, so that folder will need levels.
+
 ## Several destinations for a campaign, by file pattern
 
 Not built. What it will need:

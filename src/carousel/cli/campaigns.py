@@ -24,6 +24,16 @@ DeleteOption = Annotated[
     bool,
     typer.Option("--delete", help="Remove them from the nodes for good; after --fetch, if given."),
 ]
+ManifestOption = Annotated[
+    Path | None,
+    typer.Option(metavar="FILE", help="Write every task, with checksums: .csv or .parquet."),
+]
+SinceOption = Annotated[
+    int | None,
+    typer.Option(
+        metavar="CURSOR", min=0, help="Write what was delivered since, to a .jsonl manifest."
+    ),
+]
 LinkOption = Annotated[
     Path | None,
     typer.Option(metavar="DIR", help="Make links here to the delivered files that stand."),
@@ -159,10 +169,8 @@ def outputs(
     overwrite: Annotated[
         bool, typer.Option("--overwrite", help="Replace files that differ; remove superseded ones.")
     ] = False,
-    manifest: Annotated[
-        Path | None,
-        typer.Option(metavar="FILE", help="Write every task, with checksums: .csv or .parquet."),
-    ] = None,
+    manifest: ManifestOption = None,
+    since: SinceOption = None,
     remainder: Annotated[
         Path | None,
         typer.Option(metavar="FILE", help="Write the tasks with no output, as a task table."),
@@ -176,6 +184,8 @@ def outputs(
 ) -> None:
     """Show a campaign's books; write its manifest or remainder; fetch, link or delete outputs."""
     _check_options(fetch, link, delete, superseded, unreplaced)
+    if since is not None and not manifest:
+        raise BadInput("--since goes with --manifest FILE.jsonl")
     if manifest and remainder and manifest.resolve() == remainder.resolve():
         raise BadInput("--manifest and --remainder name the same file")
     with common.connect(cluster) as client:
@@ -186,9 +196,7 @@ def outputs(
         answer: dict[str, Any] = {"books": books}
         lines = [views.books(campaign, books)]
         if manifest:
-            client.save_manifest(campaign, manifest)
-            answer["manifest"] = manifest
-            lines.append(f"The manifest is in {manifest}.")
+            lines.append(_save_manifest(client, campaign, manifest, since, answer))
         if remainder:
             count = client.save_remainder(campaign, remainder)
             left = units.count(count, "task")
@@ -214,6 +222,17 @@ def outputs(
         raise typer.Exit(Exit.FAILED)
     if link and answer["linked"].failed:
         raise typer.Exit(Exit.FAILED)
+
+
+def _save_manifest(
+    client: "Client", campaign: str, path: Path, since: int | None, answer: dict[str, Any]
+) -> str:
+    answer["manifest"] = path
+    if since is None:
+        client.save_manifest(campaign, path)
+        return f"The manifest is in {path}."
+    answer["cursor"] = client.save_deliveries(campaign, path, since)
+    return f"The manifests' entries are in {path}. Read on with --since {answer['cursor']}."
 
 
 def _check_options(

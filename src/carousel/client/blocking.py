@@ -139,6 +139,8 @@ class Client:
     books = _blocking(AsyncClient.books)
     manifest = _blocking(AsyncClient.manifest)
     save_manifest = _blocking(AsyncClient.save_manifest)
+    deliveries = _blocking(AsyncClient.deliveries)
+    save_deliveries = _blocking(AsyncClient.save_deliveries)
     save_remainder = _blocking(AsyncClient.save_remainder)
     fetch = _blocking(AsyncClient.fetch)
     link = _blocking(AsyncClient.link)

@@ -42,6 +42,7 @@ from carousel.protocol.commands import (
     PersonRole,
     Sent,
 )
+from carousel.protocol.delivery import ManifestPage
 from carousel.protocol.people import CALL_HEADER, Decision, Group, HookStatus, Person, TaskLog
 from carousel.protocol.status import (
     MAX_PAGE_CAMPAIGNS,
@@ -380,6 +381,22 @@ class AsyncClient:
         exports.require_known_format(path := Path(path))
         async with self._downloaded(_manifest_path(campaign, True)) as manifest:
             await asyncio.to_thread(exports.write_manifest, manifest, path)
+
+    async def deliveries(self, campaign: str, since: int = 0) -> ManifestPage:
+        """Read the next few manifests at its destination. Give the page's `cursor` to read on."""
+        path = f"{_campaign_path(campaign)}/deliveries"
+        return await self._get(path, ManifestPage, since=str(since))
+
+    async def save_deliveries(self, campaign: str, path: Path | str, since: int = 0) -> int:
+        """Write all their entries after this cursor as JSON lines, and give the next cursor."""
+        from carousel.client import exports
+
+        exports.require_known_format(path := Path(path), (exports.LINES,))
+        with files.replacing(path) as file:
+            while (page := await self.deliveries(campaign, since)).entries:
+                file.write(msgspec.json.Encoder().encode_lines(page.entries))
+                since = page.cursor
+        return since
 
     async def save_remainder(self, campaign: str, path: Path | str) -> int:
         """Write the tasks that have no output as a task table, and count them. For a step, they are

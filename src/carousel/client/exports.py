@@ -17,6 +17,7 @@ from carousel.inputs.tables import TRIMMED
 
 BATCH_ROWS = 100_000
 FORMATS = (".csv", ".parquet")
+LINES = ".jsonl"  # of the manifests at a destination
 LIST_FORMATS = (*FORMATS, ".txt")
 _REMAINDER = pl.Schema({"task": pl.String, "file": pl.String})
 _FORMULA = r"^([=+\-@\t\r])"  # what a spreadsheet would run

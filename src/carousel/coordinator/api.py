@@ -40,8 +40,16 @@ from carousel.net.forward import forward
 from carousel.net.relay import Relay
 from carousel.net.security import Access
 from carousel.protocol import attachments
-from carousel.protocol.api import InventoryQuery, InventoryRequest, ManifestPart, Submission, Upload
+from carousel.protocol.api import (
+    DeliveriesQuery,
+    InventoryQuery,
+    InventoryRequest,
+    ManifestPart,
+    Submission,
+    Upload,
+)
 from carousel.protocol.commands import AnyCommand, SetHook
+from carousel.protocol.delivery import ManifestPage
 from carousel.protocol.status import CampaignQuery, CoordinatorStatus
 from carousel.web import metrics, page
 
@@ -116,6 +124,7 @@ class Api:
             "/v1/campaigns/{name}/failures": _droppable(_confirmed(_failures)),
             "/v1/campaigns/{name}/skipped": _confirmed(_skipped),
             "/v1/campaigns/{name}/manifest": _droppable(_manifest),
+            "/v1/campaigns/{name}/deliveries": _deliveries,
             "/v1/campaigns/{name}/outdated": _outdated,
             "/v1/campaigns/{name}/log": _droppable(_log),
             "/v1/people": _confirmed(_people),
@@ -338,6 +347,17 @@ async def _manifest(leading: LeaderContext, request: web.Request) -> object:
         path.unlink(missing_ok=True)
         raise
     return _SentOnce(path)
+
+
+async def _deliveries(leading: LeaderContext, request: web.Request) -> object:
+    root = _campaign(leading, request).root
+    since, pages = _query(request, DeliveriesQuery, ()).since, list[ManifestPage]()
+
+    def read(now: float, number: int) -> None:
+        leading.engine.at(now).outputs.deliveries.read(number, root, since, pages.append)
+
+    await leading.leader.ask(read)
+    return pages[0]
 
 
 async def _holdings(leading: LeaderContext, request: web.Request) -> object:

@@ -87,6 +87,10 @@ class CampaignDetail(View, kw_only=True):
     manifests: str = ""  # the folder of their manifests at each, under `.carousel-manifests`
 
 
+class DeliveriesQuery(Strict, frozen=True, kw_only=True):
+    since: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0  # the cursor of an earlier page
+
+
 class FailureGroup(View, kw_only=True):
     by: FailureKind
     key: str

@@ -38,6 +38,13 @@ class Entry(msgspec.Struct, gc=False):
     files: list[ListedFile] = []
 
 
+class ManifestPage(msgspec.Struct):
+    """The entries of the next few manifests, in order. There are none once all have been read."""
+
+    cursor: int  # to read on from: the number of the last of those manifests
+    entries: list[Entry] = []
+
+
 class Parcel(Row):
     """An output to deliver, with all that its paths are made of."""
 
@@ -112,13 +119,14 @@ class WriteManifest(Message):
 
 
 class ReadManifests(Message):
-    """Read the next few manifests of this folder. The answer has only each entry's first file."""
+    """Read the next few manifests of this folder."""
 
     token: int
     url: str
     mark: str
     folder: str
     after: int
+    whole: bool = False  # or else the answer has only each entry's first file
 
 
 class RemoveFiles(Message):

@@ -9,7 +9,7 @@ them later. Both write to the manifests through the `Outlet` of the campaign's f
 """
 
 import shlex
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
@@ -20,16 +20,20 @@ from carousel.core.outputs.courier import COLLECTED, Courier
 from carousel.core.outputs.needs import Need, Needs
 from carousel.core.outputs.order_runner import Listeners
 from carousel.core.outputs.outlet import Outlet
+from carousel.core.outputs.readings import Reading
 from carousel.core.outputs.room import UNDELIVERED_FRACTION, fills_its_part, mean_bytes
 from carousel.core.peers.node import LiveNode
+from carousel.errors import BadInput
 from carousel.protocol.alarms import Alarm
-from carousel.protocol.delivery import OrderDone, OutputsDelivered
+from carousel.protocol.delivery import ManifestPage, OrderDone, OutputsDelivered
 from carousel.protocol.status import CampaignStatus, Why
 from carousel.units import count, duration
 
 _MILD = ("none", "drives", "slots", "buffer")  # limits that trouble with a destination goes before
 OWN_PATHS = "{campaign}/{task}/{output_id}/{file}"
 REVIEW_EVERY_S = 1.0  # all backlogs are weighed so often, since other outputs come and go
+
+_Part = Courier | Clerk | Outlet | Reading
 
 
 class Deliveries:
@@ -38,8 +42,9 @@ class Deliveries:
         self._couriers: dict[int, Courier] = {}  # these two by campaign
         self._clerks: dict[int, Clerk] = {}
         self._outlets: dict[tuple[int, str], Outlet] = {}  # by root and place
+        self._readings: list[Reading] = []
         self._listeners: Listeners = {}
-        self._stirred: dict[Courier | Clerk | Outlet, None] = {}
+        self._stirred: dict[_Part, None] = {}
         self._owing: set[Campaign] = set()  # roots with `drop` whose outputs wait to be delivered
         self._review_at = context.now
         used = [c for c in context.catalog.campaigns if c.facts.folder_mark]
@@ -65,7 +70,7 @@ class Deliveries:
             outlet.users += [courier.stir, clerk.look_again]
             self._stir(outlet)
 
-    def _stir(self, part: Courier | Clerk | Outlet) -> None:
+    def _stir(self, part: _Part) -> None:
         self._stirred[part] = None
 
     def applied(self, record: r.Record) -> None:
@@ -109,6 +114,22 @@ class Deliveries:
             clerk.runner.gone(node)
         for outlet in self._outlets.values():
             outlet.runner.gone(node)
+        for reading in self._readings:
+            reading.runner.gone(node)
+
+    def read(
+        self, request: int, root: Campaign, since: int, take: Callable[[ManifestPage], None]
+    ) -> None:
+        """Hand over a page of the manifests at its destination, and then answer the request."""
+        if not (courier := self._couriers.get(root.id)):
+            refusal = BadInput(f"{root.name} has no destination, and so no manifests there")
+            self._context.ready.replies.append((request, refusal))
+            return
+        reading = Reading(
+            self._context, self._listeners, courier.outlet, request, since, take, self._stir
+        )
+        self._readings = [*(it for it in self._readings if not it.ended), reading]
+        self._stir(reading)
 
     def advance(self) -> None:
         context, (stirred, self._stirred) = self._context, (self._stirred, {})

@@ -39,7 +39,7 @@ log = logging.getLogger(__name__)
 
 PARCELS_AT_ONCE = 4  # of one order
 TIDY_EVERY_S = 10
-READ_ENTRIES, READ_MANIFESTS = 10_000, 100  # an answer ends with the manifest that reaches either
+READ_FILES, READ_MANIFESTS = 10_000, 100  # an answer ends with the manifest that reaches either
 
 
 @dataclass(frozen=True, slots=True)
@@ -117,11 +117,14 @@ class Exporter:
                 manifests.write(place, order, self._node, note, job.check_wanted)
                 self._drafts.forget(Drafts.name(order.url, order.token))
             case m.ReadManifests():
-                found = manifests.read(place, order.folder, order.after)
+                found, weight = manifests.read(place, order.folder, order.after), 0
                 for count, (number, entries) in enumerate(found, 1):
                     answer.through = number
-                    answer.entries += [replace(entry, files=entry.files[:1]) for entry in entries]
-                    if len(answer.entries) >= READ_ENTRIES or count == READ_MANIFESTS:
+                    if not order.whole:
+                        entries = [replace(entry, files=entry.files[:1]) for entry in entries]
+                    answer.entries += entries
+                    weight += sum(len(entry.files) or 1 for entry in entries)
+                    if weight >= READ_FILES or count == READ_MANIFESTS:
                         break
                 place.prove(order.mark)
             case m.RemoveFiles():
