@@ -35,3 +35,37 @@ Past that, 200 are examined each second, and their alarms are remembered. With 1
 but a request that waits a day beside a production would then list that day's million outputs.
 
 **The ledger knows its campaigns.** Each segment lists those that have a row in it, so a manifest reads, and checksums, only its own segments.
+
+**Resident processes prepare small submits under load.** With all of the above, eight clients got 40 submits a second, while the leader held the interpreter lock only half of the time. A submit made six calls in threads,
+and Polars and Arrow give the lock up in each of their dozens of steps. The six became one call. Once submits overlap, up to four processes take those calls, each with one Polars thread, and each is sent the inventory's index only when that changes.
+That gave 78 a second, on a machine that was about as busy. A site that never has a rush starts none.
+
+**A finished campaign has no queue.** A new leader made a `TaskQueue` for every campaign. Now a finished one's is made when it is asked for, and lives only while something holds it.
+With 20,000 ended campaigns, the leader's memory fell from 455 to 261 MB, and its start from 0.49 to 0.11 s.
+
+**Passes over outputs go by totals and by stretches.** Alarms summed each needy campaign's counts, which during the repair of a whole node is all of them: 0.14 s for each `status` at 20,000, and now 0.02. Small campaigns' columns are joined
+before they are compared, which took listing a node's outputs from 0.31 to 0.12 s. `status` lets the scan finish in turns, and no longer forces it in one.
+
+## What was missed
+
+[The figures](../docs/performance.md#many-campaigns) are short of two aims.
+
+**200 submits a second, with a p99 of 0.1 s.** Eight clients get 90, with 0.15 s, and eight threads of one process that each make a new client get 24 to 39. A submit alone takes 50 ms, so eight that wait for their answers cannot pass 160.
+It waits in turn for several appends: one proves that the caller is still there, and others carry `Declared`, the change of phase and `Settled`. Between those come two jobs in threads and a barrier to the nodes. The leader's 5.8 ms for each would also fill
+a core at 170. The threads of one process are held back by their own interpreter lock: a new client costs 2.4 CPU-ms, and four connections to find the leader.
+
+Past 40% of a core the leader also spaces its steps, by up to 40 ms. Capping that at 4 ms just after a request gave 91 a second against 69, but in one run each, with the machine's load at 55 and 70.
+What it costs the commit rate was not measured, so it was left out.
+The next things to try are to run the first append beside the preparation, and to declare, index and admit a small campaign in one step, with no job.
+
+**Sealing.** Ended campaigns cost almost no time while a leader runs, but they stay in memory (13 kB each with 100 tasks), and a restart opens them all. No one part is large: the columns are 3.1 kB, the facts 2, the list and its Arrow objects 3, and
+memory views 1.8. So loading only the task list on demand would gain a quarter, and was not worth its risk. This is the design that was not built:
+
+1. A campaign may be sealed once it has ended with its whole family and all its steps, is owed nothing at a destination, has no need among its outputs, and has been written to a volume. Sealing is no record: each coordinator does it in its own memory.
+2. Its `Campaign` object stays, with only its id, name, links, state and counts, so that nobody ever holds two objects for one campaign. Its class is swapped for one whose `__getattr__` opens it, so live campaigns pay nothing.
+   A pass that nobody has taught about sealing is then slow, and never wrong.
+3. The core has no disk, and a blob may be damaged. So whatever can wait opens a campaign by a job first: requests, repair, and a follower before it applies a record. What cannot wait, such as a late result or a listing, needs only what is in 4.
+4. Each volume keeps, in memory, one table of its sealed campaigns' kept outputs: campaign, task, attempt and two holders, 20 bytes a row, or mapped from a derived file. A node's listing is judged against it. An output of a sealed campaign
+   that is not in it opens the campaign, and is never collected unopened. When a node's worth changes, the table names the campaigns to open, and they are repaired a volume at a time and sealed again.
+5. A restart reads only the volumes' summaries. `FilesCorrected` and `RestoredFromBackup` change every campaign's facts today, so their effects must become site facts that are applied at the opening.
+6. The trials seal at once after each end, so that every redo, step, delivery and repair meets a sealed campaign.

@@ -3,6 +3,8 @@
 from dataclasses import replace
 
 from carousel.core.catalog import records as r
+from carousel.core.catalog import snapshot
+from carousel.core.catalog.bulk import FileBatch
 from tests.support.expected_failures import known, need
 from tests.support.live_steps import RUNS, parent, start, writing
 from tests.support.productions import Works
@@ -38,6 +40,22 @@ def test_another_owners_paused_step_does_not_stop_a_production():
     site.wait(20_000)
     need(site.status("merge").committed)
     assert site.status("reco").committed == 200
+
+
+@known("ended campaigns are not sealed: journal/many-campaigns.md")
+def test_a_restart_does_not_read_the_task_lists_of_ended_campaigns():
+    site, read = Site(tidy(10)), []
+    site.submit("done", each(range(10)))
+    site.until(lambda: site.catalog.campaign("done").ended)
+    blob, tasks = site.catalog.campaigns[0].facts.declared.blob, site.catalog.campaigns[0].tasks
+    facts, pages = snapshot.take(site.catalog, whole=True)
+
+    def load(name):
+        read.append(name)
+        return tasks if name == blob else FileBatch(tidy(10))
+
+    need(snapshot.restore(facts, pages.items(), load).campaign("done").ended)
+    assert blob not in read
 
 
 @known("a restore names the redos that it loses, and cannot replay them")
