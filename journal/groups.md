@@ -26,3 +26,13 @@ With more than 128 campaigns waiting, dispatch lines them up by group and owner,
 at every change of every queue would see newcomers at once, but a campaign's key changes with each start and end of any task of its group.
 
 On real processes, with 4 slots and two equal groups, one ran nine campaigns at priority 1000 and the other one at 100. Each committed 24 tasks in 25 s.
+
+## Limits
+
+Outputs cannot be taken back, so their room cannot be lent. Fixed parts by share would stop a lone production at 70% of an empty area, and give a group with no share nothing. A group may
+instead keep three quarters of what the others leave, as a switch shares its buffer among ports. So one careless group leaves a quarter, and two leave a sixteenth. The fraction is a judgement, not tuned.
+
+The limit on campaigns is a turnstile before the entrance. It keeps nothing durable: a new leader counts the active campaigns, and lines up the queued ones by their ids.
+
+At first intermediate outputs counted too, and the steps that remove them were exempt. The first trial with steps and a tiny output area gridlocked: the parent was stopped before it had made
+enough for one task of its step. That rule would also have let the last step of a chain fill the area. Now only outputs that stay count, and only their campaigns wait.

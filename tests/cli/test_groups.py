@@ -6,6 +6,7 @@ from carousel.client import Client
 from carousel.errors import BadInput, Conflict
 from carousel.protocol import commands as c
 from tests.support.clusters import Shell, write_files
+from tests.support.sites import eventually
 
 RAW = {"datasets": ["raw"]}
 COPY = ["cp", "{input}", "{output}/{input_name}"]
@@ -69,3 +70,26 @@ def test_a_priority_above_the_groups_highest_is_refused(carousel):
     carousel("assign", "eager", "ann")
     carousel("amend", "eager", "--priority", 1, "-c", "ann", status=BAD_INPUT)
     carousel("cancel", "eager", "--yes")
+
+
+def test_one_groups_unfetched_outputs_do_not_stop_anothers(tmp_path):
+    carousel = Shell(tmp_path)
+    write_files(tmp_path / "raw", 60, 1_000)
+    carousel.init("--time-scale", 5_000, "--output-size", "10MB", "--slots", 2)
+    with carousel.cluster(), Client(carousel.site) as client:
+        client.add_inventory(tmp_path / carousel.json("library", "ingest", "raw")["inventory"])
+        client.command(c.SetGroup(name="students"))
+        client.issue_token("ann", "owner", tmp_path / "ann", group="students")
+        skim = ["sh", "-c", "head -c 500000 /dev/urandom > {output}/o"]
+        carousel("submit", carousel.campaign("skim", skim, RAW), "-c", "ann")
+        eventually(
+            lambda: (row := client.campaign("skim")).why.limit == "outputs" and row.why.blocked
+        )
+        destination = {"url": str(tmp_path / "out"), "drop": True}
+        reco = carousel.campaign("reco", COPY, RAW, destination=destination)
+        carousel("submit", reco)
+        carousel("wait", "reco", "--timeout", "60s")
+        stopped = client.campaign("skim")
+        assert "group students" in stopped.why.message and not stopped.failures
+        carousel("outputs", "skim", "--delete", "--yes", "-c", "ann")
+        eventually(lambda: client.campaign("skim").committed > stopped.committed)

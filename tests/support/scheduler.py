@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
+from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.core.catalog.state import Catalog
 from carousel.core.engine import Engine
@@ -182,6 +183,11 @@ class Site(Observer):
         farm.scripts[name] = Script(len(farm.scripts), name, work, farm.events)
         declared = CampaignSpec(name=name, command=["stand-in"], **spec)
         return self._ask(self.engine.submit, declared, name, TaskBatch(work.tasks))
+
+    def submit_as(self, owner, *campaign, **spec):
+        with self.engine.signer.signing(Signature(owner, "submit", by_owner=True)):
+            request = self.offer(*campaign, **spec)
+        return self._answer(request)
 
     def join(self, owner, group):
         self.command(IssueToken(name=owner, role="owner", sha256=owner, group=group))

@@ -1,6 +1,7 @@
 """The groups among which a site is shared."""
 
 from collections.abc import Callable
+from functools import partial
 from typing import Annotated, Any
 
 import typer
@@ -11,7 +12,7 @@ from carousel.cli.sending import send
 from carousel.errors import BadInput
 from carousel.protocol import commands
 from carousel.protocol.commands import GroupSetting
-from carousel.units import parse_percent, percent
+from carousel.units import parse_percent, parse_size, percent, size
 
 NameArgument = Annotated[str, typer.Argument(help="The group's name.")]
 
@@ -24,6 +25,8 @@ def group_set(
     name: NameArgument,
     share: Annotated[str | None, _option("N%", "Its part of the drives and the slots")] = None,
     max_priority: Annotated[str | None, _option("N", "The highest that it may ask for")] = None,
+    campaigns: Annotated[str | None, _option("N", "Its members' at a time. More queue")] = None,
+    outputs: Annotated[str | None, _option("SIZE", "What it may keep on the nodes")] = None,
     dry_run: DryRunOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
@@ -32,6 +35,8 @@ def group_set(
     texts: dict[GroupSetting, tuple[str | None, Callable[[str], Any]]] = {
         "share": (share, parse_percent),
         "max_priority": (max_priority, _whole_number),
+        "campaigns": (campaigns, _whole_number),
+        "output_bytes": (outputs, partial(parse_size, bare=False)),
     }
     unset = [key for key, (text, _) in texts.items() if text == "none"]
     given: dict[str, Any] = {
@@ -68,11 +73,13 @@ def group_list(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = F
             group.name,
             percent(group.share) if group.share else "",
             "" if group.max_priority is None else group.max_priority,
+            "" if group.campaigns is None else group.campaigns,
+            "" if group.output_bytes is None else size(group.output_bytes),
             " ".join(group.members),
         ]
         for group in groups
     ]
-    text = common.table(["GROUP", "SHARE", "MAX PRIORITY", "MEMBERS"], rows)
+    text = common.table(["GROUP", "SHARE", "MAX PRIORITY", "CAMPAIGNS", "OUTPUTS", "MEMBERS"], rows)
     common.emit(groups, as_json, text if rows else "There are no groups.")
 
 

@@ -4,6 +4,7 @@ from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.moves import Mover
 from carousel.core.campaigns.preemption import Preemption
 from carousel.core.context import Context
+from carousel.core.outputs.group_room import GroupRoom
 from carousel.core.recall.admission import Admission
 from carousel.core.recall.errands import Errands
 from carousel.core.recall.media import Media
@@ -31,6 +32,7 @@ class Parts:
         self.preemption = Preemption(context, (buffer, queues, visits, admission), self.replanner)
         self.blame = Blame(context, queues)
         self.workforce = self.blame.workforce
+        self.group_room = GroupRoom(context)
         self.dispatcher = Dispatcher(context, buffer, queues, self.workforce)
         self.giving_way = GivingWay(context, queues, self.workforce, self.dispatcher)
         self.production = Production(context, queues, self.giving_way.stop)

@@ -112,6 +112,7 @@ class Scheduler(Observed):
         ):
             self._decided(record)
         self.production.applied(record)
+        self.group_room.applied(record)
 
     def advance(self) -> None:
         """Each phase comes after those whose changes it must see within the step."""
@@ -124,7 +125,8 @@ class Scheduler(Observed):
         self.queues.advance()
         if context.now >= self._round_at:
             self._round()
-        self.dispatcher.advance()  # before admission, whose budgets count what is still waiting
+        # Before admission, whose budgets count what is still waiting.
+        self.dispatcher.advance(self.group_room.left_bytes())
         self.giving_way.advance()  # after dispatch, so that only what is left over counts
         if not self.buffer.taking_in:
             self.mover.advance()  # before admission, which would take the room
@@ -408,6 +410,7 @@ class Scheduler(Observed):
         else:
             queues = list(table.values())
         self.queues.find_parties(queues)
+        self.entrance.regroup(queues)
         self.admission.requests.relist(queues)
 
     def _phase_changed(self, record: r.PhaseChanged) -> None:

@@ -227,7 +227,7 @@ class IssueToken(Command, frozen=True, kw_only=True):
     group: Name | None = None  # of an owner
 
 
-GroupSetting = Literal["share", "max_priority"]
+GroupSetting = Literal["share", "max_priority", "campaigns", "output_bytes"]
 GROUP_SETTINGS: tuple[str, ...] = get_args(GroupSetting)
 
 
@@ -237,6 +237,8 @@ class SetGroup(Command, frozen=True, kw_only=True):
     name: Name
     share: Annotated[float, Meta(gt=0, le=1)] | None = None
     max_priority: Priority | None = None
+    campaigns: Count | None = None  # that its members may have under way
+    output_bytes: Count | None = None  # that it may keep in the output area
     unset: list[GroupSetting] = []
 
 

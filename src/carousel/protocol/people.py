@@ -26,6 +26,8 @@ class Group(View, kw_only=True):
     name: str
     share: float | None = None  # of the site
     max_priority: int | None = None
+    campaigns: int | None = None  # that its members may have under way
+    output_bytes: int | None = None  # that it may keep in the output area
     members: list[str] = []  # the names of valid tokens
 
 

@@ -2,7 +2,6 @@
 
 import pytest
 
-from carousel.core.outputs.room import mean_bytes
 from carousel.errors import Conflict
 from carousel.protocol import commands as c
 from carousel.protocol.storage import OutputKey, OutputSpace, PaceOutputs
@@ -55,7 +54,7 @@ def with_a_new_leader_that_has_not_heard(unheard, full):
     site = Site(tidy(30), shares=(10, 10, 10))
     site.submit("reco", each(range(30)))
     site.finish()
-    used_bytes = int(30 * mean_bytes(site.catalog.campaign("reco")))
+    used_bytes = int(30 * site.catalog.campaign("reco").mean_output_bytes)
     site.nodes.storage[unheard].kill(site.now)
     site.fail_over()
     site.wait(1)

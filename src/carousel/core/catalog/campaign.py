@@ -25,6 +25,7 @@ from carousel.locality import prefetch
 from carousel.protocol.braces import Scope
 from carousel.protocol.commands import CampaignSpec, Destination, Redo, Sent
 from carousel.protocol.location import manifest_folder, place_of
+from carousel.protocol.storage import ROW_BYTES
 
 NO_NODE = -1
 PAGE_SHIFT = 20  # a checkpoint writes only those pages of 2**20 tasks that have changed
@@ -170,6 +171,12 @@ class Campaign:
         if self.facts.phase == Phase.CANCELLED:
             return True
         return not (self.unfinished or self.facts.growing or self.waiting)
+
+    @property
+    def mean_output_bytes(self) -> float:
+        """What one copy of an output takes on a node, going by those that have committed."""
+        made = sum(self.facts.counts[TaskState.COMMITTED :])
+        return self.facts.output_bytes / max(1, made) + ROW_BYTES
 
     @property
     def is_sample(self) -> bool:

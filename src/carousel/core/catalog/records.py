@@ -632,6 +632,8 @@ class GroupSet(Record):
     name: str
     share: float | None = None  # of the drives, the buffer and the slots
     max_priority: int | None = None
+    campaigns: int | None = None  # that its members may have under way
+    output_bytes: int | None = None  # that it may keep in the output area
 
 
 class GroupRemoved(Record):

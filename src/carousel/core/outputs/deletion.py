@@ -1,6 +1,6 @@
 """`outputs --delete`: the owner's word that committed outputs are no longer wanted on the nodes."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,7 +9,6 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import claimed
 from carousel.core.catalog.records import TaskFlag, TaskState
-from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.succession import unreplaced, unvouched, withdrawn
 from carousel.core.context import Context
 from carousel.core.outputs.owed import owed
@@ -103,10 +102,10 @@ def _outcome(
     )
 
 
-def ways_to_room(catalog: Catalog) -> list[str]:
+def ways_to_room(campaigns: Iterable[Campaign]) -> list[str]:
     """Commands that would free the output area, for the campaigns that take the most of it."""
     kept_bytes: dict[Campaign, float] = {}
-    for member in catalog.campaigns:
+    for member in campaigns:
         facts = member.facts
         if made := sum(facts.counts[TaskState.COMMITTED :]):
             kept = made - int(np.count_nonzero(member.flags & DROPPED))

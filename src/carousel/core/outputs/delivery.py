@@ -21,7 +21,7 @@ from carousel.core.outputs.needs import Need, Needs
 from carousel.core.outputs.order_runner import Listeners
 from carousel.core.outputs.outlet import Outlet
 from carousel.core.outputs.readings import Reading
-from carousel.core.outputs.room import UNDELIVERED_FRACTION, fills_its_part, mean_bytes
+from carousel.core.outputs.room import UNDELIVERED_FRACTION, fills_its_part
 from carousel.core.peers.node import LiveNode
 from carousel.errors import BadInput
 from carousel.protocol.alarms import Alarm
@@ -150,7 +150,7 @@ class Deliveries:
         for courier in self._of_family(root):
             if courier.destination.drop and courier.owed:
                 gone = self._needs.count(courier.campaign.id, Need.STRANDED, Need.MISSING)
-                waiting_bytes += max(courier.owed - gone, 0) * mean_bytes(courier.campaign)
+                waiting_bytes += max(courier.owed - gone, 0) * courier.campaign.mean_output_bytes
         (self._owing.add if waiting_bytes else self._owing.discard)(root)
         full = waiting_bytes > 0 and fills_its_part(context, waiting_bytes, UNDELIVERED_FRACTION)
         if full != (root in context.backed_up):

@@ -23,7 +23,6 @@ from carousel.core.outputs.needs import (
     keys_of,
     stretches,
 )
-from carousel.core.outputs.room import mean_bytes
 from carousel.core.peers.node import LiveNode
 from carousel.protocol.storage import CollectOutputs, CopyOutputs, OutputsCopied
 
@@ -34,7 +33,7 @@ SLOWEST_BYTES_PER_S = 1e6
 
 
 def order_size(campaign: Campaign) -> int:
-    return min(MAX_ORDER_OUTPUTS, max(1, int(MAX_ORDER_BYTES / mean_bytes(campaign))))
+    return min(MAX_ORDER_OUTPUTS, max(1, int(MAX_ORDER_BYTES / campaign.mean_output_bytes)))
 
 
 @dataclass(slots=True)
@@ -227,7 +226,7 @@ class Repair:
         context = self._context
         if target.peer is not None:
             token = context.new_id()
-            size_bytes = sum(mean_bytes(campaign) * len(tasks) for campaign, tasks in bundle)
+            size_bytes = sum(campaign.mean_output_bytes * len(tasks) for campaign, tasks in bundle)
             due_at = context.now + context.durations.repair_order_s
             due_at += size_bytes / SLOWEST_BYTES_PER_S
             self._orders[token] = _Order(

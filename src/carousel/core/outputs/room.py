@@ -5,23 +5,16 @@ from collections import Counter, defaultdict
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.state import COMMITTED
 from carousel.core.context import Context
 from carousel.core.outputs.needs import kept, pages
 from carousel.core.peers import domains
 from carousel.core.peers.node import LiveNode
 from carousel.errors import Conflict
-from carousel.protocol.storage import FREE_AGAIN_FRACTION, OUTPUT_COPIES, ROW_BYTES
+from carousel.protocol.storage import FREE_AGAIN_FRACTION, OUTPUT_COPIES
 from carousel.units import size
 
 # Of the room that other outputs leave. The rest is for running attempts, and for other campaigns.
 UNDELIVERED_FRACTION = 0.5
-
-
-def mean_bytes(campaign: Campaign) -> float:
-    made = sum(campaign.facts.counts[COMMITTED:])
-    return campaign.facts.output_bytes / max(1, made) + ROW_BYTES
 
 
 def capacity_bytes(nodes: list[LiveNode]) -> float:
@@ -106,5 +99,5 @@ def _moving_bytes(context: Context, leaving: list[int]) -> NDArray[np.float64]:
         for page in pages(campaign):
             holders = campaign.holders[page][kept(campaign, page)]
             others = holders[:, ::-1][np.isin(holders, leaving)] % len(beside)
-            beside += np.bincount(others, minlength=len(beside)) * mean_bytes(campaign)
+            beside += np.bincount(others, minlength=len(beside)) * campaign.mean_output_bytes
     return beside

@@ -14,7 +14,6 @@ from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.outputs.needs import Need, Needs, Tasks, kept, keys_of
 from carousel.core.outputs.repair import SLOWEST_BYTES_PER_S, Repair, order_size
-from carousel.core.outputs.room import mean_bytes
 from carousel.core.peers.node import LiveNode
 from carousel.protocol.storage import CheckOutputs, CollectOutputs, OutputKey, OutputsChecked
 
@@ -91,7 +90,7 @@ class Spares:
         return surplus
 
     def _begin(self, node: LiveNode, campaign: Campaign, tasks: Tasks) -> None:
-        context, size_bytes = self._context, mean_bytes(campaign)
+        context, size_bytes = self._context, campaign.mean_output_bytes
         if not len(tasks := self._surplus(node, campaign, tasks)):
             return
         holders = campaign.holders[tasks]

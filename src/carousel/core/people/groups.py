@@ -10,7 +10,7 @@ from carousel.core.catalog.state import Catalog
 from carousel.errors import BadInput, Conflict, TooLarge
 from carousel.protocol import commands as c
 from carousel.protocol.people import Group
-from carousel.units import count, percent
+from carousel.units import count, percent, size
 
 MAX_GROUPS = 200
 MAX_NAMED = 5  # in a message
@@ -74,6 +74,10 @@ def _in_words(group: r.GroupSet) -> str:
     parts = [f"a share of {percent(group.share)}" if group.share else "no share of its own"]
     if group.max_priority is not None:
         parts.append(f"priorities up to {group.max_priority}")
+    if group.campaigns is not None:
+        parts.append(f"{count(group.campaigns, 'campaign')} at a time")
+    if group.output_bytes is not None:
+        parts.append(f"up to {size(group.output_bytes)} of outputs")
     return f"the group {group.name} has {', '.join(parts)}"
 
 

@@ -91,7 +91,7 @@ class Fairness:
         for party in self._seen_at:
             siblings.setdefault(_parent(party), []).append(party)
         for parties in siblings.values():
-            self._fractions |= _fractions(parties, shares)
+            self._fractions |= fractions(parties, shares)
 
     def _ahead(self, party: Party, forgiven: float = 0) -> float:
         excess = self._excess.get(party, 0)
@@ -120,7 +120,7 @@ def _totals(units: Mapping[Lane, float]) -> dict[Party, float]:
     return totals
 
 
-def _fractions(parties: list[Party], shares: Mapping[str, float]) -> dict[Party, float]:
+def fractions(parties: list[Party], shares: Mapping[str, float]) -> dict[Party, float]:
     """Return each sibling's part of what their parent holds."""
     if len(parties[0]) == 1:
         listed = {party: shares[str(party[0])] for party in parties if party[0] in shares}

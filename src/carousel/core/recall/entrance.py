@@ -19,6 +19,7 @@ from carousel.core.plan.demand import Ints, Want, distinct
 from carousel.core.recall.additions import Additions
 from carousel.core.recall.admission import Admission
 from carousel.core.recall.stops import Line
+from carousel.core.recall.turnstile import Turnstile
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import HELD_STATES, TaskQueues
 
@@ -46,12 +47,25 @@ class Entrance:
         self._at_limit: set[Line] = set()  # of those lines: their requests hold all that they may
         self._seen: object = None  # how things stood when those were last tried
         self._seats = len(self._queues.seats)
+        self.turnstile = Turnstile(self._catalog, self._news.values())
 
     def consider(self, queue: TaskQueue) -> None:
         """The campaign, or some of its tasks, may now wait to be let in."""
         if queue.id in self._queues.on_tape:
             self._news[queue.id] = queue
-            self._context.wake(self._context.now)
+        else:
+            self.turnstile.review(queue, over=True)
+        self._context.wake(self._context.now)
+
+    def regroup(self, queues: Iterable[TaskQueue]) -> None:
+        """These campaigns' groups, or the limits of those, may have changed."""
+        for queue in queues:
+            if self.turnstile.holds(queue):
+                self.consider(queue)
+            elif queue.id in self._queues.on_tape:
+                self.turnstile.review(queue)
+                if self.turnstile.holds(queue):
+                    self.consider(queue)
 
     def waits(self, queue: TaskQueue) -> bool:
         """Whether it, or some of its tasks, have yet to be let in."""
@@ -60,7 +74,7 @@ class Entrance:
             again = queue.id in self.second_sweep or queue.id in self.retried
             return again or queue.campaign.waiting is not None
         if phase == Phase.QUEUED:
-            return True
+            return not self.turnstile.holds(queue)
         return phase == Phase.ASIDE and queue.id in self.returning
 
     def waits_for_a_plan(self) -> list[TaskQueue]:
@@ -68,7 +82,9 @@ class Entrance:
         return [queue for queue in seated if self.waits(queue) and not _stays_single(queue)]
 
     def lacks_room(self, queue: TaskQueue) -> bool:
-        """Whether it waits for a booking or for a seat, which no plan will change."""
+        """Whether it waits for a booking or for a seat, or for its group, which no plan changes."""
+        if self.turnstile.holds(queue):
+            return True
         unbooked = queue.id in self._unbooked.get(self._requests.line_of(queue), ())
         return self.waits(queue) and (unbooked or queue.id in self._unseated)
 
@@ -133,6 +149,9 @@ class Entrance:
             self._news |= self._unseated
         news, self._news = self._news, {}
         for queue in news.values():
+            self.turnstile.review(queue, over=queue.id not in queues.on_tape)
+        news |= {queue.id: queue for queue in self.turnstile.let_through()}
+        for queue in news.values():
             if queue.id in queues.on_tape:
                 self._find_seat(queue)
                 self._admit(queue)
@@ -160,6 +179,7 @@ class Entrance:
         self.returning.discard(queue.id)
         if not queue.live:
             self._context.set_phase(queue.id, Phase.ACTIVE)
+            self.turnstile.review(queue)
         elif queue.id in self.second_sweep or queue.id in self.retried:
             self._reopen(queue, want or self.want(queue, joining=True))
 

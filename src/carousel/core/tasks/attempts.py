@@ -70,6 +70,7 @@ class TaskQueue(Backlog):
         self.hosts = 0
         self.slot_weight = self.rank_weight = 1.0
         self.parties: Parties = ("",), ("", "")  # whose share of the slots it uses
+        self.output_bytes = 0  # that its next attempt is expected to store, if a group must know
         self.load = 0  # its attempts that hold a slot or wait for one
         self.last_served = 0  # rises with the ids of attempts
         self.breaker = Breaker()
@@ -268,6 +269,7 @@ class Pool:
         # By group and by owner: the attempts that hold a slot or wait for one, and the latest's id.
         self.held: Counter[Party] = Counter()
         self.served: Counter[Party] = Counter()
+        self.expected_bytes: Counter[Party] = Counter()  # by group: of those attempts' outputs
 
 
 class Worker:
@@ -378,6 +380,9 @@ class Worker:
         host.assigned += 1
         self.load += 1
         queue.load += 1
+        if queue.output_bytes:
+            run.output_bytes = queue.output_bytes
+            self.pool.expected_bytes[queue.parties[0]] += run.output_bytes
         for party in queue.parties:
             self.pool.held[party] += 1
             self.pool.served[party] = attempt
@@ -405,6 +410,7 @@ class Run(msgspec.Struct, eq=False):
     parties: Parties  # the queue's, as they were when it was assigned
     started: float = NOT_STARTED
     in_slot: bool = True
+    output_bytes: int = 0  # as expected
     needs: Resources | None = None  # as they were when it was assigned
     kept_since: float = math.inf  # if it fills a gap: since when its worker has been kept
     cramped_since: float = math.inf  # if its output waits for room

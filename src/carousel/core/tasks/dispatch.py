@@ -10,6 +10,7 @@ from itertools import islice
 import numpy as np
 
 from carousel.core.buffer.copies import SHARED_CLAIMS, Buffer
+from carousel.core.catalog.claims import passes_through
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers import domains
@@ -48,14 +49,28 @@ class Dispatcher:
         self._context, self._buffer = context, buffer
         self._queues, self._workforce = queues, workforce
         self._allowance = 0
+        self._room_bytes: dict[str, float] = {}  # by group: for more outputs. Empty with no groups
         self._crowds: defaultdict[Pool, Crowd] = defaultdict(Crowd)
 
     @property
     def outputs_blocked(self) -> bool:
         return not domains.are_enough([node for node in self._context.nodes if node.writable])
 
-    def advance(self) -> None:
-        waiting = self._queues.waiting
+    def outputs_allowed(self, queue: TaskQueue) -> int:
+        """Return for how many more of its attempts the campaign's group has room."""
+        group = queue.parties[0]
+        if group[0] not in self._room_bytes or passes_through(queue.campaign.root):
+            queue.output_bytes = 0
+            return MAX_ASSIGNED_PER_STEP
+        expected_bytes = sum(
+            [pool.expected_bytes[group] for pool in self._workforce.pools.values()]
+        )
+        queue.output_bytes = math.ceil(queue.campaign.mean_output_bytes)
+        left_bytes = self._room_bytes[str(group[0])] - expected_bytes
+        return max(math.ceil(left_bytes / queue.output_bytes), 0)
+
+    def advance(self, room_bytes: dict[str, float]) -> None:
+        waiting, self._room_bytes = self._queues.waiting, room_bytes
         if self._workforce.last_hello_at == self._context.now:
             self.place_outlasting()
         if not waiting:
@@ -135,6 +150,7 @@ class Dispatcher:
             and (queue.frees_room or not outputs_blocked)
             and (queue.allowance is None or queue.allowance > 0)
             and (not queue.breaker.tripped or queue.breaker.probes > 0)
+            and self.outputs_allowed(queue) > 0
         )
 
     def place_outlasting(self) -> None:
@@ -157,6 +173,7 @@ class Dispatcher:
         barred = (self.outputs_blocked and not queue.frees_room) or (
             breaker.tripped and not breaker.probes
         )
+        barred = barred or not self.outputs_allowed(queue)
         if not able or barred or not queue.campaign.may_run or queue.load >= queue.max_running:
             return False
         # Of those that name no deadline, one that has already stayed so long, or else the newest.
@@ -277,7 +294,7 @@ class Dispatcher:
                     kept_s = min(kept_s, worker.free_in_s(queue.needs, self._context.now))
             if breaker.tripped:
                 most = min(breaker.probes, 1)
-            most = min(most, max(queue.max_running - queue.load, 0))
+            most = min(most, max(queue.max_running - queue.load, 0), self.outputs_allowed(queue))
             if shared:
                 most = min(most, -(-count // TURNS_PER_WORKER))
             if queue.allowance is not None:

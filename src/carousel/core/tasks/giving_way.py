@@ -66,7 +66,7 @@ class GivingWay:
                 del self._going[queue]
 
     def _can_use_slots(self, queue: TaskQueue) -> bool:
-        if not (queue.slots and queue.campaign.may_run):
+        if not (queue.slots and queue.campaign.may_run and self._dispatcher.outputs_allowed(queue)):
             return False
         held = queue.campaign.root in self._context.backed_up
         return not held and (queue.frees_room or not self._dispatcher.outputs_blocked)

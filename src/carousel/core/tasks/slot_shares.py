@@ -11,7 +11,7 @@ from itertools import islice
 
 from carousel.core.catalog.groups import Groups
 from carousel.core.plan.allotments import MAX_RANK, PRIORITY_FACTOR
-from carousel.core.plan.fairness import Party, _fractions
+from carousel.core.plan.fairness import Party, fractions
 from carousel.core.tasks.attempts import Pool, TaskQueue
 
 Urgency = Callable[[TaskQueue], tuple[float, ...]]  # a key by which the next to be served is least
@@ -32,7 +32,7 @@ def urgency_in(pool: Pool, queues: list[TaskQueue], known: Groups) -> Urgency:
     groups: set[Party] = {group for group, _ in parties}
     groups.update([(name,) for name in ("", *known.by_name) if held[name,]])
     slots = max(pool.slots, sum([held[group] for group in groups]))
-    due = {group: part * slots for group, part in _fractions(list(groups), known.shares).items()}
+    due = {group: part * slots for group, part in fractions(list(groups), known.shares).items()}
 
     def urgency(queue: TaskQueue) -> tuple[float, ...]:
         group, owner = queue.parties

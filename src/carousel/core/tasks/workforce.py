@@ -372,6 +372,8 @@ class Workforce:
         run.in_slot = False
         run.worker.load -= 1
         run.queue.load -= 1
+        if run.output_bytes:
+            run.worker.pool.expected_bytes[run.parties[0]] -= run.output_bytes
         for party in run.parties:
             run.worker.pool.held[party] -= 1
         if run.started != NOT_STARTED:

@@ -4,6 +4,8 @@ from itertools import islice
 
 import numpy as np
 
+from carousel.core.context import Context
+from carousel.core.outputs.deletion import ways_to_room
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.views.observed import Observed
 from carousel.core.views.rivals import MAX_RIVALS
@@ -11,8 +13,13 @@ from carousel.protocol.status import Why
 from carousel.units import count, size
 
 
-def for_entry(of: Observed, queue: TaskQueue) -> Why:
-    """Say why a campaign with several inputs a task has no claims yet."""
+def for_entry(context: Context, of: Observed, queue: TaskQueue) -> Why:
+    """Say why a campaign has no claims yet."""
+    if of.entrance.turnstile.holds(queue):
+        group = context.catalog.site.groups.by_name[context.catalog.group_of(queue.campaign)]
+        limit = f"{group.name} may have {count(group.campaigns or 0, 'campaign')} under way"
+        commands = [f"carousel group set {group.name} --campaigns N"]
+        return Why(limit="campaign", message=f"it is queued, since {limit}", commands=commands)
     if of.entrance.lacks_a_seat(queue):
         taken = count(len(of.queues.seats), "large campaign")
         return Why(limit="campaign", message=f"it is queued until one of {taken} has ended")
@@ -23,6 +30,21 @@ def for_entry(of: Observed, queue: TaskQueue) -> Why:
         blockers=[other.campaign.name for other in holders],
         commands=_ways_to_free(holders),
     )
+
+
+def for_its_group(context: Context, of: Observed, queue: TaskQueue) -> Why:
+    """Say that a campaign's group has filled its part of the output area."""
+    catalog, name = context.catalog, context.catalog.group_of(queue.campaign)
+    kept_bytes, most_bytes = of.group_room.kept_by_group()[name], of.group_room.limits_bytes()[name]
+    who = f"the group {name} keeps" if name else "the campaigns with no group keep"
+    message = f"{who} {size(kept_bytes)} of outputs, and may keep {size(most_bytes)}"
+    commands = ways_to_room(of.group_room.largest(name))
+    if (group := catalog.site.groups.by_name.get(name)) and group.output_bytes == most_bytes:
+        commands.append(f"carousel group set {name} --outputs SIZE")
+    else:
+        message += ", so that room is left for other groups"
+    message += ": no further task starts until some are deleted or dropped"
+    return Why(limit="outputs", message=message, commands=commands, blocked=not queue.runs)
 
 
 def barred(of: Observed, queue: TaskQueue, left: set[int]) -> tuple[str, list[TaskQueue]] | None:

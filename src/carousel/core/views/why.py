@@ -74,7 +74,7 @@ def _by_phase(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         if stranded := room.stranded(context, of, queue):
             return stranded
         if of.entrance.lacks_room(queue):
-            return waits.for_entry(of, queue)
+            return waits.for_entry(context, of, queue)
         message = room.waiting(of, queue)
         stalled = [of.queues.all[other] for other in sorted(of.admission.budgets.standing)]
         message += f"; part of the buffer stands idle for {_names(stalled)}" * bool(stalled)
@@ -147,7 +147,7 @@ def _outputs_full(context: Context, what: str) -> Why:
     message = (
         f"{what}: delete or deliver outputs, add a node, or raise output_bytes in cluster.toml"
     )
-    commands = ways_to_tidy(context) + deletion.ways_to_room(context.catalog)
+    commands = ways_to_tidy(context) + deletion.ways_to_room(context.catalog.campaigns)
     return Why(limit="outputs", message=message, commands=commands)
 
 
@@ -258,6 +258,8 @@ def _by_workers(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         if any(node.output_full for node in context.nodes):
             return _outputs_full(context, message)
         return Why(limit="outputs", message=message, commands=ways_around(context))
+    if waiting and not of.dispatcher.outputs_allowed(queue):
+        return waits.for_its_group(context, of, queue)
     if waiting and queue.load >= queue.max_running:
         message = (
             f"it runs {count(queue.load, 'task')}, and its max_running is {queue.max_running:,}"

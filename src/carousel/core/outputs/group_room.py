@@ -1,0 +1,103 @@
+"""Counts what each group keeps in the output area, and how much more it may put there.
+
+Outputs are never evicted, so room cannot be lent and taken back. Instead no group may take all that
+the others leave.
+"""
+
+import heapq
+from collections import Counter
+
+import numpy as np
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.claims import passes_through
+from carousel.core.catalog.state import COMMITTED
+from carousel.core.context import Context
+from carousel.core.outputs.deletion import MAX_NAMED
+from carousel.core.outputs.needs import DROPPED, PAGE_TASKS, pages
+from carousel.core.outputs.room import capacity_bytes
+from carousel.protocol.storage import FREE_AGAIN_FRACTION
+
+GROUP_FRACTION = 3 / 4  # of the room that the other groups leave
+
+_MayDrop = r.OutputsFlagged | r.OutputsUnflagged | r.OutputsDeleted | r.DropsUndone
+
+
+class GroupRoom:
+    """It counts one copy of each output, at its campaign's mean size."""
+
+    def __init__(self, context: Context) -> None:
+        self._context, self._catalog = context, context.catalog
+        self._dropped: dict[int, dict[int, int]] = {}  # by campaign, then by a page's first task
+        self._stale: dict[int, set[int]] = {}  # likewise: pages to count again
+        self._counted: dict[int, tuple[str, int]] = {}  # by root: its group, and its bytes
+        self._regrouped = set(range(len(self._catalog.campaigns)))
+        self._seen = self._catalog.changes.count
+        self._by_group: Counter[str] = Counter()
+        self._largest: dict[str, list[Campaign]] = {}  # by group, until anything changes
+
+    def applied(self, record: r.Record) -> None:
+        if isinstance(record, _MayDrop) and record.campaign in self._dropped:
+            starts = np.flatnonzero(np.bincount(r.unpack(record.tasks) // PAGE_TASKS)) * PAGE_TASKS
+            self._stale.setdefault(record.campaign, set()).update(starts.tolist())
+            self._context.wake(self._context.now)
+        elif isinstance(record, r.TokenIssued):
+            owner_of, campaigns = self._catalog.owner_of, self._catalog.campaigns
+            self._regrouped.update(x.id for x in campaigns if owner_of(x) == record.name)
+        elif isinstance(record, r.OwnerChanged):
+            step = self._catalog.campaigns[record.campaign].step
+            self._regrouped.update([step.supplier.id] if step and step.supplier else ())
+
+    def kept_bytes(self, campaign: Campaign) -> int:
+        if campaign.id not in self._dropped:
+            self._dropped[campaign.id] = {}
+            self._stale[campaign.id] = {page.start for page in pages(campaign)}
+        dropped = self._dropped[campaign.id]
+        for start in self._stale.pop(campaign.id, ()):
+            flags = campaign.flags[start : start + PAGE_TASKS]
+            dropped[start] = int(np.count_nonzero(flags & DROPPED))
+        kept = sum(campaign.facts.counts[COMMITTED:]) - sum(dropped.values())
+        return int(kept * campaign.mean_output_bytes)
+
+    def kept_by_group(self) -> Counter[str]:
+        """Leave out the outputs that go once a step has read them. Those have their own pace, and
+        the step could never remove them if they kept it from running.
+        """
+        catalog, changes = self._catalog, self._catalog.changes
+        changed = [catalog.campaigns[n] for n in self._regrouped.union(changes.since(self._seen))]
+        for root in {x.root for x in changed} | {x.step.parent for x in changed if x.step}:
+            group, size_bytes = self._counted.get(root.id, ("", 0))
+            self._by_group[group] -= size_bytes
+            group = catalog.group_of(root)
+            size_bytes = 0 if passes_through(root) else sum(map(self.kept_bytes, root.family))
+            self._by_group[group] += size_bytes
+            self._counted[root.id] = group, size_bytes
+            self._largest.clear()
+        self._regrouped, self._seen = set(), changes.count
+        return self._by_group
+
+    def largest(self, group: str) -> list[Campaign]:
+        """Return the group's few campaigns that keep the most, with their redos."""
+        if group not in self._largest:
+            sizes = [(kept, n) for n, (its, kept) in self._counted.items() if its == group]
+            roots = [self._catalog.campaigns[n] for _, n in heapq.nlargest(MAX_NAMED, sizes)]
+            self._largest[group] = [member for root in roots for member in root.family]
+        return self._largest[group]
+
+    def limits_bytes(self) -> dict[str, float]:
+        """Return how much each group may keep in all, as things stand. With no groups, nothing."""
+        if not (groups := self._catalog.site.groups.by_name):
+            return {}
+        kept, nodes = self.kept_by_group(), [n for n in self._context.nodes if n.accepting]
+        free_bytes = FREE_AGAIN_FRACTION * capacity_bytes(nodes) - kept.total()
+        limits = {
+            name: max(GROUP_FRACTION * (free_bytes + kept[name]), 1) for name in (*kept, *groups)
+        }
+        for name, group in groups.items():
+            if group.output_bytes is not None:
+                limits[name] = min(limits[name], group.output_bytes)
+        return limits
+
+    def left_bytes(self) -> dict[str, float]:
+        return {name: most - self._by_group[name] for name, most in self.limits_bytes().items()}

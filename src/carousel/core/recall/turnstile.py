@@ -1,0 +1,81 @@
+"""Keeps a group's campaigns queued while its members have as many under way as it may have.
+
+Only what members submit counts. Redos, steps and suppliers never wait here, since a campaign that
+is under way may need them to end.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+
+from carousel.core.catalog.records import Phase
+from carousel.core.catalog.state import Catalog
+from carousel.core.tasks.attempts import TaskQueue
+
+Member = tuple[str, str]  # a group, and an owner in it
+
+
+class Turnstile:
+    def __init__(self, catalog: Catalog, queues: Iterable[TaskQueue]) -> None:
+        self._catalog = catalog
+        self._inside: dict[int, Member] = {}  # by campaign
+        self._outside: dict[int, Member] = {}
+        self._lines: dict[str, dict[str, dict[int, TaskQueue]]] = {}  # by group, then by owner
+        self._counts: Counter[str | Member] = Counter()  # of those inside
+        self._unsettled: dict[str, None] = {}  # groups of which more may now be let through
+        for queue in queues:
+            self.review(queue)
+
+    def holds(self, queue: TaskQueue) -> bool:
+        return queue.id in self._outside
+
+    def review(self, queue: TaskQueue, *, over: bool = False) -> None:
+        """Call this when a campaign's phase or group may have changed, or its work is `over`."""
+        phase = queue.campaign.facts.phase
+        counts = not over and phase in (Phase.QUEUED, Phase.ACTIVE)
+        member = self._member(queue) if counts else None
+        before = self._inside.get(queue.id) or self._outside.get(queue.id)
+        if member:
+            self._unsettled[member[0]] = None
+        if member == before and not (phase == Phase.ACTIVE and self.holds(queue)):
+            return
+        if before:
+            self._leave(queue, before)
+        if member and phase == Phase.ACTIVE:
+            self._enter(queue, member)
+        elif member:
+            self._outside[queue.id] = group, owner = member
+            self._lines.setdefault(group, {}).setdefault(owner, {})[queue.id] = queue
+
+    def let_through(self) -> Iterator[TaskQueue]:
+        """Yield those whose turn has come. The owner with the fewest under way goes first."""
+        groups, self._unsettled = self._unsettled, {}
+        for name in groups:
+            group, lines = self._catalog.site.groups.by_name.get(name), self._lines.get(name, {})
+            most = group.campaigns if group else None
+            while lines and (most is None or self._counts[name] < most):
+                *_, owner = min((self._counts[name, o], next(iter(q)), o) for o, q in lines.items())
+                queue = next(iter(lines[owner].values()))
+                self._leave(queue, (name, owner))
+                self._enter(queue, (name, owner))
+                yield queue
+
+    def _member(self, queue: TaskQueue) -> Member | None:
+        campaign, owner = queue.campaign, self._catalog.owner_of(queue.campaign)
+        if not owner or campaign is not campaign.root or campaign.supplies:
+            return None
+        group = self._catalog.site.people.groups.get(owner)
+        return (group, owner) if group else None
+
+    def _enter(self, queue: TaskQueue, member: Member) -> None:
+        self._inside[queue.id] = member
+        self._counts.update([member[0], member])
+
+    def _leave(self, queue: TaskQueue, member: Member) -> None:
+        group, owner = member
+        if self._inside.pop(queue.id, None):
+            self._counts.subtract([group, member])
+            self._unsettled[group] = None
+            return
+        del self._outside[queue.id], self._lines[group][owner][queue.id]
+        if not self._lines[group][owner]:
+            del self._lines[group][owner]

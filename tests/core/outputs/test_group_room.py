@@ -1,0 +1,42 @@
+"""A group's tasks wait once its outputs fill its part of the output area."""
+
+import numpy as np
+
+from carousel.core.catalog import records as r
+from carousel.protocol.commands import IssueToken, RevokeToken, SetGroup
+from carousel.protocol.storage import ROW_BYTES
+from tests.support.scheduler import Site, each, tidy
+
+OUTPUT_BYTES = 1 + ROW_BYTES
+
+
+def test_a_group_stops_at_its_limit_and_goes_on_as_it_deletes():
+    site = Site(tidy(60), (200, 200), 1, {"grid": (2, 4)})
+    site.command(SetGroup(name="students", output_bytes=20 * OUTPUT_BYTES))
+    site.submit("skim", each(range(50)), group="students")
+    site.submit("reco", each(range(60)))
+    site.finish("reco")
+    site.fail_over()
+    site.wait(1_000)
+    skim = site.status("skim")
+    assert (skim.committed, skim.failures, skim.why.limit) == (20, 0, "outputs")
+    assert "group students" in skim.why.message and "outputs skim" in skim.why.commands[0]
+    done = np.flatnonzero(site.catalog.campaign("skim").state == r.TaskState.COMMITTED)
+    site.engine.context.record(r.OutputsDeleted(site.now, 0, r.pack(done[:15])))
+    site.wait(1_000)
+    assert site.status("skim").committed == 35
+    site.command(SetGroup(name="students", unset=["output_bytes"]))
+    site.finish()
+
+
+def test_a_finished_campaigns_outputs_follow_its_owner_to_another_group():
+    site = Site(tidy(10), (200, 200), 1)
+    for name in ("old", "new"):
+        site.command(SetGroup(name=name))
+    site.join("ann", "old")
+    site.submit_as("ann", "skim", each(range(10)))
+    site.finish()
+    site.fail_over()
+    site.command(RevokeToken(name="ann"))
+    site.command(IssueToken(name="ann", role="owner", sha256="another", group="new"))
+    assert +site.engine.scheduler.group_room.kept_by_group() == {"new": 10 * OUTPUT_BYTES}

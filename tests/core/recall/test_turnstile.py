@@ -1,0 +1,48 @@
+"""A group's campaigns past its limit are queued, and nobody else's."""
+
+import pytest
+
+from carousel.core.catalog import records as r
+from carousel.protocol.commands import SetGroup, SetOwner
+from tests.support.scheduler import Site, each, tidy
+
+
+@pytest.fixture
+def site():
+    site = Site(tidy(40), (100,), 1, {"grid": (4, 10)})
+    site.command(SetGroup(name="students", campaigns=2))
+    for name in ("ann", "bob"):
+        site.join(name, "students")
+    for name in ("ann1", "ann2", "ann3", "ann4", "bob1"):
+        site.submit_as(name[:3], name, each(range(3)), 5_000)
+    return site
+
+
+def active(site):
+    site.wait(100)
+    return [c.name for c in site.catalog.campaigns if c.facts.phase == r.Phase.ACTIVE]
+
+
+def test_those_past_the_limit_wait_and_owners_take_turns(site):
+    assert active(site) == ["ann1", "ann2"]
+    assert "students may have 2 campaigns" in site.status("ann3").why.message
+    site.fail_over()
+    assert active(site) == ["ann1", "ann2"]
+    site.tell("ann1", "suspend")
+    site.tell("ann1", "resume")
+    assert active(site) == ["ann2", "bob1"]
+    site.tell("ann3", "cancel")
+    site.finish()
+
+
+def test_an_operator_is_not_queued_for_the_members_use(site):
+    site.submit("urgent", each([9]), group="students")
+    site.command(SetOwner(campaign="ann4", owner=None))
+    assert active(site) == ["ann1", "ann2", "ann4", "urgent"]
+
+
+def test_a_changed_limit_lets_more_in_and_turns_nobody_out(site):
+    site.command(SetGroup(name="students", campaigns=1))
+    assert len(active(site)) == 2
+    site.command(SetGroup(name="students", unset=["campaigns"]))
+    assert len(active(site)) == 5
