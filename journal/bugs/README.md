@@ -10,6 +10,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [absent-share-is-not-lent](absent-share-is-not-lent.md) | Work waits for an absent node whose share leaves too little of the cap |
 | [crawl-beside-stalled-campaign](crawl-beside-stalled-campaign.md) | Tasks that nothing links to a stalled campaign crawled beside it |
 | [drain-waits-with-no-alarm](drain-waits-with-no-alarm.md) | A drain waits with no alarm while no other node can fsync a hot file |
+| [forgotten-file-holds-its-path](forgotten-file-holds-its-path.md) | After a restore, a forgotten output's file holds its plain path, and the step is `held` |
 | [late-manifest](late-manifest.md) | A manifest that lands after a restore has read the others lists forgotten outputs |
 | [lift-offered-for-task-above-the-cap](lift-offered-for-task-above-the-cap.md) | `limit --lift` was offered for a task that the whole cap could not hold |
 | [lone-needs-more-than-16-mb](lone-needs-more-than-16-mb.md) | A single coordinator needed more free room than it said |
