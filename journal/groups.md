@@ -22,8 +22,11 @@ The drives go by use over the last day ([requests](requests.md)). For slots, thr
 
 The division of what is not promised is the drives' own. Requests had all weighed the same for slots, whatever their priority, since only the plan gave weights. Dispatch now ranks them.
 
-With more than 128 campaigns waiting, dispatch lines them up by group and owner, once in 0.1 ms for each of them, and compares only the heads of the lines. An index kept
+With more than 128 campaigns waiting, dispatch lines them up by group and owner, once in 0.3 ms for each of them, and compares only the heads of the lines. An index kept
 at every change of every queue would see newcomers at once, but a campaign's key changes with each start and end of any task of its group.
+
+With 3,000 campaigns of ten groups waiting for 40 slots, dispatch took 34 ms of CPU a step when it compared them all. The shortlist took 2.9 ms with a line-up in 0.1 ms for each, and 2.4 ms
+with 0.3 ms. These are single runs on an overloaded machine. The rest of the step, 9 to 13 ms, still grows with the campaigns that have tasks ready: `_round`, `_round_s` and `Blame.due_at` visit them all.
 
 On real processes, with 4 slots and two equal groups, one ran nine campaigns at priority 1000 and the other one at 100. Each committed 24 tasks in 25 s.
 

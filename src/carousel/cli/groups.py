@@ -12,6 +12,7 @@ from carousel.cli.sending import send
 from carousel.errors import BadInput
 from carousel.protocol import commands
 from carousel.protocol.commands import GroupSetting
+from carousel.protocol.people import Use
 from carousel.units import parse_percent, parse_size, percent, size
 
 NameArgument = Annotated[str, typer.Argument(help="The group's name.")]
@@ -83,9 +84,42 @@ def group_list(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = F
     common.emit(groups, as_json, text if rows else "There are no groups.")
 
 
+def usage(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False) -> None:
+    """What each group and each owner holds now and has used, beside the groups' shares."""
+    with common.connect(cluster) as client:
+        found = client.usage()
+    totals = [group.total for group in found.groups]
+    site = Use(attempts=sum(x.attempts for x in totals), slot_s=sum(x.slot_s for x in totals))
+    rows = []
+    for group in found.groups:
+        share = percent(group.share) if group.share else ""
+        most = "" if group.may_keep_bytes is None else size(group.may_keep_bytes)
+        rows.append([group.name or "(no group)", "", share, *_cells(group.total, site), most])
+        for owner, use in group.owners.items():
+            rows.append(["", owner or "(operators)", "", *_cells(use, site), ""])
+    header = ["GROUP", "OWNER", "SHARE", "UNFINISHED", "ATTEMPTS", "TASKS", "SLOT TIME", "READ"]
+    text = common.table([*header, "KEPT", "MAY KEEP"], rows)
+    common.emit(found, as_json, text if rows else "Nothing has been submitted.")
+
+
+def _cells(use: Use, site: Use) -> list[object]:
+    def part(amount: int, whole: int) -> str:
+        return f" ({amount / whole:.0%})" if amount else ""
+
+    return [
+        use.unfinished,
+        f"{use.attempts:,}{part(use.attempts, site.attempts)}",
+        use.tasks,
+        f"{use.slot_s / 3_600:,.2f} h{part(use.slot_s, site.slot_s)}",
+        size(use.input_bytes),
+        size(use.kept_bytes),
+    ]
+
+
 def register(app: typer.Typer) -> None:
     group = typer.Typer(no_args_is_help=True, help="Share the site among groups of people.")
     group.command("set")(group_set)
     group.command("list")(group_list)
     group.command("remove")(group_remove)
     app.add_typer(group, name="group", rich_help_panel=common.REPAIR)
+    app.command(rich_help_panel=common.SEE)(usage)

@@ -122,6 +122,7 @@ class Client:
     task_log = _blocking(AsyncClient.task_log)
     issue_token = _blocking(AsyncClient.issue_token)
     groups = _blocking(AsyncClient.groups)
+    usage = _blocking(AsyncClient.usage)
     people = _blocking(AsyncClient.people)
     decisions = _blocking(AsyncClient.decisions)
     hooks = _blocking(AsyncClient.hooks)

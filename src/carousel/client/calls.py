@@ -43,7 +43,15 @@ from carousel.protocol.commands import (
     Sent,
 )
 from carousel.protocol.delivery import ManifestPage
-from carousel.protocol.people import CALL_HEADER, Decision, Group, HookStatus, Person, TaskLog
+from carousel.protocol.people import (
+    CALL_HEADER,
+    Decision,
+    Group,
+    HookStatus,
+    Person,
+    TaskLog,
+    Usage,
+)
 from carousel.protocol.status import (
     MAX_PAGE_CAMPAIGNS,
     CampaignQuery,
@@ -199,6 +207,9 @@ class AsyncClient:
         """Make a folder with a named token, for its holder to use as the cluster's folder."""
         with tokens.personal_folder(self.site, Path(folder)) as digest:
             return await self.command(IssueToken(name=name, role=role, sha256=digest, group=group))
+
+    async def usage(self) -> Usage:
+        return await self._get("/v1/usage", Usage)
 
     async def groups(self) -> list[Group]:
         return await self._get("/v1/groups", list[Group])

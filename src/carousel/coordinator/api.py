@@ -129,6 +129,7 @@ class Api:
             "/v1/campaigns/{name}/log": _droppable(_log),
             "/v1/people": _confirmed(_people),
             "/v1/groups": _confirmed(_groups),
+            "/v1/usage": _confirmed(_usage),
             "/v1/decisions": _confirmed(_decisions),
             "/v1/hooks": _confirmed(_hooks),
             "/v1/uploads/{id}": _download,
@@ -387,6 +388,10 @@ async def _people(leading: LeaderContext, request: web.Request) -> object:
 
 async def _groups(leading: LeaderContext, request: web.Request) -> object:
     return groups.listed(leading.catalog)
+
+
+async def _usage(leading: LeaderContext, request: web.Request) -> object:
+    return leading.engine.scheduler.usage()
 
 
 async def _decisions(leading: LeaderContext, request: web.Request) -> object:

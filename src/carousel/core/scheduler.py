@@ -23,10 +23,12 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.voiding import void_forerunners
 from carousel.core.views.figures import Figures
 from carousel.core.views.observed import Observed
+from carousel.core.views.usage import usage
 from carousel.errors import CarouselError
 from carousel.protocol import relay, room, storage, tape, worker
 from carousel.protocol.base import Message
 from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.people import Usage
 from carousel.protocol.status import CartridgeMap, Sample, Status
 
 ROUNDS_PER_RUN = 4  # looks for stragglers, probes and the like, in the shortest typical run time
@@ -193,6 +195,9 @@ class Scheduler(Observed):
     def status(self) -> Status:
         self.figures.forecaster.refresh()
         return self.figures.status()
+
+    def usage(self) -> Usage:
+        return usage(self._context.catalog, self)
 
     def cartridge_map(self) -> CartridgeMap:
         return self.figures.cartridge_map()

@@ -31,6 +31,29 @@ class Group(View, kw_only=True):
     members: list[str] = []  # the names of valid tokens
 
 
+class Use(View, kw_only=True):
+    """What some campaigns hold now, and what their committed tasks have used."""
+
+    unfinished: int = 0  # campaigns
+    attempts: int = 0  # that hold a slot, or wait for one on a worker
+    kept_bytes: int = 0  # in the output area, for one copy
+    tasks: int = 0
+    slot_s: int = 0
+    input_bytes: int = 0
+
+
+class GroupUsage(View, kw_only=True):
+    name: str | None  # None for the campaigns with no group
+    share: float | None
+    may_keep_bytes: int | None
+    total: Use
+    owners: dict[str, Use]  # "" for the operators
+
+
+class Usage(View, kw_only=True):
+    groups: list[GroupUsage]
+
+
 class Decision(View, kw_only=True):
     """A request that changed the catalog."""
 

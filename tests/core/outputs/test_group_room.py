@@ -1,10 +1,12 @@
 """A group's tasks wait once its outputs fill its part of the output area."""
 
 import numpy as np
+import pytest
 
 from carousel.core.catalog import records as r
 from carousel.protocol.commands import IssueToken, RevokeToken, SetGroup
 from carousel.protocol.storage import ROW_BYTES
+from tests.support.expected_failures import known
 from tests.support.scheduler import Site, each, tidy
 
 OUTPUT_BYTES = 1 + ROW_BYTES
@@ -40,3 +42,19 @@ def test_a_finished_campaigns_outputs_follow_its_owner_to_another_group():
     site.command(RevokeToken(name="ann"))
     site.command(IssueToken(name="ann", role="owner", sha256="another", group="new"))
     assert +site.engine.scheduler.group_room.kept_by_group() == {"new": 10 * OUTPUT_BYTES}
+
+
+SHARES_INPUTS = known("the stopped campaign's claims fill the buffer")
+
+
+@pytest.mark.parametrize(
+    ("first", "may_step_aside"),
+    [(300, False), (0, True), pytest.param(0, False, marks=SHARES_INPUTS)],
+)
+def test_a_group_at_its_limit_does_not_stop_another_by_filling_the_buffer(first, may_step_aside):
+    site = Site(tidy(600), (30, 30), 2, {"grid": (2, 4)})
+    site.command(SetGroup(name="students", output_bytes=20 * OUTPUT_BYTES))
+    site.submit("skim", each(range(300)), group="students", may_step_aside=may_step_aside)
+    site.wait(5_000)
+    site.submit("reco", each(range(first, first + 300)))
+    site.finish("reco")

@@ -17,7 +17,7 @@ from carousel.core.tasks.attempts import Pool, TaskQueue
 Urgency = Callable[[TaskQueue], tuple[float, ...]]  # a key by which the next to be served is least
 
 SHORTLIST = 128  # campaigns that dispatch compares at a time
-LINE_UP_S = 1e-4  # for each waiting campaign: the time between two looks at them all
+LINE_UP_S = 3e-4  # for each waiting campaign: the time between two looks at them all
 
 
 def urgency_in(pool: Pool, queues: list[TaskQueue], known: Groups) -> Urgency:

@@ -1,0 +1,36 @@
+"""Sums up what each group and each owner has used, and holds now."""
+
+from collections import Counter, defaultdict
+
+from carousel.core.catalog.records import TaskState
+from carousel.core.catalog.state import Catalog
+from carousel.core.parts import Parts
+from carousel.protocol.people import GroupUsage, Usage, Use
+
+
+def usage(catalog: Catalog, of: Parts) -> Usage:
+    groups = catalog.site.groups.by_name
+    sums: dict[str, defaultdict[str, Counter[str]]] = {g: defaultdict(Counter) for g in groups}
+    for campaign in catalog.campaigns:
+        facts, queue = campaign.facts, of.queues.running.get(campaign.id)
+        owners = sums.setdefault(catalog.group_of(campaign), defaultdict(Counter))
+        owners[catalog.owner_of(campaign) or ""].update(
+            unfinished=int(not campaign.ended),
+            attempts=queue.load if queue else 0,
+            tasks=sum(facts.counts[TaskState.COMMITTED :]),
+            slot_s=round(facts.committed_seconds),
+            input_bytes=facts.committed_input_bytes,
+            kept_bytes=of.group_room.kept_bytes(campaign),
+        )
+    limits = of.group_room.limits_bytes()
+    rows = [
+        GroupUsage(
+            name=name or None,
+            share=groups[name].share if name in groups else None,
+            may_keep_bytes=int(limits[name]) if name in limits else None,
+            total=Use(**sum(owners.values(), Counter())),
+            owners={owner: Use(**owners[owner]) for owner in sorted(owners)},
+        )
+        for name, owners in sorted(sums.items())
+    ]
+    return Usage(groups=rows)
