@@ -17,6 +17,7 @@ from pathlib import Path
 
 import msgspec
 
+from carousel.protocol.status import MAX_PAGE_CAMPAIGNS, CampaignQuery
 from checker import access, archive, payload
 from checker.judge import GO_ON_S
 from checker.lab import Held, Lab
@@ -68,7 +69,7 @@ def singles(files: Iterable[int]) -> dict[str, list[int]]:
 @by_the_client
 def look(lab: Lab, **facts: object) -> None:
     """Records a whole status, and the tasks that are neither committed nor given up."""
-    status, left = lab.client.status(), {}
+    status, left = lab.client.status(CampaignQuery(limit=MAX_PAGE_CAMPAIGNS)), {}
     for campaign in status.campaigns:
         if not campaign.finished_at:
             rows = lab.client.manifest(campaign.name).select(["task", "state"]).to_pylist()

@@ -2,6 +2,7 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
 from carousel.client import Client, calls, waiting
@@ -12,6 +13,7 @@ from carousel.protocol import commands as c
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import CampaignQuery
 from carousel.waits import in_thread
+from tests.support.expected_failures import known
 from tests.support.requests import campaign, small
 from tests.support.sites import until
 
@@ -71,6 +73,22 @@ async def test_a_program_that_knows_no_pages_gets_every_campaign(crowd, monkeypa
     assert [row.name for row in (await client.status()).campaigns] == ["done", "reco", *NAMES]
     assert await in_thread(after_closing) == (14, "c11")
     assert len(await client.campaigns(CampaignQuery(state="unfinished"))) == 9
+
+
+@known("past one page, the blocking client's `campaigns` is a stand-in for a list")
+async def test_a_status_of_more_than_a_page_can_be_saved_as_json(crowd, monkeypatch):
+    rig, _ = crowd
+    select = survey.Survey.select
+
+    def short_first_page(self, query):
+        return select(self, CampaignQuery(limit=2) if query == CampaignQuery() else query)
+
+    def saved():
+        with Client(rig.site) as blocking:
+            return msgspec.to_builtins(blocking.status(), enc_hook=lambda _: "unsupported")
+
+    monkeypatch.setattr(survey.Survey, "select", short_first_page)
+    assert (await in_thread(saved))["campaigns"] != "unsupported"
 
 
 async def test_asking_about_one_campaign_works_out_one_row(crowd, monkeypatch):
