@@ -11,7 +11,7 @@ passed, and that choice is left to the operator.
 **A sibling**, seen in the simulator only. While the buffer is over its cap, `shares.options` offers the split in which each node keeps
 what it holds, though that passes the cap. If the tasks have a proof under it, it is recorded, never comes into force, and the leader
 plans again at once, until there is no such proof or another split will do. With plans that take no time, virtual time stood still.
-Passing `tightest` through `_possible` should mend it. That alters the planner's choices, and was not tried.
+Passing `tightest` through `_possible` has mended it.
 
-**Test.** In `tests/core/plan/test_splits.py`, `work_goes_on_under_a_cap_that_is_below_what_half_read_tasks_hold` and
-`the_leader_chooses_no_split_that_passes_a_lowered_cap` are expected to fail.
+**Test.** In `tests/core/plan/test_splits.py`, `work_goes_on_under_a_cap_that_is_below_what_half_read_tasks_hold` is expected to fail.
+`the_leader_chooses_no_split_that_passes_a_lowered_cap` guards the sibling.

@@ -46,7 +46,8 @@ class Growing:
 
     def _list(self, count, first=0):
         blob = f"tasks {first} to {count}"
-        return blob, self.lists.setdefault(blob, TaskBatch(task_table(self.tasks[first:count])))
+        table = task_table(self.tasks[first:count], first)
+        return blob, self.lists.setdefault(blob, TaskBatch(table))
 
     def extend(self, count):
         piece = self._list(count, self.campaign.listed)

@@ -63,8 +63,8 @@ def groups(files, width):
     return [files[first : first + width] for first in range(0, len(files), width)]
 
 
-def task_table(tasks):
-    names = [f"t{task}" for task in range(len(tasks))]
+def task_table(tasks, first=0):
+    names = [f"t{first + task}" for task in range(len(tasks))]
     return pa.table({"task": names, "files": tasks}, schema=TASKS_SCHEMA)
 
 

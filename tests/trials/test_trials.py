@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import force_setattr
 
+from carousel.core.recall.replanning import Replanner
 from carousel.protocol import storage
 from carousel.protocol.storage import Delete
 from carousel.protocol.tape import ReadFailure
@@ -131,3 +132,14 @@ def test_a_file_whose_read_was_taken_back_from_a_node_that_shrank_is_read_after_
 @pytest.mark.parametrize("seed", range(4))
 def test_files_that_fail_and_heal_need_no_owner_in_a_full_buffer(seed):
     assert reach([seed], ["joins", "tiny", "late"], ["bad_files", "tape_outage", "failover"])
+
+
+def test_debts_that_no_read_has_paid_call_for_no_new_plan(monkeypatch):
+    plans, start = [], Replanner._start
+
+    def counted(replanner):
+        plans.append(start(replanner))
+        assert len(plans) < 200
+
+    monkeypatch.setattr(Replanner, "_start", counted)
+    Trial(17, ["hot", "split", "stalls"], ["node_turns"]).run()

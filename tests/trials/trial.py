@@ -111,6 +111,13 @@ class Trial:
             raise
         return self.checker.seen
 
+    def go_on(self) -> None:
+        """Play on after the end, until whatever has been asked since is done too."""
+        self._over, self._progress_s = False, self.clock.now
+        self.clock.after(AUDIT_EVERY_S, self._audit)
+        self._play()
+        self._check_the_end()
+
     def _plan(self) -> None:
         clock, site = self.clock, self.site
         self._nemesis.plan(self.faults, site.span_s)

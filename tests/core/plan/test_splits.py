@@ -292,9 +292,6 @@ def test_work_goes_on_under_a_cap_that_is_below_what_half_read_tasks_hold():
     assert with_a_cap_below_what_half_read_tasks_hold([[120]]).status("other").committed
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/lowered-cap-stops-all-work.md"
-)
 def test_the_leader_chooses_no_split_that_passes_a_lowered_cap():
     site = with_a_cap_below_what_half_read_tasks_hold([[120]], planning_s=0)
     chosen_bytes = sum(site.catalog.site.split.values())

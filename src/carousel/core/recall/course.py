@@ -62,7 +62,7 @@ class Course:
         self.tangled = tangled & self._budgets.accounts.keys()
         self.filters = Filters(progress, self._budgets, self.tangled)
         self.links_outdated = False  # a new plan might free tasks that this one's links hold up
-        self._unread_at_first = progress.by_campaign(progress.unread_by_kind)
+        self._left_at_first = progress.by_campaign(progress.unread_by_kind + progress.owed_by_kind)
         self.spare_stakes_bytes = math.inf  # below their limit
         self._draining: frozenset[int] = frozenset()  # to look at again when their queues run dry
         self._counted_bytes, self._settled = progress.booked_bytes, (-1, -1)
@@ -258,7 +258,8 @@ class Course:
             return False
         unread = progress.unread_by_kind * kinds.readers[:, column]
         passing = unread @ (self.filters.new_visit & self.router.anything)
-        return not passing and unread.sum() < self._unread_at_first[column] - 1 / 2
+        left_bytes = unread.sum() + progress.owed_by_kind @ kinds.readers[:, column]
+        return not passing and left_bytes < self._left_at_first[column] - 1 / 2
 
     @property
     def _batch_bytes(self) -> float:

@@ -7,6 +7,7 @@ a request costs the sweep one mount and not two.
 
 from collections import deque
 from dataclasses import dataclass, field
+from itertools import islice
 
 import numpy as np
 
@@ -59,6 +60,7 @@ class Errands:
         self._seen: object = None  # how things stood when `waiting` was last cleared
         self._used_bytes = 0  # of the buffer, when a line last found no room
         self._allowance = 0
+        self._moved = False  # an errand has begun or ended in this step
         self._due = False  # the drives are to be offered
 
     def review(self) -> None:
@@ -99,15 +101,19 @@ class Errands:
         requests.offered()
         if self._due:
             self._offer(visits.timing, first=True)
-        for visit in self._loose.values():
-            self._sweep.resume(visit)
-        self._loose.clear()
+        self._hand_back()
 
     def go_last(self) -> None:
         """Offer the drives that the sweep has left."""
         visits = self._visits
         if self._due and visits.timing and len(visits.feeding) < self._sweep.drives:
             self._offer(visits.timing, first=False)
+        self._hand_back()
+        if self._moved:
+            self._moved = False
+            self._turns.refresh()
+
+    def _hand_back(self) -> None:
         for visit in self._loose.values():
             self._sweep.resume(visit)
         self._loose.clear()
@@ -140,11 +146,16 @@ class Errands:
         while self._orders.allowance and self._allowance > 0 and visits.obstacles.may_visit:
             before, self._open = self._open, {v.cartridge: v for v in visits.open.values()}
             self._stops.unpark(before.keys() - self._open.keys())
-            turns.refresh()
+            holders = [v for v in visits.open.values() if v.more or (v.pending and not v.withdrawn)]
+            movable = [v for v in holders if not v.on_errand or self._is_long(v, timing)]
+            surplus = 0 if _waits_anyway(timing) else len(holders) + 1 - self._sweep.drives
             lines = [line for line in self._stops.lines if line not in self.cramped]
+            if not lines or (surplus > 0 and not movable):
+                return
+            turns.refresh()
             lines.sort(key=lambda line: (line.stalled, turns.place_in_line(line.lane)))
-            holders = self._holders() if lines else []
-            if not any(self._try(line, holders, timing, first) for line in lines):
+            movable = self._cheapest_first(movable) if surplus > 0 else []
+            if not any(self._try(line, movable, surplus, timing, first) for line in lines):
                 return
         if visits.obstacles.may_visit:
             self._requests.offer_again(True)
@@ -159,12 +170,13 @@ class Errands:
             return errand.line == line or not self._may_oust(line, visit)
         return visit.id not in self._visits.feeding
 
-    def _holders(self) -> list[Visit]:
-        """Return the visits that have a drive or wait for one, the first to give way first."""
+    def _is_long(self, visit: Visit, timing: Timing) -> bool:
+        long_bytes = LONG_TOLLS * toll_s(timing) * timing.drive_bytes_per_s
+        return self.by_visit[visit.id].left_bytes >= long_bytes
+
+    def _cheapest_first(self, found: list[Visit]) -> list[Visit]:
+        """Return these visits in the order in which they give way."""
         visits, sweep, turns = self._visits, self._sweep, self._turns
-        found = [v for v in visits.open.values() if v.more or (v.pending and not v.withdrawn)]
-        if len(found) < sweep.drives:
-            return found
         on_drives = {drive.visit for _, drive in visits.drives.values()}
         lanes = sorted({visit.lane for visit in found if visit.lane}, key=turns.standing)
         ranks = {lane: -rank for rank, lane in enumerate(lanes)} | {None: -len(lanes)}
@@ -191,12 +203,16 @@ class Errands:
             return False
         if not errand:
             return bool(visit.lane) and self._turns.lead(line.lane, visit.lane or line.lane) >= 0
-        if errand.left_bytes < LONG_TOLLS * toll_s(timing) * timing.drive_bytes_per_s:
+        if not self._is_long(visit, timing):
             return False
         return errand.line.stalled or self._turns.lead(line.lane, errand.line.lane) > CLEAR_LEAD
 
-    def _try(self, line: Line, holders: list[Visit], timing: Timing, first: bool) -> bool:
-        """Begin the line's next errand if it may have a drive. Say whether anything has changed."""
+    def _try(
+        self, line: Line, movable: list[Visit], surplus: int, timing: Timing, first: bool
+    ) -> bool:
+        """Begin the line's next errand if it may have a drive, for which `surplus` of the visits
+        must give way. Say whether anything has changed.
+        """
         cartridge = self._stops.first(line, self._is_shut)
         if cartridge is None or not self._sweep.drives:
             return False
@@ -204,8 +220,8 @@ class Errands:
         if visit:
             if not self._may_oust(line, visit):
                 return False
-        elif (surplus := len(holders) + 1 - self._sweep.drives) > 0 and not _waits_anyway(timing):
-            ousted = [holder for holder in holders if self._may_oust(line, holder)][:surplus]
+        elif surplus > 0:
+            ousted = list(islice((v for v in movable if self._may_oust(line, v)), surplus))
             if len(ousted) < surplus:
                 return False
         elif first and (line.stalled or self._turns.sweeps_lead(line.lane) > 0):
@@ -236,7 +252,7 @@ class Errands:
         for copy in visit.pending.values():  # or its own reads would wait behind these
             self._visits.take_back(copy)
         visit.serve(errand.line.lane, on_errand=True)
-        self.by_visit[visit.id] = errand
+        self.by_visit[visit.id], self._moved = errand, True
         self._feed(errand, timing)
 
     def _load(self, errand: Errand) -> None:
@@ -283,14 +299,14 @@ class Errands:
         self._used_bytes = self._buffer.used_bytes
 
     def _feed(self, errand: Errand, timing: Timing) -> None:
-        visit, reads, line = errand.visit, list[Read](), errand.line
+        visit, reads = errand.visit, list[Read]()
         lasted = self._context.now - errand.began_at > LONG_TOLLS * toll_s(timing)
         if lasted and errand.files and self._must_give_way(errand):
             self._end(errand)
             self._loose[visit.id] = visit
             return
-        if not errand.files and line in self._stops.lines_at(visit.cartridge):
-            self._load(errand)
+        while not errand.files and self._load_next(errand):
+            pass
         most_bytes = np.inf if _waits_anyway(timing) else short_order_bytes(timing)
         while errand.files and self._orders.allowance and len(visit.pending) < MAX_READS_AHEAD:
             if visit.pending_bytes >= most_bytes and len(visit.pending) >= FEW_READS:
@@ -310,6 +326,26 @@ class Errands:
                 self._loose[visit.id] = visit
             else:
                 self._visits.close(visit)
+
+    def _load_next(self, errand: Errand) -> bool:
+        """Go on to another stop on the same cartridge, which saves its line a mount."""
+        cartridge, turns = errand.visit.cartridge, self._turns
+        lines = [
+            line
+            for line in self._stops.lines_at(cartridge)
+            if line not in self.cramped
+            and (line, cartridge) not in self.waiting
+            and (line == errand.line or not (line.stalled or turns.sweeps_lead(line.lane) > 0))
+        ]
+        if not lines or errand.visit.failed:
+            return False
+        line = min(lines, key=lambda line: turns.place_in_line(line.lane))
+        if line != errand.line:
+            self._put_back(errand)
+            errand.line, errand.due, errand.skipped, self._moved = line, {}, False, True
+            errand.visit.serve(line.lane, on_errand=True)
+        self._load(errand)
+        return True
 
     def _must_give_way(self, errand: Errand) -> bool:
         self._turns.refresh()
@@ -341,6 +377,7 @@ class Errands:
     def _end(self, errand: Errand) -> None:
         del self.by_visit[errand.visit.id]
         errand.visit.serve(None)
+        self._moved = True
         self._put_back(errand)
         self._requests.offer_again(self._stops.unpark([errand.visit.cartridge]))
 

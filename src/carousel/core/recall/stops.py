@@ -25,13 +25,16 @@ class Stops:
         self._at: dict[int, dict[Line, Due]] = {}  # by cartridge
         self._heaps: dict[Line, list[tuple[float, int]]] = {}  # of times and cartridges
         self._parked: dict[int, set[Line]] = {}  # by cartridge: out of the heaps while it is shut
-        self.counts: dict[Line, int] = {}
+        self.counts: dict[Line, int] = {}  # of stops
+        self.loads: dict[Line, int] = {}  # of requests, each once for every stop that it is in
 
     def add(self, line: Line, cartridge: int, due: Due) -> None:
         here = self._at.setdefault(cartridge, {})
         if line not in here:
             self.counts[line] = self.counts.get(line, 0) + 1
-        here.setdefault(line, {}).update(due)
+        known = here.setdefault(line, {})
+        self.loads[line] = self.loads.get(line, 0) + len(due.keys() - known.keys())
+        known.update(due)
         heappush(self._heaps.setdefault(line, []), (min(due.values()), cartridge))
 
     def take(self, line: Line, cartridge: int) -> Due:
@@ -43,8 +46,9 @@ class Stops:
         if not here:
             del self._at[cartridge]
         self.counts[line] -= 1
+        self.loads[line] -= len(due)
         if not self.counts[line]:
-            del self.counts[line]
+            del self.counts[line], self.loads[line]
             self._heaps.pop(line, None)
         return due
 

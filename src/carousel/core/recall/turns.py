@@ -8,9 +8,11 @@ from carousel.core.recall.budgets import Budgets
 from carousel.core.recall.failing import mount_cost_s
 from carousel.core.recall.outlook import Outlook
 from carousel.core.recall.requests import Requests
+from carousel.core.recall.stops import Line
 from carousel.core.recall.visits import Visits
 
 MEMORY_MOUNTS, HORIZON_MOUNTS = 800, 8  # at a real library, about a day and a quarter of an hour
+HEAD_START_MOUNTS, SHORT_ROUNDS = 32, 4  # of all drives, for a lane with so many requests for each
 LIGHT_FRACTION = 1 / 8  # of all drives over that day: lighter users of requests are served alike
 
 
@@ -57,8 +59,18 @@ class Turns:
         return self._fairness.standing(lane, self._light)
 
     def lead(self, lane: Lane, other: Lane) -> float:
-        return self._fairness.lead(lane, other)
+        """Return by how many drives, held for the horizon, `lane` comes before `other`."""
+        start = 0.0
+        if lane.of_requests != other.of_requests:
+            start = self._head_start(lane) if lane.of_requests else -self._head_start(other)
+        return self._fairness.lead(lane, other) + start
+
+    def _head_start(self, lane: Lane) -> float:
+        """A share is promised over a day, so a short queue may borrow from the sweep for an hour."""
+        drives = len(self._visits.drives)
+        short = self._requests.stops.loads.get(Line(lane, False), 0) <= SHORT_ROUNDS * drives
+        return short * drives * HEAD_START_MOUNTS / HORIZON_MOUNTS
 
     def sweeps_lead(self, lane: Lane) -> float:
         """Return the most by which a part of the sweep that wants a drive comes before a lane."""
-        return max([self._fairness.lead(other, lane) for other in self._hungry], default=0)
+        return max([self.lead(other, lane) for other in self._hungry], default=0)
