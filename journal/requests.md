@@ -52,8 +52,21 @@ Seed 1. Days, and waits in minutes as median, p99 and largest.
 
 The three changes of the last row were made together. Each aims at another column: reco, calib and the p99 of `picks`.
 
+Three more followed, one at a time. Waits are p99 and largest, of the light groups where there is a flood.
+
+| change | before | after |
+| --- | --- | --- |
+| The unlisted share is divided among the groups seen in the last day | `deluge` 525, 581 | 28.7, 194 |
+| A short queue has an hour's head start on the sweep | `deluge` 28.7, 194; `picks` 50.6, 166 | 20.4, 28.7; 44.7, 114 |
+| An errand serves the other lines' stops on its cartridge | `picks` 44.7, 114; `monday` p99 280, with 19,706 mounts | 33.6, 89.5; 202, with 14,500 |
+
+Forgiving a light group its use against the sweep altogether was rejected: it rewards splitting a large campaign among groups' light hours.
+
 ## What went wrong
 
+- "Short" was first counted in stops, which let through a flood of few long ones. It is counted in requests.
+- A plan counted the files that were only owed as read, and so made the next plan due at once: 1,557 plans in seed 17 of the trials. It showed as a timeout in a test of something else.
+- A test of a whole production was bound to its seed's timing, and drifted with the new order of reads. It now runs on until the scene that it needs has happened (`Trial.go_on`). Only its author has checked that it is as strict as before.
 - A later sweep reopened a request's deferred tasks and listed no stops for them: 5 of 200 seeds of `bench/trials.py --requests` never finished.
 - The index now grows in place, and a count in a thread met tasks that its copy of the states lacked: 14 of 60 seeds with growth. Threads get a still copy.
 - Indexing every campaign on the spot moved the timing of a seeded scene, which then met a known issue (a healthy campaign whose task does not fit beside sick ones). Only

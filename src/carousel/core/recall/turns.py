@@ -66,7 +66,7 @@ class Turns:
         return self._fairness.lead(lane, other) + start
 
     def _head_start(self, lane: Lane) -> float:
-        """A share is promised over a day, so a short queue may borrow from the sweep for an hour."""
+        """Return what a short queue may borrow from the sweep: shares are promised over a day."""
         drives = len(self._visits.drives)
         short = self._requests.stops.loads.get(Line(lane, False), 0) <= SHORT_ROUNDS * drives
         return short * drives * HEAD_START_MOUNTS / HORIZON_MOUNTS
