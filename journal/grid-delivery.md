@@ -37,6 +37,11 @@ to a server of their choice. A name for a credential is not enough either, since
 **Wrong guess: aiohttp.** The first client used it, and every upload failed: its parser refuses the answer that follows XRootD's `100 Continue`. Uploads must wait for that line,
 or a redirector gets the bytes. By their source, urllib3 does not wait, and botocore's connection waits only a second. So the request's head is written by hand, and `http.client` parses the answer.
 
+## root://
+
+The same drafts and moves, over a second set of calls. They run `xrdfs` and `xrdcp`, as the tape back end does: the Python bindings would be a compiled dependency for everyone, and take their
+credentials from the process's environment, so that one node could not have two. The price is a process and a login for each call. `xrdcp` reads a source called `*.meta4` as a list of other URLs, so that is turned off.
+
 ## Waiting for tape
 
 The first plan had a new durable state, between delivered and dropped. Every reader of the delivered flag would then have had to choose between the two: `drop`, intermediates,

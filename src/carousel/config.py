@@ -11,7 +11,7 @@ from msgspec import Meta
 
 from carousel.errors import BadInput, NotFound, VersionMismatch
 from carousel.protocol.commands import Count, Name, Seconds, Strict
-from carousel.protocol.location import WEBDAV_URL, place_of
+from carousel.protocol.location import GRID_URL, place_of
 from carousel.protocol.tape import TAPE
 from carousel.units import parse_size
 
@@ -165,9 +165,9 @@ AnyTapeConfig = LibraryConfig | AnyGatewayConfig
 
 
 class Endpoint(Strict, frozen=True, kw_only=True):
-    """A WebDAV folder under which campaigns may deliver. The other keys are a `DoorConfig`'s."""
+    """A grid server's folder under which campaigns may deliver. Its keys are a `DoorConfig`'s."""
 
-    url: Annotated[str, Meta(pattern=WEBDAV_URL)]
+    url: Annotated[str, Meta(pattern=GRID_URL)]
     token_file: str | None = None
     token_command: Words | None = None
     token_hosts: list[str] = []
@@ -294,7 +294,7 @@ class Site:
 
 
 def endpoint_of(folder: Path, url: str) -> tuple[Endpoint, str]:
-    """Find the nearest endpoint above a WebDAV destination, and the destination's folder under it.
+    """Find the nearest endpoint above a grid destination, and the destination's folder under it.
 
     This reads cluster.toml again, so that a new endpoint needs no restart.
     """
@@ -304,7 +304,7 @@ def endpoint_of(folder: Path, url: str) -> tuple[Endpoint, str]:
     }
     if not above:
         raise BadInput(
-            f"{url} is under no [[endpoint]] of {FILE_NAME}: an operator must add one for a WebDAV "
+            f"{url} is under no [[endpoint]] of {FILE_NAME}: an operator must add one for a grid "
             "server. An S3 server's address goes in the storage nodes' AWS_ENDPOINT_URL"
         )
     nearest = max(above, key=len)

@@ -26,7 +26,9 @@ from carousel.consensus import die_with_parent
 from carousel.net.ports import free_port
 from tests.support.sites import eventually
 
-needs_xrootd = pytest.mark.skipif(not shutil.which("xrootd"), reason="XRootD is not installed")
+needs_xrootd = pytest.mark.skipif(
+    not all(map(shutil.which, ["xrootd", "xrdfs", "xrdcp"])), reason="XRootD is not installed"
+)
 PEM = serialization.Encoding.PEM
 WRITING = "storage.read:/ storage.create:/ storage.modify:/"
 # RFC 3820's proxyCertInfo, with the policy "inherit all".
@@ -50,6 +52,10 @@ acc.authdb {site}/rights
 ofs.authlib ++ libXrdAccSciTokens.so config={site}/issuers
 http.header2cgi Authorization authz
 http.gridmap {site}/gridmap
+xrootd.seclib libXrdSec.so
+sec.protocol ztn
+sec.protocol gsi -certdir:{site}/authorities -cert:{site}/host.pem -key:{site}/host.pem \\
+    -gridmap:{site}/gridmap -crl:0
 """
 CHECKSUMS = "xrootd.chksum adler32"
 
@@ -84,8 +90,9 @@ def _b64(data: bytes) -> str:
 class GridSite(contextlib.ExitStack):
     """Its `folder` needs a short path, since a server makes a socket in it."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, scheme: str) -> None:
         super().__init__()
+        self.scheme = scheme
         self.folder, self.out = folder, folder / "disk/out"
         self.out.mkdir(parents=True)
         ca = _issue("Made-up CA", None, [(x509.BasicConstraints(True, None), True)])
@@ -94,6 +101,11 @@ class GridSite(contextlib.ExitStack):
         )
         self._user, self._key = _issue("helix", ca, []), rsa.generate_private_key(65537, 2048)
         (folder / "ca.pem").write_bytes(ca[0].public_bytes(PEM))
+        hashed = subprocess.check_output(
+            ["openssl", "x509", "-noout", "-hash", "-in", folder / "ca.pem"], text=True
+        )
+        (folder / "authorities").mkdir()
+        shutil.copy(folder / "ca.pem", folder / f"authorities/{hashed.strip()}.0")
         (folder / "host.pem").write_bytes(_pem(*host))
         (folder / "host.pem").chmod(0o600)
         modulus = self._key.public_key().public_numbers().n.to_bytes(256, "big")
@@ -121,6 +133,7 @@ class GridSite(contextlib.ExitStack):
         user = self._user[0]
         made = _issue("1", self._user, [(PROXY, True)], life_s, list(user.subject))
         files.write_atomic(self.folder / "proxy", _pem(*made) + user.public_bytes(PEM))
+        (self.folder / "proxy").chmod(0o600)
 
     def serve_json(self, answer: Callable[[object], object]) -> str:
         """Answer each request's JSON with JSON, over HTTPS, and give the server's URL."""
@@ -183,19 +196,21 @@ class GridSite(contextlib.ExitStack):
         (self.folder / "disk/.well-known/wlcg-tape-rest-api").write_text(json.dumps(found))
         return said
 
+    def url(self, port: int) -> str:
+        return f"{self.scheme}://localhost:{port}{'/' * (self.scheme != 'davs')}/out"
+
     def add_endpoint(self, cluster: Path, port: int, credential: str = "token") -> str:
         """Put it in the cluster's file as an operator would, and give its URL."""
-        key, url = (
-            {"token": "token_file", "proxy": "certificate_file"},
-            f"davs://localhost:{port}/out",
-        )
+        key, url = {"token": "token_file", "proxy": "certificate_file"}, self.url(port)
         with (cluster / "cluster.toml").open("a") as file:
-            file.write(f'\n[[endpoint]]\nurl = "{url}"\nauthorities = "{self.folder}/ca.pem"\n')
+            file.write(
+                f'\n[[endpoint]]\nurl = "{url}"\nauthorities = "{self.folder}/authorities"\n'
+            )
             file.write(f'{key[credential]} = "{self.folder / credential}"\n')
         return url
 
 
 @pytest.fixture
-def grid(tmp_path_factory):
-    with GridSite(tmp_path_factory.mktemp("x")) as site:
+def grid(request, tmp_path_factory):
+    with GridSite(tmp_path_factory.mktemp("x"), getattr(request, "param", "davs")) as site:
         yield site

@@ -42,7 +42,7 @@ from carousel.protocol.commands import (
     Redo,
 )
 from carousel.protocol.forecast import Forecast
-from carousel.protocol.location import is_webdav
+from carousel.protocol.location import is_grid
 
 
 async def _check_command(command: list[str], required_outputs: list[str], scope: Scope) -> None:
@@ -208,7 +208,7 @@ async def _plan_step(
 
 
 def _require_endpoint(leading: LeaderContext, url: str) -> None:
-    if is_webdav(url):
+    if is_grid(url):
         endpoint_of(leading.site.folder, url)
 
 

@@ -27,7 +27,7 @@ Until = Literal["written", "on_tape"]
 
 
 class Destination(Strict, frozen=True, kw_only=True):
-    url: str  # a folder, an object store or a WebDAV server
+    url: str  # a folder, an object store or a grid server
     path: str = "{campaign}/{task}/{file}"
     drop: bool = False  # remove outputs from the storage nodes once delivered
     replace_superseded: bool = False  # only read, from stored catalogs; it has no effect

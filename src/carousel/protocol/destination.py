@@ -6,7 +6,7 @@ from urllib.parse import unquote, urlsplit
 
 from carousel.errors import BadInput
 from carousel.protocol.commands import Destination
-from carousel.protocol.location import WEBDAV_URL, check_until, is_folder, is_webdav
+from carousel.protocol.location import GRID_URL, check_until, is_folder, is_grid
 from carousel.protocol.paths import NOT_NAMES, PLACEHOLDER, PLACEHOLDERS, UNSAFE
 
 SCHEMES = ("s3", "gs", "az")
@@ -45,8 +45,8 @@ def check_url(url: str) -> None:
         raise BadInput("the destination has a control character in it")
     if folder and not folder.is_absolute():
         raise BadInput(f"the destination {url!r} must be an absolute path")
-    if is_webdav(url):
-        _check_webdav(url)
+    if is_grid(url):
+        _check_grid(url)
     elif not folder:
         _check_bucket(url)
 
@@ -64,13 +64,13 @@ def check_template(template: str) -> None:
         raise BadInput(f"the destination's path {template!r} must be relative, with no '.' or '..'")
 
 
-def _check_webdav(url: str) -> None:
+def _check_grid(url: str) -> None:
     if "@" in url or "?" in url:
         raise BadInput("the destination holds a secret: put it in an [[endpoint]] of cluster.toml")
-    if not re.match(WEBDAV_URL, url):
+    if not re.match(GRID_URL, url):
         raise BadInput(
-            f"the destination {url!r} must look like davs://HOST:PORT/FOLDER, with only letters, "
-            "digits and . _ ~ - in the folders' names. Any others go in its path"
+            f"the destination {url!r} must look like davs://HOST/FOLDER or root://HOST//FOLDER, "
+            "with only letters, digits and . _ ~ - in the folders' names. Others go in its path"
         )
 
 
@@ -85,7 +85,7 @@ def _check_bucket(url: str) -> None:
         raise BadInput(f"the destination {url!r} would end at its # or ?: write them %23 and %3F")
     if url.partition("://")[0] not in SCHEMES or not parts.netloc:
         kinds = ", ".join(f"{scheme}://BUCKET/PREFIX" for scheme in SCHEMES)
-        kinds += ", davs://HOST/FOLDER"
+        kinds += ", davs://HOST/FOLDER, root://HOST//FOLDER"
         hint = ". An S3 server's address goes in the storage nodes' AWS_ENDPOINT_URL"
         hint *= parts.scheme == "http"
         raise BadInput(f"the destination {url!r} must be a folder, or one of {kinds}{hint}")

@@ -8,11 +8,19 @@ from carousel.protocol.commands import Destination
 
 _ESCAPE = re.compile(rb"%([0-9A-Fa-f]{2})")
 # Its path needs no quoting, which not every server undoes, and has no part that leads upwards.
-WEBDAV_URL = r"^(davs|https)://[A-Za-z0-9.:\[\]-]+(/(?!\.\.?(/|\Z))[A-Za-z0-9._~-]*)*\Z"
+GRID_URL = r"^((davs|https)://|roots?://(?=[^/]+//))[A-Za-z0-9.:\[\]-]+(/(?!\.\.?(/|\Z))[A-Za-z0-9._~-]*)*\Z"
 
 
 def is_webdav(url: str) -> bool:
     return url.startswith(("davs://", "https://"))
+
+
+def is_xrootd(url: str) -> bool:
+    return url.startswith(("root://", "roots://"))
+
+
+def is_grid(url: str) -> bool:
+    return is_webdav(url) or is_xrootd(url)
 
 
 def check_until(destination: Destination) -> None:

@@ -21,15 +21,15 @@ from carousel.config import Site
 from carousel.errors import CarouselError, Conflict, Corrupt, NotFound, Unavailable
 from carousel.protocol import delivery as m
 from carousel.protocol import destination, paths
-from carousel.protocol.location import is_webdav
+from carousel.protocol.location import is_grid
 from carousel.protocol.worker import OutputFile
 from carousel.storage.export import manifests, mounts
 from carousel.storage.export.archive import NotOnTapeYet
 from carousel.storage.export.bucket import Bucket
-from carousel.storage.export.dav import Dav
 from carousel.storage.export.drafts import Drafts
 from carousel.storage.export.endpoints import Endpoints
 from carousel.storage.export.folder import Folder
+from carousel.storage.export.grid import GridFolder
 from carousel.storage.export.place import Draft, PathClosed, Place, Write
 from carousel.storage.export.store import Store
 from carousel.storage.output_index import Output
@@ -49,11 +49,11 @@ class _Job:
     wanted: Callable[[], bool]
 
     @property
-    def tape(self) -> Dav | None:
+    def tape(self) -> GridFolder | None:
         """Give the place, if outputs arrive only once it has them on tape."""
         if not (isinstance(self.order, m.DeliverOutputs) and self.order.on_tape):
             return None
-        if not isinstance(self.place, Dav):
+        if not isinstance(self.place, GridFolder):
             raise Unavailable("only a WebDAV destination can say what is on tape")
         return self.place
 
@@ -220,7 +220,7 @@ class Exporter:
         with (probing := self._opening.setdefault(url, threading.Lock())):
             place = self._probed.get(url) or (
                 self._endpoints.open(url)
-                if is_webdav(url)
+                if is_grid(url)
                 else Bucket(_store(url), self._node, probing)
             )
             self._probed[url] = place

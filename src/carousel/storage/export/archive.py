@@ -6,8 +6,9 @@ from typing import TypeVar
 import msgspec
 from yarl import URL
 
-from carousel.errors import CarouselError, Conflict, Unavailable
-from carousel.storage.export.dav_client import Answer, Body, DavClient
+from carousel.errors import CarouselError, Unavailable
+from carousel.storage.export.dav_client import Answer, DavClient
+from carousel.storage.export.grid_server import Body, Whereabouts
 
 T = TypeVar("T")
 
@@ -17,23 +18,6 @@ PATHS_AT_ONCE = 200
 
 class NotOnTapeYet(CarouselError):
     """An output's files are whole at the site, which has yet to archive them."""
-
-
-class Whereabouts(msgspec.Struct):
-    """What `archiveinfo` says of one file."""
-
-    path: str
-    locality: str | None = None
-    error: str | None = None
-
-    def is_safe(self, size: int) -> bool:
-        """Raise Conflict if waiting will not do. No site writes an empty file to tape."""
-        if self.locality in ("TAPE", "DISK_AND_TAPE") or (self.locality and not size):
-            return True
-        if self.error or self.locality in (None, "LOST"):
-            said = self.error or self.locality or "nothing"
-            raise Conflict(f"the site has not archived {self.path}, and says of it: {said}")
-        return False
 
 
 class _Api(msgspec.Struct):

@@ -4,34 +4,28 @@ An upload must wait for `100 Continue`, since a door may redirect it. aiohttp ca
 and urllib3 does not wait, so requests are written here and `http.client` reads the answers.
 """
 
-import asyncio
 import contextlib
 import select
 import socket
 import ssl
 import threading
 import time
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, field
-from functools import cache
 from http.client import HTTPException, HTTPResponse
 from pathlib import Path
-from typing import Any, TypeVar
 from urllib.parse import quote, unquote
 
-from msgspec.structs import asdict
 from yarl import URL
 
-from carousel.config import DoorConfig, Endpoint
+from carousel.config import Endpoint
 from carousel.errors import Conflict, Unavailable
 from carousel.protocol.location import place_of
 from carousel.storage import pull
-from carousel.storage.access.credentials import Credentials
+from carousel.storage.export.grid_server import Body
+from carousel.storage.export.identity import SECTION, Identity
 from carousel.storage.export.place import PathClosed
 
-T = TypeVar("T")
-
-SECTION = "[[endpoint]]"
 CONNECT_S = 30
 KEEPALIVE_S = 4  # less than servers keep an idle connection
 SILENCE_S = 300  # a site may read a large file through before it gives its checksum
@@ -64,33 +58,20 @@ class Answer:
         raise Conflict(detail) if self.status == 414 else Unavailable(detail)
 
 
-@dataclass(frozen=True, slots=True)
-class Body:
-    """The bytes of an upload. A redirect or a broken connection may need them again."""
-
-    size: int
-    pieces: Callable[[], Iterator[bytes]]
-
-    @classmethod
-    def of(cls, data: bytes) -> "Body":
-        return cls(len(data), lambda: iter([data]))
-
-
 class DavClient:
     """Any thread may use it."""
 
     def __init__(self, endpoint: Endpoint, folder: Path) -> None:
         self.root = URL(place_of(endpoint.url).rstrip("/")).with_scheme("https")
         self._token_hosts, self._lock = endpoint.token_hosts, threading.Lock()
-        door = DoorConfig(staged_bytes=1, **asdict(endpoint))  # nothing is staged through it
-        self._credentials = Credentials(door, folder, SECTION)
+        self._identity = Identity(endpoint, folder)
         self._idle: list[tuple[float, URL, socket.socket]] = []  # until when, and to which origin
 
     def close(self) -> None:
         with self._lock:
             while self._idle:
                 self._idle.pop()[2].close()
-        _wait_for(self._credentials.aclose())
+        self._identity.close()
 
     def url_of(self, path: str) -> URL:
         return URL(f"{str(self.root).rstrip('/')}/{quote(path)}", encoded=True)
@@ -106,7 +87,7 @@ class DavClient:
         """Follow redirects to the end. The content of a success goes to `sink`, if there is one."""
         what = f"{method} {url}"  # a later address may be signed
         for _ in range(MAX_REDIRECTS):
-            token, context = _wait_for(self._current_credentials())
+            token, context = self._identity.for_https()
             fields = {
                 "Host": url.host_port_subcomponent,
                 "Content-Length": body.size if body else 0,
@@ -132,14 +113,11 @@ class DavClient:
             except (OSError, HTTPException) as error:
                 raise Unavailable(f"{what} failed: {str(error) or type(error).__name__}") from None
             if answer.status == 401:
-                _loop().call_soon_threadsafe(self._credentials.refused)
+                self._identity.refused()
             if answer.status not in _REDIRECTS:
                 return answer
             url = _redirected(url, answer.location)
         raise Unavailable(f"{what} was redirected {MAX_REDIRECTS} times")
-
-    async def _current_credentials(self) -> tuple[dict[str, str], ssl.SSLContext]:
-        return await self._credentials.headers(), self._credentials.context()
 
     def _connect(self, origin: URL, context: ssl.SSLContext) -> socket.socket:
         """Take a connection that is idle, or else make one."""
@@ -192,15 +170,3 @@ def _read(what: str, response: HTTPResponse, sink: Callable[[bytes], object] | N
     if response.length:
         raise HTTPException("its answer was cut off")
     return answer
-
-
-@cache
-def _loop() -> asyncio.AbstractEventLoop:
-    """Credentials are used in this loop alone, where a `token_command` runs."""
-    loop = asyncio.new_event_loop()
-    threading.Thread(target=loop.run_forever, name="credentials", daemon=True).start()
-    return loop
-
-
-def _wait_for(work: Coroutine[Any, Any, T]) -> T:
-    return asyncio.run_coroutine_threadsafe(work, _loop()).result()

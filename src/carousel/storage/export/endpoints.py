@@ -1,27 +1,33 @@
-"""Opens WebDAV destinations. Only cluster.toml says where a node may go, and with what."""
+"""Opens destinations at grid servers. Only cluster.toml says where a node may go, and with what."""
 
 import threading
 from pathlib import Path
 
 from carousel.config import Endpoint, endpoint_of
+from carousel.protocol.location import is_xrootd
 from carousel.storage.export.dav import Dav
 from carousel.storage.export.dav_client import DavClient
+from carousel.storage.export.grid import GridFolder
+from carousel.storage.export.grid_server import GridServer
+from carousel.storage.export.xrootd import Xrootd
 
 
 class Endpoints:
     def __init__(self, folder: Path, node: str) -> None:
         """The `folder` is the cluster's."""
         self._folder, self._node, self._lock = folder, node, threading.Lock()
-        self._clients: list[tuple[Endpoint, DavClient]] = []  # an order may still use an old one
+        self._servers: list[tuple[Endpoint, GridServer]] = []  # an order may still use an old one
 
-    def open(self, url: str) -> Dav:
+    def open(self, url: str) -> GridFolder:
         endpoint, under = endpoint_of(self._folder, url)
         with self._lock:
-            client = next((client for it, client in self._clients if it == endpoint), None)
-            if client is None:
-                self._clients.append((endpoint, client := DavClient(endpoint, self._folder)))
-        return Dav(client, under, self._node)
+            server = next((server for it, server in self._servers if it == endpoint), None)
+            if server is None:
+                given = endpoint, self._folder
+                server = Xrootd(*given) if is_xrootd(url) else Dav(DavClient(*given))
+                self._servers.append((endpoint, server))
+        return GridFolder(server, under, self._node)
 
     def close(self) -> None:
-        for _, client in self._clients:
-            client.close()
+        for _, server in self._servers:
+            server.close()

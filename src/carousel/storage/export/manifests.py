@@ -10,6 +10,7 @@ import msgspec
 from carousel.errors import Corrupt, Unavailable
 from carousel.protocol import destination
 from carousel.protocol.delivery import MANIFESTS, Entry, WriteManifest
+from carousel.protocol.location import is_xrootd
 from carousel.storage.export.place import Draft, Place, Write
 
 _NAME = re.compile(r"(\d{19})-([0-9a-f]{16})\.jsonl")
@@ -26,7 +27,7 @@ def write(
     """Create the order's manifest. Its name has its checksum, so no other has that name."""
     base = destination.base_url(order.url)
     for file in (file for entry in order.entries for file in entry.files):
-        file.url = base + quote(file.path)
+        file.url = base + (file.path if is_xrootd(order.url) else quote(file.path))
     data = _encoder.encode_lines(order.entries)
     sha256 = hashlib.sha256(data).digest()
     path = f"{MANIFESTS}/{order.folder}/{order.number:019}-{sha256.hex()[:16]}.jsonl"

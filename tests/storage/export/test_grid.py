@@ -1,4 +1,4 @@
-"""Delivery to a real XRootD server, over WebDAV."""
+"""Delivery to a real XRootD server, over WebDAV and over its own protocol."""
 
 import asyncio
 import contextlib
@@ -10,7 +10,7 @@ from carousel.client import Client
 from carousel.errors import BadInput
 from carousel.protocol import delivery as m
 from carousel.protocol import destination
-from carousel.storage.export import dav
+from carousel.storage.export import grid_server
 from tests.support.clusters import Shell, write_files
 from tests.support.exports import LARGE, SMALL, arrived, deliver, packed, parcel, standing, tree
 from tests.support.exports import rig as rig
@@ -21,8 +21,9 @@ from tests.support.xrootd_server import CHECKSUMS, needs_xrootd
 from tests.support.xrootd_server import grid as grid
 
 pytestmark = needs_xrootd
+both = pytest.mark.parametrize("grid", ["davs", "roots"], indirect=True)
 OWN = "{output_id}/{file}"
-FILES = {"small": SMALL, "large": LARGE, "empty": b"", "a b/x y#1%41é+&.dat": b"odd"}
+FILES = {"small": SMALL, "large": LARGE, "empty.meta4": b"", "a b/x y#1%41é+&.dat": b"odd"}
 
 
 def serve(grid, rig, *lines, credential="token"):
@@ -34,6 +35,7 @@ def under(folder, files):
 
 
 @pytest.mark.parametrize("kind", ["checksums", "no checksums", "redirector"])
+@both
 async def test_files_arrive_once_with_their_adler32(rig, grid, kind):
     lines = [CHECKSUMS] * (kind != "no checksums")
     if kind == "redirector":
@@ -52,7 +54,10 @@ async def test_files_arrive_once_with_their_adler32(rig, grid, kind):
 
 
 @pytest.mark.parametrize("name", ["taken", "taken?x", "taken/under", "folder", "takené", "n" * 300])
+@both
 async def test_nothing_that_is_there_is_touched(rig, grid, name):
+    if (grid.scheme, name) == ("roots", "takené"):
+        name = "taken?é"  # only WebDAV's MOVE loses the last character
     (grid.out / "1-id/folder").mkdir(parents=True)
     for path in (before := {"1-id/taken": b"theirs", "1-id/folder/file": b"theirs"}):
         (grid.out / path).write_bytes(b"theirs")
@@ -63,11 +68,13 @@ async def test_nothing_that_is_there_is_touched(rig, grid, name):
     assert tree(grid.out) == before | {"2-id/a": SMALL}
 
 
+@both
 async def test_a_path_that_two_tasks_could_share_is_refused_where_a_move_overwrites(rig, grid):
     answer = await deliver(rig, serve(grid, rig), await parcel(rig, 1, {"a": SMALL}, "{file}"))
-    assert "ignores Overwrite: F" in answer.outage and not tree(grid.out)
+    assert "lets a move replace" in answer.outage and not tree(grid.out)
 
 
+@both
 async def test_a_cut_off_upload_is_never_at_its_path(rig, grid, monkeypatch):
     monkeypatch.setattr("carousel.storage.export.TIDY_EVERY_S", 0.05)
     its = await parcel(rig, 1, {"large": LARGE}, OWN)
@@ -86,17 +93,19 @@ async def test_a_cut_off_upload_is_never_at_its_path(rig, grid, monkeypatch):
 
 
 @pytest.mark.parametrize("lines", [[CHECKSUMS], []], ids=["by checksum", "by reading"])
+@both
 async def test_bytes_that_change_on_the_way_are_not_delivered(rig, grid, monkeypatch, lines):
-    class Changed(dav.Body):
+    class Changed(grid_server.Body):
         def __init__(self, size, pieces):
             super().__init__(size, lambda: (it.replace(SMALL, SMALL[::-1]) for it in pieces()))
 
     url = serve(grid, rig, *lines)
-    monkeypatch.setattr(dav, "Body", Changed)
+    monkeypatch.setattr("carousel.storage.export.grid.Body", Changed)
     answer = await deliver(rig, url, await parcel(rig, 1, {"a": SMALL}, OWN))
     assert "did not read back" in answer.outage and not tree(grid.out)
 
 
+@both
 async def test_a_bad_copy_on_the_node_is_not_the_sites_fault(rig, grid):
     its = await parcel(rig, 1, {"large": LARGE}, OWN)
     spoil_output(rig.site, "s1", 1)
@@ -105,6 +114,7 @@ async def test_a_bad_copy_on_the_node_is_not_the_sites_fault(rig, grid):
 
 
 @pytest.mark.parametrize("credential", ["token", "proxy"])
+@both
 async def test_credentials_are_read_again_once_renewed(rig, grid, credential):
     renew, its = getattr(grid, f"renew_{credential}"), await parcel(rig, 1, {"a": SMALL}, OWN)
     renew(-10)
@@ -114,18 +124,21 @@ async def test_credentials_are_read_again_once_renewed(rig, grid, credential):
     assert arrived(await deliver(rig, url, its)) == [1]
 
 
+@both
 async def test_a_token_that_may_not_write_is_named_but_not_shown(rig, grid):
     grid.renew_token(scope="storage.read:/")
     answer = await deliver(rig, serve(grid, rig), await parcel(rig, 1, {"a": SMALL}, OWN))
-    assert "403" in answer.outage and "credentials" in answer.outage
+    assert "credentials" in answer.outage
     assert (grid.folder / "token").read_text()[-30:-1] not in answer.outage
 
 
+@both
 async def test_a_node_goes_only_where_its_own_file_says(rig, grid):
     answer = await deliver(rig, serve(grid, rig) + "side", await parcel(rig, 1, {"a": SMALL}, OWN))
     assert "under no [[endpoint]]" in answer.outage
 
 
+@both
 async def test_an_output_that_no_node_has_is_looked_for(rig, grid):
     url = serve(grid, rig)
     await deliver(rig, url, await parcel(rig, 1, {"a": SMALL}, OWN))
@@ -133,6 +146,7 @@ async def test_an_output_that_no_node_has_is_looked_for(rig, grid):
     assert (arrived(answer), answer.absent) == ([1], [2])
 
 
+@both
 async def test_manifests_are_read_back_in_order(rig, grid):
     url = serve(grid, rig, CHECKSUMS)
     entries = [m.Entry("superseded", f"{n}-id", "reco", "t", n, n, 1) for n in range(3)]
@@ -149,6 +163,8 @@ async def test_manifests_are_read_back_in_order(rig, grid):
     [
         ("davs://se/out/../raw", "must look like"),
         ("davs://se/out/%2e%2e/raw", "must look like"),
+        ("root://se/out", "must look like"),
+        ("root://se//out/../raw", "must look like"),
         ("davs:///out", "must look like"),
         ("https://me:hush@se/out", "secret"),
         ("davs://se/out?authz=hush", "secret"),
@@ -161,11 +177,12 @@ def test_a_url_cannot_lead_out_of_its_endpoint_or_hold_a_secret(url, cause):
 
 
 @pytest.mark.timeout(300)
+@both
 def test_a_campaign_is_delivered_redone_collected_and_restored(tmp_path, grid):
     shell, raw = Shell(tmp_path), write_files(tmp_path / "raw", 6, 100_000)
     shell.init("--time-scale", 5_000, "--coordinators", 1)
     port = grid.enter_context(grid.server(CHECKSUMS))
-    place = {"url": f"davs://localhost:{port}/out/reco", "path": OWN, "drop": True}
+    place = {"url": f"{grid.url(port)}/reco", "path": OWN, "drop": True}
     copy = ["cp", "{input}", "{output}/{input_name}"]
     campaign = shell.campaign("copy", copy, {"datasets": ["raw"]}, destination=place)
     with shell.cluster() as local, Client(shell.site) as client:

@@ -1,0 +1,87 @@
+"""What delivery needs of a grid server, whichever protocol it speaks."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import NamedTuple, Protocol
+
+import msgspec
+
+from carousel.errors import Conflict
+
+
+@dataclass(frozen=True, slots=True)
+class Body:
+    """The bytes of an upload. A redirect or a broken connection may need them again."""
+
+    size: int
+    pieces: Callable[[], Iterator[bytes]]
+
+    @classmethod
+    def of(cls, data: bytes) -> "Body":
+        return cls(len(data), lambda: iter([data]))
+
+
+class Whereabouts(msgspec.Struct):
+    """What `archiveinfo` says of one file."""
+
+    path: str
+    locality: str | None = None
+    error: str | None = None
+
+    def is_safe(self, size: int) -> bool:
+        """Raise Conflict if waiting will not do. No site writes an empty file to tape."""
+        if self.locality in ("TAPE", "DISK_AND_TAPE") or (self.locality and not size):
+            return True
+        if self.error or self.locality in (None, "LOST"):
+            said = self.error or self.locality or "nothing"
+            raise Conflict(f"the site has not archived {self.path}, and says of it: {said}")
+        return False
+
+
+class Facts(NamedTuple):
+    size: int | None
+    adler32: int  # or NO_CHECKSUM
+
+
+class GridServer(Protocol):
+    """Its calls block, and raise Unavailable with its cause. Paths are under its endpoint."""
+
+    def close(self) -> None: ...
+
+    def url_of(self, path: str) -> str: ...
+
+    def learn(self, path: str) -> None:
+        """Find out, with this test file, how a name must be spelt."""
+
+    def check_name(self, path: str) -> None:
+        """Raise Conflict if the server would take this path for another."""
+
+    def is_folder(self, path: str) -> bool | None:
+        """The answer is None if nothing is there."""
+
+    def facts(self, path: str, checksum: bool) -> Facts | None:
+        """The answer is None if the server shows no such file."""
+
+    def names(self, folder: str) -> list[str]:
+        """A folder that is not there has none."""
+
+    def get(self, path: str, sink: Callable[[bytes], object]) -> None: ...
+
+    def put(self, path: str, body: Body) -> None: ...
+
+    def make_folder(self, path: str) -> None:
+        """Make it, unless another node just has."""
+
+    def move(self, old: str, new: str) -> bool:
+        """The answer is False if the server refuses because a file is there. It may not."""
+
+    def remove(self, path: str) -> None:
+        """Remove a file, if it is there."""
+
+    def remove_empty(self, folder: str) -> None: ...
+
+    def locate(self, paths: list[str]) -> list[Whereabouts]: ...
+
+
+def parent(path: str) -> str:
+    return path.rpartition("/")[0]
