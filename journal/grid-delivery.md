@@ -42,6 +42,20 @@ or a redirector gets the bytes. By their source, urllib3 does not wait, and boto
 The same drafts and moves, over a second set of calls. They run `xrdfs` and `xrdcp`, as the tape back end does: the Python bindings would be a compiled dependency for everyone, and take their
 credentials from the process's environment, so that one node could not have two. The price is a process and a login for each call. `xrdcp` reads a source called `*.meta4` as a list of other URLs, so that is turned off.
 
+## Cost, and faults on real processes
+
+One run each, at a load of 40 to 60, with three storage nodes and XRootD on loopback, with TLS and tokens. Seconds from `amend` until `done`:
+
+| | folder | `davs://` | `roots://` |
+| --- | --- | --- | --- |
+| 80 tiny files in 8 outputs | 0.13 | 0.7 | over 100 (68 files) |
+| 8 files of 50 MB | 0.51 | 1.04 | 38.5 |
+
+One `xrdfs` takes 25 ms there. But after every 30 or so, all that start wait 5 s, with one thread, in `poll`, before they connect. That looks like the machine's resolver dropping a query, and was not confirmed:
+scripts outside a node did not show it. Either way, a process for each call is the wrong shape for small files. A resident client for each endpoint would cure it.
+
+With seven drafts under way over `davs://`, XRootD, two storage nodes and the coordinator were killed and started again. Each file then stood with the right bytes, and no draft was left. The same run over `roots://` was cut short by its time limit.
+
 ## Waiting for tape
 
 The first plan had a new durable state, between delivered and dropped. Every reader of the delivered flag would then have had to choose between the two: `drop`, intermediates,
