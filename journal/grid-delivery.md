@@ -54,7 +54,7 @@ One run each, at a load of 40 to 60, with three storage nodes and XRootD on loop
 One `xrdfs` takes 25 ms there. But after every 30 or so, all that start wait 5 s, with one thread, in `poll`, before they connect. That looks like the machine's resolver dropping a query, and was not confirmed:
 scripts outside a node did not show it. Either way, a process for each call is the wrong shape for small files. A resident client for each endpoint would cure it.
 
-With seven drafts under way over `davs://`, XRootD, two storage nodes and the coordinator were killed and started again. Each file then stood with the right bytes, and no draft was left. The same run over `roots://` was cut short by its time limit.
+With seven drafts under way over `davs://`, XRootD, two storage nodes and the coordinator were killed and started again. Each file then stood with the right bytes, and no draft was left. Over `roots://`, with one draft under way, the same held, but a test file was left: those have random names and no note.
 
 ## Waiting for tape
 
