@@ -44,3 +44,30 @@ The judge already knew of dates that a test had set, by two days, and took the m
 
 A look at a destination used `Path.rglob`, which fails if a folder goes meanwhile. `collect` removes folders, and the look comes right after it. At a load of 130 that ended the load in 4 runs of 4, with a bare
 `FileNotFoundError`. It now uses `os.walk`, and a client's failure is recorded with its traceback.
+
+## The lab on the merged changes
+
+A model that had written none of the product ran these, at loads of 25 to 160 on 32 cores. The load now has small campaigns too: three owners, 2 to 5 scattered files each, one input a task or several.
+The second half of the table has `cf1b330`, which serves them by errands. No run broke `claims`, or any other rule of safety.
+
+| part and seed | commits | broken |
+| --- | --- | --- |
+| `productions` 1, whole | 13,283 | none; the worst failover took 3.8 s |
+| `backup` 21, `rosters` 22, `racks` 23, `outages` 25, `reads` 26 | 27,388 | none |
+| `storage` 27, `dcache` 31, `herd` 32, `crashes` 35 | 47,243 | none |
+| `hoard`, 300,000 files | | none; failover 1.9 s |
+| `everything` 29 | 12,316 | `resumes`: 5.5 s with the leader cut off from storage. Its witnesses' 2 s took 3.7 s, at a load near 110 |
+| `partial` 30 | 22,573 | `in_time`: under `overload`, statuses of 12.3 and 8.8 s and a submit of 29 s; 10 files read again, a known miss |
+| `partial` 33: that cut twice, and `overload` | 10,090 | `in_time`: a status of 5.6 s under `overload`. The cuts cost 4.9 and 3.4 s |
+| `stalls` 28 | 10,817 | kept its first scene, and the lab crashed in the second |
+| `pause` 34 | | **no verdict**: about 7 tasks a second still committed when the scene's 400 s ran out |
+
+`overload` pins the nodes to two cores, which other work shared. Neither it nor `pause` was compared with 0.3.0, so either may be a real slowdown. For `pause`, the suspect is that the sweep orders less ahead while there are requests, at a site where small orders wait.
+`stalls` 24 was stopped unjudged when the scheduler changed.
+
+What they found:
+
+- **Needless "queued" answers, once more.** Six small campaigns in `everything` were answered as queued, with no claims, within 6 s. Any that was not booked in the step of its submission counted as crowded out, even with the tape service away
+  for a moment or a new leader still planning. No file of theirs happened to go. The answer now waits its 60 s unless the owner or the group is at its limit (`tests/core/recall/test_entrance.py`).
+- **A status that cannot be encoded.** At the 201st campaign `stalls` crashed, since the blocking client's `campaigns` is then a lazy stand-in for a list. Fetching all pages at once would cure it, and make every bare `status()` cost as much as the crowd. It is open, with an expected-to-fail test.
+- **Two mistakes of the new load.** Small campaigns that nothing links to a stalled one kept the cluster from being still, so they now pause once the large ones all wait. And `poll` read only the first 200 campaigns.
