@@ -60,7 +60,7 @@ Three more followed, one at a time. Waits are p99 and largest, of the light grou
 | A short queue has an hour's head start on the sweep | `deluge` 28.7, 194; `picks` 50.6, 166 | 20.4, 28.7; 44.7, 114 |
 | An errand serves the other lines' stops on its cartridge | `picks` 44.7, 114; `monday` p99 280, with 19,706 mounts | 33.6, 89.5; 202, with 14,500 |
 
-Forgiving a light group its use against the sweep altogether was rejected: it rewards splitting a large campaign among groups' light hours.
+Forgiving a light group its use against the sweep altogether was rejected: it rewards splitting a large campaign.
 
 ## What went wrong
 
