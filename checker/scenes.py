@@ -46,10 +46,10 @@ NEARLY_FULL_BYTES = 200_000_000
 # More than a cartridge holds.
 NEAR_FILES = 120
 # More than keep talking to a follower that relays nobody: 2 coordinators, 2 etcds and 3 clients.
-RELAY_CALLERS = 10
+RELAY_CALLERS = 13
 # A relay's heartbeats come more often than this, and a probe less than half as often.
 HEARD_MS = 700
-MOVED = 5
+MOVED = 10
 
 
 def by_the_client(scene: Callable[..., None]) -> Callable[..., None]:

@@ -467,14 +467,18 @@ class ProductionTrial(Trial):
                 keeper = next(x for x in row.why.commands if "--discard-unread" in x).split()[2]
                 order(c.Amend(campaign=keeper, settings=c.SettingsChange(discard_unread=True)))
             elif row.reads and row.state == "held" and "a cancelled redo" in row.why.message:
-                _, _, name, *words = row.why.commands[0].split()
-                redo = c.Redo(campaign=name, name=f"redo{next(self._names)}")
-                if "--revision" in words:
-                    self._redo(replace(redo, revision=int(words[-1])), None)
-                else:
-                    self._redo(redo, self.checker.left_by_cancelled_redos(name))
+                self.redo_as_advised(row.why.commands[0])
             elif campaign.step and row.deferred and row.state != "cancelled":
                 order(c.ChangeTasks(campaign=row.name, verb="retry"))
+
+    def redo_as_advised(self, command: str) -> None:
+        """Redo what a cancelled redo has left, given the command that `why` names for it."""
+        _, _, name, *words = command.split()
+        redo = c.Redo(campaign=name, name=f"redo{next(self._names)}")
+        if "--revision" in words:
+            self._redo(replace(redo, revision=int(words[-1])), None)
+        else:
+            self._redo(redo, self.checker.left_by_cancelled_redos(name))
 
     def _unfinished(self) -> str:
         if rule := super()._unfinished():

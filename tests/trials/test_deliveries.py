@@ -12,7 +12,12 @@ TROUBLES = ["redirect", "in_the_way", "destination_down", "destination_slow"]
 
 @pytest.mark.parametrize(
     "faults",
-    [["failover", "deposed"], ["node_restart", "node_cut", "rot"], ["releases", "failover"]],
+    [
+        ["failover", "deposed"],
+        ["node_restart", "node_cut", "rot"],
+        ["releases"],
+        ["releases", "failover"],
+    ],
     ids=str,
 )
 def test_far_more_outputs_than_the_window_holds_are_all_delivered(monkeypatch, faults):

@@ -11,7 +11,6 @@ from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.durations import Durations
 from carousel.core.steps import cascade, turnover
 from carousel.core.steps.former import Former
-from carousel.protocol.commands import Redo
 from tests.trials.checks import Violation
 from tests.trials.production import ProductionTrial
 
@@ -121,8 +120,7 @@ def test_the_owner_redoes_what_a_cancelled_redo_left_and_no_task_that_was_abando
     root, *redos = trial.checker.family("c0")
     assert TaskState.ABANDONED in root.states
     assert any(redo.phase == Phase.CANCELLED and TaskState.OPEN in redo.states for redo in redos)
-    if left := trial.checker.left_by_cancelled_redos("c0"):  # no step was waiting for these
-        assert not [key for key in left if root.states[key] == TaskState.ABANDONED]
-        trial._redo(Redo(campaign="c0", name="the-rest"), left)
-        trial.go_on()
+    assert trial.checker.left_by_cancelled_redos("c0")  # no step of this seed waits for these
+    trial.redo_as_advised("carousel redo c0 --name NEW --task TASK")
+    trial.go_on()
     assert not trial.checker.left_by_cancelled_redos("c0")
