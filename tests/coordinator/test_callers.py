@@ -10,6 +10,7 @@ import pytest
 from carousel.coordinator import (
     audit,
     checkpoints,
+    context,
     manifest,
     offload,
     preparation,
@@ -52,7 +53,8 @@ async def test_work_is_dropped_with_its_caller(tmp_path, monkeypatch, kind):
         await until(rig.acknowledged)
         before, uploads = bulk_processes(), rig.site.data("c1") / "uploads"
         with monkeypatch.context() as patch:
-            patch.setattr(offload, "THREAD_LIMIT_ROWS", 0)
+            for deciding in (offload, context):
+                patch.setattr(deciding, "THREAD_LIMIT_ROWS", 0)
             patch.setattr(module, work, endless)
             many = [asyncio.create_task(ask(client, tmp_path)) for _ in range(8)]
             await until(lambda: bulk_processes() - before)

@@ -36,6 +36,7 @@ def commands(name):
         *(c.Amend(campaign=name, destination=change) for change in (elsewhere, nowhere)),
         c.IssueToken(name="calibration", role="owner", sha256="0" * 64),
         *(c.RevokeToken(name="calibration"), c.SetOwner(campaign=name, owner="calibration")),
+        *(c.SetGroup(name="team", share=0.5, campaigns=1), c.RemoveGroup(name="team")),
         c.SetHook(name="shift", program=["true"], campaign=name),
         *(c.TestHook(name="shift"), c.RemoveHook(name="shift")),
         c.Amend(campaign=name, priority=5, command=["mended"]),

@@ -19,6 +19,8 @@ PATHS_AT_ONCE = 200
 class NotOnTapeYet(CarouselError):
     """An output's files are whole at the site, which has yet to archive them."""
 
+    code = "not_on_tape_yet"
+
 
 class _Api(msgspec.Struct):
     uri: str
