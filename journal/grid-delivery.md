@@ -83,3 +83,8 @@ Not built. What it will need:
 - `Campaign.destination` and `.place` become lists, and couriers, clerks and outlets are keyed by campaign and place. `amend` needs a name for each destination.
 - A file that matches no pattern must keep its output from being dropped.
 - Credentials need nothing: they belong to endpoints already.
+
+## A connection after a refusal
+
+A test of cut-off uploads failed under load only. XRootD closes a connection after a 404 without saying so, and the client reused it if that end had not yet arrived.
+The delivery then counted as an outage, and was tried again later. Only a connection whose last answer was a success is kept now.

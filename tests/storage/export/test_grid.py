@@ -74,6 +74,14 @@ async def test_a_path_that_two_tasks_could_share_is_refused_where_a_move_overwri
     assert "lets a move replace" in answer.outage and not tree(grid.out)
 
 
+@pytest.mark.parametrize("grid", ["davs"], indirect=True)
+async def test_a_connection_is_not_used_again_after_a_refusal(rig, grid, monkeypatch):
+    """XRootD then closes it unannounced, and its end may still be on the way."""
+    monkeypatch.setattr("carousel.storage.export.dav_client._has_ended", lambda _: False)
+    its = await parcel(rig, 1, {"a": SMALL}, OWN)
+    assert arrived(await deliver(rig, serve(grid, rig, CHECKSUMS), its)) == [1]
+
+
 @both
 async def test_a_cut_off_upload_is_never_at_its_path(rig, grid, monkeypatch):
     monkeypatch.setattr("carousel.storage.export.TIDY_EVERY_S", 0.05)
@@ -83,7 +91,8 @@ async def test_a_cut_off_upload_is_never_at_its_path(rig, grid, monkeypatch):
         valve = grid.enter_context(contextlib.closing(Valve(port, len(LARGE) // 2)))
         url = grid.add_endpoint(rig.site.folder, valve.port)
         delivery = asyncio.create_task(deliver(rig, url, its))
-        await until(valve.stuck.is_set)
+        await until(lambda: valve.stuck.is_set() or delivery.done())
+        assert not delivery.done(), delivery.result()
     valve.opened.set()
     assert (await delivery).outage
     assert [path.suffix for path in (grid.out / "1-id").iterdir()] == [".part"]

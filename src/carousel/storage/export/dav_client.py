@@ -106,7 +106,8 @@ class DavClient:
                         link.sendall(head.encode())
                         sent = not body or _send(link, response, body, "Expect" in fields)
                         answer = _read(what, response, sink)
-                    if sent and not response.will_close:
+                    # After anything but a success, XRootD closes the connection unannounced.
+                    if sent and answer.status < 300 and not response.will_close:
                         closing.pop_all()
                         with self._lock:
                             self._idle.append((time.monotonic() + KEEPALIVE_S, url.origin(), link))
