@@ -30,7 +30,6 @@ from carousel.net.hub import LINK_ROLES, Hub
 from carousel.protocol import storage as s
 from carousel.protocol import worker as w
 from carousel.site import init
-from carousel.storage import node
 
 COMMAND = ["sh", "-c", 'tail -c $(($(stat -Lc %s "$1") / 10)) "$1"', "sh", "{input}", ">", "tail"]
 FILES = 24
@@ -46,7 +45,7 @@ def stage(site, mean_bytes):
         size = int(mean_bytes * min(4, draw.lognormvariate(-0.32, 0.8))) + 10
         body = memoryview(noise[copy:] * (size // len(noise) + 2))[:size]
         (folder := site.data(config.name)).mkdir(parents=True, exist_ok=True)
-        files.check_format(folder, "storage", node.FORMAT, f"{site.cluster.id}/{config.name}")
+        files.claim_folder(folder, "storage", f"{site.cluster.id}/{config.name}")
         (folder / "buffer").mkdir(exist_ok=True)
         (folder / "buffer" / f"{copy}-{copy}-{size}-{zlib.adler32(body)}.ok").write_bytes(body)
         wanted = w.Input(copy, copy, config.name, size, path=f"/raw/{copy}")

@@ -14,6 +14,7 @@ import msgspec
 from carousel.errors import BadInput, Conflict, Corrupt, VersionMismatch
 
 LOCK_FILE = "lock"
+FORMAT = 2  # of nodes' folders, the log and backups. tests/formats/schemas.py says when it rises
 MARKER_FILE = "format.json"
 OWNER_ONLY = 0o600
 _MFD_CLOEXEC = 1
@@ -135,12 +136,23 @@ def locked(folder: Path) -> Iterator[None]:
         yield
 
 
-def check_format(folder: Path, kind: str, version: int, owner: str = "") -> None:
-    """Mark a new folder, and refuse one of another kind, version or owner (cluster and node)."""
-    path = folder / MARKER_FILE
+def require_format(found: int, what: object) -> None:
+    """Refuse what a later release has stored. All earlier formats are read."""
+    if not 1 <= found <= FORMAT:
+        raise VersionMismatch(
+            f"{what} has format {found}; this release reads up to {FORMAT}, so upgrade it"
+        )
+
+
+def claim_folder(folder: Path, kind: str, owner: str) -> None:
+    """Mark a folder with this release's format, so that earlier releases refuse it from now on.
+
+    Raises if it has a later format, or another kind or owner (cluster and node).
+    """
+    path, marker = folder / MARKER_FILE, msgspec.json.encode(_Marker(kind, FORMAT, owner))
     if not path.exists():
         make_folder(folder)
-        write_atomic(path, msgspec.json.encode(_Marker(kind, version, owner)))
+        write_atomic(path, marker)
         return
     try:
         found = msgspec.json.decode(path.read_bytes(), type=_Marker)
@@ -151,8 +163,12 @@ def check_format(folder: Path, kind: str, version: int, owner: str = "") -> None
             f"{folder} holds {found.kind} data of {found.owner!r}, not {kind} data of {owner!r}: "
             "give this node a folder of its own"
         )
-    if found.version != version:
-        raise VersionMismatch(f"{folder} has format {found.version}; this release reads {version}")
+    require_format(found.version, folder)
+    if found.version < FORMAT:
+        with path.open("r+b", buffering=0) as file:  # in place, since the disk may be full
+            file.write(marker)
+            file.truncate()
+            os.fsync(file.fileno())
 
 
 def in_memory(name: str) -> int:

@@ -42,9 +42,9 @@ def test_a_fenced_leaders_last_entry_loses_to_a_later_epoch() -> None:
 
 def test_a_frame_of_another_format_is_refused(monkeypatch) -> None:
     with monkeypatch.context() as patch:
-        patch.setattr(frames, "FORMAT", 2)
+        patch.setattr(frames, "FORMAT", 99)
         newer = b"".join(chain([b"a"]))
-    with pytest.raises(VersionMismatch, match="format 2"):
+    with pytest.raises(VersionMismatch, match="format 99"):
         piece_together([newer])
 
 

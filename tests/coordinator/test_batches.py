@@ -31,5 +31,5 @@ def test_a_batch_that_its_leader_never_finished_has_no_effect():
 
 
 def test_a_later_format_is_refused():
-    with pytest.raises(VersionMismatch, match="entry 7 has format 2"):
-        batches.Assembler().add(Entry(7, b"\x02\x03"))
+    with pytest.raises(VersionMismatch, match="entry 7 has format 99"):
+        batches.Assembler().add(Entry(7, bytes([99, 3])))

@@ -162,15 +162,17 @@ def test_a_failed_write_leaves_the_old_file(tmp_path):
     assert contents(tmp_path) == {tmp_path / "a": b"old"}
 
 
-def test_a_data_folder_has_one_user_one_owner_and_one_format(tmp_path):
+def test_a_data_folder_has_one_user_one_owner_and_one_format(tmp_path, monkeypatch):
     with files.locked(tmp_path), pytest.raises(Conflict), files.locked(tmp_path):
         pass
-    for _ in range(2):
-        files.check_format(tmp_path, "storage", 1, "s1")
+    for version in (1, 1, 2, 2):
+        monkeypatch.setattr(files, "FORMAT", version)
+        files.claim_folder(tmp_path, "storage", "s1")
     with pytest.raises(Conflict):
-        files.check_format(tmp_path, "storage", 1, "s2")
-    with pytest.raises(VersionMismatch):
-        files.check_format(tmp_path, "storage", 2, "s1")
+        files.claim_folder(tmp_path, "storage", "s2")
+    monkeypatch.setattr(files, "FORMAT", 1)
+    with pytest.raises(VersionMismatch, match="has format 2"):
+        files.claim_folder(tmp_path, "storage", "s1")
 
 
 @pytest.mark.parametrize(

@@ -362,7 +362,7 @@ async def test_a_folder_serves_one_node_and_one_format(rig, monkeypatch):
     await rig.stop("s1")
     with pytest.raises(Conflict, match="folder of its own"):
         await node.run(site, "s2", site.data("s1"))
-    monkeypatch.setattr(node, "FORMAT", node.FORMAT + 1)
+    monkeypatch.setattr("carousel.files.FORMAT", 1)
     with pytest.raises(VersionMismatch):
         await node.run(site, "s1", site.data("s1"))
 

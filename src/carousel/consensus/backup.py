@@ -19,10 +19,10 @@ from carousel.config import Site
 from carousel.consensus import checked, rolls
 from carousel.consensus.blobs import BlobStore
 from carousel.consensus.folder import Folder
-from carousel.consensus.frames import FORMAT, decode_link
+from carousel.consensus.frames import decode_link
 from carousel.consensus.history import History, piece_together
 from carousel.consensus.interface import BACKUP_PATH
-from carousel.errors import BadInput, Conflict, Corrupt, NotFound, Unavailable, VersionMismatch
+from carousel.errors import BadInput, Conflict, Corrupt, NotFound, Unavailable
 from carousel.net import http
 from carousel.streams import consume
 from carousel.waits import in_thread
@@ -145,8 +145,7 @@ def _member(
 
 def _manifest(site: Site, path: Path, text: bytes) -> Manifest:
     try:
-        if (found := msgspec.json.decode(text, type=_Versioned).format) != FORMAT:
-            raise VersionMismatch(f"{path} has format {found}; this release reads {FORMAT}")
+        files.require_format(msgspec.json.decode(text, type=_Versioned).format, path)
         manifest = msgspec.json.decode(text, type=Manifest)
     except msgspec.DecodeError as error:
         raise BadInput(f"{MANIFEST} in {path}: {error}") from None
@@ -165,7 +164,7 @@ async def _save(site: Site, pieces: AsyncIterator[bytes], target: Path) -> Manif
 
 async def _stream(cluster: str, history: History, blobs: BlobStore) -> AsyncGenerator[bytes, None]:
     head = history.head
-    manifest = Manifest(FORMAT, cluster, time.time(), head.sequence, head.epoch)
+    manifest = Manifest(files.FORMAT, cluster, time.time(), head.sequence, head.epoch)
     names = await blobs.unrolled(await asyncio.to_thread(history.blobs))
     with blobs.keeping(names):  # a checkpoint may drop them while a slow reader is served
         for name in names:

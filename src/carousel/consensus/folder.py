@@ -20,7 +20,7 @@ import msgspec
 from carousel import files
 from carousel.config import Site
 from carousel.consensus import checked, rolls
-from carousel.consensus.frames import FORMAT, Base, Head
+from carousel.consensus.frames import Base, Head
 from carousel.consensus.history import Salvage, salvage
 from carousel.consensus.rules import Disk, Unsealed
 from carousel.errors import Corrupt
@@ -37,7 +37,7 @@ class Folder:
         self._unsealed = self.path / "unsealed"
         self._founder = self.path / "founder"
         self._generation = self.path / "generation"
-        files.check_format(self.path, "consensus", FORMAT, f"{name} of {site.cluster.id}")
+        files.claim_folder(self.path, "consensus", f"{name} of {site.cluster.id}")
 
     @property
     def is_founder(self) -> bool:

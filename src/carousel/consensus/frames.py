@@ -15,9 +15,9 @@ from typing import NamedTuple
 import msgspec
 
 from carousel.consensus.interface import ANY_CAMPAIGN, Checkpoint, Entry, Restored
-from carousel.errors import Corrupt, VersionMismatch
+from carousel.errors import Corrupt
+from carousel.files import FORMAT, require_format
 
-FORMAT = 1
 KEPT_REDOS = 8
 KEPT_REDONE = 64
 GENESIS = bytes(32)  # the digest of the empty log
@@ -180,8 +180,7 @@ def _open(frame: bytes, *kinds: Kind) -> tuple[int, bytes]:
     body = frame[_HEADER.size :]
     if _digest(version, kind, body) != digest:
         raise Corrupt("a record of the log does not match its checksum")
-    if version != FORMAT:
-        raise VersionMismatch(f"the log has format {version}; this release reads {FORMAT}")
+    require_format(version, "the log")
     if kind not in kinds:
         raise Corrupt(f"a record of the log is of kind {kind}, not {kinds[0].name.lower()}")
     return kind, body.replace(_ESCAPED, _PREFIX)

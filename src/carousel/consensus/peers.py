@@ -14,11 +14,12 @@ from msgspec.structs import replace
 from carousel import config
 from carousel.config import Site
 from carousel.consensus import rules, witness
-from carousel.consensus.frames import FORMAT, Head
+from carousel.consensus.frames import Head
 from carousel.consensus.interface import ROUTES_PREFIX
 from carousel.consensus.rules import Disk, Roster
 from carousel.consensus.witness import Ask, Handover, Testimony
 from carousel.errors import CarouselError, Unavailable, VersionMismatch
+from carousel.files import FORMAT
 from carousel.net import fair_clock, http
 
 log = logging.getLogger(__name__)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from carousel import files
 from carousel.config import Site
 from carousel.consensus.calls import Scribe, procedure
-from carousel.consensus.frames import FORMAT, Head
+from carousel.consensus.frames import Head
 
 PATH = "/v1/witness"
 # Two slots, written in turn, so that a torn write leaves the one before.
@@ -72,7 +72,7 @@ def hear(known: Testimony, ask: Ask) -> Testimony:
 
 class Witness:
     def __init__(self, folder: Path, owner: str) -> None:
-        files.check_format(folder, "witness", FORMAT, owner)
+        files.claim_folder(folder, "witness", owner)
         self._path = folder / "mark"
         if not self._path.exists():
             files.write_atomic(self._path, bytes(2 * SLOT_BYTES))

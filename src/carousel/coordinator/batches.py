@@ -17,9 +17,8 @@ from carousel.core.catalog.records import (
     attachments_of,
     blobs_of,
 )
-from carousel.errors import VersionMismatch
+from carousel.files import FORMAT, require_format
 
-FORMAT = 1
 _FIRST, _LAST = 1, 2
 _HEADER_BYTES = 2  # the format, and whether the entry begins or ends a batch
 
@@ -91,13 +90,8 @@ class Assembler:
 
     def add(self, entry: Entry) -> bytes | None:
         version, marks = entry.data[:_HEADER_BYTES]
-        check_format(version, f"log entry {entry.sequence}")
+        require_format(version, f"log entry {entry.sequence}")
         if marks & _FIRST:
             self._parts.clear()
         self._parts.append(entry.data[_HEADER_BYTES:])
         return b"".join(self._parts) if marks & _LAST else None
-
-
-def check_format(version: int, what: str) -> None:
-    if version != FORMAT:
-        raise VersionMismatch(f"{what} has format {version}; this release reads {FORMAT}")

@@ -15,7 +15,7 @@ import msgspec
 from carousel import waits
 from carousel.consensus import rolls
 from carousel.consensus.interface import Checkpoint, Term
-from carousel.coordinator import batches, ledger, tables, volumes
+from carousel.coordinator import ledger, tables, volumes
 from carousel.coordinator.batches import Segment
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import CheckpointBody, CheckpointHead, Replica
@@ -23,6 +23,7 @@ from carousel.coordinator.volumes import StoredCampaign, Volume
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.campaign import Facts
 from carousel.core.catalog.snapshot import PageKey, Snapshot
+from carousel.files import FORMAT
 
 log = logging.getLogger(__name__)
 
@@ -94,7 +95,7 @@ class Checkpoints:
         await self._seal(await self._segment(cut.sequence))
         segments, stored = self._replica.ledger.segments, sorted(self._volumes.items())
         body = CheckpointBody(segments, cut.snapshot.site, [blobs[0] for _, blobs in stored])
-        head = CheckpointHead(batches.FORMAT, await self._publish(msgspec.msgpack.encode(body)))
+        head = CheckpointHead(FORMAT, await self._publish(msgspec.msgpack.encode(body)))
         named = [head.body, *cut.snapshot.site_blobs, *(b for _, its in stored for b in its)]
         named += [blob for s in segments for blob in (s.commits, s.failures)]
         roll = await self._publish(await asyncio.to_thread(rolls.encode, named))

@@ -27,6 +27,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
+from carousel.files import require_format
 from carousel.protocol.base import first_id
 
 MAX_TURN_S = 0.02  # of catching up, before the loop may do something else
@@ -169,7 +170,7 @@ class Replica:
     async def _restore(self, checkpoint: Checkpoint) -> None:
         path = self.blobs.path
         head = msgspec.msgpack.decode(checkpoint.data, type=CheckpointHead)
-        batches.check_format(head.format, f"the checkpoint at {checkpoint.sequence}")
+        require_format(head.format, f"the checkpoint at {checkpoint.sequence}")
         self.catalog = Catalog()  # the old one goes first, so that two are never in memory
         data = await asyncio.to_thread(checked.read, path(head.body))
         body = msgspec.msgpack.decode(data, type=CheckpointBody)

@@ -38,7 +38,6 @@ from carousel.storage.wire import SMALL_BYTES, Reply
 
 log = logging.getLogger(__name__)
 
-FORMAT = 1
 INCARNATION_BITS = 53  # so that it survives JSON in any language
 HAND_OVER_S = 1.0  # in which other nodes may begin to fetch the hot files of one that stops
 DRAIN_S = 25.0
@@ -60,7 +59,7 @@ async def run(site: Site, name: str, data: Path, journal: Path | None = None) ->
     relapses = 0
     while True:
         with files.locked(data):
-            files.check_format(data, "storage", FORMAT, f"{site.cluster.id}/{name}")
+            files.claim_folder(data, "storage", f"{site.cluster.id}/{name}")
             await waits.in_thread(partial(salvage.salvage, layout, config.output_bytes))
             began = time.monotonic()
             try:

@@ -26,7 +26,6 @@ from carousel.tape.gateway.record import Record
 from carousel.tape.library import Library
 from carousel.tape.logs import GATEWAY_LOG, LIBRARY_LOG
 
-FORMAT = 1
 FLUSH_S = 1.0
 TALLY_S = 0.25
 # Each read that waits for its node is a task. At Python's 700, the collector walks them all again
@@ -38,7 +37,7 @@ async def run(site: Site, data: Path, journal: Path | None, name: str = TAPE) ->
     """Until cancelled. The queue outlives any leader, and each new one learns it from the hello."""
     gc.set_threshold(ALLOCATIONS_PER_COLLECTION)
     with files.locked(data):
-        files.check_format(data, "tape", FORMAT, f"{site.cluster.id}/{name}")
+        files.claim_folder(data, "tape", f"{site.cluster.id}/{name}")
         try:
             async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
                 tape, servers = site.cluster.tape, None
