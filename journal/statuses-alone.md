@@ -40,8 +40,8 @@ Each ran under `bash -c` and as a `script`, as an ordinary user with the secrets
 | Apptainer | `exec` of a folder and of a SIF file, with `-C`, and with `--userns`. A broken pipeline inside the container fails |
 | Make, Snakemake | `make -j4` with `gcc -pipe`, `$(shell ...)` and `-rm`; two rules on two cores |
 
-**Not run:** ROOT's own `thisroot.sh`. conda-forge's is a stub that prints an error, and the source was too large to fetch. One version was read. Its one failing stage,
-a `grep` in the middle of `root-config --arch | grep | grep`, was run against the real `root-config`.
+ROOT's own `thisroot.sh` is in neither conda-forge's build, which has a stub, nor its makers' wheel. So a recent version was copied by hand from its published text, without its comments,
+and given its folders as the build does. Sourced once and twice, with the real `root-config`, it commits as a `script` and under `bash -c`, with no setting. Its one failing stage is a `grep`.
 
 ## How strict a script is
 

@@ -41,16 +41,21 @@ def served(site):
         status=status,
         cartridges=views.cartridge_map(),
         history=views.history(status.campaigns),
+        failures=[],
+        asked=[],  # the query of each request for the status
         token=security.token(site, "viewer"),
     )
 
     async def answer(request):
         if state.status is None:
             raise Unavailable("there is no leader")
-        return web.Response(body=msgspec.json.encode(getattr(state, request.match_info["view"])))
+        view = request.path.rpartition("/")[2]
+        if view == "status":
+            state.asked.append(dict(request.query))
+        return web.Response(body=msgspec.json.encode(getattr(state, view)))
 
     app = http.application(site, lambda r: list(ROLES) if "/v1/" in r.path else http.PUBLIC)
-    app.add_routes([web.get("/v1/{view}", answer)])
+    app.add_routes([web.get("/v1/{view:.*}", answer)])
     page.add_to(app, {})
     loop, runner = asyncio.new_event_loop(), web.AppRunner(app)
     loop.run_until_complete(runner.setup())
@@ -79,4 +84,4 @@ def share(browser, selector, colour):
 
 def open_page(browser, served):
     browser.get(f"{served.url}#token={served.token}")
-    shows(browser, "tiles", "Committed")
+    shows(browser, "tiles", "Busy slots")

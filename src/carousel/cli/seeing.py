@@ -26,10 +26,12 @@ def status(
         str | None, typer.Option(help="Only those in this state, or `unfinished`, or `ended`.")
     ] = None,
     owner: Annotated[str | None, typer.Option(help="Only this owner's.")] = None,
+    group: Annotated[str | None, typer.Option(help="Only this group's.")] = None,
     sort: Annotated[
         str | None,
         typer.Option(
-            help="oldest, newest, name, size, priority or progress.", show_default="urgent"
+            help="oldest, newest, name, size, priority, progress or failures.",
+            show_default="urgent",
         ),
     ] = None,
     page: Annotated[int | None, typer.Option(min=1, help="Which page of campaigns.")] = None,
@@ -47,7 +49,8 @@ def status(
 ) -> None:
     """Each campaign's progress, rate and finish; the buffer, the drives, slots and nodes."""
     rows = PAGE_CAMPAIGNS if limit is None else limit
-    keys = {"search": search, "state": state, "owner": owner, "sort": sort or "urgent"}
+    keys = {"search": search, "state": state, "owner": owner, "group": group}
+    keys |= {"sort": sort or "urgent"}
     try:
         query = msgspec.convert(
             keys | {"offset": ((page or 1) - 1) * rows, "limit": rows}, CampaignQuery

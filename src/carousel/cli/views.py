@@ -54,7 +54,7 @@ def _left_out(now: Status, shown: int, hidden: int) -> str:
     counts = ", ".join(f"{number:,} {state}" for state, number in now.campaign_counts.items())
     return (
         f"These are {shown:,} of {count(now.campaigns_matching, 'campaign')}. Of all: {counts}."
-        "\n--search, --state, --owner, --sort and --page choose others, and --all shows them all."
+        "\n--search, --state, --owner, --group, --sort and --page choose others; --all shows all."
     )
 
 

@@ -84,7 +84,7 @@ class Host(Protocol):
 
 def roles_for(request: web.Request) -> Collection[Access]:
     path = request.path
-    if request.method == "OPTIONS" and path in page.READS:
+    if request.method == "OPTIONS" and page.reads(request):
         return http.PUBLIC
     if path.startswith(f"{wire.THROUGH}/v1/"):
         path = path.removeprefix(wire.THROUGH)

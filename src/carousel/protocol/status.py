@@ -21,7 +21,11 @@ ORDINARY_LIMITS = ("none", "drives", "slots", "buffer", "parent")
 PAGE_CAMPAIGNS, MAX_PAGE_CAMPAIGNS = 200, 500
 # urgent: those with an alarm, the unfinished by size, and then the latest. A page of it is in the
 # order of submission.
-CampaignOrder = Literal["urgent", "oldest", "newest", "name", "size", "priority", "progress"]
+CampaignOrder = Literal[
+    "urgent", "oldest", "newest", "name", "size", "priority", "progress", "failures"
+]
+# A campaign deserves a look once so many of its attempts have failed, and so large a part of them.
+MANY_FAILURES, MANY_FAILURES_FRACTION = 5, 1 / 10
 
 
 class CampaignQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -31,6 +35,7 @@ class CampaignQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     search: Annotated[str, msgspec.Meta(max_length=255)] = ""  # part of a name, or a glob
     state: CampaignState | Literal["unfinished", "ended"] | None = None
     owner: str | None = None
+    group: str | None = None
     sort: CampaignOrder = "urgent"
     offset: Annotated[int, msgspec.Meta(ge=0, le=2**31)] = 0
     limit: Annotated[int, msgspec.Meta(ge=0, le=MAX_PAGE_CAMPAIGNS)] = PAGE_CAMPAIGNS
@@ -115,6 +120,12 @@ class CampaignStatus(View, kw_only=True):
     @property
     def ended(self) -> bool:
         return self.state in ENDED and not self.pending
+
+    @property
+    def ailing(self) -> bool:
+        """Whether it has held tasks, or many of its attempts have failed."""
+        many = max(MANY_FAILURES, MANY_FAILURES_FRACTION * (self.failures + self.committed))
+        return bool(self.held or self.unreadable or self.failures >= many)
 
     @property
     def ending(self) -> Ending | None:
@@ -212,6 +223,21 @@ class NodeStatus(View, kw_only=True):
     deletes_written_off_at: float | None = None  # when new claims last went ahead without it
 
 
+class GroupStatus(View, kw_only=True):
+    """What a group's unfinished campaigns hold now. With thousands, it may be seconds old."""
+
+    name: str | None  # None for the campaigns with no group
+    share: float | None  # None for an equal part of what the others' shares leave
+    campaigns: int = 0
+    tasks_left: int = 0
+    ready: int = 0
+    attempts: int = 0  # that hold a slot, or wait for one on a worker
+    drives: int = 0
+    buffer_bytes: int = 0  # a file counts for each campaign that claims it
+    kept_bytes: int = 0  # in the output area, for one copy, by its ended campaigns too
+    may_keep_bytes: int | None = None
+
+
 class CoordinatorStatus(View, kw_only=True):
     name: str
     role: Literal["leader", "follower", "waiting", "unreachable"]
@@ -232,6 +258,7 @@ class Status(View, kw_only=True):
     pools: list[PoolStatus]
     storage: list[NodeStatus]
     coordinators: list[CoordinatorStatus] = []
+    groups: list[GroupStatus] = []
     alarms: list[str] = []  # the text of each of `alarm_details`
     alarm_details: list[Alarm] = []
     settling: bool = False  # a new leader has yet to hear from nodes, so their figures are too low
@@ -259,7 +286,7 @@ class Status(View, kw_only=True):
             odd = row.why.blocked or row.why.limit not in ORDINARY_LIMITS
             if row.name in named or row.name in in_the_way or row.stalled_s is not None:
                 row.attention = "alarm"
-            elif odd or (row.state not in ENDED and (late or row.held or row.unreadable)):
+            elif odd or (row.state not in ENDED and (late or row.ailing)):
                 row.attention = "warning"
             else:
                 row.attention = "none"

@@ -57,6 +57,15 @@ _POOL = (
     ("slots", "slots", "Slots of connected workers"),
     ("busy_slots", "busy", "Slots that run a task"),
 )
+_GROUP = (
+    ("share_ratio", "share", "The group's share of the site, if one is set"),
+    ("campaigns", "campaigns", "Unfinished campaigns"),
+    ("drives", "drives", "Drives that read for it"),
+    ("attempts", "attempts", "Attempts that hold a slot, or wait for one on a worker"),
+    ("buffer_bytes", "buffer_bytes", "Buffer claimed; a shared file counts for each campaign"),
+    ("output_bytes", "kept_bytes", "Outputs kept on the storage nodes, for one copy"),
+    ("output_limit_bytes", "may_keep_bytes", "How much it may keep there"),
+)
 _STORAGE = (
     ("share_bytes", "share_bytes", "The node's share of the cap"),
     ("buffer_bytes", "buffer_bytes", "Buffer in use"),
@@ -107,6 +116,7 @@ def _campaigns(status: Status) -> Iterator[Metric]:
 def _site(status: Status) -> Iterator[Metric]:
     yield from _fields("archive", _ARCHIVE, [status])
     yield from _fields("buffer", _BUFFER, [status.buffer])
+    yield from _fields("group", _GROUP, [it for it in status.groups if it.name], "group")
     yield from _fields("tape", _TAPE, [status.tape])
     yield from _fields("pool", _POOL, status.pools, "pool")
     yield from _fields("storage", _STORAGE, status.storage, "node")

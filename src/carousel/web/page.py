@@ -8,7 +8,10 @@ from pathlib import PurePosixPath
 
 from aiohttp import web
 
-_STATIC = ("style.css", "text.js", "charts.js", "history.js", "ring.js", "panels.js", "live.js")
+_STATIC = (
+    "style.css", "text.js", "charts.js", "history.js", "ring.js", "panels.js",
+    "crowd.js", "live.js",
+)  # fmt: skip
 _FILES = {"/": "index.html"} | {f"/static/{name}": name for name in _STATIC}
 
 _TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
@@ -23,12 +26,18 @@ _HEADERS = {
 }
 # A page whose own coordinator has gone asks the others for these. Any origin may ask, since the
 # token is no cookie: a browser sends it only for a page that has it.
-READS = ("/v1/status", "/v1/cartridges", "/v1/history")
+_READS = ("/v1/status", "/v1/cartridges", "/v1/history", "/v1/campaigns/{name}/failures")
 _PREFLIGHT = {"Access-Control-Allow-Headers": "Authorization", "Access-Control-Max-Age": "600"}
 
 
 def asset(name: str) -> str:
     return (files("carousel.web") / "static" / name).read_text(encoding="utf-8")
+
+
+def reads(request: web.Request) -> bool:
+    """Say whether the request is for something that the page reads."""
+    resource = request.match_info.route.resource
+    return resource is not None and resource.canonical in _READS
 
 
 def add_to(app: web.Application, coordinators: Mapping[str, str]) -> None:
@@ -47,9 +56,9 @@ def add_to(app: web.Application, coordinators: Mapping[str, str]) -> None:
         return web.Response(status=204, headers=_PREFLIGHT)
 
     async def share(request: web.Request, response: web.StreamResponse) -> None:
-        if request.path in READS:
+        if reads(request):
             response.headers["Access-Control-Allow-Origin"] = "*"
 
     app.add_routes([web.get(path, serve) for path in _FILES])
-    app.add_routes([web.options(path, preflight) for path in READS])
+    app.add_routes([web.options(path, preflight) for path in _READS])
     app.on_response_prepare.append(share)

@@ -79,6 +79,8 @@ class Census:
             found = [number for number in found if self._states[number] in states]
         if query.owner is not None:
             found = [n for n in found if catalog.owner_of(campaigns[n]) == query.owner]
+        if query.group is not None:
+            found = [n for n in found if catalog.group_of(campaigns[n]) == query.group]
         if {"*", "?", "["} & {*(search := query.search)}:
             found = [n for n in found if fnmatchcase(campaigns[n].name, search)]
         elif search:
@@ -141,5 +143,6 @@ def _key(catalog: Catalog, sort: str) -> Callable[[int], Any] | None:
         "size": lambda number: -campaigns[number].facts.input_bytes,
         "priority": lambda number: -campaigns[number].facts.priority,
         "progress": progress,
+        "failures": lambda number: -campaigns[number].facts.failures,
     }
     return keys.get(sort)

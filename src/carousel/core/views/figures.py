@@ -24,6 +24,7 @@ from carousel.core.plan.demand import Ints, sums
 from carousel.core.plan.progress import Progress
 from carousel.core.tasks.attempts import NOT_STARTED, Pool, TaskQueue
 from carousel.core.views.alarms import alarms
+from carousel.core.views.groups import GroupFigures
 from carousel.core.views.observed import Observed
 from carousel.core.views.peers import tape_services
 from carousel.core.views.stalls import Stalls, committed
@@ -77,6 +78,7 @@ class Figures:
         self._order: Ints = np.zeros(0, np.int64)  # of the cartridges on the map
         self._ordered_for: Ints | None = None
         self._totals: tuple[int, Ints] = (-1, np.zeros(0, np.int64))
+        self._groups = GroupFigures(context, scheduler)
         self.stalls = Stalls(context, scheduler)
         self.forecaster = Forecaster(context, scheduler)
         self.mark()
@@ -133,6 +135,7 @@ class Figures:
             tape=self._tape(int(left.sum())),
             pools=[self._pool(pool) for pool in self._of.workforce.pools.values()],
             storage=[self._node(node) for node in context.nodes],
+            groups=self._groups.rows(count.by_campaign),
             settling=self._settling(),
         )
         status.add_alarms(alarms(context, self._of, status))

@@ -5,12 +5,13 @@ from itertools import islice
 import numpy as np
 
 from carousel.core.context import Context
+from carousel.core.forecast.requests import tape_s
 from carousel.core.outputs.deletion import ways_to_room
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.views.observed import Observed
 from carousel.core.views.rivals import MAX_RIVALS
 from carousel.protocol.status import Why
-from carousel.units import count, size
+from carousel.units import count, duration, size
 
 
 def for_entry(context: Context, of: Observed, queue: TaskQueue) -> Why:
@@ -90,6 +91,8 @@ def of_request(of: Observed, queue: TaskQueue, cartridges: int) -> Why:
     message = f"it has {count(cartridges, 'cartridge')} left to read"
     if (others := sum(requests.stops.counts.values()) - cartridges) > 0:
         message += f", and other requests wait for {count(others, 'mount')}"
+    if wait_s := tape_s(of, queue):
+        message += f": its files should be staged in about {duration(wait_s)}"
     return Why(limit="drives", message=message)
 
 

@@ -275,6 +275,7 @@ def _by_workers(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     if others := rivals.in_its_pools(of, queue):
         message += f", which it shares with {_names(others[:MAX_RIVALS])}"
         message += f" and {count(len(others) - MAX_RIVALS, 'other')}" * (len(others) > MAX_RIVALS)
+        message += _outranked(queue, others[:MAX_RIVALS])
     names = [other.campaign.name for other in others[:MAX_RIVALS]]
     return Why(limit="slots", message=message, blockers=pools + names, commands=more)
 
@@ -410,9 +411,17 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
     return Why(limit="drives", message=message, blockers=names, commands=commands)
 
 
+def _outranked(queue: TaskQueue, others: list[TaskQueue]) -> str:
+    """Return a clause on the campaign's priority, if that of some of these others is higher."""
+    own = queue.campaign.facts.priority
+    above = [other for other in others if other.campaign.facts.priority > own]
+    return f"; its priority, {own}, is below that of {_names(above)}" if above else ""
+
+
 def _whose_drives(of: Observed, queue: TaskQueue) -> tuple[str, list[str]]:
     drives, (part, others) = count(of.drives, "drive"), rivals.on_the_drives(of, queue)
     if not others:
         return f"it goes at the pace of {drives}", []
     message = f"it has {part:.0%} of the reading of {drives}, which also work for {_names(others)}"
+    message += _outranked(queue, others)
     return message, [other.campaign.name for other in others]

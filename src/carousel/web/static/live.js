@@ -8,6 +8,8 @@ const SLOW_MS = 1500;
 const TOKEN_KEY = "carousel-token";
 // The history is asked for again once it is stale by this share of its span: a few pixels.
 const HISTORY_STALE_FRACTION = 0.005;
+// The map of the cartridges stands for longer as it grows: 15 s for 60,000.
+const MAP_MS_PER_CARTRIDGE = 0.25;
 
 const view = {
   status: null,
@@ -17,7 +19,9 @@ const view = {
   source: ".", // the coordinator that last answered
   old: false,
   allAlarms: false,
-  search: "", // part of the names of the campaigns to list
+  query: EVERYTHING, // which campaigns to list
+  answered: EVERYTHING, // the query of `status`
+  opened: null, // the campaign whose failures are shown
 };
 const elsewhere = new Map(); // the other coordinators' URLs, by name
 
@@ -40,12 +44,13 @@ async function get(source, path, token) {
 }
 
 async function fetchFrom(source, token) {
+  const answered = view.query;
   const [status, map, history] = await Promise.all([
-    get(source, `status${view.search && `?search=${encodeURIComponent(view.search)}`}`, token),
-    get(source, "cartridges", token),
+    get(source, statusPath(answered), token),
+    mapIsStale(view) ? get(source, "cartridges", token).then(dated) : view.map,
     historyIsStale(view) ? get(source, "history", token) : view.history,
   ]);
-  return { status, map, history, source };
+  return { status, map, history, source, answered };
 }
 
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -68,6 +73,10 @@ async function fetchFromAny(token) {
   throw refusals[0] ?? new Error("no coordinator answers");
 }
 
+const dated = (answer) => ({ ...answer, cameAt: performance.now() });
+const mapIsStale = ({ map }) =>
+  !map || performance.now() - map.cameAt > map.names.length * MAP_MS_PER_CARTRIDGE;
+
 function historyIsStale({ status, history }) {
   if (history.length < 2) return true;
   const last = history.at(-1).at;
@@ -75,9 +84,11 @@ function historyIsStale({ status, history }) {
 }
 
 function draw() {
-  const { status, map, history } = view;
+  const { status, map, history, answered } = view;
   if (!status) return;
-  const campaigns = shownCampaigns(status);
+  const isWhole = !isChosen(answered) && allCampaigns(status) <= status.campaigns.length;
+  const campaigns = shownCampaigns(status, isWhole ? MOST_ENDED_CAMPAIGNS : Infinity);
+  const rows = answered.sort ? status.campaigns : mostUrgentFirst(campaigns);
   const needed = neededRate(status);
   view.colours = assignColours(
     campaigns.map((campaign) => campaign.name),
@@ -93,13 +104,17 @@ function draw() {
     drives: driveCards(status, map),
     "throughput-note": needed ? `${needed.name} needs ${speed(needed.rate)} from now on` : "",
     "campaigns-note": campaignsNote(status, campaigns),
-    campaigns: campaignRows(mostUrgentFirst(campaigns), view.colours, status.at, view.search),
+    campaigns: campaignRows(rows, view.colours, status.at, isChosen(answered)),
+    "chosen-group": answered.group && action("button", `group ${answered.group} ×`, { group: "" }),
+    pager: pager(status, answered),
+    groups: groupRows(status),
     epoch: `epoch ${status.epoch}`,
     coordinators: coordinatorRows(status),
     pools: poolRows(status),
     storage: storageCards(status),
   };
   for (const [id, content] of Object.entries(parts)) fill(byId(id), content);
+  byId("groups-card").hidden = status.groups.every((group) => group.name === null);
 
   const { tape, buffer } = status;
   const axis = {
@@ -133,6 +148,7 @@ function show(...trouble) {
 function signOut(...trouble) {
   sessionStorage.removeItem(TOKEN_KEY);
   Object.assign(view, { status: null, map: null, history: [] });
+  byId("failures-dialog").close();
   for (const id of ["archive", "updated", "verdict"]) fill(byId(id));
   show(...trouble);
   byId("token").focus();
@@ -168,6 +184,26 @@ async function poll() {
   Object.assign(view, answer.value, { old: false });
   show();
   draw();
+  const { offset } = view.answered;
+  if (view.query !== view.answered) poll();
+  else if (offset && offset >= view.status.campaigns_matching) choose({}); // that page has gone
+}
+
+function choose(changes) {
+  view.query = { ...view.query, offset: 0, ...changes };
+  byId("campaigns").closest(".scroll").scrollTop = 0;
+  poll();
+}
+
+// They are asked for once, since counting them by host reads the ledger.
+async function openFailures(name) {
+  view.opened = name;
+  fill(byId("failures-title"), `Failures of ${name}`);
+  fill(byId("failures"), failureReport(name, null));
+  byId("failures-dialog").showModal();
+  const [path, token] = [`campaigns/${encodeURIComponent(name)}/failures`, sessionStorage.getItem(TOKEN_KEY)];
+  const failures = await get(view.source, path, token).catch((error) => `No answer: ${error.message}`);
+  if (view.opened === name) fill(byId("failures"), failureReport(name, failures, view.status?.at));
 }
 
 function signIn(token) {
@@ -198,10 +234,15 @@ byId("alarms").addEventListener("click", (event) => {
   view.allAlarms = !view.allAlarms;
   draw();
 });
-byId("search").addEventListener("input", (event) => {
-  view.search = event.target.value.trim();
-  poll();
+byId("search").addEventListener("input", ({ target }) => choose({ search: target.value.trim() }));
+for (const id of ["state", "sort"])
+  byId(id).addEventListener("change", ({ target }) => choose({ [id]: target.value }));
+byId("main").addEventListener("click", ({ target: { dataset } }) => {
+  if ("offset" in dataset) choose({ offset: Number(dataset.offset) });
+  if ("group" in dataset) choose({ group: dataset.group });
+  if ("failures" in dataset) openFailures(dataset.failures);
 });
+byId("failures-close").addEventListener("click", () => byId("failures-dialog").close());
 addEventListener("hashchange", signInFromLink);
 addEventListener("resize", draw);
 matchMedia("(prefers-color-scheme: dark)").addEventListener("change", draw);

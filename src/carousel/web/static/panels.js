@@ -34,12 +34,12 @@ const usableDrives = (tape) =>
 const counts = (campaign) => !campaign.redoes;
 
 // The open ones, largest first, and then the latest to end. An alarm keeps an old one in sight.
-function shownCampaigns(status) {
+function shownCampaigns(status, mostEnded) {
   const endOf = (campaign) => campaign.finished_at ?? campaign.submitted_at;
   const ended = status.campaigns.filter((campaign) => !isOpen(campaign)).reverse();
   ended.sort((a, b) => endOf(b) - endOf(a));
   const open = status.campaigns.filter(isOpen).sort((a, b) => b.tasks - a.tasks);
-  const kept = (campaign, age) => age < MOST_ENDED_CAMPAIGNS || campaign.attention !== "none";
+  const kept = (campaign, age) => age < mostEnded || campaign.attention !== "none";
   return [...open, ...ended.filter(kept)];
 }
 
@@ -134,6 +134,10 @@ function mountTile(history, now) {
 
 function committedTile(status) {
   const open = status.campaigns.filter(isOpen);
+  if (allOpen(status) > open.length) {
+    const left = sum(status.groups, (group) => group.tasks_left);
+    return tile("Not yet committed", count(left), `tasks of ${plural(allOpen(status), "open campaign")}`);
+  }
   const finished = status.campaigns.filter((campaign) => campaign.state === "done");
   const counted = (open.length ? open : finished).filter(counts);
   const whose = plural(counted.length, `${open.length ? "open" : "finished"} campaign`);
@@ -148,6 +152,7 @@ function tiles(status, history) {
   const open = status.campaigns.filter(isOpen);
   const full = usableDrives(tape) * tape.drive_bytes_per_s;
   const [busy, slots] = [sum(pools, (pool) => pool.busy), sum(pools, (pool) => pool.slots)];
+  const ready = sum(allOpen(status) > open.length ? status.groups : open.filter(counts), (x) => x.ready);
   return [
     committedTile(status),
     finishTile(status),
@@ -161,14 +166,7 @@ function tiles(status, history) {
       `of ${size(buffer.cap_bytes)}; ${size(buffer.shared_bytes)} shared, ` +
         `${size(buffer.arriving_bytes)} more on the way`,
     ),
-    tile(
-      "Busy slots",
-      count(busy),
-      `of ${count(slots)}; ${plural(
-        sum(open.filter(counts), (c) => c.ready),
-        "task",
-      )} ready`,
-    ),
+    tile("Busy slots", count(busy), `of ${count(slots)}; ${plural(ready, "task")} ready`),
   ];
 }
 
@@ -227,7 +225,14 @@ function progressCell(campaign, colour) {
       ` of ${count(tasks)}${campaign.forming ? " so far" : ""}`,
       notes.map(([name, number]) => `, ${count(number)}\u00a0${name}`),
     ),
+    failuresLink(campaign),
   );
+}
+
+function failuresLink({ name, failures, committed, held, unreadable }) {
+  if (!(failures || held || unreadable)) return null;
+  const rate = `${plural(failures, "failed attempt")}, ${percent(failures / (failures + committed))}`;
+  return el("small.warn", action("button.link", failures ? rate : "Why held?", { failures: name }));
 }
 
 function finishCell(campaign, now) {
@@ -272,9 +277,9 @@ function statePill({ state, stalled_s, attention }) {
   return pill(state, own(STATE_TONES, state) ?? "warn");
 }
 
-function campaignRows(campaigns, colours, now, search) {
-  if (!campaigns.length && search)
-    return el("tr", Object.assign(el("td.quiet", "No name has that in it."), { colSpan: 7 }));
+function campaignRows(campaigns, colours, now, chosen) {
+  if (!campaigns.length && chosen)
+    return el("tr", Object.assign(el("td.quiet", "No campaign matches."), { colSpan: 7 }));
   if (!campaigns.length) {
     const cell = el(
       "td.quiet",
@@ -291,6 +296,8 @@ function campaignRows(campaigns, colours, now, search) {
         "td",
         swatch(colour),
         el("b", campaign.name),
+        (campaign.owner || campaign.group) &&
+          el("small.quiet", [campaign.owner, campaign.group].filter(Boolean).join(", ")),
         campaign.priority !== 0 && el("small.quiet", `priority ${campaign.priority}`),
         campaign.redoes && el("small.quiet", `redoes ${campaign.redoes}`),
       ),

@@ -1,0 +1,46 @@
+"""Counts what each group holds now, for `status`, the page and the metrics."""
+
+from collections import Counter
+
+from carousel.core.context import Context
+from carousel.core.parts import Parts
+from carousel.protocol.status import GroupStatus
+
+# A count is a pass over the unfinished campaigns, so it stands for a second for each this many.
+CAMPAIGNS_PER_COUNT_S = 2_000
+
+
+class GroupFigures:
+    def __init__(self, context: Context, of: Parts) -> None:
+        self._context, self._of = context, of
+        self._rows: list[GroupStatus] = []
+        self._until = context.now
+
+    def rows(self, buffer_bytes: dict[int, int]) -> list[GroupStatus]:
+        """Return a row for each group. `buffer_bytes` has what each campaign claims there."""
+        now, catalog = self._context.now, self._context.catalog
+        if now >= self._until:
+            self._rows = self._count(buffer_bytes)
+            self._until = now + len(catalog.unfinished) // CAMPAIGNS_PER_COUNT_S
+        return self._rows
+
+    def _count(self, buffer_bytes: dict[int, int]) -> list[GroupStatus]:
+        of, catalog = self._of, self._context.catalog
+        groups = catalog.site.groups.by_name
+        rows = {name: GroupStatus(name=name, share=it.share) for name, it in groups.items()}
+        rows[""] = GroupStatus(name=None, share=None)
+        for number, campaign in catalog.unfinished.items():
+            row = rows.get(catalog.group_of(campaign), rows[""])
+            row.campaigns += 1
+            row.tasks_left += campaign.unfinished
+            if queue := of.queues.running.get(number):
+                row.ready += queue.ready_tasks()
+                row.attempts += queue.load
+                row.buffer_bytes += buffer_bytes.get(number, 0)
+        drives = Counter(v.lane.group for v in of.visits.open.values() if v.mounted and v.lane)
+        limits = of.group_room.limits_bytes()
+        kept = of.group_room.kept_by_group() if groups else Counter()
+        for name, row in rows.items():
+            row.drives, row.kept_bytes = drives[name], kept[name]
+            row.may_keep_bytes = int(limits[name]) if name in limits else None
+        return [row for name, row in sorted(rows.items()) if name or row.campaigns or kept[name]]
