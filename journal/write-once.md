@@ -75,7 +75,7 @@ once it leaves the manifests out of its count. Four ask only that files be repla
 `reinstated` did the same. Reading now follows each output's last event, and superseding clears the flag.
 
 Five of the next 450 failed. In some, a sweep that fell due during a hold was never timed again, so nothing was delivered after `resume` until other news came.
-The rest were [a late manifest](bugs/late-manifest.md), which is open.
+The rest were [a late manifest](bugs/late-manifest.md), which intents have since cured.
 
 ## Cost
 

@@ -11,7 +11,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [crawl-beside-stalled-campaign](crawl-beside-stalled-campaign.md) | Tasks that nothing links to a stalled campaign crawled beside it |
 | [drain-waits-with-no-alarm](drain-waits-with-no-alarm.md) | A drain waits with no alarm while no other node can fsync a hot file |
 | [forgotten-file-holds-its-path](forgotten-file-holds-its-path.md) | After a restore, a forgotten output's file holds its plain path, and the step is `held` |
-| [late-manifest](late-manifest.md) | A manifest that lands after a restore has read the others lists forgotten outputs |
 | [lift-offered-for-task-above-the-cap](lift-offered-for-task-above-the-cap.md) | `limit --lift` was offered for a task that the whole cap could not hold |
 | [lone-needs-more-than-16-mb](lone-needs-more-than-16-mb.md) | A single coordinator needed more free room than it said |
 | [lowered-cap-stops-all-work](lowered-cap-stops-all-work.md) | A cap that is lowered below what half-read tasks hold stops all work |
@@ -215,6 +214,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [late-commit-crashes-leader](late-commit-crashes-leader.md) | A commit from a worker that had been given up ended the leader |
 | [late-failure-commits](late-failure-commits.md) | A process that failed just after the command went unseen, and its cut-off output committed |
 | [late-fork-event](late-fork-event.md) | Identical sound tasks failed at random on a busy machine |
+| [late-manifest](late-manifest.md) | A manifest that landed after a restore had read the others listed forgotten outputs. An intent now goes before each |
 | [late-plain-request](late-plain-request.md) | An HTTP request with no `Carousel-Call` can arrive late, and undo a later one |
 | [late-removal](late-removal.md) | At an object store, a paused node's removal can take a later file. Cured by [writing each path once](../write-once.md) |
 | [late-step-deposes-every-leader](late-step-deposes-every-leader.md) | A step that found a backlog of outputs with many files deposed every leader |

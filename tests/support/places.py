@@ -19,6 +19,7 @@ class Place:
     def __init__(self) -> None:
         self.files: dict[str, int] = {}
         self.manifests: defaultdict[str, dict[int, list[m.Entry]]] = defaultdict(dict)
+        self.intents: defaultdict[str, dict[int, list[m.Entry]]] = defaultdict(dict)
         self.tombstones: set[str] = set()
 
     def deliver(self, parcel: m.Parcel, answer: m.OutputsDelivered) -> None:
@@ -36,14 +37,19 @@ class Place:
     def run_order(self, order: m.Order) -> m.OrderDone:
         """A reading gives one manifest at a time."""
         answer = m.OrderDone(order.token)
-        if isinstance(order, m.WriteManifest):
+        if isinstance(order, m.WriteManifest) and order.intent:
+            self.intents[order.folder][order.number] = order.entries
+        elif isinstance(order, m.WriteManifest):
+            self.intents[order.folder].pop(order.number, None)
             its = self.manifests[order.folder].setdefault(order.number, order.entries)
             assert its == order.entries
             self.tombstones |= {it.output_id for it in its if it.event == "collected"}
         elif isinstance(order, m.ReadManifests):
-            folder = self.manifests[order.folder]
+            written = self.manifests[order.folder]
+            folder = written if order.whole else self.intents[order.folder] | written
             answer.through = min((n for n in folder if n > order.after), default=0)
             answer.entries = folder.get(answer.through, [])
+            answer.intent = answer.through in folder.keys() - written.keys()
         elif isinstance(order, m.RemoveFiles):
             ids = {entry.output_id for entry in order.entries}
             self.files = {p: it for p, it in self.files.items() if ids.isdisjoint(p.split("/"))}

@@ -43,7 +43,7 @@ def test_a_refused_output_that_is_then_lost_is_no_longer_said_to_wait_on_the_nod
 
     note, seen = courier.Courier._refuse, Counter()
     monkeypatch.setattr(courier.Courier, "_refuse", losing_what_is_refused)
-    for seed in range(8):
+    for seed in range(24):
         trial = Trial(seed, ["delivered", "split"], ["in_the_way"])
         seen += trial.run()
         assert not trial.council.leader.engine.outputs.deliveries.alarms()

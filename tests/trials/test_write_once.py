@@ -35,10 +35,7 @@ class Walk:
             self.site.command(c.ChangeCampaign(campaign=name, verb="resume"))
 
     def restore(self) -> None:
-        """A manifest that first lands after a restore is a known issue, so all land before."""
         self.seen["restores"] += 1
-        for order in self.site.orders_of("WriteManifest"):
-            self.site.place.run_order(order)
         self.site.restore(self.rng.choice(self.backups))
 
     def land_late(self) -> None:
@@ -79,6 +76,8 @@ class Walk:
         site.wait(2_000)
         self.resume()
         site.wait(2_000)
+        for order in site.orders_of("WriteManifest"):
+            site.carry_out(order)
         self.check()
         delivered = {
             attempt

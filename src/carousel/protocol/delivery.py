@@ -108,7 +108,7 @@ class OpenDestination(Message):
 
 
 class WriteManifest(Message):
-    """Create a manifest in this folder under MANIFESTS."""
+    """Create a manifest in this folder under MANIFESTS, and then remove its intent."""
 
     token: int
     url: str
@@ -116,6 +116,7 @@ class WriteManifest(Message):
     folder: str
     number: int
     entries: list[Entry]
+    intent: bool = False  # create only the intent: the same lines, which only a restore reads
 
 
 class ReadManifests(Message):
@@ -126,7 +127,8 @@ class ReadManifests(Message):
     mark: str
     folder: str
     after: int
-    whole: bool = False  # or else the answer has only each entry's first file
+    # Otherwise it is for a restore, which gets intents too, and of manifests only the first files.
+    whole: bool = False
 
 
 class RemoveFiles(Message):
@@ -150,3 +152,4 @@ class OrderDone(Message):
     mount: str = ""
     entries: list[Entry] = []  # and these for ReadManifests
     through: int = 0  # the number of the last that was read; 0 if there was none
+    intent: bool = False  # the entries are those of one intent, which has no manifest yet

@@ -133,16 +133,36 @@ def test_what_committed_during_a_hold_is_delivered_at_its_end():
     assert site.status("again").delivered == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-manifest.md")
-def test_a_manifest_that_lands_after_the_reading_makes_no_forgotten_output_stand():
+def is_manifest(order, intent=False) -> bool:
+    return isinstance(order, WriteManifest) and order.intent == intent
+
+
+@pytest.mark.parametrize("intent", [False, True])
+def test_a_write_that_lands_after_the_reading_makes_no_forgotten_output_stand(intent):
     site = Restorable(path=OWN, settle=False)
-    saved, site.holds = site.back_up(), lambda order: isinstance(order, WriteManifest)
+    saved, site.holds = site.back_up(), lambda order: is_manifest(order, intent)
     site.settle()
-    late, site.holds = site.orders_of("WriteManifest")[0], lambda order: False
-    site.restore(saved)
-    site.carry_out(late)
-    site.settle()
-    assert site.place.standing() == site.winners()
+    late, site.holds = next(filter(site.holds, site.orders)), lambda order: False
+    for _ in range(2):
+        site.restore(saved)
+        site.carry_out(late)
+        site.settle()
+        assert site.place.standing() == site.winners()
+
+
+def test_a_reader_whose_cursor_has_passed_an_intent_hears_what_it_says():
+    site = Restorable(path=OWN)
+    old = site.ledger[0, 0].attempt
+    site.holds = is_manifest
+    site.redo("reco", [0])
+    site.wait(1)
+    ((folder, intents),) = site.place.intents.items()
+    (cursor,) = (number + 1 for number in intents)
+    (written := site.place.manifests[folder])[cursor] = []  # by the next leader
+    site.holds = lambda order: False
+    site.restore(site.back_up())
+    heard = [(it.event, it.attempt) for n in written if n > cursor for it in written[n]]
+    assert ("superseded", old) in heard and not intents
 
 
 def test_an_output_that_never_arrived_is_not_reinstated():

@@ -16,15 +16,15 @@ def entries(number: int) -> list[m.Entry]:
     return [parcels.entry("delivered", packed(number, {"a b": b"1"}), ["{file}"], [7])]
 
 
-async def write(rig, url: str, number: int) -> m.OrderDone:
+async def write(rig, url: str, number: int, intent=False) -> m.OrderDone:
     await rig.ask(lambda token: m.OpenDestination(token, url, "", True))
     return await rig.ask(
-        lambda token: m.WriteManifest(token, url, "", "r/1", number, entries(number))
+        lambda token: m.WriteManifest(token, url, "", "r/1", number, entries(number), intent)
     )
 
 
-async def read(rig, url: str, after: int) -> m.OrderDone:
-    return await rig.ask(lambda token: m.ReadManifests(token, url, "", "r/1", after))
+async def read(rig, url: str, after: int, whole=False) -> m.OrderDone:
+    return await rig.ask(lambda token: m.ReadManifests(token, url, "", "r/1", after, whole))
 
 
 @pytest.mark.parametrize("kind", ["folder", "stand-in", "google", "minio", "rclone"])
@@ -45,6 +45,17 @@ async def test_they_are_read_in_order_after_the_cursor(rig, bucket, tmp_path, mo
         answer = await read(rig, url, 9)
         assert ([it.attempt for it in answer.entries], answer.through) == ([10, 11, 100], 100)
         assert not (await read(rig, url, 100)).through
+
+
+async def test_only_a_restore_reads_an_intent_and_its_manifest_removes_it(rig, tmp_path):
+    url = str(tmp_path / "out")
+    for number, intent in (1, False), (1, True), (2, True), (3, True), (3, False):
+        await write(rig, url, number, intent)
+    pages = [await read(rig, url, after) for after in range(3)]
+    assert [(it.through, it.intent) for it in pages] == [(1, False), (2, True), (3, False)]
+    assert [it.attempt for it in (await read(rig, url, 0, whole=True)).entries] == [1, 3]
+    await rig.ask(lambda token: m.WriteManifest(token, url, "", "r/1", 2, pages[1].entries))
+    assert [int(it.name[:19]) for it in tmp_path.glob("out/*/r/1/*.intent")] == [1]
 
 
 async def test_each_file_has_its_url_and_checksums(rig, tmp_path):

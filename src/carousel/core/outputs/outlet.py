@@ -2,6 +2,9 @@
 
 One manifest is written at a time, and is numbered by the leader's ids. So the numbers rise across
 leaders and restores, and a manifest that lands late is overruled by the later ones.
+
+A manifest is ordered only once its intent is known to be there. So a restored leader, which reads
+the intents too, knows of every manifest that can still land.
 """
 
 from collections.abc import Callable, Iterator
@@ -37,6 +40,15 @@ class Posting:
         return sum(len(entry.files) or 1 for entry in self.entries)
 
 
+@dataclass(slots=True)
+class _Intent:
+    """A manifest whose intent is at the destination."""
+
+    number: int
+    entries: list[m.Entry]
+    then: Callable[[], None] = lambda: None  # hears that the manifest is there too
+
+
 class Outlet:
     def __init__(
         self,
@@ -59,6 +71,9 @@ class Outlet:
         self._weight = self._written = 0
         self._number = 0  # of the latest manifest that was ordered
         self._gather_until = 0.0
+        self._intents: list[_Intent] = []  # each is there, and its manifest is due
+        self._found: list[_Intent] = []  # those from before the restore, until all has been read
+        self._to_repeat: dict[str, m.Entry] = {}  # their entries that nothing has overruled, by id
         self._read_through = root.facts.manifests.get(self.place, 0)
         self._stir()
 
@@ -92,10 +107,14 @@ class Outlet:
         if not self.runner.free:
             return
         if not any(self._members()):
-            self._postings, self._weight, self._wanted = [], 0, False
+            self._postings, self._intents, self._weight, self._wanted = [], [], 0, False
+            self._read_through, self._found = self.root.facts.manifests.get(self.place, 0), []
         elif not self._opened:
             if self._wanted or self.unread:
                 self.runner.send(self._opening, self._open)
+        elif self._intents:
+            intent = self._intents[0]
+            self.runner.send(self._writing(intent), lambda _: self._intents.pop(0).then())
         elif self._postings:
             self._write()
         elif self.unread:
@@ -123,14 +142,36 @@ class Outlet:
     def _read(self, answer: m.OrderDone) -> None:
         context = self._context
         if not answer.through:
-            read = self.root.id, self.place, self._read_through
-            context.record(r.ManifestsRead(context.now, *read))
-            self._stir_users()
+            self._end_reading()
             return
         self._read_through = answer.through
+        if answer.intent:
+            self._found.append(_Intent(answer.through, answer.entries))
+            self._to_repeat |= {entry.output_id: entry for entry in answer.entries}
+        else:
+            for entry in answer.entries:
+                self._to_repeat.pop(entry.output_id, None)
         if unknown := recap.take_in(context, self.root, list(self._members()), answer.entries):
             forgotten = [replace(entry, event="forgotten") for entry in unknown]
             self.post(Posting(forgotten, lambda _: True, lambda _: None))
+
+    def _end_reading(self) -> None:
+        """Write the manifests of the intents that were found. A reader's cursor may have passed
+        their numbers, so first say again what they say.
+        """
+        if self._to_repeat:
+            self.post(Posting(list(self._to_repeat.values()), lambda _: True, lambda _: None))
+            self._to_repeat = {}
+        elif self._found:
+            self._intents, self._found = self._found, []
+        else:
+            read = self.root.id, self.place, self._read_through
+            self._context.record(r.ManifestsRead(self._context.now, *read))
+            self._stir_users()
+
+    def _writing(self, it: _Intent, intent: bool = False) -> Callable[[int], m.WriteManifest]:
+        where = self.url, self.mark, self.root.manifest_folder
+        return lambda token: m.WriteManifest(token, *where, it.number, it.entries, intent)
 
     def _write(self) -> None:
         context, root = self._context, self.root
@@ -148,19 +189,25 @@ class Outlet:
         then = partial(self._wrote, taken, weight)
         if entries := [entry for _, its in taken for entry in its]:
             self._number = max(self._context.next_id, self._number + 1, self._read_through + 1)
-            order = partial(m.WriteManifest, url=self.url, mark=self.mark, number=self._number)
-            self.runner.send(partial(order, folder=root.manifest_folder, entries=entries), then)
+            intent = _Intent(self._number, entries, then)
+            self.runner.send(self._writing(intent, True), lambda _: self._intended(intent))
         else:
-            then(None)
+            then()
             self._stir()
 
-    def _wrote(
-        self, taken: list[tuple[Posting, list[m.Entry]]], weight: int, answer: m.OrderDone | None
-    ) -> None:
+    def _intended(self, intent: _Intent) -> None:
+        """The record changes no number. The next order waits for it, so a leader that slept
+        through a restore orders no manifest.
+        """
+        context, number = self._context, self.root.facts.manifests.get(self.place, 0)
+        context.record(r.Manifested(context.now, self.root.id, self.place, number))
+        self._intents.append(intent)
+
+    def _wrote(self, taken: list[tuple[Posting, list[m.Entry]]], weight: int) -> None:
         context = self._context
         del self._postings[: len(taken)]
         self._weight -= weight
-        if answer:
+        if any(entries for _, entries in taken):
             self._written += 1
             self._gather_until = context.now + min(GAP_PER_MANIFEST_S * self._written, MAX_GAP_S)
             for member in self._members():

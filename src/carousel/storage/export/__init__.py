@@ -14,8 +14,6 @@ from io import FileIO
 from pathlib import Path
 from typing import NoReturn
 
-from msgspec.structs import replace
-
 from carousel import streams
 from carousel.config import Site
 from carousel.errors import CarouselError, Conflict, Corrupt, NotFound, Unavailable
@@ -39,7 +37,6 @@ log = logging.getLogger(__name__)
 
 PARCELS_AT_ONCE = 4  # of one order
 TIDY_EVERY_S = 10
-READ_FILES, READ_MANIFESTS = 10_000, 100  # an answer ends with the manifest that reaches either
 
 
 @dataclass(frozen=True, slots=True)
@@ -117,15 +114,7 @@ class Exporter:
                 manifests.write(place, order, self._node, note, job.check_wanted)
                 self._drafts.forget(Drafts.name(order.url, order.token))
             case m.ReadManifests():
-                found, weight = manifests.read(place, order.folder, order.after), 0
-                for count, (number, entries) in enumerate(found, 1):
-                    answer.through = number
-                    if not order.whole:
-                        entries = [replace(entry, files=entry.files[:1]) for entry in entries]
-                    answer.entries += entries
-                    weight += sum(len(entry.files) or 1 for entry in entries)
-                    if weight >= READ_FILES or count == READ_MANIFESTS:
-                        break
+                manifests.read_page(place, order, answer)
                 place.prove(order.mark)
             case m.RemoveFiles():
                 _remove(job, order.entries)

@@ -1,4 +1,8 @@
-"""Writes and reads the manifests at a destination: files of JSON lines, each created once."""
+"""Writes and reads the manifests at a destination: files of JSON lines, each created once.
+
+An intent is a copy of a manifest that is written before it, and removed after it. It tells a
+restored leader of a manifest that may still be on its way. See journal/bugs/late-manifest.md.
+"""
 
 import hashlib
 import re
@@ -6,14 +10,16 @@ from collections.abc import Callable, Iterator
 from urllib.parse import quote
 
 import msgspec
+from msgspec.structs import replace
 
 from carousel.errors import Corrupt, Unavailable
 from carousel.protocol import destination
-from carousel.protocol.delivery import MANIFESTS, Entry, WriteManifest
+from carousel.protocol.delivery import MANIFESTS, Entry, OrderDone, ReadManifests, WriteManifest
 from carousel.protocol.location import is_xrootd
 from carousel.storage.export.place import Draft, Place, Write
 
-_NAME = re.compile(r"(\d{19})-([0-9a-f]{16})\.jsonl")
+_NAME = re.compile(r"(\d{19})-([0-9a-f]{16})\.(jsonl|intent)")
+READ_FILES, READ_MANIFESTS = 10_000, 100  # an answer ends with the manifest that reaches either
 _encoder, _decoder = msgspec.json.Encoder(), msgspec.json.Decoder(Entry)
 
 
@@ -24,13 +30,14 @@ def write(
     note: Callable[[Draft], None],
     check_wanted: Callable[[], None],
 ) -> None:
-    """Create the order's manifest. Its name has its checksum, so no other has that name."""
+    """Create the order's manifest or intent. Its name has its checksum, and so is its own."""
     base = destination.base_url(order.url)
     for file in (file for entry in order.entries for file in entry.files):
         file.url = base + (file.path if is_xrootd(order.url) else quote(file.path))
     data = _encoder.encode_lines(order.entries)
     sha256 = hashlib.sha256(data).digest()
-    path = f"{MANIFESTS}/{order.folder}/{order.number:019}-{sha256.hex()[:16]}.jsonl"
+    stem = f"{MANIFESTS}/{order.folder}/{order.number:019}-{sha256.hex()[:16]}"
+    path = f"{stem}.intent" if order.intent else f"{stem}.jsonl"
 
     def pieces(piece_bytes: int) -> Iterator[bytes]:
         return (data[at : at + piece_bytes] for at in range(0, len(data), piece_bytes))
@@ -39,16 +46,47 @@ def write(
     new = Write(draft, len(data), sha256, pieces, note, [], False, check_wanted)
     if not (place.add(new) or place.sha256(path) == sha256):
         raise Unavailable(f"{path} is there already, with other content")
+    if not order.intent:
+        place.remove(f"{stem}.intent", stem)
 
 
-def read(place: Place, folder: str, after: int = 0) -> Iterator[tuple[int, list[Entry]]]:
-    """Give the number and the entries of each manifest whose number is above `after`, in order."""
-    folder = f"{MANIFESTS}/{folder}"
-    for name in place.names(folder, f"{after:019}~"):
-        if match := _NAME.fullmatch(name):
-            data = place.read(f"{folder}/{name}")
-            if data is None:
-                raise Unavailable(f"{folder}/{name} is listed, but cannot be read")
-            if not hashlib.sha256(data).hexdigest().startswith(match[2]):
-                raise Corrupt(f"{folder}/{name} is damaged: put it back, or move it away")
-            yield int(match[1]), _decoder.decode_lines(data)
+def read(place: Place, folder: str) -> Iterator[tuple[int, list[Entry]]]:
+    """Give the number and the entries of each manifest, in order."""
+    for name in _names(place, folder, 0, intents=False):
+        yield int(name[1]), _entries(place, folder, name)
+
+
+def read_page(place: Place, order: ReadManifests, answer: OrderDone) -> None:
+    """Put the next few manifests in the answer, or else one intent."""
+    weight = 0
+    for name in _names(place, order.folder, order.after, not order.whole)[:READ_MANIFESTS]:
+        if (intent := name[3] == "intent") and answer.through:
+            break
+        entries = _entries(place, order.folder, name)
+        if not (order.whole or intent):
+            entries = [replace(entry, files=entry.files[:1]) for entry in entries]
+        answer.through, answer.intent = int(name[1]), intent
+        answer.entries += entries
+        weight += sum(len(entry.files) or 1 for entry in entries)
+        if intent or weight >= READ_FILES:
+            break
+
+
+def _names(place: Place, folder: str, after: int, intents: bool) -> list[re.Match[str]]:
+    """List in order the manifests above this number, and if asked the intents that have none.
+
+    One listing can miss both an intent that goes and the manifest that comes. A second cannot.
+    """
+    where = f"{MANIFESTS}/{folder}", f"{after:019}~"
+    listed = {name for _ in range(1 + intents) for name in place.names(*where)}
+    names = list(filter(None, map(_NAME.fullmatch, sorted(listed))))
+    written = {name[1] for name in names if name[3] == "jsonl"}
+    return [name for name in names if name[3] == "jsonl" or (intents and name[1] not in written)]
+
+
+def _entries(place: Place, folder: str, name: re.Match[str]) -> list[Entry]:
+    if (data := place.read(path := f"{MANIFESTS}/{folder}/{name[0]}")) is None:
+        raise Unavailable(f"{path} is listed, but cannot be read")
+    if not hashlib.sha256(data).hexdigest().startswith(name[2]):
+        raise Corrupt(f"{path} is damaged: put it back, or move it away")
+    return _decoder.decode_lines(data)
