@@ -19,6 +19,7 @@ CampaignAlarmKind = Literal[
     "files_not_taken_in",
     "outputs_cramped",
     "outputs_lost",
+    "outputs_not_found",
     "outputs_stranded",
     "delivery_failing",
     "delivery_refused",

@@ -78,6 +78,9 @@ class TaskFlag(IntFlag):
     COLLECTED = 2048  # its files have been removed
     AT_OWN_PATH = 4096  # a manifest there lists files of it under its id
     AT_PLAIN_PATH = 8192  # one lists files of it that no `collect` may remove
+    # It was delivered, though the present manifests may not say so. With no copy, it is looked for
+    # and not called lost. With DROPPED, no redo of a release before 0.4.0 can have replaced it.
+    ONCE_DELIVERED = 16384
 
 
 def pack(ids: ArrayLike) -> bytes:
