@@ -108,6 +108,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [deep-redirect-kills-workers](deep-redirect-kills-workers.md) | A redirect to a name 1,500 folders deep ended each worker |
 | [degraded-is-zero-with-most-nodes-gone](degraded-is-zero-with-most-nodes-gone.md) | When most storage nodes fell silent together, no output counted as degraded for 15 s |
 | [delivered-counts-superseded](delivered-counts-superseded.md) | Superseded outputs counted as `delivered` |
+| [delivered-outputs-called-lost](delivered-outputs-called-lost.md) | Outputs in no manifest were called lost though they existed, or delivered though they did not. They are now looked for, and else `not_found` |
 | [denied-gateway-keeps-a-refused-file](denied-gateway-keeps-a-refused-file.md) | A refused file is never held if the gateway may not download. A file is [never convicted](../failing-files.md) now |
 | [denied-key-still-leaves-superseded-files](denied-key-still-leaves-superseded-files.md) | A store that denied a node for a moment still left superseded files for good. Cured by [writing each path once](../write-once.md) |
 | [denied-prefix-holds-up-the-rest](denied-prefix-holds-up-the-rest.md) | At an object store, outputs whose own paths were denied kept sound ones out |

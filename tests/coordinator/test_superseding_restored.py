@@ -478,8 +478,8 @@ def test_outputs_that_a_forgotten_redo_superseded_are_not_handed_out(tmp_path, a
     assert list(standing(results).values()) == [wanted] * 3
 
 
-def test_resume_says_how_many_dropped_outputs_went_to_an_earlier_destination():
-    move(site := delivered_and_held(drop=True, flags=DROPPED))
+def test_resume_says_how_many_listed_outputs_went_to_an_earlier_destination():
+    move(site := delivered_and_held(drop=True, flags=DROPPED | r.TaskFlag.LISTED))
     site.engine.context.record(r.ManifestsRead(site.now, 0, "/elsewhere/", 0))
     assert "4 outputs went to an earlier destination" in site.command(RESUME).message
     assert site.kept("reco") == []

@@ -24,12 +24,14 @@ class Place:
 
     def deliver(self, parcel: m.Parcel, answer: m.OutputsDelivered) -> None:
         attempt, parcel = parcel.key.attempt, replace(parcel, files=ONE_FILE)
-        (path,) = paths.paths_of(parcel, parcel.templates[0])
+        for template in parcel.templates[: 1 if parcel.holders else None]:
+            (path,) = paths.paths_of(parcel, template)
+            if parcel.holders:
+                self.files.setdefault(path, attempt)
+            if self.files.get(path) == attempt:
+                answer.arrived.append(m.Arrival(attempt, template))
+                return
         if parcel.holders:
-            self.files.setdefault(path, attempt)
-        if self.files.get(path) == attempt:
-            answer.arrived.append(m.Arrival(attempt, parcel.templates[0]))
-        elif parcel.holders:
             answer.refused.append(m.Refusal(attempt, "in the way"))
         else:
             answer.absent.append(attempt)

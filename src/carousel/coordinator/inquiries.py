@@ -20,6 +20,7 @@ from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.steps import NONE
 from carousel.core.catalog.succession import unreplaced
 from carousel.core.outputs import deletion
+from carousel.core.outputs.owed import once_delivered
 from carousel.core.steps.cascade import head_of
 from carousel.errors import Conflict, NotFound
 from carousel.protocol.api import (
@@ -254,6 +255,8 @@ def _task_now(leading: LeaderContext, campaign: Campaign, task: int) -> str:
         facts.append("its output is out of reach, and is not known to be lost")
     elif TaskFlag.DELIVERED in flags:
         facts.append("only the destination has its output")
+    elif once_delivered(campaign, np.array([task]))[0]:
+        facts.append("its output was delivered once, but no node or present destination has it")
     else:
         facts.append("NO COPY OF ITS OUTPUT IS LEFT")
     return "; ".join(facts)

@@ -18,6 +18,7 @@ from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.texts import Texts
+from carousel.core.outputs.owed import not_found
 from carousel.protocol.api import ManifestPart
 
 PAGE_ROWS = 500_000  # written at a time, which bounds the memory
@@ -45,11 +46,13 @@ class Books:
     def of(cls, catalog: Catalog, campaign: Campaign, doubted: set[int]) -> "Books":
         """The task list to go with them is the campaign's `longest`."""
         is_redo, waiting = campaign is not campaign.root, campaign.listed - campaign.tasks.count
+        flags = np.pad(campaign.flags & ~np.uint16(TaskFlag.ONCE_DELIVERED), (0, waiting))
+        flags[not_found(campaign)] |= np.uint16(TaskFlag.ONCE_DELIVERED)  # here, only those have it
         return cls(
             campaign.id,
             campaign.facts.phase == Phase.CANCELLED,
             np.pad(succession.states(campaign), (0, waiting)),  # those are OPEN
-            np.pad(campaign.flags, (0, waiting)),
+            flags,
             np.pad(campaign.holders, ((0, waiting), (0, 0))),
             [node.name if node.standing == "good" else None for node in catalog.site.nodes],
             campaign.is_gone(np.arange(campaign.listed, dtype=np.int32)),
@@ -193,6 +196,7 @@ def _tasks(
         second=nodes.gather(holders[:, 1]),
         doubted=pl.Series(np.isin(holders, list(books.doubted)).sum(axis=1) > 0),
         gone=pl.Series(books.gone[rows]),
+        not_found=pl.Series(flags & TaskFlag.ONCE_DELIVERED != 0),
         dropped=pl.Series(flags & TaskFlag.DROPPED != 0),
         deleted=pl.Series(flags & TaskFlag.DELETED != 0),
         delivered=pl.Series(flags & TaskFlag.DELIVERED != 0),
@@ -222,6 +226,8 @@ def _with_outputs(rows: pl.DataFrame, commits: pl.DataFrame) -> pl.DataFrame:
         .then(pl.lit("degraded"))
         .when((copies == 0) & pl.col("delivered"))
         .then(pl.lit("delivered"))
+        .when("not_found")
+        .then(pl.lit("not_found"))
         .when("gone")
         .then(pl.lit("lost"))
         .otherwise(copies.replace_strict({0: "out_of_reach", 1: "degraded", 2: "present"})),

@@ -57,6 +57,7 @@ class Parcel(Row):
     templates: list[str]  # it is written under the first, and may be found under any
     holders: list[str] = []  # which may have left drafts of it. With none, it is only looked for
     dataset: str = ""  # if a template needs it
+    elsewhere: dict[str, list[str]] = {}  # templates by earlier URL, where it is looked for too
 
 
 class DeliverOutputs(Message):
@@ -94,6 +95,7 @@ class OutputsDelivered(Message):
     outage: str = ""  # the destination failed, and the rest were not tried
     failed: list[int] = []  # the attempts that met the outage
     archiving: list[int] = []  # those whose files are there, but not yet on tape
+    elsewhere: list[int] = []  # those that were found at an earlier destination
 
 
 class OpenDestination(Message):

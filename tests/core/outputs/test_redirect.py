@@ -1,9 +1,15 @@
 """A change of a destination's settings forgets nothing of what stands at that place."""
 
+import numpy as np
 import pytest
 
+from carousel.core.catalog import records as r
+from carousel.core.outputs.listings import OF_THE_PLACE
 from carousel.protocol import commands as c
 from tests.support.deliveries import OWN, URL, Restorable
+from tests.support.places import Place
+
+LACKING = ("outputs_lost", "outputs_not_found", "outputs_stranded")
 
 
 def amend(site, **change):
@@ -40,11 +46,97 @@ def test_a_delivered_output_is_not_lost_for_being_owed_to_the_same_place_again(c
     assert attempt in site.place.standing()
 
 
-def test_it_is_lost_to_another_place():
+def alarms(site) -> list[str]:
+    return [it.kind for it in site.engine.outputs.alarms() if it.kind in LACKING]
+
+
+@pytest.mark.parametrize("first", ["loss", "change"])
+def test_after_a_move_it_is_not_found_until_its_owner_copies_the_files(first):
     site = Restorable()
-    destroy_holders(site)
+    left, site.place = site.place, Place()
+    if first == "loss":
+        destroy_holders(site)
+    site.down = True
     amend(site, url="s3://other")
-    assert site.engine.outputs.lost(0)
+    if first == "change":
+        destroy_holders(site)
+    site.down = False
+    site.wait(200)
+    row = site.status("reco")
+    assert (site.engine.outputs.lost(0), row.ending) == (0, "incomplete")
+    assert row.undelivered and alarms(site) == ["outputs_not_found"]
+    site.place.files |= left.files
+    site.command(c.ChangeTasks(campaign="reco", verb="retry"))
+    site.wait(200)
+    assert site.status("reco").ending == "complete" and not alarms(site)
+
+
+def as_before_manifests(site) -> None:
+    site.place.manifests.clear()
+    for campaign in site.catalog.campaigns:
+        campaign.flags[:] &= ~np.uint16(OF_THE_PLACE)
+        campaign.facts.manifests.clear()
+    site.restart(site.back_up()[0])
+
+
+def replaced_by_an_old_release() -> tuple[Restorable, object]:
+    """Give the site, and a backup from before the redo that has removed the first task's file."""
+    site = Restorable(drop=True, replace_superseded=True)
+    as_before_manifests(site)
+    saved = site.back_up()
+    site.redo("reco", [0])
+    site.settle()
+    del site.place.files["reco/t0/out"]
+    site.down = True
+    as_before_manifests(site)
+    return site, saved
+
+
+def resume(site, saved) -> None:
+    site.restore(saved)
+    site.engine.context.record(r.RedoForgotten(site.now, 0))  # as a witness would tell
+    site.down = False
+    site.wait(200)
+    site.command(c.ChangeCampaign(campaign="reco", verb="resume"))
+    site.wait(200)
+
+
+@pytest.mark.parametrize("upgraded", [True, False])
+def test_what_an_old_release_delivered_is_not_lost_for_being_moved_on(upgraded):
+    site, saved = replaced_by_an_old_release()
+    site.down = not upgraded
+    site.wait(200)
+    assert site.status("reco").ending == "complete" and not site.engine.outputs.alarms()
+    site.place.files.clear()
+    resume(site, saved)
+    row = site.status("reco")
+    assert (row.delivered, row.ending) == (3 * upgraded, "incomplete")
+    assert alarms(site) == ["outputs_not_found"]
+
+
+def test_nor_does_what_it_replaced_count_as_delivered_after_a_change_of_path():
+    site = Restorable(drop=True)
+    amend(site, path=OWN)
+    as_before_manifests(site)
+    del site.place.files["reco/t0/out"]
+    resume(site, site.back_up())
+    assert (site.status("reco").delivered, alarms(site)) == (3, ["outputs_not_found"])
+
+
+@pytest.mark.parametrize("old", [True, False])
+def test_only_an_old_releases_outputs_are_looked_for_at_an_earlier_place(old):
+    site = Restorable(drop=True)
+    if old:
+        as_before_manifests(site)
+    amend(site, url="s3://other")
+    site.place, site.orders = Place(), []
+    site.place.deliver = lambda parcel, answer: answer.elsewhere.append(parcel.key.attempt)
+    resume(site, site.back_up())
+    sought = [
+        list(it.elsewhere) for sent in site.orders_of("DeliverOutputs") for it in sent.parcels
+    ]
+    assert sought == [[URL]] * 4 * old and site.status("reco").ending == "complete"
+    assert not site.place.standing()
 
 
 def test_dropped_outputs_can_be_collected_after_a_spell_with_no_destination():

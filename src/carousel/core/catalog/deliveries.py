@@ -43,7 +43,7 @@ def _delivered_among(campaign: Campaign, tasks: Any) -> int:
 def _deliveries_undone(campaign: Campaign, record: r.DeliveriesUndone) -> None:
     _remember_place(campaign)
     campaign.facts.delivered -= _delivered_among(campaign, tasks := r.unpack(record.tasks))
-    _unflag(campaign, tasks, TaskFlag.DELIVERED | TaskFlag.LISTED)
+    _unflag(campaign, tasks, TaskFlag.DELIVERED | TaskFlag.LISTED | TaskFlag.ONCE_DELIVERED)
 
 
 def _drops_undone(campaign: Campaign, record: r.DropsUndone) -> None:

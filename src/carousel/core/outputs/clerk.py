@@ -21,7 +21,7 @@ from carousel.core.outputs.listings import record_listed
 from carousel.core.outputs.needs import PAGE_TASKS, pages
 from carousel.core.outputs.order_runner import Listeners, OrderRunner
 from carousel.core.outputs.outlet import MANIFEST_FILES, Outlet, Posting
-from carousel.core.outputs.owed import untold
+from carousel.core.outputs.owed import had_replacing_redo, untold
 from carousel.protocol.delivery import Entry, Parcel, RemoveFiles
 
 REMOVED_AT_ONCE = 200  # outputs
@@ -40,6 +40,7 @@ class Clerk:
         self._stir = partial(stir, self)
         self.runner = OrderRunner(context, listeners, self._stir, campaign.id)
         self._template = campaign.destinations[-1].path
+        self._replaced = had_replacing_redo(campaign.root)
         self._cursor: int | None = None  # the next task to look at
         self._busy = self._closed = False
         self._tombstones: list[Entry] = []  # at the destination, while their files may still be
@@ -55,17 +56,22 @@ class Clerk:
 
     def left(self) -> int:
         """Count the outputs that it has yet to see to."""
-        if not (self._active and (self._cursor is not None or self._busy or self._tombstones)):
+        at_work = self._cursor is not None or self._busy or self._tombstones
+        if not (at_work and self._awaited and self._active):
             return 0
         campaign = self._campaign
         return sum(int(np.count_nonzero(untold(campaign, page))) for page in pages(campaign))
 
     @property
-    def _active(self) -> bool:
-        """A place with no manifest gets none for these alone: it may be long out of use."""
+    def _awaited(self) -> bool:
+        """Nobody waits for a place with no manifest: it may be long out of use."""
         campaign = self._campaign
-        begun = self._outlet.place in campaign.root.facts.manifests or campaign.facts.collects
-        return begun and not (self._closed or unvouched(campaign))
+        return self._outlet.place in campaign.root.facts.manifests or campaign.facts.collects
+
+    @property
+    def _active(self) -> bool:
+        """Such a place gets manifests only if a restore would need them to tell what is there."""
+        return (self._awaited or self._replaced) and not (self._closed or unvouched(self._campaign))
 
     def advance(self) -> None:
         if self._busy or not self._active:

@@ -178,6 +178,8 @@ class Courier:
         for parcel in packed:
             if (task := parcel.key.task) not in self._lost:
                 parcel.holders = parcels.holders(self._context.catalog, self.campaign, task)
+            else:
+                parcels.seek_everywhere(self.campaign, parcel)
         on_tape = self.destination.until == "on_tape"
         return DeliverOutputs(token, self.destination.url, self.outlet.mark, packed, on_tape)
 
@@ -200,6 +202,9 @@ class Courier:
             if self._refused[task] and self._is_owed(task):  # what was in its way has gone
                 self._counted()[1] -= 1
                 self._refused[task] = False
+        if tasks := [sent[attempt].key.task for attempt in answer.elsewhere]:
+            self._lost.difference_update(tasks)
+            self._settle(np.array(tasks), SETTLED, TaskFlag.ONCE_DELIVERED)
         for refusal in answer.refused:
             self._refuse(sent[refusal.attempt].key.task, refusal.cause)
         if absent := [sent[attempt] for attempt in answer.absent]:
@@ -227,10 +232,10 @@ class Courier:
         self._settle(tasks[dropped], SETTLED)
         self._settle(tasks[~dropped], TaskFlag.DELIVERED)
 
-    def _settle(self, tasks: Tasks, flags: TaskFlag) -> None:
+    def _settle(self, tasks: Tasks, flags: TaskFlag, proof: TaskFlag = TaskFlag.LISTED) -> None:
         if len(tasks):
             self._no_longer_owed(tasks[owed(self.campaign, tasks)])
-            change = self.campaign.id, r.pack(tasks), flags | TaskFlag.LISTED
+            change = self.campaign.id, r.pack(tasks), flags | proof
             self._context.record(r.OutputsFlagged(self._context.now, *change))
 
     def _refuse(self, task: int, cause: str) -> None:
@@ -262,7 +267,8 @@ class Courier:
         before a restore, or since before its settings were changed.
         """
         campaign, tasks = self.campaign, self._needs.needy(self.campaign, page, Need.MISSING)
-        tasks = tasks[self._restored(tasks) | flagged(campaign, tasks, TaskFlag.LISTED)]
+        once = flagged(campaign, tasks, TaskFlag.LISTED | TaskFlag.ONCE_DELIVERED)
+        tasks = tasks[self._restored(tasks) | once]
         tasks = tasks[owed(campaign, tasks) & ~flagged(campaign, tasks, TaskFlag.DOOMED)]
         return tasks[~np.isin(tasks, list(self._not_there))] if len(tasks) else tasks
 

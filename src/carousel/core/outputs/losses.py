@@ -13,6 +13,7 @@ from carousel.core.catalog.state import COMMITTED
 from carousel.core.context import Context
 from carousel.core.outputs.delivery import Deliveries
 from carousel.core.outputs.needs import Need, Needs, Tasks, Worth, kept, pages
+from carousel.core.outputs.owed import not_found
 from carousel.core.outputs.reconcile import Reconciler
 from carousel.core.outputs.repair import Repair
 from carousel.core.peers.node import LiveNode
@@ -66,8 +67,8 @@ class Losses:
                 self._pronounce(campaign)
 
     def lost(self, campaign: Campaign) -> int:
-        """Count the valid outputs that are gone from the nodes, and that no destination has."""
-        return len(campaign.lost()) if campaign.facts.gone else 0
+        """Count the valid outputs that are gone from the nodes, and were never delivered."""
+        return len(campaign.lost()) - len(not_found(campaign)) if campaign.facts.gone else 0
 
     def out_of_reach(self, campaign: Campaign) -> int:
         """Count the valid outputs that cannot be read now, and are not known to be lost."""
@@ -91,6 +92,15 @@ class Losses:
                 f"`carousel outputs {name}` names them, and `carousel redo` runs their tasks again"
             )
             alarms.append(Alarm("outputs_lost", name, message))
+        if campaign.destination and campaign.facts.gone and (unseen := len(not_found(campaign))):
+            urls = " or ".join(dict.fromkeys(there.url for there in campaign.destinations))
+            message = (
+                f"no node has {count(unseen, 'output')} of {name} that went to {urls} before, "
+                f"nor were the files found at {campaign.destination.url}. `carousel outputs {name} "
+                "--manifest FILE` calls them not_found. Put the files at their present paths "
+                "there and retry, or have `carousel redo` run their tasks again"
+            )
+            alarms.append(Alarm("outputs_not_found", name, message, (f"carousel retry {name}",)))
         if unreadable := self.out_of_reach(campaign):
             message = f"{count(unreadable, 'committed output')} of {name} cannot be read now"
             alarms.append(Alarm("outputs_stranded", name, f"{message}. {self.awaited()}"))

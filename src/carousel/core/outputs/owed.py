@@ -33,10 +33,34 @@ def elsewhere(campaign: Campaign, rows: Rows) -> Mask:
     return flagged(campaign, rows, TaskFlag.DELIVERED) & ~flagged(campaign, rows, TaskFlag.LISTED)
 
 
+def once_delivered(campaign: Campaign, rows: NDArray[Any]) -> Mask:
+    """Tell which of these outputs would be `not_found`, and not `lost`, if no node had them. One
+    that a restore has put in doubt is so only while there is a destination to look at.
+    """
+    once = flagged(campaign, rows, TaskFlag.ONCE_DELIVERED)
+    return once if campaign.destination else once & ~campaign.undropped(rows)
+
+
+def not_found(campaign: Campaign) -> NDArray[np.int32]:
+    """Give the tasks whose output was once delivered, and is owed again with no copy left."""
+    lacking = campaign.lost()
+    return np.extract(once_delivered(campaign, lacking), lacking)
+
+
 def has_one_path(campaign: Campaign) -> bool:
     """Tell whether all that it has delivered went to its present place, under one template."""
     ways = {(place_of(there.url), there.path) for there in campaign.destinations}
     return len(ways) == 1 and None not in campaign.facts.later_destinations
+
+
+def had_replacing_redo(root: Campaign) -> bool:
+    """Tell whether a release before 0.4.0 may have removed or replaced files of this family."""
+    if root.step and root.facts.delivered and root.step.count > root.step.keys:
+        if flagged(root, slice(None), TaskFlag.REPLACEABLE).any():
+            return True
+    elif len(root.family) == 1:
+        return False
+    return any(there.replace_superseded for it in root.family for there in it.destinations)
 
 
 def untold(campaign: Campaign, rows: Rows) -> Mask:

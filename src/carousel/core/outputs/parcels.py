@@ -72,6 +72,21 @@ def parcels(catalog: Catalog, campaign: Campaign, commits: Sequence[Commit]) -> 
     ]
 
 
+def seek_everywhere(campaign: Campaign, parcel: Parcel) -> None:
+    """Have the output looked for under each template that the campaign has had. An earlier place
+    will do only for one that was dropped, and so is not owed to the present one.
+    """
+    task = np.array([parcel.key.task])
+    for there in campaign.destinations:
+        if place_of(there.url) == campaign.place:
+            known = parcel.templates
+        elif campaign.undropped(task)[0]:
+            known = parcel.elsewhere.setdefault(there.url, [])
+        else:
+            continue
+        known += [it for it in (there.path, REDONE + there.path) if it not in known]
+
+
 def datasets_of(catalog: Catalog, campaign: Campaign, tasks: list[int]) -> list[str]:
     """Give each task's cell of a column `dataset`, or else the dataset of its first input."""
     root = campaign.root

@@ -10,13 +10,13 @@ from carousel.core.catalog.state import COMMITTED
 from carousel.core.catalog.succession import forgotten_redo, manifests_unread
 from carousel.core.outputs.listings import OF_THE_PLACE
 from carousel.core.outputs.needs import Tasks
-from carousel.core.outputs.owed import SETTLED, elsewhere, flagged, has_one_path, owed
+from carousel.core.outputs.owed import SETTLED, elsewhere, flagged, owed
 from carousel.errors import BadInput, Conflict
 from carousel.protocol.commands import Destination, DestinationChange
 from carousel.protocol.location import check_until, place_of
 from carousel.units import count
 
-DELIVERED = np.uint8(r.TaskFlag.DELIVERED)
+DELIVERED, ONCE_DELIVERED = np.uint8(r.TaskFlag.DELIVERED), r.TaskFlag.ONCE_DELIVERED
 
 
 def change_destination(
@@ -63,15 +63,23 @@ def change_destination(
 
 def _owe_anew(now: float, member: Campaign, tasks: Tasks, new: Destination) -> list[r.Record]:
     """Take these deliveries back. What the manifests say holds until it moves to another place."""
-    records: list[r.Record] = []
-    if len(tasks):
-        records.append(r.DeliveriesUndone(now, member.id, r.pack(tasks)))
+    records = _taken_back(now, member, tasks)
     if place_of(new.url) != place_of(member.destinations[-1].url):
+        if len(rows := np.flatnonzero(flagged(member, slice(None), r.TaskFlag.LISTED))):
+            records.append(r.OutputsFlagged(now, member.id, r.pack(rows), ONCE_DELIVERED))
         if len(rows := np.flatnonzero(flagged(member, slice(None), OF_THE_PLACE))):
             records.append(r.OutputsUnflagged(now, member.id, r.pack(rows), OF_THE_PLACE))
     elif len(listed := tasks[flagged(member, tasks, r.TaskFlag.LISTED)]):
         records.append(r.OutputsFlagged(now, member.id, r.pack(listed), r.TaskFlag.LISTED))
     return records
+
+
+def _taken_back(now: float, member: Campaign, tasks: Tasks) -> list[r.Record]:
+    """Make these delivered outputs owed again."""
+    if not len(tasks):
+        return []
+    which = now, member.id, r.pack(tasks)
+    return [r.DeliveriesUndone(*which), r.OutputsFlagged(*which, ONCE_DELIVERED)]
 
 
 def accept_outputs(now: float, root: Campaign) -> tuple[str, list[r.Record]]:
@@ -89,12 +97,12 @@ def accept_outputs(now: float, root: Campaign) -> tuple[str, list[r.Record]]:
         # With no destination now, the tombstones at its last one have not been read.
         flags = _settled(member) * (elsewhere(member, slice(None)) | (not member.destination))
         gone = np.flatnonzero(flags == SETTLED)
-        if len(gone) and has_one_path(member):
+        doubtful = ~flagged(member, gone, ONCE_DELIVERED) & bool(member.destination)
+        dropped += int(np.count_nonzero(~doubtful))
+        if len(gone := gone[doubtful]):
             sought += len(gone)
             records.append(r.DropsUndone(now, member.id, r.pack(gone)))
-            records.append(r.DeliveriesUndone(now, member.id, r.pack(gone)))
-        else:
-            dropped += len(gone)
+            records += _taken_back(now, member, gone)
         if len(kept := np.flatnonzero(flags == DELIVERED)):
             records.append(r.DeliveriesUndone(now, member.id, r.pack(kept)))
             if not member.destination:
@@ -107,8 +115,8 @@ def accept_outputs(now: float, root: Campaign) -> tuple[str, list[r.Record]]:
         )
     if sought:
         words += (
-            f"; {count(sought, 'output')} delivered and dropped before will be looked for at the "
-            "destination, and any that has yet to be found there counts as lost"
+            f"; {count(sought, 'output')} delivered and dropped before will be looked for at each "
+            "destination that it has had, and count as undelivered until found"
         )
     if dropped:
         words += (

@@ -182,7 +182,7 @@ class Senders:
         arrived = [arrival.attempt for arrival in answer.arrived]
         self._failed.difference_update(arrived, answer.archiving)
         self._client.answered(node, order.sent, answer)
-        ended = {*arrived, *answer.absent, *answer.archiving}
+        ended = {*arrived, *answer.absent, *answer.archiving, *answer.elsewhere}
         ended.update(refusal.attempt for refusal in answer.refused)
         returned = []
         for commit in () if order.overdue else order.commits:

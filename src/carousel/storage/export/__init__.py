@@ -129,6 +129,8 @@ class Exporter:
         threads: ThreadPoolExecutor,
     ) -> None:
         denials: list[str] = []  # of one folder or prefix, maybe, and to this node alone
+        closed: set[str] = set()  # earlier destinations that have failed
+        run = partial(asyncio.get_running_loop().run_in_executor, threads)
 
         async def work() -> None:
             while parcels and not answer.outage:
@@ -138,7 +140,8 @@ class Exporter:
                 except NotOnTapeYet:
                     answer.archiving.append(attempt)
                 except (NotFound, Corrupt):
-                    answer.absent.append(attempt)
+                    found = await run(self._is_elsewhere, parcel, closed)
+                    (answer.elsewhere if found else answer.absent).append(attempt)
                 except Conflict as error:
                     answer.refused.append(m.Refusal(attempt, str(error)))
                 except UnicodeEncodeError as error:
@@ -157,9 +160,18 @@ class Exporter:
         answer.outage = answer.outage or min(denials, default="")
         if answer.refused:  # a store's maintenance page looks like a file at every path
             self._probed.pop(job.order.url, None)
-            await asyncio.get_running_loop().run_in_executor(
-                threads, lambda: self._open(job.order.url).check(job.order.mark)
-            )
+            await run(lambda: self._open(job.order.url).check(job.order.mark))
+
+    def _is_elsewhere(self, parcel: m.Parcel, closed: set[str]) -> bool:
+        """Look for it at earlier destinations. They may be gone for good, which is no outage."""
+        for url, templates in parcel.elsewhere.items():
+            try:
+                if url not in closed and _find(self._open(url), parcel, templates):
+                    return True
+            except Exception as error:
+                log.warning("cannot read an earlier destination", extra={"cause": _cause(error)})
+                closed.add(url)
+        return False
 
     async def tidy_for_ever(self) -> NoReturn:
         """Clear away what interrupted writes left, also where nothing is delivered any more."""
@@ -298,15 +310,23 @@ def _send_file(place: Place, write: Write) -> int:
 def _seek(job: _Job, parcel: m.Parcel) -> m.Arrival:
     """No node has this output, but it may have been delivered without the catalog knowing."""
     for _ in range(2):  # the second time, the destination has just shown that it works
-        for template in parcel.templates:
-            files = zip(its := paths.paths_of(parcel, template), parcel.files, strict=True)
-            if all(job.place.sha256(path) == file.sha256 for path, file in files):
-                if tape := job.tape:
-                    tape.require_tape(its, [file.size for file in parcel.files])
-                job.place.check(job.order.mark)
-                return m.Arrival(parcel.key.attempt, template)
+        if template := _find(job.place, parcel, parcel.templates):
+            if tape := job.tape:
+                sizes = [file.size for file in parcel.files]
+                tape.require_tape(paths.paths_of(parcel, template), sizes)
+            job.place.check(job.order.mark)
+            return m.Arrival(parcel.key.attempt, template)
         job.place.prove(job.order.mark)
     raise NotFound(f"the destination lacks the output of attempt {parcel.key.attempt}")
+
+
+def _find(place: Place, parcel: m.Parcel, templates: list[str]) -> str | None:
+    """Give the first template under which the place has all of the output's files."""
+    for template in templates:
+        files = zip(paths.paths_of(parcel, template), parcel.files, strict=True)
+        if all(place.sha256(path) == file.sha256 for path, file in files):
+            return template
+    return None
 
 
 def _remove(job: _Job, tombstones: list[m.Entry]) -> None:
