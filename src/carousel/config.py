@@ -165,9 +165,11 @@ AnyTapeConfig = LibraryConfig | AnyGatewayConfig
 
 
 class Endpoint(Strict, frozen=True, kw_only=True):
-    """A grid server's folder under which campaigns may deliver. Its keys are a `DoorConfig`'s."""
+    """A grid server's folder under which campaigns may deliver, with credentials as for a door."""
 
     url: Annotated[str, Meta(pattern=GRID_URL)]
+    groups: list[str] = []  # whose members may use it, beside operators; "*" stands for everyone
+    one_namespace: bool = False  # if it is a redirector, all its data servers show the same files
     token_file: str | None = None
     token_command: Words | None = None
     token_hosts: list[str] = []

@@ -199,7 +199,7 @@ class GridSite(contextlib.ExitStack):
     def url(self, port: int) -> str:
         return f"{self.scheme}://localhost:{port}{'/' * (self.scheme != 'davs')}/out"
 
-    def add_endpoint(self, cluster: Path, port: int, credential: str = "token") -> str:
+    def add_endpoint(self, cluster: Path, port: int, credential: str = "token", *more: str) -> str:
         """Put it in the cluster's file as an operator would, and give its URL."""
         key, url = {"token": "token_file", "proxy": "certificate_file"}, self.url(port)
         with (cluster / "cluster.toml").open("a") as file:
@@ -207,6 +207,7 @@ class GridSite(contextlib.ExitStack):
                 f'\n[[endpoint]]\nurl = "{url}"\nauthorities = "{self.folder}/authorities"\n'
             )
             file.write(f'{key[credential]} = "{self.folder / credential}"\n')
+            file.writelines(f"{line}\n" for line in more)
         return url
 
 

@@ -22,10 +22,21 @@ def output_id(attempt: int, committed_at: float, seconds: float) -> str:
     return f"{attempt}-{digest.hexdigest()}"
 
 
-def may_clash(template: str) -> bool:
-    """Tell whether outputs of two tasks may be given one path."""
-    names = set(PLACEHOLDER.findall(template))
-    return names.isdisjoint({"attempt", "output_id"}) and not {"campaign", "task"} <= names
+def may_clash(parcel: Parcel, template: str) -> bool:
+    """Tell whether another task may be given one of this output's paths. It is true for at least
+    one of any two that are: the tasks `a` and `a/b`, say, with the files `b/c` and `c`.
+    """
+    parts, values = PLACEHOLDER.split(template + "/"), _values(parcel)
+    if not {"attempt", "output_id"}.isdisjoint(parts[1::2]):
+        return False
+    unread = {"campaign", "task"}  # both must be told from the path alone, read from its start
+    for name, following in zip(parts[1::2], parts[2::2], strict=True):
+        value = str(values.get(name, ""))
+        if following[:1] in value or value in NOT_NAMES or "/" in value or UNSAFE.search(value):
+            break
+        if not (unread := unread - {name}):
+            return False
+    return True
 
 
 def render(template: str, **values: object) -> str:
@@ -40,10 +51,14 @@ def render(template: str, **values: object) -> str:
 
 def paths_of(parcel: Parcel, template: str) -> list[str]:
     """Give the path of each of the parcel's files."""
+    values = _values(parcel)
+    return [render(template, file=file.name, **values) for file in parcel.files]
+
+
+def _values(parcel: Parcel) -> dict[str, object]:
     values = {"campaign": parcel.campaign, "task": parcel.task, "revision": parcel.revision}
     values |= {"attempt": parcel.key.attempt, "output_id": parcel.output_id}
-    values["dataset"] = parcel.dataset or NO_DATASET
-    return [render(template, file=file.name, **values) for file in parcel.files]
+    return values | {"dataset": parcel.dataset or NO_DATASET}
 
 
 def check_path(path: str) -> None:

@@ -2,15 +2,20 @@
 
 import asyncio
 import contextlib
+import threading
 import zlib
 
 import pytest
 
 from carousel.client import Client
+from carousel.config import Endpoint
 from carousel.errors import BadInput
+from carousel.net.ports import free_port
 from carousel.protocol import delivery as m
 from carousel.protocol import destination
 from carousel.storage.export import grid_server
+from carousel.storage.export.dav import Dav
+from carousel.storage.export.xrootd import Xrootd
 from tests.support.clusters import Shell, write_files
 from tests.support.exports import LARGE, SMALL, arrived, deliver, packed, parcel, standing, tree
 from tests.support.exports import rig as rig
@@ -22,12 +27,14 @@ from tests.support.xrootd_server import grid as grid
 
 pytestmark = needs_xrootd
 both = pytest.mark.parametrize("grid", ["davs", "roots"], indirect=True)
+SERVERS = {"davs": Dav, "roots": Xrootd}
 OWN = "{output_id}/{file}"
 FILES = {"small": SMALL, "large": LARGE, "empty.meta4": b"", "a b/x y#1%41é+&.dat": b"odd"}
 
 
 def serve(grid, rig, *lines, credential="token"):
-    return grid.add_endpoint(rig.site.folder, grid.enter_context(grid.server(*lines)), credential)
+    port = grid.enter_context(grid.server(*lines))
+    return grid.add_endpoint(rig.site.folder, port, credential, "one_namespace = true")
 
 
 def under(folder, files):
@@ -69,9 +76,57 @@ async def test_nothing_that_is_there_is_touched(rig, grid, name):
 
 
 @both
-async def test_a_path_that_two_tasks_could_share_is_refused_where_a_move_overwrites(rig, grid):
-    answer = await deliver(rig, serve(grid, rig), await parcel(rig, 1, {"a": SMALL}, "{file}"))
-    assert "lets a move replace" in answer.outage and not tree(grid.out)
+async def test_a_late_move_to_a_plain_path_replaces_nothing(rig, grid, monkeypatch):
+    server, held, go = SERVERS[grid.scheme], threading.Event(), threading.Event()
+
+    def late(self, old, new, move=server.move):
+        if new.endswith("/a") and not held.is_set():
+            held.set()
+            go.wait(30)
+        return move(self, old, new)
+
+    monkeypatch.setattr(server, "move", late)
+    monkeypatch.setattr("carousel.storage.export.grid.LOCK_PAUSES_S", [0])
+    url, plain = serve(grid, rig, CHECKSUMS), "{campaign}/{task}/{file}"
+    first = asyncio.create_task(deliver(rig, url, await parcel(rig, 1, {"a": b"late"}, plain)))
+    await until(held.is_set)
+    assert arrived(await deliver(rig, url, await parcel(rig, 2, {"a": b"good"}, plain))) == [2]
+    go.set()
+    assert not arrived(await first)
+    assert tree(grid.out) == {"reco/task/a": b"good"} and not list(grid.out.rglob(".*"))
+
+
+@pytest.mark.parametrize("role", ["manager", "server"])
+@pytest.mark.parametrize("grid", ["roots"], indirect=True)
+def test_an_xrootd_server_says_whether_it_is_a_redirector(grid, role):
+    port = grid.enter_context(
+        grid.server(f"all.role {role}", f"all.manager localhost:{free_port()}")
+    )
+    endpoint = Endpoint(url=grid.url(port), token_file="token", authorities="authorities")
+    with contextlib.closing(Xrootd(endpoint, grid.folder)) as server:
+        assert server.is_redirector("") == (role == "manager")
+
+
+async def test_a_redirector_gets_no_manifests_and_no_plain_paths(rig, grid):
+    redirect = f"xrootd.redirect localhost:{grid.enter_context(grid.server())} stat"
+    port = grid.enter_context(grid.server(redirect, "http.desthttps yes"))
+    url = grid.add_endpoint(rig.site.folder, port)
+    assert "manifests cannot be at a redirector" in (await deliver(rig, url)).outage
+    read = await rig.ask(lambda token: m.ReadManifests(token, url, "", "r/1", 0))
+    assert "one_namespace" in read.outage
+    its = await parcel(rig, 1, {"a": SMALL}, "{campaign}/{task}/{file}")
+    answer = await rig.ask(lambda token: m.DeliverOutputs(token, url, "", [its]))
+    assert "a plain path cannot be at a redirector" in answer.outage
+
+
+@pytest.mark.parametrize("grid", ["roots"], indirect=True)
+async def test_one_login_serves_all_files_until_the_token_changes(rig, grid):
+    port = grid.enter_context(grid.server(CHECKSUMS))
+    url = grid.add_endpoint(rig.site.folder, port)
+    for n in (1, 2):
+        assert arrived(await deliver(rig, url, await parcel(rig, n, FILES, OWN))) == [n]
+        assert (grid.folder / f"{port}.log").read_text().count(" login as ") == n
+        grid.renew_token()
 
 
 @pytest.mark.parametrize("grid", ["davs"], indirect=True)

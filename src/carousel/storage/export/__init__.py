@@ -109,6 +109,8 @@ class Exporter:
             answer.mount = str(mounts.mount_of(place.root))
         place.check(answer.mark)
         match order:
+            case m.OpenDestination() if isinstance(place, GridFolder):
+                place.require_manifests()
             case m.WriteManifest():
                 note = partial(self._drafts.note, order.url)
                 manifests.write(place, order, self._node, note, job.check_wanted)
@@ -243,7 +245,7 @@ class Exporter:
         self._tidy(name, place)
         files = list(zip(paths.paths_of(parcel, template), parcel.files, strict=True))
         _refuse_twins(files)
-        contested = paths.may_clash(template)
+        contested = paths.may_clash(parcel, template)
         writes, start = [], 0
         for path, file in files:
             paths.check_path(path)
@@ -256,6 +258,7 @@ class Exporter:
                 parcel.holders,
                 contested,
                 job.check_wanted,
+                parcel.output_id not in path,
             )
             writes.append(write)
             start += file.size

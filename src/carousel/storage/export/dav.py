@@ -34,6 +34,9 @@ class Dav:
             raise
         self._literal = literal
 
+    def is_redirector(self, path: str) -> bool:
+        return self._ask("PROPFIND", path, {"Depth": "0"}).require().redirected
+
     def check_name(self, path: str) -> None:
         if self._literal and not "!" <= path[-1] <= "~":
             raise Conflict(f"this server would drop the last character of {path!r}")

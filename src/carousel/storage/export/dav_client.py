@@ -45,6 +45,7 @@ class Answer:
     adler32: int  # or NO_CHECKSUM
     location: str
     body: bytearray = field(default_factory=bytearray)
+    redirected: bool = False  # it came from another server than the endpoint's
 
     def require(self, *statuses: int) -> "Answer":
         """Raise unless it is a success, or has one of these statuses."""
@@ -116,6 +117,7 @@ class DavClient:
             if answer.status == 401:
                 self._identity.refused()
             if answer.status not in _REDIRECTS:
+                answer.redirected = url.origin() != self.root.origin()
                 return answer
             url = _redirected(url, answer.location)
         raise Unavailable(f"{what} was redirected {MAX_REDIRECTS} times")

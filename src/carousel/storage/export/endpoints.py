@@ -26,7 +26,7 @@ class Endpoints:
                 given = endpoint, self._folder
                 server = Xrootd(*given) if is_xrootd(url) else Dav(DavClient(*given))
                 self._servers.append((endpoint, server))
-        return GridFolder(server, under, self._node)
+        return GridFolder(server, under, self._node, endpoint.one_namespace)
 
     def close(self) -> None:
         for _, server in self._servers:

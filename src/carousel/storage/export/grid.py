@@ -1,13 +1,18 @@
 """A folder of a grid server as a destination.
 
 A file goes to a draft with a name of its own, is checked there, and is then moved to its path.
-So no upload, cut off or late, ever touches a file that stands. See journal/grid-delivery.md.
+So no upload, cut off or late, ever touches a file that stands.
+
+XRootD's move replaces a file, but not a folder that has one. So there the draft for a plain path
+lies in a folder, which is first moved to that path's lock. See journal/grid-delivery.md.
 """
 
 import contextlib
 import hashlib
 import secrets
+import time
 from collections.abc import Iterator
+from functools import cached_property
 from pathlib import PurePosixPath
 
 from msgspec.structs import replace
@@ -17,27 +22,50 @@ from carousel.errors import Conflict, Corrupt, Unavailable
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.storage.export.archive import NotOnTapeYet
 from carousel.storage.export.grid_server import Body, GridServer, Whereabouts, parent
+from carousel.storage.export.identity import SECTION
 from carousel.storage.export.place import Draft, Write
 
 PIECE_BYTES = 1 << 20
+LOCK_PAUSES_S = (0.05, 0.2, 1, 4)  # then another's lock is broken, which costs that one an upload
+_OWN_PATHS = "put {output_id} in the destination's path"
 _PROBE = b"a storage node is checking that it can deliver here"
 
 
 class GridFolder:
     """Opening it tries each right that delivery needs, and learns how the server moves a file."""
 
-    def __init__(self, server: GridServer, folder: str, node: str) -> None:
+    def __init__(self, server: GridServer, folder: str, node: str, one_namespace: bool) -> None:
         """The `folder` is under the server's endpoint, and is empty or ends with a slash."""
         self._server, self._folder, self._node = server, folder, node
         self._make_folder(folder.rstrip("/"))
         with self._test_file() as first, self._test_file() as second:
             server.learn(first)
-            self._guards = not server.move(first, second)
+            self._split = not one_namespace and server.is_redirector(first)
+            self._spares_files = not (self._split or server.move(first, second))
+
+    @cached_property
+    def _spares_folders(self) -> bool:
+        """Tell whether a move onto a folder with a file in it leaves both as they are."""
+        with contextlib.ExitStack() as tidying:
+            for folder in (first := self._test_name(), second := self._test_name()):
+                self._server.make_folder(folder)
+                tidying.callback(self._clear, folder, "test")
+                self._server.put(f"{folder}/test", Body.of(_PROBE))
+            return not self._move_folder(first, second)
+
+    def require_one_namespace(self, needer: str, cure: str) -> None:
+        if self._split:
+            raise Unavailable(
+                f"{needer} cannot be at a redirector whose data servers may each show other files: "
+                f"{cure}, or if they share one name space, set one_namespace = true in {SECTION}"
+            )
+
+    def _test_name(self) -> str:
+        return f"{self._folder}.carousel-{self._node}-{secrets.token_hex(8)}.probe"
 
     @contextlib.contextmanager
     def _test_file(self) -> Iterator[str]:
-        path = f"{self._folder}.carousel-{self._node}-{secrets.token_hex(8)}.probe"
-        self._server.put(path, Body.of(_PROBE))
+        self._server.put(path := self._test_name(), Body.of(_PROBE))
         try:
             if self._content(path) != _PROBE:
                 raise Unavailable("a test file did not read back as it was written")
@@ -53,29 +81,63 @@ class GridFolder:
             pass
 
     def add(self, write: Write) -> bool:
-        if write.contested and not self._guards:
-            raise Unavailable(
-                "the server lets a move replace a file, so two outputs with one path could "
-                "overwrite each other: put {output_id} and {file} in the destination's path"
-            )
+        if locking := write.plain and not self._spares_files:
+            self.require_one_namespace("a plain path", _OWN_PATHS)
+            if not self._spares_folders:
+                raise Unavailable(f"the server lets a move replace another's file: {_OWN_PATHS}")
         path = self._whole(write.draft.path)
         self._make_folder(parent(path))
         if self._is_taken(path):
             return False
         write.note(draft := replace(write.draft, upload_id=secrets.token_hex(8)))
         try:
-            self._upload(write, part := self._part(draft))
+            part = self._part(draft)
+            if locking:
+                self._server.make_folder(part)
+                self._upload(write, f"{part}/{draft.upload_id}")
+                self._take_lock(part, lock := self._lock(draft))
+                part = f"{lock}/{draft.upload_id}"
+            else:
+                self._upload(write, part)
             write.check_wanted()
             added = not self._is_taken(path) and self._server.move(part, path)
         except Exception:
             with contextlib.suppress(Exception):  # the note has it cleared away later
                 self.discard(draft)
             raise
-        if not added:
+        if locking or not added:
             self.discard(draft)
-        elif not ((facts := self._server.facts(path, False)) and facts.size == write.size):
+        if added and not ((facts := self._server.facts(path, False)) and facts.size == write.size):
             raise Unavailable(f"{path} does not have the size with which it was written")
         return added
+
+    def _take_lock(self, folder: str, lock: str) -> None:
+        """Move a draft's folder to the lock. To break a lock is to remove the draft in it, so its
+        holder's move then fails, however late that comes.
+        """
+        for pause_s in LOCK_PAUSES_S:
+            if self._move_folder(folder, lock):
+                return
+            time.sleep(pause_s)
+        self._clear(lock, *self._server.names(lock))
+        if not self._server.move(folder, lock):
+            raise Unavailable(f"another node holds {self._server.url_of(lock)}")
+
+    def _move_folder(self, old: str, new: str) -> bool:
+        """Servers have no common answer for a folder that is in the way."""
+        try:
+            return self._server.move(old, new)
+        except Unavailable:
+            if self._server.is_folder(old):
+                return False
+            raise
+
+    def _clear(self, folder: str, *names: str) -> None:
+        """Remove these files, and then their folder, unless another's draft has come into it."""
+        for name in names:
+            self._server.remove(f"{folder}/{name}")
+        with contextlib.suppress(Unavailable):
+            self._server.remove_empty(folder)
 
     def _upload(self, write: Write, part: str) -> None:
         """Write the draft, and raise unless the site has in it the file that was committed."""
@@ -144,7 +206,12 @@ class GridFolder:
         self._server.get(path, (data := bytearray()).extend)
         return bytes(data)
 
+    def require_manifests(self) -> None:
+        """Raise unless the server can keep manifests, all of which a listing must show."""
+        self.require_one_namespace("manifests", "make this a route of another destination")
+
     def names(self, folder: str, after: str) -> Iterator[str]:
+        self.require_manifests()
         return iter(sorted(it for it in self._server.names(self._whole(folder)) if it > after))
 
     def remove(self, path: str, output_id: str) -> None:
@@ -156,7 +223,14 @@ class GridFolder:
                     self._server.remove_empty(self._whole(folder))
 
     def discard(self, draft: Draft) -> None:
-        self._server.remove(self._part(draft))
+        if (folder := self._server.is_folder(part := self._part(draft))) is False:
+            self._server.remove(part)
+        else:
+            self._clear(part if folder else self._lock(draft), draft.upload_id)
+
+    def _lock(self, draft: Draft) -> str:
+        folder, slash, name = self._whole(draft.path).rpartition("/")
+        return f"{folder}{slash}.carousel-{hashlib.sha256(name.encode()).hexdigest()[:16]}.lock"
 
     def _part(self, draft: Draft) -> str:
         folder, slash, _ = self._whole(draft.path).rpartition("/")

@@ -53,6 +53,9 @@ class GridServer(Protocol):
     def learn(self, path: str) -> None:
         """Find out, with this test file, how a name must be spelt."""
 
+    def is_redirector(self, path: str) -> bool:
+        """Tell, with this test file, whether the server leaves its names to data servers."""
+
     def check_name(self, path: str) -> None:
         """Raise Conflict if the server would take this path for another."""
 
@@ -73,7 +76,7 @@ class GridServer(Protocol):
         """Make it, unless another node just has."""
 
     def move(self, old: str, new: str) -> bool:
-        """The answer is False if the server refuses because a file is there. It may not."""
+        """The answer is False if the server refuses because something is there. It may not."""
 
     def remove(self, path: str) -> None:
         """Remove a file, if it is there."""

@@ -22,7 +22,8 @@ class Identity:
     """It raises BadInput while a credential is missing or has expired."""
 
     def __init__(self, endpoint: Endpoint, folder: Path) -> None:
-        door = DoorConfig(staged_bytes=1, **asdict(endpoint))  # nothing is staged through it
+        keys = {k: it for k, it in asdict(endpoint).items() if k in DoorConfig.__struct_fields__}
+        door = DoorConfig(staged_bytes=1, **keys)  # nothing is staged through it
         self._credentials = Credentials(door, folder, SECTION)
 
     def close(self) -> None:

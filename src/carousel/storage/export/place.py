@@ -32,8 +32,9 @@ class Write:
     pieces: Callable[[int], Iterator[bytes]]  # of the size asked for; they have not been checked
     note: Callable[[Draft], None]  # keeps the draft where a restarted node will find it
     holders: list[str]  # the nodes that may have left a draft of this file
-    contested: bool  # another output may be given the same path
+    contested: bool  # another task may be given the same path
     check_wanted: Callable[[], None]  # raises once the order has lapsed
+    plain: bool = False  # its path lacks the output's id, so a restore could give it to another
 
     def adler32(self) -> int:
         """Read the node's copy through, and raise Corrupt unless it is the one committed."""

@@ -1,15 +1,17 @@
-"""An XRootD server's calls, as a grid folder needs them, through the programs of its client."""
+"""An XRootD server's calls, as a grid folder needs them, through an agent that stays logged in."""
 
 import contextlib
+import importlib.util
 import os
 import re
-import shutil
+import socket
 import subprocess
-import tempfile
+import sys
+import threading
 from collections.abc import Callable
+from multiprocessing.connection import Connection
 from pathlib import Path
-from subprocess import PIPE
-from typing import IO, cast
+from typing import Any
 
 from carousel.config import Endpoint
 from carousel.errors import Conflict, Unavailable
@@ -19,29 +21,73 @@ from carousel.storage.export.grid_server import Body, Facts, Whereabouts
 from carousel.storage.export.identity import SECTION, Identity
 from carousel.storage.export.place import PathClosed
 
-READ_BYTES = 1 << 20
+AGENT = Path(__file__).with_name("xrootd_agent.py")
 # Left alone, the client tries to connect for ten minutes, and waits half an hour for an answer.
 _LIMITS = {"XRD_CONNECTIONRETRY": "1", "XRD_CONNECTIONWINDOW": "30", "XRD_REQUESTTIMEOUT": "300"}
-_CODE = re.compile(r"Server responded with an error: \[(\d+)\]|\[FATAL\] (Auth|Login) failed")
-_TOO_LONG, _DENIED, _ABSENT, _UNSUPPORTED = "3002", ("3010", "Auth", "Login"), "3011", "3013"
+_NOT_LOGGED_IN, _ANSWERED = (203, 204), 400  # the client's codes; those below are the server's
+_TOO_LONG, _DENIED, _ABSENT, _UNSUPPORTED, _EXISTS = 3002, 3010, 3011, 3013, 3018
 
 
 class _Failed(Unavailable):
-    """A program of the client has failed. This has its words, and the server's code."""
+    """A call has failed. This has the client's words, and the server's code."""
 
-    status = ""
+    status = 0
+
+
+class _Agents:
+    """Keeps one agent, and starts another when the credentials change, since a login keeps them."""
+
+    def __init__(self, server: str, identity: Identity) -> None:
+        self._server, self._identity, self._lock = server, identity, threading.RLock()
+        self._calls: socket.socket | None = None
+        self._credentials: object = None
+
+    def connect(self) -> Connection:
+        """Open the socket of one call."""
+        env = self._identity.environment()
+        credentials = env, self._identity.for_https()  # a renewed proxy gives another context
+        ours, theirs = socket.socketpair()
+        with self._lock, ours, theirs:
+            if self._calls is None or credentials != self._credentials:
+                self.dismiss()
+                self._calls, self._credentials = self._start(env), credentials
+            socket.send_fds(self._calls, [b"."], [theirs.fileno()])
+            return Connection(ours.detach())
+
+    def dismiss(self) -> None:
+        """Have the agent end once it has finished its calls."""
+        with self._lock:
+            if self._calls:
+                self._calls.close()
+            self._calls = None
+
+    def _start(self, credentials: dict[str, str]) -> socket.socket:
+        env = _LIMITS | dict(os.environ) | credentials
+        env["XRD_METALINKPROCESSING"] = "0"  # or an output called *.meta4 could send it anywhere
+        ways = ["ztn"] * ("BEARER_TOKEN" in credentials)
+        ways += ["gsi"] * any(name.startswith("X509_USER") for name in credentials)
+        if ways:  # or it would also try the credentials of the node's user
+            env["XrdSecPROTOCOL"] = ",".join(ways)
+        ours, theirs = socket.socketpair()
+        with theirs:
+            words = [sys.executable, "-P", str(AGENT), self._server]
+            agent = subprocess.Popen(words, stdin=theirs.fileno(), env=env)
+        threading.Thread(target=agent.wait, name="xrootd", daemon=True).start()
+        return ours
 
 
 class Xrootd:
     def __init__(self, endpoint: Endpoint, folder: Path) -> None:
-        if not (shutil.which("xrdfs") and shutil.which("xrdcp")):
-            raise Unavailable("a root:// destination needs the programs xrdfs and xrdcp")
+        if not importlib.util.find_spec("XRootD"):
+            raise Unavailable("a root:// destination needs `pip install 'tape-carousel[xrootd]'`")
         scheme, _, rest = place_of(endpoint.url).partition("://")
         host, _, root = rest.partition("/")
         self._server, self._root = f"{scheme}://{host}", f"/{root}"
         self._identity = Identity(endpoint, folder)
+        self._agents = _Agents(self._server, self._identity)
 
     def close(self) -> None:
+        self._agents.dismiss()
         self._identity.close()
 
     def url_of(self, path: str) -> str:
@@ -50,42 +96,42 @@ class Xrootd:
     def learn(self, path: str) -> None:
         """Names are sent as they are."""
 
+    def is_redirector(self, path: str) -> bool:
+        return bool(self._call("is_redirector", path))
+
     def check_name(self, path: str) -> None:
         """Only a `?` is special, as at any grid server."""
 
     def is_folder(self, path: str) -> bool | None:
-        flags = (self._stat(path) or {}).get("Flags")
-        return None if flags is None else "IsDir" in flags
+        found = self._if_there("stat", path)
+        return None if found is None else bool(found[1])
 
     def facts(self, path: str, checksum: bool) -> Facts | None:
-        if not (found := self._stat(path)):
+        if not (found := self._if_there("stat", path)):
             return None
-        said = ""
+        said = b""
         try:
-            said = self._xrdfs("query checksum", path) if checksum else ""
+            said = self._call("checksum", path) if checksum else b""
         except _Failed as failure:
             if failure.status != _UNSUPPORTED:
                 raise
-        adler32 = re.match(r"adler32 ([0-9a-fA-F]{1,8})\b", said)
-        return Facts(int(found["Size"]), int(adler32[1], 16) if adler32 else NO_CHECKSUM)
+        adler32 = re.match(rb"adler32 ([0-9a-fA-F]{1,8})\b", said)
+        return Facts(found[0], int(adler32[1], 16) if adler32 else NO_CHECKSUM)
 
     def names(self, folder: str) -> list[str]:
-        lines = (self._if_there("ls", folder) or "").split("\n")
-        return [line.rpartition("/")[2] for line in lines if line]
+        return list(self._if_there("ls", folder) or ())
 
     def get(self, path: str, sink: Callable[[bytes], object]) -> None:
-        self._run(["xrdcp", "--silent", self.url_of(path), "-"], sink=sink)
+        self._call("get", path, sink=sink)
 
     def put(self, path: str, body: Body) -> None:
-        self._run(["xrdcp", "--silent", "-", self.url_of(path)], body=body)
+        self._call("put", path, body=body)
 
     def make_folder(self, path: str) -> None:
-        self._xrdfs("mkdir -p", path)
+        self._unless_there("mkdir", path)
 
     def move(self, old: str, new: str) -> bool:
-        """The protocol has no move that spares a file."""
-        self._xrdfs("mv", old, new)
-        return True
+        return self._unless_there("mv", old, new)
 
     def remove(self, path: str) -> None:
         self._if_there("rm", path)
@@ -96,57 +142,56 @@ class Xrootd:
     def locate(self, paths: list[str]) -> list[Whereabouts]:
         raise Unavailable("only a WebDAV destination can say what is on tape")
 
-    def _stat(self, path: str) -> dict[str, str] | None:
-        if (said := self._if_there("stat", path)) is None:
-            return None
-        found = dict(re.findall(r"(?m)^(Size|Flags): *(.*)$", said))
-        if len(found) != 2:
-            raise Unavailable(f"xrdfs gave no size and flags for {self.url_of(path)}")
-        return found
-
-    def _if_there(self, verb: str, path: str) -> str | None:
+    def _if_there(self, verb: str, path: str) -> Any:
         try:
-            return self._xrdfs(verb, path)
+            return self._call(verb, path)
         except _Failed as failure:
             if failure.status == _ABSENT or str(failure).endswith("; not a directory"):
                 return None
             raise
 
-    def _xrdfs(self, verb: str, *paths: str) -> str:
-        words = ["xrdfs", self._server, *verb.split(), *(self._root + path for path in paths)]
-        self._run(words, sink=(printed := bytearray()).extend)
-        return printed.decode(errors="replace")
+    def _unless_there(self, verb: str, *paths: str) -> bool:
+        try:
+            self._call(verb, *paths)
+        except _Failed as failure:
+            if failure.status == _EXISTS:
+                return False
+            raise
+        return True
 
-    def _run(
+    def _call(
         self,
-        words: list[str],
+        verb: str,
+        *paths: str,
         body: Body | None = None,
         sink: Callable[[bytes], object] = lambda _: None,
-    ) -> None:
-        env = _LIMITS | dict(os.environ) | self._identity.environment()
-        env["XRD_METALINKPROCESSING"] = "0"  # or an output called *.meta4 could send it anywhere
-        with tempfile.TemporaryFile() as errors:
-            with subprocess.Popen(
-                words, stdin=PIPE, stdout=PIPE, stderr=errors, env=env
-            ) as program:
-                stdin, stdout = cast(IO[bytes], program.stdin), cast(IO[bytes], program.stdout)
-                try:
-                    with contextlib.suppress(BrokenPipeError), stdin:  # its errors say why
-                        stdin.writelines(body.pieces() if body else ())
-                    while piece := stdout.read(READ_BYTES):
-                        sink(piece)
-                except BaseException:
-                    program.kill()
-                    raise
-            errors.seek(0)
-            said = " ".join(errors.read().decode(errors="replace").replace("\0", "").split())
-        if program.returncode:
-            raise self._failure(f"{words[0]} at {self._server} failed: {said}")
+    ) -> Any:
+        what = f"{verb} of {self.url_of(paths[0])} failed"
+        try:
+            with self._agents.connect() as agent:
+                agent.send([verb, *(self._root + path for path in paths)])
+                if body:
+                    with contextlib.suppress(ConnectionError):  # its answer says why
+                        for piece in filter(None, body.pieces()):
+                            agent.send_bytes(piece)
+                        agent.send_bytes(b"")
+                while (answer := agent.recv())[0] == "piece":
+                    sink(answer[1])
+        except (EOFError, ConnectionError):
+            self._agents.dismiss()
+            raise Unavailable(f"{what}: XRootD's client has ended; see the node's log") from None
+        if answer[0] == "failed":
+            code, status, words = answer[1]
+            raise self._failure(code, status, f"{what}: {' '.join(words.split())}")
+        return answer[1]
 
-    def _failure(self, detail: str) -> Exception:
-        code = (found[1] or found[2]) if (found := _CODE.search(detail)) else ""
-        if code in _DENIED:
+    def _failure(self, code: int, status: int, detail: str) -> Exception:
+        """The client would remember a failed connection or login, so such an agent is replaced."""
+        denied = code in _NOT_LOGGED_IN or status == _DENIED
+        if denied or code != _ANSWERED:
+            self._agents.dismiss()
+        if denied:
             self._identity.refused()
             return PathClosed(f"{detail}; check the credentials of its {SECTION}")
-        (failure := _Failed(detail)).status = code
-        return Conflict(detail) if code == _TOO_LONG else failure
+        (failure := _Failed(detail)).status = status
+        return Conflict(detail) if status == _TOO_LONG else failure

@@ -1,0 +1,107 @@
+"""A process that stays logged in at one XRootD server, and makes a storage node's calls there.
+
+XRootD's client takes its credentials from the environment, so each identity needs a process. Every
+call comes on a socket of its own, which the node passes over the standard input. Once that input
+closes, the process ends with its last call.
+"""
+
+import contextlib
+import socket
+import sys
+import threading
+from collections import deque
+from concurrent.futures import Future, ThreadPoolExecutor
+from multiprocessing.connection import Connection
+from typing import Any
+
+from XRootD.client import File, FileSystem
+from XRootD.client.flags import HostTypes, MkDirFlags, OpenFlags, QueryCode, StatInfoFlags
+
+READ_BYTES = 8 << 20
+WRITES_AT_ONCE = 8  # of one file, so that a far server's round trips overlap
+
+
+class _Failed(Exception):
+    """Its arguments are the client's code, the server's, and their words."""
+
+
+def _result(answer: tuple[Any, Any]) -> Any:
+    status, result = answer
+    if not status.ok or status.code == status.suPartial:
+        raise _Failed(status.code, status.errno, status.message if status.error else "no answer")
+    return result
+
+
+class _Call:
+    """Each public method is a verb. A file's bytes go as messages that end with an empty one."""
+
+    def __init__(self, server: str, node: Connection) -> None:
+        self._server, self._node, self._files = server, node, FileSystem(server)
+
+    def stat(self, path: str) -> tuple[int, bool]:
+        found = _result(self._files.stat(path))
+        return found.size, bool(found.flags & StatInfoFlags.IS_DIR)
+
+    def checksum(self, path: str) -> bytes:
+        return bytes(_result(self._files.query(QueryCode.CHECKSUM, path)))
+
+    def ls(self, path: str) -> list[str]:
+        return [it.name for it in _result(self._files.dirlist(path))]
+
+    def is_redirector(self, _: str) -> bool:
+        return bool(_result(self._files.protocol()).hostinfo & HostTypes.IS_MANAGER)
+
+    def mkdir(self, path: str) -> None:
+        _result(self._files.mkdir(path, MkDirFlags.MAKEPATH, 0o755))
+
+    def mv(self, old: str, new: str) -> None:
+        _result(self._files.mv(old, new))
+
+    def rm(self, path: str) -> None:
+        _result(self._files.rm(path))
+
+    def rmdir(self, path: str) -> None:
+        _result(self._files.rmdir(path))
+
+    def get(self, path: str) -> None:
+        with File() as file:
+            _result(file.open(f"{self._server}/{path}", OpenFlags.READ))
+            offset = 0
+            while piece := _result(file.read(offset, READ_BYTES)):
+                self._node.send(("piece", piece))
+                offset += len(piece)
+
+    def put(self, path: str) -> None:
+        with File() as file, ThreadPoolExecutor(WRITES_AT_ONCE) as threads:
+            _result(file.open(f"{self._server}/{path}", OpenFlags.NEW | OpenFlags.MAKEPATH, 0o644))
+            offset, writes = 0, deque[Future[Any]]()
+            while piece := self._node.recv_bytes():
+                if len(writes) == WRITES_AT_ONCE:
+                    _result(writes.popleft().result())
+                writes.append(threads.submit(file.write, piece, offset))
+                offset += len(piece)
+            for write in writes:
+                _result(write.result())
+            _result(file.sync())
+            _result(file.close())
+
+
+def _serve(server: str, node: Connection) -> None:
+    with node, contextlib.suppress(EOFError, ConnectionError):  # the node has given up the call
+        verb, *paths = node.recv()
+        try:
+            node.send(("done", getattr(_Call(server, node), verb)(*paths)))
+        except _Failed as failure:
+            node.send(("failed", failure.args))
+
+
+def main(server: str) -> None:
+    with socket.socket(fileno=0) as calls:
+        while sockets := socket.recv_fds(calls, 1, 1)[1]:
+            threading.Thread(target=_serve, args=[server, Connection(sockets[0])]).start()
+    for call in threading.enumerate()[1:]:  # past this point, Python starts no more threads
+        call.join()
+
+
+if __name__ == "__main__":
+    main(sys.argv[1])
