@@ -30,7 +30,8 @@ async def forced_sequence(keeper: Keeper, store: Store) -> int:
     command = [process._binary, *flags, *process._network_flags(), *member.FLAGS]
     with subprocess.Popen(command, stderr=subprocess.DEVNULL) as child:
         try:
-            async with connect(security.etcd_ssl(keeper.site, keeper.name)) as session:
+            own = security.etcd_files(keeper.site, keeper.name)
+            async with connect(security.mutual_ssl(own)) as session:
                 alone = Store(Gateway(session, member.client_url(process.node)), store.generation)
                 while True:
                     with suppress(Unavailable):

@@ -1,6 +1,7 @@
 """A cluster's folder: `cluster.toml`, its secrets, and by default the nodes' data."""
 
 import ipaddress
+import logging
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
@@ -9,11 +10,14 @@ from typing import Annotated, Literal, get_args
 import msgspec
 from msgspec import Meta
 
-from carousel.errors import BadInput, NotFound, VersionMismatch
+from carousel import files
+from carousel.errors import BadInput, CarouselError, NotFound, VersionMismatch
 from carousel.protocol.commands import Count, Name, Seconds, Strict
 from carousel.protocol.location import GRID_URL, place_of
 from carousel.protocol.tape import TAPE
 from carousel.units import parse_size
+
+log = logging.getLogger(__name__)
 
 FORMAT = 1
 FILE_NAME = "cluster.toml"
@@ -259,7 +263,8 @@ class Site:
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder.resolve()
-        self.cluster = _load(folder / FILE_NAME)
+        self._stamp = files.stamp(folder / FILE_NAME)
+        self.cluster = self._written = _load(folder / FILE_NAME)
         self.proxy: str | None = None  # see `net.proxy`
 
     @property
@@ -281,6 +286,25 @@ class Site:
     def url(self, node: Listener) -> str:
         host = f"[{node.host}]" if ":" in node.host else node.host
         return f"{'https' if self.cluster.tls else 'http'}://{host}:{node.port}"
+
+    def reread(self) -> Cluster:
+        """Return what cluster.toml last said in good order, and take up moved coordinators."""
+        stamp, before = files.stamp(self.folder / FILE_NAME), self._written.coordinator
+        if stamp != self._stamp:
+            self._stamp = stamp
+            try:
+                self._written = _load(self.folder / FILE_NAME)
+            except (CarouselError, OSError) as error:
+                log.warning("keeping the addresses that were read before", extra={"cause": error})
+            moved = {node.name: node for node in self._written.coordinator if node not in before}
+            members = [moved.get(node.name, node) for node in self.cluster.coordinator]
+            self.cluster = msgspec.structs.replace(self.cluster, coordinator=members)
+        return self._written
+
+    def coordinator_urls(self) -> dict[str, str]:
+        """Return where each coordinator is now, by its name. Ask again for each search."""
+        self.reread()
+        return {node.name: self.url(node) for node in self.cluster.coordinator}
 
     def coordinator(self, name: str) -> CoordinatorConfig:
         for node in self.cluster.coordinator:

@@ -171,6 +171,15 @@ def claim_folder(folder: Path, kind: str, owner: str) -> None:
             os.fsync(file.fileno())
 
 
+def stamp(path: Path) -> tuple[int, int, int] | None:
+    """Return a value that changes whenever the file does."""
+    try:
+        facts = path.stat()
+    except OSError:
+        return None
+    return facts.st_ino, facts.st_ctime_ns, facts.st_size
+
+
 def in_memory(name: str) -> int:
     """Open a file that is on no disk. conda-forge's Python has no `os.memfd_create`."""
     descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)

@@ -234,7 +234,7 @@ async def test_etcd_lets_in_coordinators_only(tmp_path: Path) -> None:
                         await session.get(
                             url.replace("https", scheme) + "/version", raise_for_status=True
                         )
-            async with connect(security.etcd_ssl(site, "c2")) as session:
+            async with connect(security.mutual_ssl(security.etcd_files(site, "c2"))) as session:
                 await session.get(url + "/version", raise_for_status=True)
 
 

@@ -12,7 +12,7 @@ from carousel.consensus.binary import find_etcd
 from carousel.consensus.gateway import Gateway
 from carousel.consensus.open import open_log
 from carousel.errors import VersionMismatch
-from carousel.site import credentials
+from carousel.site import authority
 from tests.support.logs import Rig, needs_etcd, rig, started
 
 pytestmark = needs_etcd
@@ -116,9 +116,9 @@ async def test_a_member_may_dial_from_an_address_that_its_certificate_lacks(
     tmp_path: Path, monkeypatch
 ) -> None:
     """The setting for this has another name from 3.6 on. All of these dial from 127.0.0.1."""
-    real, hosts = credentials._host_name, ["127.0.0.11", "127.0.0.12", "127.0.0.13"]
+    real, hosts = authority._host_name, ["127.0.0.11", "127.0.0.12", "127.0.0.13"]
     monkeypatch.setattr(
-        credentials, "_host_name", lambda host: real(host if host in hosts else "127.0.0.99")
+        authority, "_host_name", lambda host: real(host if host in hosts else "127.0.0.99")
     )
     async with started(tmp_path, hosts) as cluster:
         assert (await cluster.leader()).catalog == cluster.acknowledged

@@ -1,21 +1,23 @@
 """An alarm names a certificate two weeks before its end, and for as long as it is shown."""
 
 import asyncio
+import shutil
 from datetime import timedelta
 
 import pytest
 from aiohttp import web
 
+from carousel.config import Site
 from carousel.coordinator import certificates
 from carousel.net import http
-from carousel.site import credentials
+from carousel.site import authority, credentials
 from tests.support.logs import needs_etcd, rig
 from tests.support.sites import make_site, running, until
 
 
 def issue(site, node, days: float) -> None:
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(credentials, "LIFETIME", timedelta(days=days))
+        patch.setattr(authority, "LIFETIME", timedelta(days=days))
         credentials.issue(site, node)
 
 
@@ -47,7 +49,7 @@ async def test_it_goes_by_what_the_server_shows(tmp_path, days, words):
 
 
 async def test_an_authority_that_ends_is_named_once(tmp_path, monkeypatch):
-    monkeypatch.setattr(credentials, "LIFETIME", timedelta(days=3))
+    monkeypatch.setattr(authority, "LIFETIME", timedelta(days=3))
     site = make_site(tmp_path / "cluster", tls=True)
     issue(site, node := site.coordinator("c1"), 365)
     watch = certificates.Certificates(site, "c1")
@@ -63,3 +65,21 @@ async def test_the_certificates_of_etcd_are_watched_too(tmp_path):
         watch = certificates.Certificates(cluster.site, "c1")
         async with running(watch.watch(dict)):
             assert "secrets/c2/etcd.pem" in (await cluster.until(lambda: said(watch)))["c2"]
+
+
+async def test_an_overlap_names_the_old_tokens_and_the_server_that_was_left_out(tmp_path):
+    site = make_site(tmp_path / "cluster", tls=True)
+    left_out = Site(shutil.copytree(site.folder, tmp_path / "s2"))
+    credentials.renew(site, "all", 86_400)
+    watch = certificates.Certificates(site, "c1")
+    urls = {node.name: site.url(node) for node in site.cluster.storage}
+    async with (
+        http.serve(web.Application(), site, site.storage("s1")),
+        http.serve(web.Application(), left_out, site.storage("s2")),
+        running(watch.watch(lambda: urls)),
+    ):
+        assert "of s2 expires at" in await until(lambda: said(watch).get("s2"))
+        assert [alarm.kind for alarm in watch.alarms()] == [
+            "certificate_expiring",
+            "token_expiring",
+        ]

@@ -1,11 +1,18 @@
 """Running servers and callers take up renewed secrets."""
 
+import asyncio
+import filecmp
+import itertools
+import shutil
 import time
+from contextlib import nullcontext
 
 import pytest
 
-from carousel.errors import BadInput, Forbidden
+from carousel.config import Site
+from carousel.errors import BadInput, Conflict, Forbidden
 from carousel.net import http, renewal, security, wire
+from carousel.net.search import Search
 from carousel.site import credentials
 from tests.support.sites import fake_leader, make_site
 
@@ -19,9 +26,9 @@ def site(tmp_path, monkeypatch):
 def test_an_old_token_lasts_for_the_overlap_and_no_longer(site, monkeypatch):
     roles, tokens, began = renewal.Roles(site), [], time.time()
     for overlap_s in (100, 1_000):
-        tokens.append(security.token(site, "worker"))
+        tokens.append(security.tokens(site, "worker").newest)
         credentials.renew(site, "worker", overlap_s)
-    tokens.append(security.token(site, "worker"))
+    tokens.append(security.tokens(site, "worker").newest)
     for later_s, ended in ((0, 0), (500, 1), (5_000, 2)):
         monkeypatch.setattr(time, "time", lambda later_s=later_s: began + later_s)
         assert list(map(roles.of, tokens)) == [None] * ended + ["worker"] * (3 - ended)
@@ -30,7 +37,7 @@ def test_an_old_token_lasts_for_the_overlap_and_no_longer(site, monkeypatch):
 def test_with_no_overlap_every_earlier_token_ends_at_once(site):
     roles, first = renewal.Roles(site), security.token(site, "node")
     credentials.renew(site, "node", 1_000)
-    second = security.token(site, "node")
+    second = security.tokens(site, "node").newest
     credentials.renew(site, "node")
     assert [roles.of(it) for it in (first, second)] == [None, None]
 
@@ -66,3 +73,75 @@ def test_a_certificate_is_taken_up_only_together_with_its_key(site):
     time.sleep(0.02)  # for the file's time to differ
     files.key.write_bytes(new_key)
     assert current() is not before
+
+
+async def reaches(caller: Site, server: Site) -> None:
+    async with http.session(caller, "node") as session:
+        await ask(session, server)
+
+
+async def ask(session, server: Site) -> None:
+    url = server.url(server.coordinator("c1"))
+    async with fake_leader(server):
+        try:
+            async with session.get(url + wire.PATH, headers={"Connection": "close"}) as reply:
+                await http.check(reply)
+        except http.UNREACHABLE as error:
+            raise http.explain(url, error) from None
+
+
+def copy_of(site: Site, folder) -> Site:
+    return Site(shutil.copytree(site.folder, folder / "copy"))
+
+
+async def test_in_an_overlap_machines_with_old_and_new_files_accept_each_other(
+    site, tmp_path_factory
+):
+    old = copy_of(site, tmp_path_factory.mktemp("old"))
+    credentials.renew(site, "all", 1_000)
+    credentials.renew(site, "c1")
+    same = [
+        it.name
+        for it in old.secrets.rglob("*.*")
+        if filecmp.cmp(it, site.secrets / it.relative_to(old.secrets), shallow=False)
+    ]
+    assert same == []
+    for caller, server in itertools.product((old, site), repeat=2):
+        await reaches(caller, server)
+    with pytest.raises(Conflict, match="overlap lasts until"):
+        credentials.renew(site, "all", 1_000)
+
+
+async def test_a_running_caller_takes_up_a_new_authority_and_forgets_the_old(
+    site, tmp_path_factory
+):
+    old = copy_of(site, tmp_path_factory.mktemp("old"))
+    async with http.session(site, "node") as session:
+        await ask(session, old)
+        credentials.renew(site, "all")
+        await ask(session, site)
+        with pytest.raises(http.Untrusted):
+            await ask(session, old)
+
+
+async def test_after_the_overlap_the_old_authority_is_said_to_have_expired(site, tmp_path_factory):
+    old = copy_of(site, tmp_path_factory.mktemp("old"))
+    credentials.renew(site, "all", 1.5)
+    await asyncio.sleep(2.6)
+    await reaches(site, site)
+    for caller, server in ((old, site), (site, old)):
+        with pytest.raises(http.Untrusted, match="certificate has expired"):
+            await reaches(caller, server)
+    shutil.copy(site.secrets / "ca.pem", old.secrets)
+    with pytest.raises(Forbidden, match="was replaced, and expired at"):
+        await reaches(old, site)
+
+
+def test_only_a_node_that_was_never_accepted_gives_up_for_a_certificate(site):
+    for was_accepted in (False, True):
+        search = Search(site, None, may_detour=False)
+        if was_accepted:
+            search.note(search.urls[0], None)
+        with nullcontext() if was_accepted else pytest.raises(Forbidden):
+            for url in search.urls:
+                search.note(url, http.Untrusted("it has expired"))

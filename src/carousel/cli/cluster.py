@@ -231,37 +231,56 @@ def bundle(
 
 def renew(
     name: Annotated[
-        str, typer.Argument(help="A role (operator, worker, node, viewer), or a node's name.")
+        str,
+        typer.Argument(help="A role (operator, worker, node, viewer), a node's name, or `all`."),
     ],
     overlap: Annotated[
         str | None,
-        typer.Option(metavar="TIME", help="Accept the role's old token for so long, such as 3d."),
+        typer.Option(metavar="TIME", help="Accept the old secrets for so long, such as 3d."),
     ] = None,
     yes: common.YesOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
-    """Replace a role's token, or a node's certificates. Running nodes take up the new files."""
+    """Replace a role's token, a node's certificates, or all secrets. Nothing needs a restart."""
     from carousel.config import ROLES, Site
     from carousel.site import credentials
 
     site = Site(cluster)
+    nodes = [node.name for node in site.cluster.listeners]
+    is_all = name == credentials.EVERYTHING and name not in nodes
     overlap_s = units.parse_duration(overlap) if overlap else 0
-    if overlap and name not in ROLES:
-        raise BadInput("--overlap is for a role's token: an old certificate is never revoked")
-    common.confirm(f"The secret of {name} will be replaced, in this folder only.", yes)
-    paths = credentials.renew(site, name, overlap_s)
-    if name not in ROLES and (kept := credentials.own_certificate(site, name)):
-        common.warn(kept)
-    advice = f"Copy these to the machine of {name}, which needs no restart:"
-    if name in ROLES:
-        ends = f"in {units.duration(overlap_s)}" if overlap_s else "as soon as they have it"
-        advice = (
-            "Copy the first to the coordinators and storage nodes, which refuse the old token "
-            f"{ends}. Then copy the second to its holders. None needs a restart:"
+    if overlap and name in nodes:
+        raise BadInput("--overlap is for a token or `all`: an old certificate is not revoked")
+    if overlap_s > credentials.MAX_OVERLAP_DAYS * 86_400:
+        raise BadInput(f"--overlap may be {credentials.MAX_OVERLAP_DAYS}d at most")
+    if is_all and not overlap:
+        raise BadInput(
+            "give an --overlap that outlasts the pilots, such as 3d. After a leak give 0s, which "
+            "shuts out every machine until it has the new files"
         )
-    text = "\n  ".join([advice, *map(str, paths)])
-    common.emit({"files": paths}, as_json, text)
+    what = "Every token, certificate and authority" if is_all else f"The secret of {name}"
+    common.confirm(f"{what} will be replaced, in this folder only.", yes)
+    paths = credentials.renew(site, name, overlap_s)
+    for node in nodes:
+        if (is_all or node == name) and (kept := credentials.own_certificate(site, node)):
+            common.warn(kept)
+    ends = f"in {units.duration(overlap_s)}" if overlap_s else "as soon as they have the new"
+    if is_all:
+        lines = [
+            "Copy secrets/ from a new `carousel bundle` to each machine, in any order. Give new "
+            "bundles to pilots and people, and ca.pem to the holders of named tokens. Nothing "
+            f"needs a restart. Servers refuse the old secrets {ends}."
+        ]
+    elif name in ROLES:
+        lines = [
+            "Copy the first to the coordinators and storage nodes, which refuse the old token "
+            f"{ends}. Then copy the rest to its holders. None needs a restart:",
+            *map(str, paths),
+        ]
+    else:
+        lines = [f"Copy these to the machine of {name}, which needs no restart:", *map(str, paths)]
+    common.emit({"files": paths}, as_json, "\n  ".join(lines))
 
 
 def page(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False) -> None:

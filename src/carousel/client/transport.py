@@ -15,8 +15,9 @@ import msgspec
 from carousel.config import Site
 from carousel.errors import CarouselError, TooFast, Unavailable
 from carousel.net import http, wire
-from carousel.net.search import jittered
+from carousel.net.search import jittered, take_up_addresses
 from carousel.net.security import Credential
+from carousel.protocol.relay import Coordinators
 from carousel.protocol.status import CoordinatorStatus
 from carousel.waits import first
 
@@ -34,6 +35,7 @@ MAX_OUTAGES = 5  # in one call, each with all its patience: the call itself may 
 RETRY_S = 0.2
 DETOUR_AFTER_S = 1.5  # past TCP's second try at a connection
 DETOUR_KEPT_S = 10
+LEADER_KEPT_S = 60  # each search also tells where the other coordinators are now
 
 
 class _Answer(NamedTuple):
@@ -59,11 +61,15 @@ def copies() -> Iterator[str]:
 class Transport:
     def __init__(self, site: Site, role: Credential, patience_s: float) -> None:
         self._session = http.session(site, role)
-        self._members = {node.name: site.url(node) for node in site.cluster.coordinator}
+        self._site = site
         self._patience_s = patience_s
         self._leader: str | None = None
         self._leader_until = math.inf  # a detour is given up now and then, for the direct way
         self._has_answered = False
+
+    @property
+    def _members(self) -> dict[str, str]:
+        return self._site.coordinator_urls()
 
     async def close(self) -> None:
         await self._session.close()
@@ -81,7 +87,7 @@ class Transport:
             try:
                 if url is None:
                     url = self._leader = await self._find_leader()
-                    kept_s = DETOUR_KEPT_S if url.endswith(wire.THROUGH) else math.inf
+                    kept_s = DETOUR_KEPT_S if url.endswith(wire.THROUGH) else LEADER_KEPT_S
                     self._leader_until = time.monotonic() + kept_s
                 sent_at = time.monotonic()
                 return await self._watched(attempt, url)
@@ -132,6 +138,8 @@ class Transport:
             found = _decode(url, await response.read(), CoordinatorStatus)
             self._has_answered = True
             headers = response.headers
+            if found.role == "leader" and (told := headers.get(wire.ADDRESSES_HEADER)):
+                take_up_addresses(self._site, _decode(url, told.encode(), Coordinators))
             return _Answer(found, headers.get(wire.LEADER_HEADER), wire.HEARS_HEADER in headers)
 
         try:
@@ -156,7 +164,6 @@ class Transport:
                 if hint and hint not in self._members.values():  # moved since cluster.toml was read
                     moved = (await self._member(hint)).said
                     if isinstance(moved, CoordinatorStatus) and moved.role == "leader":
-                        self._members[moved.name] = hint
                         return hint
                 answers[name], now = answer, time.monotonic()
                 reached = (n for n, said in answers.items() if isinstance(said, CoordinatorStatus))

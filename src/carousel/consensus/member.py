@@ -12,8 +12,9 @@ from carousel.config import CoordinatorConfig, Site
 from carousel.consensus import die_with_parent, versions
 from carousel.consensus.binary import find_etcd
 from carousel.consensus.folder import Folder
+from carousel.consensus.identity import Identity
 from carousel.errors import NotFound, Unavailable, VersionMismatch
-from carousel.net import http, ports, security
+from carousel.net import http, ports
 
 MAX_LOG_BYTES = 10 * 2**20
 LOG_TAIL_BYTES = 600
@@ -52,7 +53,8 @@ def client_url(node: CoordinatorConfig) -> str:
 class Process:
     def __init__(self, site: Site, name: str, folder: Folder) -> None:
         self.node = site.coordinator(name)
-        self._tls = security.etcd_files(site, name)
+        self.identity = Identity(site, name)
+        self.trusted = self.identity.trusted  # the authorities that the member was started with
         self._folder = folder
         self._binary, self.version = _checked_binary()
         self._child: subprocess.Popen[bytes] | None = None
@@ -84,6 +86,7 @@ class Process:
 
     def start(self, token: str, members: Iterable[tuple[str, str]], joining: bool) -> None:
         """`members` are names and peer URLs. The member dies with the calling thread."""
+        self.trusted = self.identity.trusted
         flags = [
             f"--name={self.node.name}",
             f"--data-dir={self._folder.live}",
@@ -133,7 +136,7 @@ class Process:
             self._child = None
 
     def _network_flags(self) -> list[str]:
-        node, tls = self.node, self._tls
+        node, tls = self.node, self.identity.files
         # etcd binds to addresses only, not names.
         host = str(socket.getaddrinfo(node.listen or node.host, None, _family(node))[0][4][0])
         flags = [

@@ -28,7 +28,7 @@ from carousel.consensus.peers import (
 from carousel.consensus.spread import ReplicatedBlobs
 from carousel.consensus.store import CLOSED, OPEN, Store, View
 from carousel.errors import Corrupt, Unavailable
-from carousel.net import fair_clock, renewal, security
+from carousel.net import fair_clock
 from carousel.waits import first, in_thread
 
 log = logging.getLogger(__name__)
@@ -36,6 +36,7 @@ log = logging.getLogger(__name__)
 POLL_S = 0.05
 HEALTH_POLL_S = 0.25
 SILENCE_POLL_S = 0.5
+TURN_POLL_S = 2
 RETRY = Backoff(0.1, 3)
 TROUBLE_S = 2  # without a quorum for longer than an election of etcd's takes
 STUCK_S = 15  # without one, although a majority of the coordinators is in reach
@@ -60,11 +61,10 @@ class Membership:
         self._stuck_s: float = STUCK_S
         self._cut_off: tuple[Generation, float] | None = None  # when it last lacked a quorum
         self._name, self._folder, self._peers, self._blobs = name, folder, peers, blobs
-        self._ssl = security.etcd_ssl(peers.site, name)
+        self._ssl = process.identity.ssl
 
     async def run(self) -> None:
-        renewing = renewal.keep_etcd_identity(self._peers.site, self._name, self._ssl)
-        await first(self._run_members(), renewing)
+        await first(self._run_members(), self.process.identity.follow_files())
 
     async def _run_members(self) -> None:
         self.process.check_ports()
@@ -143,7 +143,32 @@ class Membership:
             self.process.start(ticket.generation.token, members, joining=False)
         loading = self._load(local, ticket.history)
         del ticket
-        raise Unavailable(await first(self._vote(local), loading))
+        raise Unavailable(await first(self._vote(local), loading, self._outlive_authority(local)))
+
+    async def _outlive_authority(self, local: Store) -> str:
+        """Return when this member should make way for one that knows a renewed authority."""
+        process, identity = self.process, self.process.identity
+        while identity.trusted == process.trusted or (
+            identity.is_accepted_by(process.trusted) and not await self._take_turn(local)
+        ):
+            await asyncio.sleep(TURN_POLL_S)
+        await self.hand_over(local.gateway)
+        return "a new etcd member, which trusts the renewed authority"
+
+    async def _take_turn(self, local: Store) -> bool:
+        """Take the seat if the others can do without this member. It is kept until the rejoin."""
+
+        async def is_spare() -> bool:
+            serving = sum(one.phase == Phase.SERVING for one in (await self.gate.survey()).values())
+            return serving >= self._peers.roster.majority
+
+        with suppress(Unavailable):
+            holder, seat = await local.take_seat(self._name)
+            if holder == self._name:
+                if await is_spare():
+                    return True
+                await local.free_seat(seat)
+        return False
 
     async def _load(self, local: Store, history: History | None) -> str:
         for batch in local.loading(history) if history else ():

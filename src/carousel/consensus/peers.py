@@ -11,7 +11,6 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
-from carousel import config
 from carousel.config import Site
 from carousel.consensus import rules, witness
 from carousel.consensus.frames import Head
@@ -74,7 +73,6 @@ class Peers:
         self.marked_generation = 0  # the last in which this coordinator has had enough marks
         self.incarnations: dict[str, str] = {}  # of the witnesses, as each last answered
         self.unreached: list[str] = []  # the witnesses that it lacks for a mark, if it lacks any
-        self._changed_ns = self._config_changed_ns()
         self._session: aiohttp.ClientSession | None = None
 
     async def __aenter__(self) -> "Peers":
@@ -99,25 +97,15 @@ class Peers:
 
         The whole process shares the one Site, and so learns them too.
         """
-        changed_ns = self._config_changed_ns()
-        if changed_ns == self._changed_ns:
-            return
-        self._changed_ns = changed_ns
-        cluster = self.site.cluster
-        try:
-            site = Site(self.site.folder)
-            coordinators = [site.coordinator(node.name) for node in cluster.coordinator]
-            witnesses = {name: site.storage(name) for name in self.roster.witnesses}
-        except CarouselError as error:
-            log.warning("keeping the addresses that were read before", extra={"cause": error})
-            return
+        written, cluster = self.site.reread(), self.site.cluster
+        witnesses = {it.name: it for it in written.storage if it.name in self.roster.witnesses}
         storage = [
             replace(node, host=new.host, port=new.port)
             if (new := witnesses.get(node.name))
             else node
             for node in cluster.storage
         ]
-        self.site.cluster = replace(cluster, coordinator=coordinators, storage=storage)
+        self.site.cluster = replace(cluster, storage=storage)
 
     async def standing(self, name: str, timeout_s: float = ANSWER_TIMEOUT_S) -> Standing:
         standing = await self.call(self.url(name) + STANDING_PATH, None, Standing, timeout_s)
@@ -191,12 +179,6 @@ class Peers:
             raise http.explain(url, error) from None
         except msgspec.DecodeError as error:
             raise VersionMismatch(f"{url} answered in an unknown form: {error}") from None
-
-    def _config_changed_ns(self) -> int:
-        try:
-            return (self.site.folder / config.FILE_NAME).stat().st_mtime_ns
-        except OSError:
-            return 0
 
 
 async def poll(

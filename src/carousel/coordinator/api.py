@@ -35,7 +35,7 @@ from carousel.coordinator.watch import Watch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.people import groups
 from carousel.errors import BadInput, CarouselError, Unavailable
-from carousel.net import http, hub, wire
+from carousel.net import http, hub, search, wire
 from carousel.net.forward import forward
 from carousel.net.relay import Relay
 from carousel.net.security import Access
@@ -218,6 +218,8 @@ class Api:
     async def _member(self, request: web.Request) -> web.Response:
         response = _json(self._host.member())
         response.headers.update(hub.leader_header(self._host.site, self._host.log.leader()))
+        addresses = msgspec.json.encode(search.addresses(self._host.site))
+        response.headers[wire.ADDRESSES_HEADER] = addresses.decode()
         return self._offer_detour(response)
 
     async def _own_history(self, request: web.Request) -> web.Response:

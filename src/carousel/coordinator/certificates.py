@@ -1,13 +1,13 @@
-"""Watches when the certificates that the cluster's servers show come to their end.
+"""Watches when the certificates that the cluster's servers show, and old tokens, come to an end.
 
 It asks the servers themselves, since a renewed file does nothing until its server has taken it up.
 """
 
 import asyncio
-import math
+import functools
 import ssl
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import NamedTuple, NoReturn
 from urllib.parse import urlsplit
@@ -16,7 +16,8 @@ from cryptography import x509
 
 from carousel import units
 from carousel.config import Site
-from carousel.net import security
+from carousel.errors import BadInput
+from carousel.net import authorities, renewal, security
 from carousel.net.security import TlsFiles
 from carousel.protocol.alarms import Alarm
 
@@ -35,47 +36,51 @@ class Server(NamedTuple):
 
 
 class Shown(NamedTuple):
-    """When a server's certificate ends, and that of its authority, in seconds since 1970."""
-
-    ends_at: float
-    authority_ends_at: float
+    certificate: x509.Certificate
     seen_at: float  # on the monotonic clock
 
 
 class Certificates:
     def __init__(self, site: Site, name: str) -> None:
         self._site, self._name = site, name
+        self._roles = renewal.Roles(site)
         self._shown: dict[Server, Shown] = {}
+        self._alarms: list[Alarm] = []
 
     async def watch(self, storage_urls: Callable[[], dict[str, str]]) -> NoReturn:
         """`storage_urls` gives the storage nodes in use, which cluster.toml need not all name."""
         while True:
             servers = [*self._servers(storage_urls())]
             self._shown = {one: self._shown[one] for one in servers if one in self._shown}
+            self._judge()
             for server in filter(self._is_due, servers):
                 await self._look(server)
+            self._judge()
             await asyncio.sleep(LOOK_AGAIN_S)
 
-    def alarms(self) -> Iterable[Alarm]:
-        """Returns one alarm for each node or authority, on the certificate that ends first."""
-        found: dict[str, tuple[float, Alarm]] = {}
-        for server, shown in self._shown.items():
-            for ends_at, alarm in self._alarms_of(server, shown):
-                if ends_at < found.get(alarm.subject, (time.time() + WARNING_S,))[0]:
-                    found[alarm.subject] = ends_at, alarm
-        return [alarm for _, alarm in found.values()]
+    def alarms(self) -> Iterator[Alarm]:
+        yield from self._alarms
+        soon = time.time() + WARNING_S
+        if ends := {role: at for role, at in self._roles.overlaps().items() if at < soon}:
+            message = (
+                f"the old tokens ({', '.join(sorted(ends))}) expire from "
+                f"{units.moment(min(ends.values()))}. Give their holders new bundles before then"
+            )
+            yield Alarm("token_expiring", "", message)
 
-    def _alarms_of(self, server: Server, shown: Shown) -> Iterator[tuple[float, Alarm]]:
-        files = self._files(server.node, server.is_etcd)
-        node, authority = server.node, files.authority.name
-        message = (
-            f"the certificate of {node} {_fate(shown.ends_at)}. Replace secrets/{node}/"
-            f"{files.certificate.name} and its key on its machine, and restart it"
-        )
-        yield shown.ends_at, Alarm("certificate_expiring", node, message)
-        if (ends_at := shown.authority_ends_at) < math.inf:
-            message = f"the certificate of the authority in secrets/{authority} {_fate(ends_at)}"
-            yield ends_at, Alarm("certificate_expiring", authority, message)
+    def _judge(self) -> None:
+        """Keep one alarm for each node or authority, on the certificate that ends first."""
+        found: dict[str, tuple[float, Alarm]] = {}
+        read = functools.cache(authorities.read)
+        with suppress(BadInput):  # an authority's file is being copied
+            for server, shown in self._shown.items():
+                files = self._files(server.node, server.is_etcd)
+                for end, alarm in _ends(
+                    server.node, files, shown.certificate, read(files.authority)
+                ):
+                    if end < found.get(alarm.subject, (time.time() + WARNING_S,))[0]:
+                        found[alarm.subject] = end, alarm
+            self._alarms = [alarm for _, alarm in found.values()]
 
     def _servers(self, storage_urls: dict[str, str]) -> Iterator[Server]:
         cluster = self._site.cluster
@@ -92,7 +97,7 @@ class Certificates:
         shown = self._shown.get(server)
         if shown is None or time.monotonic() > shown.seen_at + LOOK_EVERY_S:
             return True
-        return min(shown.ends_at, shown.authority_ends_at) < time.time() + WARNING_S
+        return any(alarm.subject == server.node for alarm in self._alarms)
 
     def _files(self, node: str, is_etcd: bool) -> TlsFiles:
         return (security.etcd_files if is_etcd else security.node_files)(self._site, node)
@@ -101,11 +106,30 @@ class Certificates:
         """A server that cannot be reached keeps what it showed last. Other alarms name it."""
         own = self._files(self._name, server.is_etcd)
         with suppress(OSError, ValueError):
-            certificate = await _shown_by(server, own)
-            trusted = x509.load_pem_x509_certificates(own.authority.read_bytes())
-            ends = (_end(one) for one in trusted if one.subject == certificate.issuer)
-            shown = Shown(_end(certificate), max(ends, default=math.inf), time.monotonic())
-            self._shown[server] = shown
+            self._shown[server] = Shown(await _shown_by(server, own), time.monotonic())
+
+
+def _ends(
+    node: str, files: TlsFiles, shown: x509.Certificate, trusted: list[x509.Certificate]
+) -> Iterator[tuple[float, Alarm]]:
+    """Yield when the node's certificate ends, and when its authority does, each with an alarm."""
+    ends_at = authorities.ends_at(shown)
+    if namesakes := [one for one in trusted if one.subject == shown.issuer]:
+        last, name = max(map(authorities.ends_at, namesakes)), files.authority.name
+        message = f"the certificate of the authority in secrets/{name} {_fate(last)}"
+        yield last, Alarm("certificate_expiring", name, message)
+        signers = (one for one in namesakes if authorities.has_signed(one, shown))
+        trusted_until = max(map(authorities.ends_at, signers), default=0)
+        if trusted_until == ends_at < last and name == f"{security.ETCD_AUTHORITY}.pem":
+            return  # it was made for the overlap, and the member has the next one already
+        if trusted_until < last:  # its authority has been replaced
+            ends_at = min(ends_at, trusted_until)
+    fate = _fate(ends_at) if ends_at else "is from a replaced authority, and is refused"
+    message = (
+        f"the certificate of {node} {fate}. Replace secrets/{node}/{files.certificate.name} and "
+        "its key on its machine"
+    )
+    yield ends_at, Alarm("certificate_expiring", node, message)
 
 
 async def _shown_by(server: Server, own: TlsFiles) -> x509.Certificate:
@@ -120,10 +144,6 @@ async def _shown_by(server: Server, own: TlsFiles) -> x509.Certificate:
         return x509.load_der_x509_certificate(writer.get_extra_info("ssl_object").getpeercert(True))
     finally:
         writer.close()
-
-
-def _end(certificate: x509.Certificate) -> float:
-    return certificate.not_valid_after_utc.timestamp()
 
 
 def _fate(ends_at: float) -> str:

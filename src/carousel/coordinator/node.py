@@ -29,11 +29,10 @@ from carousel.coordinator.uploads import Uploads
 from carousel.coordinator.watch import Watch
 from carousel.errors import Forbidden, Unavailable
 from carousel.locality import heap, prefetch
-from carousel.net import http, security, wire
+from carousel.net import http, search, security, wire
 from carousel.net.relay import Relay
 from carousel.net.relay_processes import RelayProcesses
 from carousel.net.security import Identity
-from carousel.protocol.relay import Coordinators
 from carousel.protocol.status import CoordinatorStatus
 from carousel.waits import first
 from carousel.web import page
@@ -155,8 +154,7 @@ class Coordinator:
 
     async def _tell_addresses(self, leader: Leader) -> None:
         while True:
-            members = self.site.cluster.coordinator
-            leader.hub.tell_addresses(Coordinators({it.name: (it.host, it.port) for it in members}))
+            leader.hub.tell_addresses(search.addresses(self.site))
             await asyncio.sleep(ADDRESSES_EVERY_S)
 
     async def _lead(self, term: Term) -> None:

@@ -14,7 +14,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from carousel import errors, protocol
+from carousel import errors, protocol, units
 from carousel.config import ROLES, Listener, Role, Site
 from carousel.errors import BadInput, CarouselError, Forbidden, Internal, TooFast, VersionMismatch
 from carousel.net import accept_queue, acks, renewal, security
@@ -41,6 +41,10 @@ PUBLIC: Collection[Role] = frozenset(ROLES)
 UNREACHABLE = (aiohttp.ClientError, TimeoutError)
 
 Answer = Callable[[socket.socket, float], Awaitable[None]]  # a connection, and when it was opened
+
+
+class Untrusted(Forbidden):
+    """The server's certificate is refused here. A renewed file at either end can cure that."""
 
 
 class _ErrorBody(msgspec.Struct):
@@ -110,9 +114,7 @@ def session(
 
     A server can read `mark` in the first bytes of each connection, before any handshake.
     """
-    token, context = renewal.token(site, role), security.client_ssl(site)
-    if mark and not isinstance(context, bool):
-        context.set_alpn_protocols(["http/1.1", mark])
+    token, context = renewal.token(site, role), renewal.client_ssl(site, mark)
 
     # Not among the session's headers, which aiohttp also shows to a proxy.
     async def sign(
@@ -168,7 +170,11 @@ async def check(response: aiohttp.ClientResponse) -> None:
 def explain(url: str, error: Exception) -> CarouselError:
     """One of UNREACHABLE, in an operator's words."""
     if isinstance(error, aiohttp.ClientConnectorCertificateError):
-        return Forbidden(f"the certificate of {url} is not trusted: {error.certificate_error}")
+        cause = getattr(error.certificate_error, "verify_message", error.certificate_error)
+        return Untrusted(
+            f"the certificate of {url} is not trusted: {cause}. Renew it there, or copy the "
+            "cluster's present secrets/ca.pem here"
+        )
     if isinstance(error, aiohttp.ClientProxyConnectionError):
         return errors.Unavailable(f"nothing answers at the proxy {error.host}:{error.port}")
     if isinstance(error, aiohttp.ClientConnectorError):
@@ -206,6 +212,10 @@ def application(
             identity = Identity(role)
         elif person and offered.startswith(security.PERSONAL_PREFIX):
             identity = person(request, offered)
+        elif ended_at := known.ended_at(offered):
+            raise Forbidden(
+                f"the token was replaced, and expired at {units.moment(ended_at)}: get a new bundle"
+            )
         else:
             raise Forbidden("the token is missing, or is not one of this cluster's")
         if identity.role not in allowed:

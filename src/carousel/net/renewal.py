@@ -1,6 +1,5 @@
 """Running processes take up renewed tokens and certificates from their files."""
 
-import asyncio
 import logging
 import math
 import ssl
@@ -8,8 +7,9 @@ import time
 from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
-from typing import Generic, NoReturn, TypeVar, cast
+from typing import Any, Generic, Self, TypeVar, cast
 
+from carousel import files
 from carousel.config import ROLES, Role, Site
 from carousel.errors import CarouselError
 from carousel.net import security
@@ -44,21 +44,15 @@ class Current(Generic[T]):
                     log.warning("keeping the secret that was read before", extra={"cause": error})
         return self._value
 
-    def _look(self) -> list[tuple[int, int] | None]:
-        return list(map(_stamp, self._paths))
+    def _look(self) -> list[object]:
+        return list(map(files.stamp, self._paths))
 
 
-def _stamp(path: Path) -> tuple[int, int] | None:
-    try:
-        facts = path.stat()
-    except OSError:
-        return None
-    return facts.st_ino, facts.st_ctime_ns
-
-
-def token(site: Site, role: security.Credential) -> Current[str]:
-    path = security.token_path(site, cast(security.Credential, role.removeprefix("fetch:")))
-    return Current([path], partial(security.token, site, role))
+def token(site: Site, role: security.Credential) -> Callable[[], str]:
+    held = cast(security.Credential, role.removeprefix("fetch:"))
+    paths = security.token_path(site, held), security.earlier_path(site, held)
+    current = Current(paths, partial(security.tokens, site, role))
+    return lambda: current().shown()
 
 
 def certificate(site: Site, name: str, load: Callable[[], T]) -> Current[T]:
@@ -67,18 +61,34 @@ def certificate(site: Site, name: str, load: Callable[[], T]) -> Current[T]:
     return Current([files.certificate, files.key], load)
 
 
-async def keep_etcd_identity(site: Site, name: str, context: ssl.SSLContext) -> NoReturn:
-    """Load each renewed certificate into the context. The member reads its own by itself."""
-    files = security.etcd_files(site, name)
+class RenewedSsl(ssl.SSLContext):
+    """Stands for whichever context is current, since none can be made to forget an authority."""
 
-    def load() -> None:
-        security.etcd_ssl(site, name)  # a pair that does not match would spoil the context
-        context.load_cert_chain(files.certificate, files.key)
+    _current: Callable[[], ssl.SSLContext]
 
-    current = Current([files.certificate, files.key], load)
-    while True:
-        await asyncio.sleep(LOOK_S)
-        current(now=True)
+    @classmethod
+    def of(cls, current: Callable[[], ssl.SSLContext]) -> Self:
+        context = cls(ssl.PROTOCOL_TLS_CLIENT)
+        context._current = current
+        return context
+
+    def wrap_bio(self, *args: Any, **options: Any) -> ssl.SSLObject:
+        return self._current().wrap_bio(*args, **options)
+
+
+def client_ssl(site: Site, mark: str | None) -> ssl.SSLContext | bool:
+    """`mark` is offered as an ALPN name."""
+    if not site.cluster.tls:
+        return True
+
+    def load() -> ssl.SSLContext:
+        context = cast(ssl.SSLContext, security.client_ssl(site))
+        if mark:
+            context.set_alpn_protocols(["http/1.1", mark])
+        return context
+
+    authority = security.authority_files(site, security.AUTHORITY).certificate
+    return RenewedSsl.of(Current([authority], load))
 
 
 class Roles:
@@ -100,6 +110,15 @@ class Roles:
         known = self._known(now=is_new).get(digest)
         role, until = known or (None, -math.inf)
         return role if time.time() < until else None
+
+    def ended_at(self, token: str) -> float:
+        """Return when the overlap of a token that is refused came to its end, or 0."""
+        return self._known().get(security.digest(token), (None, 0))[1]
+
+    def overlaps(self) -> dict[Role, float]:
+        """Return the Unix time at which each role's earlier token ends, if one is still good."""
+        known, now = sorted(self._known().values(), reverse=True), time.time()
+        return {role: until for role, until in known if now < until < math.inf}
 
     def digests(self, role: Role) -> list[str]:
         known, now = self._known(), time.time()

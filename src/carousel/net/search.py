@@ -55,6 +55,10 @@ def read_welcome(site: Site, url: str, data: bytes | str, least_epoch: int) -> w
     return welcome
 
 
+def addresses(site: Site) -> Coordinators:
+    return Coordinators({node.name: (node.host, node.port) for node in site.cluster.coordinator})
+
+
 def take_up_addresses(site: Site, news: Coordinators) -> None:
     """The whole process shares the one Site, and so learns them."""
     members = list(site.cluster.coordinator)
@@ -83,10 +87,11 @@ class Search:
         self._site, self._session, self._may_detour = site, session, may_detour
         self._said: dict[str, str] = {}
         self._refusing: set[str] = set()
+        self._was_accepted = False
 
     @property
     def urls(self) -> list[str]:
-        return [self._site.url(node) for node in self._site.cluster.coordinator]
+        return list(self._site.coordinator_urls().values())
 
     async def leader(self, least_epoch: int, silent: str | None = None) -> str:
         """The URL of a leader, or of a detour to one. `silent` is a URL that has stopped working.
@@ -112,6 +117,7 @@ class Search:
                 if found.done():
                     return
                 if error is None:
+                    self.note(url, None)
                     return found.set_result(url)
                 offers = self._may_detour and hears >= least_epoch and url + wire.THROUGH != silent
                 heard_since = (heard_since or time.monotonic()) if offers else None
@@ -205,11 +211,16 @@ class Search:
         return (await self._probe(url, 0)).error
 
     def note(self, url: str, error: CarouselError | None) -> None:
-        """Log how a call went. Raise its error if most coordinators refuse this node for good."""
+        """Log how a call went. Raise its error if most coordinators refuse this node for good.
+
+        A node that has once been accepted outwaits an expired certificate, with its work in hand.
+        """
         if error and self._said.get(url) != str(error):
             self._said[url] = str(error)
             log.info("no leader here", extra={"url": url, "cause": str(error)})
-        lasting = isinstance(error, Forbidden | VersionMismatch)
+        self._was_accepted |= error is None
+        may_pass = self._was_accepted and isinstance(error, http.Untrusted)
+        lasting = isinstance(error, Forbidden | VersionMismatch) and not may_pass
         (self._refusing.add if lasting else self._refusing.discard)(url)
         if error and 2 * len(self._refusing) > len(self.urls):
             raise error

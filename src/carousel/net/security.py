@@ -5,6 +5,7 @@ import math
 import os
 import re
 import ssl
+import time
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, cast
@@ -20,6 +21,9 @@ ETCD_AUTHORITY = "etcd-ca"
 # Named tokens begin so. A server that cannot judge one can then say that, rather than refuse it.
 PERSONAL_PREFIX = "person"
 _DIGEST_ROW = re.compile("[0-9a-f]{64}( [0-9]+)?")
+_EARLIER_ROW = re.compile(rb"([0-9a-f]{64}) ([0-9A-Za-z]+) ([0-9]+)\n")
+# Callers change to a renewed secret by their own clocks, this long before the old one ends.
+SKEW_S = 600
 
 # Which token of a folder to show. The last two stand in for a token on storage nodes.
 Credential = Role | Literal["personal", "fetch:operator", "fetch:personal"]
@@ -41,6 +45,11 @@ class TlsFiles:
 
 def token_path(site: Site, role: Credential) -> Path:
     return site.secrets / f"{role}.token"
+
+
+def earlier_path(site: Site, role: Credential) -> Path:
+    """It has a token's digest, the token to show in its place, and the Unix time until which."""
+    return site.secrets / f"{role}.earlier"
 
 
 def digest_path(site: Site, role: Role) -> Path:
@@ -77,14 +86,35 @@ def fetch_token(token_digest: str) -> str:
     return PERSONAL_PREFIX + digest(f"fetch:{token_digest}")
 
 
-def token(site: Site, role: Credential) -> str:
+@dataclass(frozen=True, slots=True, repr=False)
+class Tokens:
+    """A role's token, and the one that it has replaced, which all servers already know."""
+
+    newest: str
+    earlier: str = ""
+    until: int = 0
+
+    def shown(self) -> str:
+        return self.earlier if time.time() < self.until else self.newest
+
+
+def tokens(site: Site, role: Credential) -> Tokens:
     if role.startswith("fetch:"):
-        return fetch_token(digest(token(site, cast(Credential, role.removeprefix("fetch:")))))
+        own = token(site, cast(Credential, role.removeprefix("fetch:")))
+        return Tokens(fetch_token(digest(own)))
     path = private(token_path(site, role))
     text = path.read_bytes().strip()
     if not text.isalnum():
         raise BadInput(f"{path} does not hold a token: copy it again from the cluster's folder")
-    return text.decode()
+    newest, note = text.decode(), earlier_path(site, role)
+    row = note.exists() and _EARLIER_ROW.fullmatch(private(note).read_bytes())
+    if row and row[1].decode() == digest(newest):
+        return Tokens(newest, row[2].decode(), int(row[3]))
+    return Tokens(newest)
+
+
+def token(site: Site, role: Credential) -> str:
+    return tokens(site, role).shown()
 
 
 def digest(token: str) -> str:
@@ -121,9 +151,8 @@ def client_ssl(site: Site) -> ssl.SSLContext | bool:
     return _trusting(authority_files(site, AUTHORITY).certificate)
 
 
-def etcd_ssl(site: Site, name: str) -> ssl.SSLContext:
-    """For the coordinator `name`, as a client of any etcd member."""
-    files = etcd_files(site, name)
+def mutual_ssl(files: TlsFiles) -> ssl.SSLContext:
+    """Make the context for a client that shows a certificate too, as etcd's must."""
     context = _trusting(files.authority)
     _load_identity(context, files)
     return context

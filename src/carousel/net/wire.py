@@ -27,6 +27,7 @@ PATH = "/v1/link"
 WORKER_MARK = "carousel-worker"
 WAIT = "wait"  # in the query of a probe that would rather be answered once there is news
 LEADER_HEADER = "Carousel-Leader"  # on a 503: the URL of the coordinator thought to lead
+ADDRESSES_HEADER = "Carousel-Coordinators"  # from /v1/member: `relay.Coordinators`, in JSON
 # A follower's URL with this after it stands for the leader's: it passes each request on.
 THROUGH = "/through"
 HEARS_HEADER = "Carousel-Hears"  # from a follower that hears the leader now: that leader's epoch

@@ -49,6 +49,7 @@ AlarmKind = Literal[
     "tape_down",
     "tape_trouble",
     "release_lag",
+    "token_expiring",
     "leader_work_failing",
 ]
 AlarmKey = tuple[AlarmKind, str]

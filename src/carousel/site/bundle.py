@@ -1,11 +1,12 @@
 """The part of a cluster's folder that one machine needs, and no more."""
 
 import shutil
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
 from carousel import config, files
-from carousel.config import ROLES, CoordinatorConfig, Site
+from carousel.config import ROLES, CoordinatorConfig, Role, Site
 from carousel.consensus.folder import Folder
 from carousel.errors import Conflict, NotFound
 from carousel.net import security
@@ -46,12 +47,18 @@ def _is_founder(site: Site, node: CoordinatorConfig) -> bool:
     return data.exists() and Folder(site, node.name, data).is_founder
 
 
+def _tokens(site: Site, role: Role) -> list[Path]:
+    path, earlier = security.token_path(site, role), security.earlier_path(site, role)
+    overlaps = earlier.exists() and time.time() < security.tokens(site, role).until
+    return [path, earlier] if overlaps else [path]
+
+
 def _needs(site: Site, name: str) -> list[Path]:
     authority = security.authority_files(site, security.AUTHORITY).certificate
     for role in CLIENT_ROLES:
         if name == role:
-            return [authority, security.token_path(site, role)]
-    paths = [authority, security.token_path(site, "node")]
+            return [authority, *_tokens(site, role)]
+    paths = [authority, *_tokens(site, "node")]
     if name in site.cluster.tape_services:
         return paths
     for node in site.cluster.listeners:

@@ -18,7 +18,7 @@ import msgspec
 from carousel import protocol, streams
 from carousel.config import Site
 from carousel.errors import Corrupt, Unavailable, from_code
-from carousel.net import security
+from carousel.net import renewal, security
 from carousel.net.line import Tls
 from carousel.storage import wire
 from carousel.storage.pipe import Pipe
@@ -120,7 +120,8 @@ class Caller:
     def __init__(self, access: Access, token: Callable[[], str] | None = None) -> None:
         """`token` gives the one to show, in a process that may outlive that of `access`."""
         self._access, self._token = access, token
-        self._tls = Tls.client(access.authority) if access.authority else None
+        path = access.authority
+        self._tls = path and renewal.Current([path], functools.partial(Tls.client, path))
         self._idle: defaultdict[str, deque[tuple[float, Pipe]]] = defaultdict(deque)  # by address
 
     @property
@@ -149,7 +150,8 @@ class Caller:
 
     def _route(self, node: str, url: str) -> tuple[str, int, Tls | None, str, str | None]:
         address, peer = urlsplit(url), f"storage node {node}"
-        return str(address.hostname), address.port or 0, self._tls, peer, self.access.proxy
+        tls = self._tls() if self._tls else None
+        return str(address.hostname), address.port or 0, tls, peer, self.access.proxy
 
     @contextlib.contextmanager
     def _lending(self, url: str, pipe: Pipe) -> Iterator[Call]:

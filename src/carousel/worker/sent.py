@@ -35,8 +35,8 @@ class SentFiles:
     def __init__(self, site: Site, folder: Path, offload: Offload) -> None:
         self._site, self._folder, self._offload = site, folder, offload
         self._cache = Cache[Path](CACHE_BYTES, lambda old: old.unlink(missing_ok=True))
-        self._urls = [site.url(node) for node in site.cluster.coordinator]
-        random.shuffle(self._urls)
+        self._coordinators = [node.name for node in site.cluster.coordinator]
+        random.shuffle(self._coordinators)
 
     async def lay_out(self, sent: Mapping[str, Sent], target: Path) -> None:
         """Make the folder `target`, with a checked copy of each file. Raises NoResult."""
@@ -79,14 +79,14 @@ class SentFiles:
         """Fetch an attachment from any coordinator, and wait for as long as they are only busy."""
         pause_s, give_up_at = 0.0, time.monotonic() + PATIENCE_S
         while True:
-            for url in list(self._urls):
+            for name in list(self._coordinators):
                 try:
-                    return await _get(session, url, its)
+                    return await _get(session, self._site.coordinator_urls()[name], its)
                 except TooFast:
                     give_up_at = time.monotonic() + PATIENCE_S
                     break  # the others are as busy, since workers choose at random
                 except CarouselError as error:
-                    self._urls.sort(key=url.__eq__)  # it goes last
+                    self._coordinators.sort(key=name.__eq__)  # it goes last
                     if time.monotonic() > give_up_at:
                         raise NoResult("returned", f"no sent file: {error}") from error
             pause_s = PAUSES.following(pause_s)

@@ -23,7 +23,7 @@ COMMAND_TIMEOUT_S = 60
 RENEW_S = 600  # how long a command's token is used, if it does not say when it expires
 LEAST_RENEW_S = 1  # between two runs of the command, or a quarter of a poll if that is more
 MARGIN_S = 2  # a certificate must outlast the handshake
-WARN_FRACTION, WARN_S = 1 / 10, 7 * 86_400  # of its life, and at most: the warning before it ends
+WARN_FRACTION, WARN_S = 1 / 10, 14 * 86_400  # of its life, and at most: the warning before its end
 _PROXY_CERT_INFO = x509.ObjectIdentifier("1.3.6.1.5.5.7.1.14")  # of RFC 3820
 
 
