@@ -285,6 +285,8 @@ class Scheduler(Observed):
             self.blame.forget(queue, None)
             self.entrance.stopped(queue)
             self.errands.review()
+        elif not queue.open_tasks:  # it may have ended, with abandoned tasks that could be retried
+            self.entrance.regroup([queue])
 
     def _changed(self, queue: TaskQueue) -> None:
         """What a campaign has left to read, or how urgently, is not as it was."""
@@ -442,6 +444,7 @@ class Scheduler(Observed):
             return
         queue, tasks = self.queues.all[record.campaign], r.unpack(record.tasks)
         self.queues.states_changed(queue, tasks, record.state)
+        self.entrance.regroup([queue])
         if record.state == TaskState.OPEN:
             self._reopened(record)
             return

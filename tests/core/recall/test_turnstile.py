@@ -46,3 +46,26 @@ def test_a_changed_limit_lets_more_in_and_turns_nobody_out(site):
     assert len(active(site)) == 2
     site.command(SetGroup(name="students", unset=["campaigns"]))
     assert len(active(site)) == 5
+
+
+def test_a_submission_past_the_limit_is_answered_at_once(site):
+    began = site.now
+    assert "queued" in site.submit_as("bob", "bob2", each(range(3))).message
+    assert site.now < began + 1
+
+
+@pytest.mark.parametrize("given_up", [[0], [0, 1, 2]])
+@pytest.mark.parametrize("fail_over", [False, True])
+def test_a_campaign_that_ends_with_abandoned_tasks_gives_up_its_turn(site, given_up, fail_over):
+    for name in ("ann1", "ann2", "ann3"):
+        site.tell(name, "abandon", given_up)
+    if fail_over:
+        site.fail_over()
+    site.finish()
+
+
+def test_a_campaign_counts_again_once_abandoned_tasks_are_retried(site):
+    site.tell("ann1", "abandon", [0, 1, 2])
+    site.tell("ann1", "retry", [0])
+    site.tell("ann2", "cancel")
+    assert active(site) == ["ann1", "bob1"]

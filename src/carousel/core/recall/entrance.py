@@ -54,11 +54,11 @@ class Entrance:
         if queue.id in self._queues.on_tape:
             self._news[queue.id] = queue
         else:
-            self.turnstile.review(queue, over=True)
+            self.turnstile.review(queue)
         self._context.wake(self._context.now)
 
     def regroup(self, queues: Iterable[TaskQueue]) -> None:
-        """These campaigns' groups, or the limits of those, may have changed."""
+        """These campaigns may count otherwise towards a group's limit, or that has changed."""
         for queue in queues:
             if self.turnstile.holds(queue):
                 self.consider(queue)
@@ -90,7 +90,7 @@ class Entrance:
 
     def is_crowded_out(self, queue: TaskQueue) -> bool:
         """Whether it waits for other campaigns to end. Any other wait may be over in a moment."""
-        at_limit = self._requests.line_of(queue) in self._at_limit
+        at_limit = self.turnstile.holds(queue) or self._requests.line_of(queue) in self._at_limit
         return self.lacks_room(queue) and (at_limit or self.lacks_a_seat(queue))
 
     def lacks_a_seat(self, queue: TaskQueue) -> bool:
@@ -149,7 +149,7 @@ class Entrance:
             self._news |= self._unseated
         news, self._news = self._news, {}
         for queue in news.values():
-            self.turnstile.review(queue, over=queue.id not in queues.on_tape)
+            self.turnstile.review(queue)
         news |= {queue.id: queue for queue in self.turnstile.let_through()}
         for queue in news.values():
             if queue.id in queues.on_tape:

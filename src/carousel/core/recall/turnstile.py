@@ -28,10 +28,10 @@ class Turnstile:
     def holds(self, queue: TaskQueue) -> bool:
         return queue.id in self._outside
 
-    def review(self, queue: TaskQueue, *, over: bool = False) -> None:
-        """Call this when a campaign's phase or group may have changed, or its work is `over`."""
+    def review(self, queue: TaskQueue) -> None:
+        """Call this when a campaign may have changed its phase or group, ended, or begun again."""
         phase = queue.campaign.facts.phase
-        counts = not over and phase in (Phase.QUEUED, Phase.ACTIVE)
+        counts = not queue.campaign.ended and phase in (Phase.QUEUED, Phase.ACTIVE)
         member = self._member(queue) if counts else None
         before = self._inside.get(queue.id) or self._outside.get(queue.id)
         if member:
@@ -61,7 +61,7 @@ class Turnstile:
 
     def _member(self, queue: TaskQueue) -> Member | None:
         campaign, owner = queue.campaign, self._catalog.owner_of(queue.campaign)
-        if not owner or campaign is not campaign.root or campaign.supplies:
+        if not owner or campaign is not campaign.root or campaign.supplies or campaign.step:
             return None
         group = self._catalog.site.people.groups.get(owner)
         return (group, owner) if group else None
