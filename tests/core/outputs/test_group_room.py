@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from carousel.core.catalog import records as r
+from carousel.core.outputs import group_room
 from carousel.protocol.commands import IssueToken, RevokeToken, SetGroup
 from carousel.protocol.storage import ROW_BYTES
 from tests.support.expected_failures import known
@@ -42,6 +43,18 @@ def test_a_finished_campaigns_outputs_follow_its_owner_to_another_group():
     site.command(RevokeToken(name="ann"))
     site.command(IssueToken(name="ann", role="owner", sha256="another", group="new"))
     assert +site.engine.scheduler.group_room.kept_by_group() == {"new": 10 * OUTPUT_BYTES}
+
+
+@pytest.mark.parametrize("every", [1, 2])
+def test_intermediate_outputs_that_no_step_reads_leave_room_for_other_groups(monkeypatch, every):
+    monkeypatch.setattr(group_room, "capacity_bytes", lambda _: 40 * OUTPUT_BYTES)
+    site = Site(tidy(10), (200, 200), 1)
+    site.command(SetGroup(name="students"))
+    for number in range(50):
+        site.submit(f"skim{number}", each([0]), group="students", intermediate=not number % every)
+        site.wait(500)
+    assert 20 < sum(row.committed for row in site.status().campaigns) < 34
+    assert "outputs that wait for steps" in site.status("skim48").why.message
 
 
 SHARES_INPUTS = known("the stopped campaign's claims fill the buffer")

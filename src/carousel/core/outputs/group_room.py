@@ -5,7 +5,9 @@ the others leave.
 """
 
 import heapq
+import math
 from collections import Counter
+from typing import NamedTuple
 
 import numpy as np
 
@@ -24,6 +26,14 @@ GROUP_FRACTION = 3 / 4  # of the room that the other groups leave
 _MayDrop = r.OutputsFlagged | r.OutputsUnflagged | r.OutputsDeleted | r.DropsUndone
 
 
+class Left(NamedTuple):
+    """How many more bytes a group may put in the output area."""
+
+    lasting: float
+    freeing: float  # the same, for tasks without which passing outputs could never go
+    passing: float  # outputs that go once a step has read them
+
+
 class GroupRoom:
     """It counts one copy of each output, at its campaign's mean size."""
 
@@ -31,10 +41,11 @@ class GroupRoom:
         self._context, self._catalog = context, context.catalog
         self._dropped: dict[int, dict[int, int]] = {}  # by campaign, then by a page's first task
         self._stale: dict[int, set[int]] = {}  # likewise: pages to count again
-        self._counted: dict[int, tuple[str, int]] = {}  # by root: its group, and its bytes
+        self._counted: dict[int, tuple[str, bool, int]] = {}  # by root: group, passing, bytes
         self._regrouped = set(range(len(self._catalog.campaigns)))
         self._seen = self._catalog.changes.count
         self._by_group: Counter[str] = Counter()
+        self.passing: Counter[str] = Counter()  # by group, as of the last `kept_by_group`
         self._largest: dict[str, list[Campaign]] = {}  # by group, until anything changes
 
     def applied(self, record: r.Record) -> None:
@@ -67,12 +78,12 @@ class GroupRoom:
         catalog, changes = self._catalog, self._catalog.changes
         changed = [catalog.campaigns[n] for n in self._regrouped.union(changes.since(self._seen))]
         for root in {x.root for x in changed} | {x.step.parent for x in changed if x.step}:
-            group, size_bytes = self._counted.get(root.id, ("", 0))
-            self._by_group[group] -= size_bytes
-            group = catalog.group_of(root)
-            size_bytes = 0 if passes_through(root) else sum(map(self.kept_bytes, root.family))
-            self._by_group[group] += size_bytes
-            self._counted[root.id] = group, size_bytes
+            group, passes, size_bytes = self._counted.get(root.id, ("", False, 0))
+            (self.passing if passes else self._by_group)[group] -= size_bytes
+            group, passes = catalog.group_of(root), passes_through(root)
+            size_bytes = sum(map(self.kept_bytes, root.family))
+            (self.passing if passes else self._by_group)[group] += size_bytes
+            self._counted[root.id] = group, passes, size_bytes
             self._largest.clear()
         self._regrouped, self._seen = set(), changes.count
         return self._by_group
@@ -80,24 +91,32 @@ class GroupRoom:
     def largest(self, group: str) -> list[Campaign]:
         """Return the group's few campaigns that keep the most, with their redos."""
         if group not in self._largest:
-            sizes = [(kept, n) for n, (its, kept) in self._counted.items() if its == group]
+            sizes = [(kept, n) for n, (its, _, kept) in self._counted.items() if its == group]
             roots = [self._catalog.campaigns[n] for _, n in heapq.nlargest(MAX_NAMED, sizes)]
             self._largest[group] = [member for root in roots for member in root.family]
         return self._largest[group]
 
     def limits_bytes(self) -> dict[str, float]:
         """Return how much each group may keep in all, as things stand. With no groups, nothing."""
+        return {name: it.lasting + self._by_group[name] for name, it in self.left_bytes().items()}
+
+    def left_bytes(self) -> dict[str, Left]:
+        """A group's lasting and its passing outputs each count as another's for the other kind."""
         if not (groups := self._catalog.site.groups.by_name):
             return {}
         kept, nodes = self.kept_by_group(), [n for n in self._context.nodes if n.accepting]
         free_bytes = FREE_AGAIN_FRACTION * capacity_bytes(nodes) - kept.total()
-        limits = {
-            name: max(GROUP_FRACTION * (free_bytes + kept[name]), 1) for name in (*kept, *groups)
-        }
-        for name, group in groups.items():
-            if group.output_bytes is not None:
-                limits[name] = min(limits[name], group.output_bytes)
-        return limits
+        left = {}
+        for name in {*kept, *self.passing, *groups}:
+            own, passing, group = kept[name], self.passing[name], groups.get(name)
+            most = math.inf if not group or group.output_bytes is None else group.output_bytes
+            left[name] = Left(
+                lasting=min(_part_of(free_bytes + own - passing), most) - own,
+                freeing=min(_part_of(free_bytes + own), most) - own,
+                passing=_part_of(free_bytes) - passing,
+            )
+        return left
 
-    def left_bytes(self) -> dict[str, float]:
-        return {name: most - self._by_group[name] for name, most in self.limits_bytes().items()}
+
+def _part_of(room_bytes: float) -> float:
+    return max(GROUP_FRACTION * room_bytes, 1)

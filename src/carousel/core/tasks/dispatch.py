@@ -13,6 +13,7 @@ from carousel.core.buffer.copies import SHARED_CLAIMS, Buffer
 from carousel.core.catalog.claims import passes_through
 from carousel.core.context import Context
 from carousel.core.interface import Peer
+from carousel.core.outputs.group_room import Left
 from carousel.core.peers import domains
 from carousel.core.tasks.attempts import DEADLINE_MARGIN, NOT_STARTED, Pool, Run, TaskQueue, Worker
 from carousel.core.tasks.queues import TaskQueues
@@ -49,7 +50,7 @@ class Dispatcher:
         self._context, self._buffer = context, buffer
         self._queues, self._workforce = queues, workforce
         self._allowance = 0
-        self._room_bytes: dict[str, float] = {}  # by group: for more outputs. Empty with no groups
+        self._room_bytes: dict[str, Left] = {}  # by group: for more outputs. Empty with no groups
         self._crowds: defaultdict[Pool, Crowd] = defaultdict(Crowd)
 
     @property
@@ -59,17 +60,20 @@ class Dispatcher:
     def outputs_allowed(self, queue: TaskQueue) -> int:
         """Return for how many more of its attempts the campaign's group has room."""
         group = queue.parties[0]
-        if group[0] not in self._room_bytes or passes_through(queue.campaign.root):
+        root, left = queue.campaign.root, self._room_bytes.get(str(group[0]))
+        if not left or passes_through(root):
             queue.output_bytes = 0
-            return MAX_ASSIGNED_PER_STEP
+            # One that has begun has its own pace, and its step may wait for further outputs.
+            may_run = not left or left.passing > 0 or queue.frees_room or root.facts.output_bytes
+            return MAX_ASSIGNED_PER_STEP if may_run else 0
         expected_bytes = sum(
             [pool.expected_bytes[group] for pool in self._workforce.pools.values()]
         )
         queue.output_bytes = math.ceil(queue.campaign.mean_output_bytes)
-        left_bytes = self._room_bytes[str(group[0])] - expected_bytes
-        return max(math.ceil(left_bytes / queue.output_bytes), 0)
+        left_bytes = left.freeing if queue.frees_room or root.supplies else left.lasting
+        return max(math.ceil((left_bytes - expected_bytes) / queue.output_bytes), 0)
 
-    def advance(self, room_bytes: dict[str, float]) -> None:
+    def advance(self, room_bytes: dict[str, Left]) -> None:
         waiting, self._room_bytes = self._queues.waiting, room_bytes
         if self._workforce.last_hello_at == self._context.now:
             self.place_outlasting()

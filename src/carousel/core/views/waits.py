@@ -4,6 +4,7 @@ from itertools import islice
 
 import numpy as np
 
+from carousel.core.catalog.claims import passes_through
 from carousel.core.context import Context
 from carousel.core.forecast.requests import tape_s
 from carousel.core.outputs.deletion import ways_to_room
@@ -38,8 +39,14 @@ def for_its_group(context: Context, of: Observed, queue: TaskQueue) -> Why:
     catalog, name = context.catalog, context.catalog.group_of(queue.campaign)
     kept_bytes, most_bytes = of.group_room.kept_by_group()[name], of.group_room.limits_bytes()[name]
     who = f"the group {name} keeps" if name else "the campaigns with no group keep"
-    message = f"{who} {size(kept_bytes)} of outputs, and may keep {size(most_bytes)}"
     commands = ways_to_room(of.group_room.largest(name))
+    if passes_through(queue.campaign.root):
+        message = (
+            f"{who} {size(of.group_room.passing[name])} of outputs that wait for steps, so it "
+            "starts only once some have been read or deleted"
+        )
+        return Why(limit="outputs", message=message, commands=commands, blocked=not queue.runs)
+    message = f"{who} {size(kept_bytes)} of outputs, and may keep {size(most_bytes)}"
     if (group := catalog.site.groups.by_name.get(name)) and group.output_bytes == most_bytes:
         commands.append(f"carousel group set {name} --outputs SIZE")
     else:
