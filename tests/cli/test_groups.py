@@ -61,6 +61,11 @@ def test_only_an_operator_names_a_group_and_a_member_brings_their_own(carousel):
     assert {carousel.client.campaign(name).group for name in ("named", "again")} == {"students"}
 
 
+def test_a_sample_goes_ahead_as_far_as_its_group_allows(carousel):
+    carousel("submit", carousel.campaign("new", COPY, RAW), "--sample", 1, "--wait", "-c", "ann")
+    assert carousel.client.campaign("new-sample-1").priority == 0
+
+
 def test_usage_is_summed_by_group_and_owner(carousel):
     carousel("group", "set", "visitors", "--share", "5%", "--outputs", "1MB")
     carousel("token", "create", "eve", "--role", "owner", "--group", "visitors", "--to", "eve")

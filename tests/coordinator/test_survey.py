@@ -6,7 +6,8 @@ import msgspec
 import pytest
 
 from carousel.client import Client, calls, waiting
-from carousel.coordinator import survey, watch
+from carousel.coordinator import notifier, survey, watch
+from carousel.core.people import notices
 from carousel.core.views.figures import Figures
 from carousel.errors import BadInput, NotFound
 from carousel.protocol import commands as c
@@ -111,6 +112,55 @@ async def test_a_wait_for_very_many_asks_about_a_few_at_a_time(crowd, monkeypatc
     for row in seen[0]:
         await client.command(c.ChangeCampaign(campaign=row.name, verb="cancel"))
     assert [row.state for row in await ends] == ["cancelled"] * 9
+
+
+async def test_a_wait_for_very_many_ends_on_rows_that_are_new(crowd, monkeypatch):
+    _, client = crowd
+    monkeypatch.setattr(waiting, "PAGE_CAMPAIGNS", 1)
+    tasks, seen = list(map(str, range(7))), []
+    await client.command(c.ChangeTasks(campaign="c01", verb="abandon", tasks=tasks))
+    ends = asyncio.ensure_future(client.wait(["c01", "c02"], watch=seen.append))
+    await until(lambda: seen)
+    await client.command(c.ChangeTasks(campaign="c01", verb="retry", tasks=tasks))
+    for name in ("c01", "c02"):
+        await client.command(c.ChangeCampaign(campaign=name, verb="cancel"))
+    assert [row.state for row in await ends] == ["cancelled"] * 2
+
+
+async def test_a_listing_has_the_campaigns_that_change_places_meanwhile(crowd, monkeypatch):
+    _, client = crowd
+    rows = client._rows
+
+    async def then_overtaken(query):
+        page = await rows(query)
+        await client.command(c.Amend(campaign="c11", priority=5))
+        return page
+
+    monkeypatch.setattr(client, "_rows", then_overtaken)
+    listed = await client.campaigns(CampaignQuery(sort="priority"))
+    assert sorted(row.name for row in listed) == [*NAMES, "done", "reco"]
+
+
+async def test_other_alarms_of_its_kind_hide_none_that_a_hook_follows(crowd, monkeypatch):
+    rig, client = crowd
+    monkeypatch.setattr(survey, "MAX_ALARMS_OF_A_KIND", 1)
+    monkeypatch.setattr(notifier, "REVIEW_EVERY_S", 0.05)
+    monkeypatch.setattr(notices, "RAISE_AFTER_S", 0)
+    monkeypatch.setattr(notices, "CLEAR_AFTER_S", 0)
+    stalled = {"c10"}
+    monkeypatch.setattr(
+        "carousel.core.views.stalls.Stalls.stalled", lambda _, it, why: it.campaign.name in stalled
+    )
+    for name, about in (("all", None), ("one", "c11")):
+        (rig.folder / name).touch()
+        program = ["sh", "-c", f'echo "$CAROUSEL_NOTICE_TEXT" >> {rig.folder / name}']
+        await client.command(c.SetHook(name=name, program=program, campaign=about, on=["alarms"]))
+    await until(lambda: "c10" in (rig.folder / "all").read_text())
+    stalled.add("c01")
+    await until(lambda: "further alarm" in (rig.folder / "all").read_text())
+    assert "Cleared: c10" not in (rig.folder / "all").read_text()
+    stalled.add("c11")
+    await until(lambda: "c11" in (rig.folder / "one").read_text())
 
 
 async def test_the_alarm_of_a_campaign_that_is_on_no_page_comes_and_goes(crowd, monkeypatch):

@@ -34,7 +34,7 @@ COORDINATOR = {
     r"GET /v1/sent/x": {"worker"},
     r"GET /v1/(member|member/history|history)": READERS | NODES,
     r"GET /(metrics|v1/(status|cartridges|story))": READERS,
-    r"GET /v1/campaigns(/x(/failures|/skipped|/manifest)?)?": READERS,
+    r"GET /v1/(names|campaigns(/x(/failures|/skipped|/manifest)?)?)": READERS,
     r"GET /v1/(inventory|people|groups|usage|decisions|hooks)": READERS,
     r"GET /v1/campaigns/x/(outdated|log|deliveries)": READERS,
     r"GET /through/v1/x": READERS,

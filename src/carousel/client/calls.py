@@ -109,22 +109,21 @@ class AsyncClient:
 
     async def campaigns(self, query: CampaignQuery | None = None) -> list[CampaignStatus]:
         """Return all the campaigns that match, from every page. The query's `limit` is ignored."""
-        query, found = query or CampaignQuery(), list[CampaignStatus]()
-        if names := query.names:
-            for first in range(0, len(names), NAMES_PER_REQUEST):
-                found += await self._rows(
-                    CampaignQuery(names=names[first : first + NAMES_PER_REQUEST])
-                )
-            return found
-        sort = "oldest" if query.sort == "urgent" else query.sort
-        page = msgspec.structs.replace(query, sort=sort, limit=MAX_PAGE_CAMPAIGNS)
-        while True:
-            found += (rows := await self._rows(page))
-            if len(rows) < page.limit:
-                return list({row.name: row for row in found}.values())
-            # Pages overlap where campaigns may cease to match, which moves the later ones up.
-            step = page.limit // 2 if query.state else page.limit
-            page = msgspec.structs.replace(page, offset=page.offset + step)
+        query = query or CampaignQuery()
+        names, rows = query.names, dict[str, CampaignStatus]()
+        if not names:
+            sort = "oldest" if query.sort == "urgent" else query.sort
+            query = msgspec.structs.replace(query, sort=sort, limit=MAX_PAGE_CAMPAIGNS)
+            if len(page := await self._rows(query)) < query.limit:
+                return page
+            # Further pages would miss a campaign that has changed its place in the meantime.
+            names = await self._get(f"/v1/names?{_encoded(query)}", list[str])
+            rows = {row.name: row for row in page}
+        lacking = [name for name in names if name not in rows]
+        for first in range(0, len(lacking), NAMES_PER_REQUEST):
+            some = CampaignQuery(names=lacking[first : first + NAMES_PER_REQUEST])
+            rows |= {row.name: row for row in await self._rows(some)}
+        return [rows[name] for name in names]
 
     async def _rows(self, query: CampaignQuery) -> list[CampaignStatus]:
         return await self._get(f"/v1/campaigns?{_encoded(query)}", list[CampaignStatus])

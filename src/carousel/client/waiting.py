@@ -24,17 +24,20 @@ class Wait:
     _failing_since: dict[str, float] = field(default_factory=dict)
 
     async def until_settled(self, names: Sequence[str]) -> list[CampaignStatus]:
-        """Each poll asks about them all, or if they are very many about the first unsettled."""
+        """Each poll asks about them all. If they are very many, only the first and last polls do,
+        and the others about the first that are unsettled.
+        """
         asked = dict.fromkeys(names or await self._unfinished())
         latest = {row.name: row for row in await self._with_roots(list(asked))}
-        pause_s = POLLS.first_s
+        pause_s, whole = POLLS.first_s, True
         while True:
             self.watch(list(latest.values()))
-            if not (unsettled := [name for name, row in latest.items() if not self._settled(row)]):
+            unsettled = [name for name, row in latest.items() if not self._settled(row)]
+            if whole and not unsettled:
                 return list(latest.values())
             await asyncio.sleep(pause_s)
             pause_s = POLLS.following(pause_s)
-            if len(asked) <= PAGE_CAMPAIGNS:
+            if whole := len(asked) <= PAGE_CAMPAIGNS or not unsettled:
                 latest = {row.name: row for row in await self._with_roots(list(asked))}
             else:
                 latest |= {r.name: r for r in await self._with_roots(unsettled[:PAGE_CAMPAIGNS])}

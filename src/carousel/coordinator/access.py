@@ -95,6 +95,14 @@ def check_group(request: web.Request, catalog: Catalog, spec: c.CampaignSpec) ->
     check_priority(catalog, people.group_for(identity.person, spec.group), spec.priority, spec.name)
 
 
+def within_priority(request: web.Request, catalog: Catalog, spec: c.CampaignSpec) -> c.CampaignSpec:
+    """Lower the priority to its group's highest. It is for a sample, which nobody gave one."""
+    name = catalog.site.people.group_for(request[http.IDENTITY].person, spec.group)
+    if (group := catalog.site.groups.by_name.get(name)) and group.max_priority is not None:
+        return replace(spec, priority=min(spec.priority, group.max_priority))
+    return spec
+
+
 def _require_owner(request: web.Request, catalog: Catalog, name: str) -> None:
     identity, owner = request[http.IDENTITY], owner_of(catalog, name)
     if identity.role != "operator" and owner != identity.person:

@@ -116,6 +116,7 @@ class Api:
         reads: dict[str, Handler] = {
             "/v1/status": self._status,
             "/v1/campaigns": self._campaigns,
+            "/v1/names": self._names,
             "/v1/history": self._history,
             "/v1/cartridges": _confirmed(_cartridges),
             "/v1/inventory": _droppable(_holdings),
@@ -243,6 +244,11 @@ class Api:
         rows = await self._host.watch.campaigns(leading.leader, _campaign_query(request))
         await leading.leader.confirm()
         return rows
+
+    async def _names(self, leading: LeaderContext, request: web.Request) -> object:
+        names = await self._host.watch.names(leading.leader, _campaign_query(request))
+        await leading.leader.confirm()
+        return names
 
     async def _history(self, leading: LeaderContext, request: web.Request) -> object:
         return self._host.watch.history
@@ -428,6 +434,9 @@ async def _inventory(leading: LeaderContext, request: web.Request) -> object:
 
 async def _submit(leading: LeaderContext, request: web.Request) -> object:
     bounds.check_submission(submission := await _body(request, Submission))
+    if submission.sample:
+        spec = access.within_priority(request, leading.catalog, submission.spec)
+        submission = msgspec.structs.replace(submission, spec=spec)
     name = submission.spec.name
     check = partial(access.check_submission, request, leading.catalog, submission.spec)
     await calls.begin(leading, request, access.signature(request, f"submit {name}", name), check)

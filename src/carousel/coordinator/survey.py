@@ -17,7 +17,7 @@ from carousel.core.engine import Engine
 from carousel.core.scheduler import Scheduler
 from carousel.core.views.census import Census
 from carousel.errors import NotFound
-from carousel.protocol.alarms import Alarm
+from carousel.protocol.alarms import Alarm, AlarmKey
 from carousel.protocol.status import CampaignQuery, CampaignStatus, Status, Why
 from carousel.units import count
 
@@ -102,11 +102,15 @@ class Survey:
         self._complete(status)
         return self.page(status, wanted).campaigns
 
-    def page(self, status: Status, wanted: Iterable[int]) -> Status:
-        """Return the status with only these rows, in this order, and a bounded list of alarms."""
+    def page(
+        self, status: Status, wanted: Iterable[int], followed: Collection[AlarmKey] = ()
+    ) -> Status:
+        """Return the status with only these rows, in this order, and a bounded list of alarms,
+        which has each of the `followed` that stands.
+        """
         status.mark_attention({name for its in self._blockers.values() for name in its})
         by_name, campaigns = {row.name: row for row in status.campaigns}, self._catalog.campaigns
-        alarms = _bounded(status.alarm_details)
+        alarms = _bounded(status.alarm_details, followed)
         return replace(
             status,
             campaigns=[by_name[campaigns[number].name] for number in wanted],
@@ -157,13 +161,17 @@ def _await_outputs(row: CampaignStatus, awaited: str) -> None:
         row.why = Why(limit="outputs", message=message)
 
 
-def _bounded(alarms: list[Alarm]) -> list[Alarm]:
+def _bounded(alarms: list[Alarm], followed: Collection[AlarmKey] = ()) -> list[Alarm]:
     """Of a kind with too many, keep the same few each time, and count the rest in one."""
     counts = Counter(alarm.kind for alarm in alarms)
     kept = [alarm for alarm in alarms if counts[alarm.kind] <= MAX_ALARMS_OF_A_KIND]
     for kind, number in counts.items():
-        if (more := number - MAX_ALARMS_OF_A_KIND) > 0:
-            its = sorted((a for a in alarms if a.kind == kind), key=lambda alarm: alarm.subject)
-            message = f"{count(more, 'further alarm')} of the kind {kind} cannot be listed"
-            kept += [*its[:MAX_ALARMS_OF_A_KIND], Alarm(kind, "(others)", message)]
+        if number > MAX_ALARMS_OF_A_KIND:
+            its = [alarm for alarm in alarms if alarm.kind == kind]
+            its.sort(key=lambda alarm: (alarm.key not in followed, alarm.subject))
+            listed = max(MAX_ALARMS_OF_A_KIND, sum(alarm.key in followed for alarm in its))
+            kept += its[:listed]
+            if more := number - listed:
+                message = f"{count(more, 'further alarm')} of the kind {kind} cannot be listed"
+                kept.append(Alarm(kind, "(others)", message))
     return kept

@@ -82,13 +82,21 @@ class Watch:
         leader.engine_now()
         return leader.survey.rows(leader.survey.select(query)[0])
 
+    async def names(self, leader: Leader, query: CampaignQuery) -> list[str]:
+        """Name the campaigns that match at this moment, whatever the query's `limit`."""
+        await self._take_census(leader)
+        campaigns = leader.catalog.campaigns
+        numbers, _ = leader.survey.select(replace(query, limit=len(campaigns)))
+        return [campaigns[number].name for number in numbers]
+
     async def status_for_hooks(self, leader: Leader) -> Status:
         """Return a status with the rows of campaigns whose end, or new start, may be news."""
         await self._prepare(leader)
         names = leader.engine.notices.of_interest(leader.survey.census.ended_names)
         known = leader.catalog.campaign_ids
         status = await self._shared_status(leader, [known[name] for name in names])
-        return leader.survey.page(status, [known[row.name] for row in status.campaigns])
+        rows = [known[row.name] for row in status.campaigns]
+        return leader.survey.page(status, rows, leader.engine.notices.followed())
 
     async def survey_crowd(self, leader: Leader) -> NoReturn:
         """Examine the unfinished campaigns in turns, if they are too many for each answer."""

@@ -3,7 +3,8 @@
 import pytest
 
 from carousel.core.catalog import records as r
-from carousel.core.people.notices import MAX_QUEUED, REDISCOVERY_S
+from carousel.core.people.notices import MAX_HOOKS, MAX_QUEUED, REDISCOVERY_S
+from carousel.errors import TooLarge
 from carousel.protocol import commands as c
 from carousel.protocol.alarms import Alarm
 from tests.support.watched import Watched
@@ -52,6 +53,18 @@ def test_a_hook_that_fell_far_behind_still_hears_of_every_end(core):
             heard.append(notice.campaign)
             core.engine.notices.sent("shift", notice)
     assert heard == list(ended)
+
+
+def test_owners_hooks_leave_the_operators_theirs(core):
+    def add(name, maker):
+        for record in core.engine.notices.change(c.SetHook(name=name, url="http://h"), maker)[1]:
+            core.catalog.apply(record)
+
+    with pytest.raises(TooLarge):
+        for number in range(MAX_HOOKS + 1):
+            add(f"h{number}", "owner")
+    add("pager", "operator")
+    assert "pager" in core.catalog.site.hooks.by_name
 
 
 def test_a_restore_revokes_every_named_token(core):

@@ -6,7 +6,7 @@ leader neither misses one nor makes it a second time.
 
 from collections.abc import Callable, Iterator
 from functools import partial
-from itertools import islice
+from itertools import islice, product
 from typing import Any, get_args
 
 from msgspec.structs import replace
@@ -23,7 +23,7 @@ from carousel.protocol.people import Notice
 from carousel.protocol.status import CampaignStatus, Status
 from carousel.units import count
 
-MAX_HOOKS = 200
+MAX_HOOKS = 200  # of the owners together, and as many of the operators
 MAX_QUEUED = 200  # for one hook. Past it, the hook later hears how things stand by then
 RAISE_AFTER_S = 5  # an alarm that passes sooner is no news
 CLEAR_AFTER_S = 10  # and one that is back sooner never left
@@ -68,8 +68,9 @@ class Notices:
             raise BadInput("a hook is either a webhook's URL or a command")
         if spec.program and not spec.program[0]:
             raise BadInput("the first word of the hook's command is empty")
-        if not known and len(self.hooks) >= MAX_HOOKS:
-            raise TooLarge(f"there are {MAX_HOOKS} hooks, which is the limit: remove one")
+        alike = sum((hook.maker == "owner") == (maker == "owner") for hook in self.hooks.values())
+        if not known and alike >= MAX_HOOKS:
+            raise TooLarge(f"the {maker}s have {MAX_HOOKS} hooks, which is the limit: remove one")
         about = "every campaign" if spec.campaign is None else catalog.campaign(spec.campaign).name
         what = f"{spec.name} is told of {' and '.join(spec.on)}, for {about}"
         if known and known.spec == spec and known.maker in (maker, "unknown"):
@@ -121,6 +122,14 @@ class Notices:
                 news = (ended if scope is None else scope & ended) - hook.ended
                 names.update(islice(news, max(0, MAX_QUEUED - len(hook.queue))))
         return set(islice(names, MAX_QUEUED))
+
+    def followed(self) -> set[AlarmKey]:
+        """Return the alarms that `review` must see if they stand: those that a hook has been told
+        of, and any about a campaign that a hook names.
+        """
+        hooks, kinds = self.hooks.values(), get_args(CampaignAlarmKind)
+        named = {name for hook in hooks for name in self._scope(hook.spec) or ()}
+        return {*product(kinds, named), *(alarm.key for hook in hooks for alarm in hook.alarms)}
 
     def review(self, status: Status) -> None:
         """Call this every second or so, with a status in which redos are folded."""
