@@ -1,11 +1,21 @@
 """The groups among which the site is shared."""
 
+from typing import NamedTuple
+
 import msgspec
 
 from carousel.core.catalog import records as r
 from carousel.errors import BadInput
 
 GroupRecord = r.GroupSet | r.GroupRemoved
+
+
+class RoomLeft(NamedTuple):
+    """How many more bytes a group may put in the output area."""
+
+    lasting: float
+    freeing: float  # the same, for tasks without which passing outputs could never go
+    passing: float  # outputs that go once a step has read them
 
 
 class Groups(msgspec.Struct):

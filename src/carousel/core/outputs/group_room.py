@@ -7,13 +7,13 @@ the others leave.
 import heapq
 import math
 from collections import Counter
-from typing import NamedTuple
 
 import numpy as np
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import passes_through
+from carousel.core.catalog.groups import RoomLeft
 from carousel.core.catalog.state import COMMITTED
 from carousel.core.context import Context
 from carousel.core.outputs.deletion import MAX_NAMED
@@ -24,14 +24,6 @@ from carousel.protocol.storage import FREE_AGAIN_FRACTION
 GROUP_FRACTION = 3 / 4  # of the room that the other groups leave
 
 _MayDrop = r.OutputsFlagged | r.OutputsUnflagged | r.OutputsDeleted | r.DropsUndone
-
-
-class Left(NamedTuple):
-    """How many more bytes a group may put in the output area."""
-
-    lasting: float
-    freeing: float  # the same, for tasks without which passing outputs could never go
-    passing: float  # outputs that go once a step has read them
 
 
 class GroupRoom:
@@ -100,7 +92,7 @@ class GroupRoom:
         """Return how much each group may keep in all, as things stand. With no groups, nothing."""
         return {name: it.lasting + self._by_group[name] for name, it in self.left_bytes().items()}
 
-    def left_bytes(self) -> dict[str, Left]:
+    def left_bytes(self) -> dict[str, RoomLeft]:
         """A group's lasting and its passing outputs each count as another's for the other kind."""
         if not (groups := self._catalog.site.groups.by_name):
             return {}
@@ -110,7 +102,7 @@ class GroupRoom:
         for name in {*kept, *self.passing, *groups}:
             own, passing, group = kept[name], self.passing[name], groups.get(name)
             most = math.inf if not group or group.output_bytes is None else group.output_bytes
-            left[name] = Left(
+            left[name] = RoomLeft(
                 lasting=min(_part_of(free_bytes + own - passing), most) - own,
                 freeing=min(_part_of(free_bytes + own), most) - own,
                 passing=_part_of(free_bytes) - passing,

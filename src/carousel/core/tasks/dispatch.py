@@ -11,9 +11,9 @@ import numpy as np
 
 from carousel.core.buffer.copies import SHARED_CLAIMS, Buffer
 from carousel.core.catalog.claims import passes_through
+from carousel.core.catalog.groups import RoomLeft
 from carousel.core.context import Context
 from carousel.core.interface import Peer
-from carousel.core.outputs.group_room import Left
 from carousel.core.peers import domains
 from carousel.core.tasks.attempts import DEADLINE_MARGIN, NOT_STARTED, Pool, Run, TaskQueue, Worker
 from carousel.core.tasks.queues import TaskQueues
@@ -50,7 +50,9 @@ class Dispatcher:
         self._context, self._buffer = context, buffer
         self._queues, self._workforce = queues, workforce
         self._allowance = 0
-        self._room_bytes: dict[str, Left] = {}  # by group: for more outputs. Empty with no groups
+        self._room_bytes: dict[
+            str, RoomLeft
+        ] = {}  # by group: for more outputs. Empty with no groups
         self._crowds: defaultdict[Pool, Crowd] = defaultdict(Crowd)
 
     @property
@@ -73,7 +75,7 @@ class Dispatcher:
         left_bytes = left.freeing if queue.frees_room or root.supplies else left.lasting
         return max(math.ceil((left_bytes - expected_bytes) / queue.output_bytes), 0)
 
-    def advance(self, room_bytes: dict[str, Left]) -> None:
+    def advance(self, room_bytes: dict[str, RoomLeft]) -> None:
         waiting, self._room_bytes = self._queues.waiting, room_bytes
         if self._workforce.last_hello_at == self._context.now:
             self.place_outlasting()
