@@ -172,7 +172,7 @@ class Endpoint(Strict, frozen=True, kw_only=True):
     """A grid server's folder under which campaigns may deliver, with credentials as for a door."""
 
     url: Annotated[str, Meta(pattern=GRID_URL)]
-    groups: list[str] = []  # whose members may use it, beside operators; "*" stands for everyone
+    groups: list[Annotated[str, Meta(min_length=1)]] = []  # that may use it; "*" is everyone
     one_namespace: bool = False  # if it is a redirector, all its data servers show the same files
     token_file: str | None = None
     token_command: Words | None = None

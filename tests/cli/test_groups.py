@@ -4,6 +4,7 @@ import pytest
 
 from carousel.client import Client
 from carousel.errors import BadInput, Conflict
+from carousel.net.ports import free_port
 from carousel.protocol import commands as c
 from tests.support.clusters import Shell, write_files
 from tests.support.sites import eventually
@@ -111,3 +112,28 @@ def test_one_groups_unfetched_outputs_do_not_stop_anothers(tmp_path):
         assert "group students" in stopped.why.message and not stopped.failures
         carousel("outputs", "skim", "--delete", "--yes", "-c", "ann")
         eventually(lambda: client.campaign("skim").committed > stopped.committed)
+
+
+def test_an_endpoint_lends_its_credentials_only_to_its_groups(carousel):
+    """The campaigns make no output, so nothing connects to the endpoints."""
+    site = f"davs://localhost:{free_port()}"
+    with (carousel.site.folder / "cluster.toml").open("a") as file:
+        for folder, groups in {"closed": [], "reco": ["reco"], "open": ["*"]}.items():
+            file.write(f'\n[[endpoint]]\nurl = "{site}/{folder}"\n')
+            file.write(f"groups = {groups}\n" * bool(groups))
+
+    def submit(name, folder, *who, status=0):
+        spec = carousel.campaign(name, ["false"], RAW, destination={"url": f"{site}/{folder}/x"})
+        return carousel("submit", spec, *who, status=status)
+
+    assert "students may not use" in submit("anns", "reco", "-c", "ann", status=FORBIDDEN)
+    submit("bobs", "closed", "-c", "bob", status=FORBIDDEN)
+    submit("bobs", "reco", "-c", "bob")
+    submit("anns", "closed")
+    carousel("assign", "anns", "ann")
+    amend = "amend", "anns", "-c", "ann"
+    carousel(*amend, "--destination-path", "theirs/{task}", status=FORBIDDEN)
+    carousel(*amend, "--destination", f"{site}/open/x")
+    carousel(*amend, "--destination", f"{site}/reco/x", status=FORBIDDEN)
+    for name in ("anns", "bobs"):
+        carousel("cancel", name, "--yes")

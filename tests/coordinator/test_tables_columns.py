@@ -71,3 +71,11 @@ def test_the_texts_in_an_uploads_lists_are_weighed(tmp_path):
     assert weight("x", 100) <= 1_000 < min(weight("", 2_000), weight("x" * 4_000, 100))
     with pytest.raises(BadInput, match="longer than 4,096 bytes"):
         weight("x" * 5_000, 1)
+
+
+@pytest.mark.parametrize("word", ["x", "{dataset}"])
+def test_a_destinations_path_keeps_the_column_dataset(tmp_path, word):
+    (tmp_path / "t.csv").write_text("task,file,dataset\na,/raw/a,muons\n")
+    text = f'name = "c"\ncommand = ["echo", "{word}"]\ninputs.tasks = "t.csv"\n'
+    (tmp_path / "c.toml").write_text(text + '[destination]\nurl = "o"\npath = "{dataset}/{task}"')
+    assert "muons" in campaign.read(tmp_path / "c.toml")[1].to_pylist()[0].values()

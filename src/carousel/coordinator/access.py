@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 from urllib.parse import unquote
 
@@ -10,15 +11,19 @@ import numpy as np
 from aiohttp import web
 from msgspec.structs import replace
 
+from carousel.config import endpoint_of
 from carousel.coordinator import webhooks
 from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog.claims import gone
 from carousel.core.catalog.state import Catalog
+from carousel.core.outputs.redirect import destinations_after
 from carousel.core.people.groups import check_priority
 from carousel.errors import BadInput, Forbidden
 from carousel.net import http
 from carousel.protocol import commands as c
+from carousel.protocol import destination
 from carousel.protocol.api import CampaignDetail
+from carousel.protocol.location import is_grid
 from carousel.protocol.people import MAX_REASON_CHARACTERS, REASON_HEADER, Decision
 
 MAX_WHAT_CHARACTERS = 300
@@ -28,8 +33,12 @@ _UNRECORDED = ("type", "sha256", "url", "proxy", "program")
 _SUBJECTS = ("campaign", "name", "node", "cartridge", "host")
 
 
-def check_command(request: web.Request, catalog: Catalog, command: c.Command) -> None:
+def check_command(request: web.Request, catalog: Catalog, folder: Path, command: c.Command) -> None:
+    """The `folder` is the cluster's."""
     _check_right(request, catalog, command)
+    if isinstance(command, c.Amend) and (change := command.destination) and change.moves_files:
+        for member, new in destinations_after(catalog.campaign(command.campaign), change):
+            _check_endpoints(request, catalog.group_of(member), folder, new)
     if isinstance(command, c.Amend) and command.priority is not None:
         campaign = catalog.campaign(command.campaign)
         if command.priority != campaign.facts.priority:
@@ -70,9 +79,26 @@ def _check_right(request: web.Request, catalog: Catalog, command: c.Command) -> 
         step = step.parent.step
 
 
-def check_submission(request: web.Request, catalog: Catalog, spec: c.CampaignSpec) -> None:
+def _check_endpoints(
+    request: web.Request, group: str, folder: Path, to: c.Destination | None
+) -> None:
+    """Refuse a grid server for which no endpoint lends its credentials to the caller."""
+    for url in filter(is_grid, to.urls if to else ()):
+        destination.check_url(url)
+        endpoint, identity = endpoint_of(folder, url)[0], request[http.IDENTITY]
+        if identity.role == "owner" and {group, "*"}.isdisjoint(endpoint.groups):
+            who = f"the group {group}" if group else f"{identity.person}, who is in no group,"
+            raise Forbidden(
+                f"{who} may not use the credentials for {endpoint.url}: an operator says who may, "
+                "in the `groups` of that [[endpoint]]"
+            )
+
+
+def check_submission(
+    request: web.Request, catalog: Catalog, folder: Path, spec: c.CampaignSpec
+) -> None:
     """Where outputs leave the nodes, a step that reads them decides when, and paces its parent."""
-    check_group(request, catalog, spec)
+    check_group(request, catalog, folder, spec)
     if spec.outputs_of and spec.outputs_of.campaign in catalog.campaign_ids:
         parent = catalog.campaign(spec.outputs_of.campaign).root
         drops = any(member.destination and member.destination.drop for member in parent.family)
@@ -80,8 +106,8 @@ def check_submission(request: web.Request, catalog: Catalog, spec: c.CampaignSpe
             _require_owner(request, catalog, parent.name)
 
 
-def check_group(request: web.Request, catalog: Catalog, spec: c.CampaignSpec) -> None:
-    """Refuse a new campaign whose group or priority is not its submitter's to ask for."""
+def check_group(request: web.Request, catalog: Catalog, folder: Path, spec: c.CampaignSpec) -> None:
+    """Refuse a new campaign whose group, priority or endpoint is not its submitter's to ask for."""
     if spec.name in catalog.campaign_ids:  # a repeat, or a name that is refused anyway
         return
     identity, people = request[http.IDENTITY], catalog.site.people
@@ -92,7 +118,9 @@ def check_group(request: web.Request, catalog: Catalog, spec: c.CampaignSpec) ->
                 "takes an operator: leave `group` out"
             )
         catalog.site.groups.require(spec.group)
-    check_priority(catalog, people.group_for(identity.person, spec.group), spec.priority, spec.name)
+    group = people.group_for(identity.person, spec.group)
+    check_priority(catalog, group, spec.priority, spec.name)
+    _check_endpoints(request, group, folder, spec.destination)
 
 
 def within_priority(request: web.Request, catalog: Catalog, spec: c.CampaignSpec) -> c.CampaignSpec:

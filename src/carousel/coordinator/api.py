@@ -438,7 +438,9 @@ async def _submit(leading: LeaderContext, request: web.Request) -> object:
         spec = access.within_priority(request, leading.catalog, submission.spec)
         submission = msgspec.structs.replace(submission, spec=spec)
     name = submission.spec.name
-    check = partial(access.check_submission, request, leading.catalog, submission.spec)
+    check = partial(
+        access.check_submission, request, leading.catalog, leading.site.folder, submission.spec
+    )
     await calls.begin(leading, request, access.signature(request, f"submit {name}", name), check)
     async with sent.secured(leading.blobs, submission.spec):
         with _uploaded(leading, submission) as submission:
@@ -447,7 +449,7 @@ async def _submit(leading: LeaderContext, request: web.Request) -> object:
 
 async def _plan(leading: LeaderContext, request: web.Request) -> object:
     bounds.check_submission(submission := await _body(request, Submission))
-    access.check_group(request, leading.catalog, submission.spec)
+    access.check_group(request, leading.catalog, leading.site.folder, submission.spec)
     with _uploaded(leading, submission) as submission:
         return await changes.plan(leading, submission)
 
@@ -466,7 +468,7 @@ def _uploaded(leading: LeaderContext, submission: Submission) -> Iterator[Submis
 
 async def _command(leading: LeaderContext, request: web.Request) -> object:
     bounds.check_command(command := await _body(request, AnyCommand))
-    check = partial(access.check_command, request, leading.catalog, command)
+    check = partial(access.check_command, request, leading.catalog, leading.site.folder, command)
     await calls.begin(leading, request, access.command_signature(request, command), check)
     if isinstance(command, SetHook):
         notifier.check(command)

@@ -13,7 +13,6 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from carousel.config import endpoint_of
 from carousel.coordinator import growth, preparation, steps, superseding, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
@@ -42,7 +41,6 @@ from carousel.protocol.commands import (
     Redo,
 )
 from carousel.protocol.forecast import Forecast
-from carousel.protocol.location import is_grid
 
 
 async def _check_command(command: list[str], required_outputs: list[str], scope: Scope) -> None:
@@ -68,7 +66,6 @@ async def _resolve(
     lenient = spec.name in known and leading.catalog.campaign(spec.name).scope.lenient
     if spec.destination:
         destination.check(spec.destination)
-        _require_endpoint(leading, spec.destination.url)
     if spec.outputs_of:
         await asyncio.to_thread(preparation.check_payload, spec, (), lenient)
         await _check_reading(leading, spec.name, spec.outputs_of)
@@ -207,18 +204,12 @@ async def _plan_step(
     )
 
 
-def _require_endpoint(leading: LeaderContext, url: str) -> None:
-    if is_grid(url):
-        endpoint_of(leading.site.folder, url)
-
-
 async def command(leading: LeaderContext, command: Command, caller: Caller) -> Outcome:
     if isinstance(command, Amend | Redo):
         await _check_new_command(leading, command)
     if change := isinstance(command, Amend) and command.destination:
         if change.url is not None:
             destination.check_url(change.url)
-            _require_endpoint(leading, change.url)
         if change.path is not None:
             destination.check_template(change.path)
     if isinstance(command, ChangeCampaign) and command.verb == "close":

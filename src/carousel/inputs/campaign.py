@@ -290,8 +290,9 @@ def _beside(document: Document, name: str) -> Path:
 def _task_table(
     document: Document, file: Path, listed: Sequence[str], spec: CampaignSpec
 ) -> tuple[Source, pl.DataFrame]:
-    """Keep the columns that the command uses, and those that are `listed` for later ones."""
+    """Keep the columns that the command or the path uses, and those `listed` for later ones."""
     used = template.wanted_columns([*spec.command, *spec.required_outputs])
+    used += ["dataset"] * bool(spec.destination and "{dataset}" in spec.destination.path)
     source, rows = selection.read_task_table(file, [*used, *listed])
     columns = selection.field_names(rows.columns)
     for name in listed:

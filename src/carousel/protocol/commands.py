@@ -33,6 +33,10 @@ class Destination(Strict, frozen=True, kw_only=True):
     replace_superseded: bool = False  # only read, from stored catalogs; it has no effect
     until: Until = "written"  # when an output counts as delivered
 
+    @property
+    def urls(self) -> list[str]:
+        return [self.url]
+
     def __str__(self) -> str:
         stages = ", until on tape" * (self.until == "on_tape") + ", then dropped" * self.drop
         return f"{self.url.rstrip('/')}/{self.path}{stages}"
@@ -46,6 +50,10 @@ class DestinationChange(Strict, frozen=True, kw_only=True):
     drop: bool | None = None
     until: Until | None = None
     remove: bool = False  # deliver no more
+
+    @property
+    def moves_files(self) -> bool:
+        return (self.url, self.path) != (None, None)
 
 
 class Reading(Strict, frozen=True, kw_only=True):

@@ -19,10 +19,10 @@ from carousel.units import count
 DELIVERED, ONCE_DELIVERED = np.uint8(r.TaskFlag.DELIVERED), r.TaskFlag.ONCE_DELIVERED
 
 
-def change_destination(
-    now: float, campaign: Campaign, change: DestinationChange
-) -> tuple[str, list[r.Record]]:
-    """It holds for the campaign's own redos too, whose outputs belong beside its own."""
+def destinations_after(
+    campaign: Campaign, change: DestinationChange
+) -> list[tuple[Campaign, Destination | None]]:
+    """Give the campaign's, and then those of its own redos, whose outputs belong beside its own."""
     settings = {key: value for key, value in asdict(change).items() if value is not None}
     if settings.pop("remove") == bool(settings):
         raise BadInput("either give the destination's new settings, or remove it")
@@ -31,10 +31,19 @@ def change_destination(
         base = [Destination(url=change.url), *campaign.destinations][-1]
     if settings and base is None:
         raise BadInput(f"{campaign.name} has no destination: give its URL")
+    return [
+        (member, replace(member.destination or base, **settings) if base and settings else None)
+        for member in campaign.with_its_redos
+    ]
+
+
+def change_destination(
+    now: float, campaign: Campaign, change: DestinationChange
+) -> tuple[str, list[r.Record]]:
+    """Give the words and the records that the change comes to."""
     records: list[r.Record] = []
     anew = left_behind = waiting = 0
-    for member in campaign.with_its_redos:
-        new = replace(member.destination or base, **settings) if base and settings else None
+    for member, new in (after := destinations_after(campaign, change)):
         if new == member.destination:
             continue
         if new:
@@ -48,10 +57,10 @@ def change_destination(
             anew += len(kept)
             left_behind += int(np.count_nonzero(flags == SETTLED))
         records.append(r.DestinationChanged(now, member.id, new))
-    if base is None or not settings:
+    if change.remove:
         stay = f"; what it has not delivered stays on the nodes ({count(waiting, 'output')})"
         return f"{campaign.name} has no destination" + stay * bool(waiting), records
-    parts = [f"{campaign.name} delivers to {replace(base, **settings)}"]
+    parts = [f"{campaign.name} delivers to {after[0][1]}"]
     if anew:
         parts.append(f"{count(anew, 'output')} delivered before will be delivered anew")
     if left_behind:
