@@ -84,7 +84,7 @@ class TapeConfig(Strict, frozen=True, kw_only=True, tag_field="kind"):
     locate_s: Annotated[float, Meta(ge=0)] = 3
     locate_bytes_per_s: Seconds = 70e9
     wraps: Wraps | None = None  # of serpentine tape, whose costs replace the two above
-    cartridge_bytes: Positive | None = None  # what all those wraps hold
+    cartridge_bytes: Positive | None = None  # what all those wraps hold, and so a tranche
     # A cartridge is mounted once this much is queued for it, or a request is this old.
     mount_bytes: Positive = 500 * 10**9
     mount_files: Positive = 10_000
@@ -93,7 +93,7 @@ class TapeConfig(Strict, frozen=True, kw_only=True, tag_field="kind"):
     size_scale: Positive = 1
 
     def __post_init__(self) -> None:
-        if (self.wraps is None) != (self.cartridge_bytes is None):
+        if self.wraps and not self.cartridge_bytes:
             raise ValueError("serpentine tape needs both `wraps` and `cartridge_bytes`")
 
 
@@ -155,13 +155,22 @@ class S3Config(GatewayConfig, frozen=True, kw_only=True, tag="s3"):
 
 
 class CommandsConfig(GatewayConfig, frozen=True, kw_only=True, tag="commands"):
-    """A mounted file system, and the site's own commands. Each is given the paths of files."""
+    """A mounted file system, and the site's own commands. Each is given the paths of files.
+
+    With none, it is a plain folder.
+    """
 
     root: Annotated[str, Meta(pattern="^/")]  # goes before each file's name, on every storage node
-    stage_command: Words
-    poll_command: Words
+    stage_command: Words | None = None
+    poll_command: Words | None = None
     release_command: Words | None = None
     cancel_command: Words | None = None
+
+    def __post_init__(self) -> None:
+        TapeConfig.__post_init__(self)
+        needed = self.stage_command, self.poll_command
+        if not all(needed) and any([*needed, self.release_command, self.cancel_command]):
+            raise ValueError("any command needs both `stage_command` and `poll_command`")
 
 
 AnyGatewayConfig = RestConfig | XrootdConfig | S3Config | CommandsConfig

@@ -10,6 +10,7 @@ from carousel.coordinator import preparation, tables
 from carousel.errors import BadInput, Conflict
 from carousel.inputs import inventory
 from carousel.inputs.archive import Archive
+from carousel.inputs.unplaced import Shape
 from carousel.protocol.api import InventoryRequest
 from carousel.protocol.base import as_hex
 
@@ -32,7 +33,9 @@ class Stored:
         pq.write_table(table, upload := self.folder / "upload")
         paths = {x: self.folder / f"{x}-{len(self.blobs)}" for x in inventory.Changes._fields}
         request = InventoryRequest(upload="", verb=verb, unchanged=unchanged)
-        preparation.compare_inventory(self.archive(), upload, request, list(paths.values()))
+        preparation.compare_inventory(
+            self.archive(), upload, request, Shape({}), list(paths.values())
+        )
         made = {kind: path for kind, path in paths.items() if path.exists()}
         self.blobs += made.values()
         return {kind: tables.read(path)["file"].to_pylist() for kind, path in made.items()}

@@ -18,8 +18,11 @@ from tests.support.sites import eventually
 COSTS = {"drives": 2, "time_scale": 600, "mount_age_s": 0, "staged_bytes": 600_000}
 ODD_NAMES = ["/raw/a b+c&d=e%41#.dat", "/raw/-é'\"$(x)*.dat"]
 ABSENT = "/raw/absent"
-# A task of the second half waits at the door until the faults have struck.
-SCRIPT = 'until [ -e "$1" ] || [ "$3" \\< f0020 ]; do sleep 0.1; done; sha256sum < "$2"'
+# A task of the second half, in whichever order they come, waits at the door for the faults.
+SCRIPT = (
+    'mktemp "$1.XXXXXX"; n=$(ls "$1".* | wc -l); '
+    'until [ -e "$1" ] || [ $n -le 20 ]; do sleep 0.1; done; sha256sum < "$2" > "$3"/sum'
+)
 
 
 def made_up(odd_names=ODD_NAMES) -> dict[str, bytes]:
@@ -46,20 +49,32 @@ def check_the_site(shell: Shell, files: dict[str, bytes]) -> str:
     return shell.json("library", "check", ABSENT, status=1)["error"]
 
 
-def run_main_job(shell: Shell, files: dict[str, bytes], put: Callable[[str, bytes], None]) -> None:
+def scan(shell: Shell, url: str) -> None:
+    for changed in (True, False):
+        assert shell.json("inventory", "scan", url)["changed"] == changed
+
+
+def run_main_job(
+    shell: Shell,
+    files: dict[str, bytes],
+    put: Callable[[str, bytes], None],
+    find_the_rest: Callable[[], None] | None = None,
+) -> None:
     """Two campaigns overlap, while the leader and the gateway are killed. One file reaches the
-    site only after its tasks have been held, through `put`.
+    site only after its tasks have been held, through `put`. With `find_the_rest`, the listing has
+    only some of the files. One of its cartridges has no order.
     """
     files = {ABSENT: b"late" * 30_000} | files
     with (shell.folder / "raw.csv").open("w") as listing:
         table = csv.writer(listing)
         table.writerow(["file", "cartridge", "order", "size", "dataset", "adler32"])
-        for n, (name, body) in enumerate(files.items()):
+        for n, (name, body) in enumerate(list(files.items())[: 14 if find_the_rest else None]):
+            order = "" if n // 8 == 1 else n + 1
             table.writerow(
-                [name, f"T{n // 8}", n + 1, len(body), "raw", f"{zlib.adler32(body):#x}"]
+                [name, f"T{n // 8}", order, len(body), "raw", f"{zlib.adler32(body):#x}"]
             )
     door = shell.folder / "door"
-    command = ["sh", "-c", SCRIPT, "sh", str(door), "{input}", "{input_name}", ">", "sum"]
+    command = ["sh", "-c", SCRIPT, "sh", str(door), "{input}", "{output}"]
     campaigns = {"all": list(files), "some": [name for name in files if "f001" in name]}
     with shell.cluster() as cluster, Client(shell.site.folder) as client:
 
@@ -67,6 +82,8 @@ def run_main_job(shell: Shell, files: dict[str, bytes], put: Callable[[str, byte
             return next(it for it in client.status().campaigns if it.name == "all")
 
         shell("inventory", "add", "raw.csv")
+        if find_the_rest:
+            find_the_rest()
         shell("submit", shell.campaign("all", command, {"datasets": ["raw"]}))
         shell("submit", shell.campaign("some", command, {"files": ["/raw/f001*"]}))
         eventually(lambda: books().committed >= 4)

@@ -74,7 +74,9 @@ def test_the_main_job_outlasts_a_leader_and_a_gateway(tmp_path, program):
             put(name, body)
         shell = site_jobs.connect(tmp_path, config_for(server.port))
         assert "NoSuchKey" in site_jobs.check_the_site(shell, files)
-        site_jobs.run_main_job(shell, files, put)
+        site_jobs.run_main_job(
+            shell, files, put, lambda: site_jobs.scan(shell, f"s3://{BUCKET}/helix")
+        )
         for name in filter(files.get, files):
             assert "Restore" in server.client.head_object(Bucket=BUCKET, Key=f"helix{name}")
 

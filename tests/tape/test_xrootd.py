@@ -78,13 +78,20 @@ def test_the_main_job_outlasts_a_leader_and_a_gateway(tmp_path, site, port):
     def put(name, body):
         (site / f"tape{name}").write_bytes(body)
 
+    def scan():
+        """Unlike a tape site, this server shows a file only while that is on its disk."""
+        shutil.copytree(site / "tape", site / "disk", dirs_exist_ok=True)
+        site_jobs.scan(shell, f"root://127.0.0.1:{port}//raw")
+        for path in site.glob("disk/raw/*"):
+            path.unlink()
+
     files = site_jobs.made_up()
     for name, body in files.items():
         put(name, body)
     shell = site_jobs.connect(tmp_path, config_for(port))
     assert "no such file" in site_jobs.check_the_site(shell, files)
     eventually(lambda: not any(site.glob("disk/raw/*")))
-    site_jobs.run_main_job(shell, files, put)
+    site_jobs.run_main_job(shell, files, put, scan)
     eventually(
         lambda: {f"/raw/{it.name}" for it in site.glob("disk/raw/*")} <= site_jobs.in_doubt(shell)
     )

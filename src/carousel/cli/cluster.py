@@ -14,7 +14,7 @@ from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, JsonOption
 from carousel.errors import BadInput
 
 if TYPE_CHECKING:
-    from carousel.config import Cluster
+    from carousel.config import Cluster, CommandsConfig
     from carousel.site.local import LocalCluster
 
 MAX_COORDINATORS = 7
@@ -22,6 +22,8 @@ MAX_STORAGE_NODES = 200
 MAX_DEFAULT_SLOTS = 8
 # On one machine the library is a stand-in, and nobody wants to wait 90 s for its mounts.
 TRIAL_TIME_SCALE = 100
+FOLDER_PAUSE_S = 0.1  # stands for a mount and a poll, where the archive is a plain folder
+FOLDER_STAGED_BYTES = 10**15  # nothing is staged there, so no file is too large
 
 NodesArgument = Annotated[
     list[str] | None, typer.Argument(help="Only these nodes.", show_default="all")
@@ -44,6 +46,14 @@ RacksOption = Annotated[
         show_default="its host",
     ),
 ]
+ArchiveOption = Annotated[
+    Path | None,
+    typer.Option(
+        metavar="DIR",
+        help="A folder that stands in for tape. It is only read.",
+        show_default="a simulated library",
+    ),
+]
 FirstPortOption = Annotated[
     int,
     typer.Option(min=0, max=65_535, metavar="N", help="The first of the ports; 0 picks free ones."),
@@ -52,6 +62,7 @@ FirstPortOption = Annotated[
 
 def init(
     cap: Annotated[str, typer.Option(metavar="SIZE", help="The buffer's cap, in all.")] = "10GB",
+    archive: ArchiveOption = None,
     coordinators: Annotated[
         str | None,
         typer.Option(
@@ -98,6 +109,7 @@ def init(
     workers = [
         WorkerConfig(name=f"w{n}", pool=name, slots=slots) for n, name in enumerate(pools, 1)
     ]
+    library = LibraryConfig(drives=drives, time_scale=time_scale)
     site = init.create(
         cluster,
         cap_bytes=units.parse_size(cap),
@@ -108,13 +120,30 @@ def init(
         pools=pools,
         buffer_bytes=units.parse_size(node_buffer) if node_buffer else None,
         output_bytes=units.parse_size(output_size),
-        tape=LibraryConfig(drives=drives, time_scale=time_scale),
+        tape=_plain_folder(archive, drives) if archive else library,
         tape_services=tape_services,
         tls=tls,
         free_ports=port == 0,
         first_port=port,
     )
     common.emit(site.cluster, as_json, _describe(site.cluster, cluster))
+
+
+def _plain_folder(root: Path, drives: int) -> "CommandsConfig":
+    from carousel.config import CommandsConfig
+
+    if not root.is_dir():
+        raise BadInput(f"--archive needs a folder, and {root} is none")
+    return CommandsConfig(
+        root=str(root.resolve()),
+        drives=drives,
+        staged_bytes=FOLDER_STAGED_BYTES,
+        poll_s=FOLDER_PAUSE_S,
+        mount_s=FOLDER_PAUSE_S,
+        unmount_s=0,
+        locate_s=0,
+        mount_age_s=0,
+    )
 
 
 def _describe(made: "Cluster", folder: Path) -> str:

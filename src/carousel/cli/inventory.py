@@ -1,5 +1,7 @@
 """`carousel inventory`: the list of the files on tape."""
 
+import shlex
+import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -13,9 +15,11 @@ from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, DryRunOption, Js
 from carousel.errors import BadInput
 
 if TYPE_CHECKING:
+    from carousel.protocol.api import Scanned
     from carousel.protocol.commands import Outcome
 
 SHOWN_ROWS = 20
+DIFFERING_FILE = "differing.parquet"  # in the cluster's folder
 UNSHOWN = ("position", "adler32", "second_cartridge", "second_position")  # --json has them
 SPREAD = ("cartridges", "datasets")  # two rows may count the same one
 
@@ -43,6 +47,62 @@ def add(
     with common.connect(cluster) as client:
         outcome = client.add_inventory(inventory, paths, unchanged)
     common.emit(outcome, as_json, outcome.message)
+
+
+def scan(
+    url: Annotated[
+        str, typer.Argument(help="A folder in a library: davs://, root://, s3:// or a local path.")
+    ],
+    dataset: Annotated[
+        str | None,
+        typer.Option(metavar="NAME", help="For the new files.", show_default="each one's folder"),
+    ] = None,
+    to: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="Add nothing, and write a .csv or .parquet listing."),
+    ] = None,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """List a site or a folder, and add the files that are new. It needs no positions.
+
+    Exits with 1 if some folder could not be listed.
+    """
+    from carousel.cli.progress import LINE_EVERY_S
+
+    due_s = time.monotonic() + LINE_EVERY_S
+
+    def progress(found: int) -> None:
+        nonlocal due_s
+        if time.monotonic() >= due_s:
+            due_s = time.monotonic() + LINE_EVERY_S
+            common.warn(f"{units.count(found, 'file')} so far")
+
+    with common.connect(cluster) as client:
+        done = client.scan_inventory(url, dataset, to, progress)
+    for name, why in list(done.skipped.items())[:SHOWN_ROWS]:
+        common.warn(f"Skipped {name}: {why}")
+    if done.skipped_count > SHOWN_ROWS:
+        common.warn(f"Skipped {done.skipped_count - SHOWN_ROWS:,} more; see --json.")
+    if done.differing:
+        _tell_of_differing(done, cluster / DIFFERING_FILE)
+    common.emit(done, as_json, done.message)
+    if done.unlisted_folders:
+        common.warn(f"{units.count(done.unlisted_folders, 'folder')} could not be listed.")
+        raise typer.Exit(common.Exit.FAILED)
+
+
+def _tell_of_differing(done: "Scanned", path: Path) -> None:
+    import polars as pl
+
+    with files.replacing(path) as file:
+        pl.DataFrame(done.differing, ["file", "size", "adler32"], orient="row").write_parquet(file)
+    common.warn(
+        f"Left as they were, though their size or checksum has changed: "
+        f"{units.count(done.differing_count, 'known file')}, such as {done.differing[0][0]}. "
+        f"To take the new content of {len(done.differing):,}: "
+        f"carousel inventory correct {shlex.quote(str(path))}"
+    )
 
 
 def correct(
@@ -200,6 +260,6 @@ def outdated(
 def register(app: typer.Typer) -> None:
     group = typer.Typer(no_args_is_help=True, help="The list of the files on tape.")
     group.command("list")(list_)
-    for command in (add, correct, retire, outdated):
+    for command in (add, scan, correct, retire, outdated):
         group.command()(command)
     app.add_typer(group, name="inventory", rich_help_panel=common.CAMPAIGNS)

@@ -13,6 +13,7 @@ from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, JsonOption
 from carousel.config import LibraryConfig
 from carousel.errors import BadInput
 from carousel.protocol.forecast import Forecast
+from carousel.protocol.tape import cartridges_text
 from carousel.units import count, duration, parse_size, size
 
 OFFLINE = "With no cluster"
@@ -110,16 +111,23 @@ def _from_files(
     from carousel.core.forecast import step_proposal
     from carousel.core.forecast.proposal import Picture, forecast
     from carousel.core.plan.demand import Demand
-    from carousel.inputs import campaign, inventory, resolve
+    from carousel.inputs import campaign, comparison, inventory, resolve
     from carousel.inputs.archive import Archive
+    from carousel.inputs.unplaced import Shape
     from carousel.tape.machine import timing_of
 
     read = [campaign.read(toml) for toml in campaigns]
-    table = inventory.read(path)
+    table = comparison.placed(inventory.read(path), Shape({"main": library}))
     files, archive = FileBatch(table), Archive.of(table)
     shares = (buffer_bytes or int(files.size.sum()),)
     demand = Demand(
-        [], files.size, files.first.cartridge, files.first.position, shares, library.drives
+        [],
+        files.size,
+        files.first.cartridge,
+        files.first.position,
+        shares,
+        library.drives,
+        names=files.first.names,
     )
     picture = Picture(
         time.time(), timing_of(library), {ANY_POOL: slots}, demand, files.names.__getitem__
@@ -179,7 +187,7 @@ def describe(answer: Forecast) -> str:
     facts = {
         "Tasks": f"{answer.tasks:,}",
         "Reads": f"{size(answer.input_bytes)} in {count(answer.files, 'file')}, "
-        f"on {count(answer.cartridges, 'cartridge')}",
+        f"on {cartridges_text(answer.cartridges, answer.tranches)}",
         "Shares": f"{size(answer.shared_bytes)} of that with other campaigns",
         "Buffer": f"needs {size(answer.least_buffer_bytes)} at the least, and about "
         f"{size(answer.streaming_buffer_bytes)} to keep the drives streaming; "

@@ -73,6 +73,9 @@ def rehearse(
     tape_api: Annotated[
         Dialect | None, typer.Option(help="Recall through the Tape REST API, in this dialect.")
     ] = None,
+    hide_positions: Annotated[
+        bool, typer.Option("--hide-positions", help="With --tape-api: list no cartridges.")
+    ] = False,
     keep: Annotated[
         Path | None, typer.Option(metavar="DIR", help="Put the cluster here, and keep it.")
     ] = None,
@@ -86,6 +89,8 @@ def rehearse(
 
     if not 0 < time_scale < math.inf:
         raise BadInput("--time-scale must be a number above 0")
+    if hide_positions and not tape_api:
+        raise BadInput("--hide-positions needs --tape-api: only a site finds files by name")
     options = Options(
         time_scale=time_scale,
         trace=trace,
@@ -96,6 +101,7 @@ def rehearse(
         seed=faults,
         faults=tuple(Fault.parse(text) for text in fault or []),
         tape_api=tape_api,
+        hide_positions=hide_positions,
         keep=keep,
     )
     # As for Ctrl-C: the nodes are stopped, and the temporary folder is removed.

@@ -10,6 +10,7 @@ from carousel.cli.common import table
 from carousel.protocol.api import Audit, CampaignDetail, FailureGroup, Moment, Story
 from carousel.protocol.commands import Sent
 from carousel.protocol.status import CampaignQuery, CampaignStatus, Status, TapeStatus
+from carousel.protocol.tape import cartridges_text
 from carousel.units import count, duration, moment, size
 
 if TYPE_CHECKING:
@@ -116,7 +117,7 @@ def _tape(now: Status) -> str:
     if most := len(tape.drives) * tape.drive_bytes_per_s:
         rate += f" ({tape.bytes_per_s / most:.0%} of all drives streaming)"
     facts.append(f"{rate}, {size(tape.bytes_to_read)} to read")
-    if tape.mounts:
+    if tape.mounts and not now.tranches:
         facts.append(
             f"{size(tape.read_bytes / tape.mounts)} a mount over {count(tape.mounts, 'mount')}"
         )
@@ -129,7 +130,7 @@ def _tape(now: Status) -> str:
     ]
     return (
         f"Archive       {count(now.files, 'file')}, {size(now.archive_bytes)}, on "
-        f"{count(now.cartridges, 'cartridge')}\nTape          {'; '.join(facts)}"
+        f"{cartridges_text(now.cartridges, now.tranches)}\nTape          {'; '.join(facts)}"
     )
 
 

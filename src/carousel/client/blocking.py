@@ -128,6 +128,7 @@ class Client:
     hooks = _blocking(AsyncClient.hooks)
     audit = _blocking(AsyncClient.audit)
     add_inventory = _blocking(AsyncClient.add_inventory)
+    scan_inventory = _blocking(AsyncClient.scan_inventory)
     correct_inventory = _blocking(AsyncClient.correct_inventory)
     retire_files = _blocking(AsyncClient.retire_files)
     inventory = _blocking(AsyncClient.inventory)

@@ -240,6 +240,34 @@ class AsyncClient:
         request = api.InventoryRequest(upload="", unchanged=unchanged)
         return await self._offer_inventory(inventory, paths, request)
 
+    async def scan_inventory(
+        self,
+        url: Path | str,
+        dataset: str | None = None,
+        to: Path | str | None = None,
+        progress: Callable[[int], None] | None = None,
+    ) -> api.Scanned:
+        """List a folder of one of the cluster's libraries, from here, and add its new files.
+
+        By default a file's folder is its dataset. With `to`, the listing is only written there.
+        `progress` is told how many files have been found.
+        """
+        from carousel.client import exports, scanning
+        from carousel.tape import scan
+
+        async def offer(table: "pa.Table") -> api.InventoryOutcome:
+            return await self._with_upload(
+                table,
+                "/v1/inventory",
+                api.InventoryOutcome,
+                lambda upload: api.InventoryRequest(upload=upload, verb="scan"),
+            )
+
+        if target := Path(to) if to else None:
+            exports.require_known_format(target)
+        start = scan.start_of(self.site, str(url))
+        return await scanning.run(self.site, start, dataset, target, offer, progress)
+
     async def correct_inventory(
         self,
         inventory: "Path | str | pa.Table",

@@ -17,7 +17,7 @@ from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.errors import BadInput, NotFound
-from carousel.inputs import inventory, matching, values
+from carousel.inputs import inventory, matching, unplaced, values
 from carousel.inputs.archive import Archive, Ids, Spans
 from carousel.inputs.source import Source, shown
 from carousel.protocol.api import Coverage, InventoryQuery
@@ -80,13 +80,17 @@ def _files(
     archive: Archive, query: InventoryQuery, readers: list[_Readers]
 ) -> Iterator[pl.DataFrame]:
     """Yield the chosen files in parts, of which there is at least one."""
-    columns = inventory.SCHEMA.names if query.by == "file" else ["dataset", "cartridge", "size"]
+    columns = (
+        inventory.WITH_ORDERS.names if query.by == "file" else ["dataset", "cartridge", "size"]
+    )
     coverage = _coverage(readers, len(archive)) if readers else None
     for ids in chain([np.zeros(0, np.int32)], archive.parts(_chosen(archive, query))):
         ids = ids[archive.is_listed(ids) != query.retired]
         if coverage is not None and query.uncovered:
             ids = ids[coverage[ids] < DONE]
         files = archive.take(ids[: query.limit] if query.by == "file" else ids, columns)
+        if query.by == "file":
+            files = unplaced.as_listed(files).drop(inventory.ORDERS)
         if coverage is not None:
             words = pl.Series(COVERAGES).gather(coverage[ids[: files.height]])
             files = files.with_columns(coverage=words)
@@ -130,6 +134,7 @@ def _summed(parts: Iterator[pl.DataFrame], query: InventoryQuery) -> pl.DataFram
         files.with_columns(values.look(files["dataset"])).group_by(query.by, other).agg(**sums)
         for files in parts
     )
-    others = pl.col(other).n_unique().alias(f"{other}s")
+    known = pl.col(other).filter(~unplaced.in_tranche(other))
+    others = known.n_unique().alias(f"{other}s")
     totals = pl.col("files", "size").sum(), others, *(pl.col(word).sum() for word in words)
     return pairs.group_by(query.by).agg(*totals).sort(query.by)

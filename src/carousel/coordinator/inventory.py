@@ -8,8 +8,10 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from msgspec.structs import asdict, replace
 
 from carousel import waits
+from carousel.config import GatewayConfig
 from carousel.coordinator import growth, preparation, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
@@ -19,7 +21,8 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.steps import Ints
 from carousel.core.outputs import deletion
 from carousel.core.steps.cascade import head_of
-from carousel.protocol.api import InventoryRequest
+from carousel.inputs.unplaced import Shape
+from carousel.protocol.api import InventoryOutcome, InventoryRequest
 from carousel.protocol.commands import Outcome
 from carousel.units import count
 
@@ -32,20 +35,27 @@ async def change(leading: LeaderContext, request: InventoryRequest, caller: Call
             paths = [
                 stack.enter_context(leading.scratch()) for _ in ("added", "moved", "corrected")
             ]
-            work = upload, request, paths
-            counts = await caller.awaits(
+            work = upload, request, _shape(leading), paths
+            found = await caller.awaits(
                 leading.ask_archive(rows, preparation.compare_inventory, *work)
             )
             if request.dry_run:
-                return await _preview(leading, counts, paths[-1])
+                return await _preview(leading, found, paths[-1])
             added, moved, corrected = [await _publish(leading, path) for path in paths]
         if added:
             await waits.in_thread(partial(leading.catalog.files.prepare, added[1]))
         outcome = await leading.leader.ask(leading.engine.add_files, added, moved, corrected)
     if request.verb == "retire" and not outcome.changed:
         outcome.message = "nothing to change: these files are retired already"
-    outcome.message = "; ".join([outcome.message, *await growth.catch_up(leading)])
-    return outcome
+    found.notes += await growth.catch_up(leading)
+    outcome.message = "; ".join([outcome.message, *found.notes])
+    return replace(found, **asdict(outcome))
+
+
+def _shape(leading: LeaderContext) -> Shape:
+    tapes = {"main": leading.site.cluster.tape}
+    sites = {name: tape for name, tape in tapes.items() if isinstance(tape, GatewayConfig)}
+    return Shape(sites, leading.catalog.files.total_bytes)
 
 
 async def _publish(leading: LeaderContext, path: Path) -> tuple[str, FileBatch] | None:
@@ -55,14 +65,14 @@ async def _publish(leading: LeaderContext, path: Path) -> tuple[str, FileBatch] 
     return blob, await asyncio.to_thread(leading.archives.load, blob)
 
 
-async def _preview(leading: LeaderContext, counts: list[int], corrections: Path) -> Outcome:
-    added, moved, corrected = counts
-    if not added + moved + corrected:
+async def _preview(leading: LeaderContext, found: InventoryOutcome, corrections: Path) -> Outcome:
+    added, moved = found.added, found.moved
+    if not found.changed:
         return Outcome(changed=False, message="nothing to change: the inventory says so already")
     outcome, parts = Outcome(changed=True, message=""), []
     if added or moved:
         parts.append(f"{count(added, 'file')} added and {moved:,} moved")
-    if corrected:
+    if corrections.exists():
         batch = await asyncio.to_thread(tables.load_files, corrections)
         outcome = leading.engine.corrections.review(batch)
         parts.append(outcome.message)

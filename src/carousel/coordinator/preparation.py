@@ -15,8 +15,9 @@ from carousel.core.catalog.records import Patterns
 from carousel.errors import NotFound, TooLarge
 from carousel.inputs import comparison, lookup, resolve, sample, selection
 from carousel.inputs.archive import Archive
+from carousel.inputs.unplaced import Shape
 from carousel.protocol import template
-from carousel.protocol.api import InventoryRequest, Submission
+from carousel.protocol.api import MAX_DIFFERING, InventoryOutcome, InventoryRequest, Submission
 from carousel.protocol.braces import Scope
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.sizes import require_small
@@ -24,18 +25,25 @@ from carousel.units import count as count_of
 
 
 def compare_inventory(
-    archive: Archive, upload: Path, request: InventoryRequest, paths: list[Path]
-) -> list[int]:
-    """Write each part of `inventory.Changes` that has any files, and return how many each has."""
-    offered = tables.read_upload(upload)
+    archive: Archive, upload: Path, request: InventoryRequest, shape: Shape, paths: list[Path]
+) -> InventoryOutcome:
+    """Write each part of `inventory.Changes` that has any files. The outcome has no message yet."""
+    offered, found = tables.read_upload(upload), InventoryOutcome(changed=False, message="")
+    if request.verb == "scan":
+        offered, differing = comparison.sift(archive, offered)
+        found.differing_count, found.differing = len(differing), differing[:MAX_DIFFERING].rows()
     if request.verb == "retire":
         changes = comparison.retire(archive, offered)
     else:
         changes = comparison.compare(archive, offered, request.verb == "correct", request.unchanged)
     for table, path in zip(changes, paths, strict=True):
         if len(table):
-            tables.write(table, path, "zstd")
-    return list(map(len, changes))
+            tables.write(comparison.placed(table, shape, archive), path, "zstd")
+    found.changed = any(map(len, changes))
+    found.added, found.moved = len(changes.added), len(changes.moved)
+    if request.verb != "scan" and (vague := changes.added["position"].null_count):
+        found.notes.append(f"no position is known for {count_of(vague, 'new file')}")
+    return found
 
 
 class Resolution(NamedTuple):

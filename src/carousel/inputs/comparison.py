@@ -1,6 +1,7 @@
 """Compares a listing with the part of the inventory that it touches."""
 
 from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 import polars as pl
@@ -12,9 +13,10 @@ from carousel.inputs import inventory
 from carousel.inputs.archive import Archive, Ids
 from carousel.inputs.inventory import Changes
 from carousel.inputs.lookup import ABSENT
+from carousel.inputs.unplaced import COPIES, Guesser, Shape, covers
+from carousel.protocol.base import NO_CHECKSUM
 
-_COPIES = ("", "second_")  # before the names of each copy's columns
-_PLACES = ["size", *(copy + column for copy in _COPIES for column in ("cartridge", "position"))]
+_PLACES = ["size", *(copy + column for copy in COPIES for column in ("cartridge", "position"))]
 
 
 def compare(
@@ -23,13 +25,47 @@ def compare(
     """Do as `inventory.compare` would with the whole inventory."""
     inventory.require_columns(offered)
     ids = _named(archive, offered)
-    if not inventory.is_estimated(offered):
+    if not inventory.is_estimated(offered) and offered["position"].null_count < len(offered):
         places = pl.concat([pl.DataFrame(offered.select(_PLACES)), archive.take(ids, _PLACES)])
         ids = distinct(np.concatenate([ids, *_near(archive, places)])).astype(np.int32)
     changes = _on(archive, ids, lambda known: inventory.compare(known, offered, correct, unchanged))
     if len(archive) + len(changes.added) > inventory.MAX_FILES:
         raise TooLarge(f"an inventory holds {inventory.MAX_FILES:,} files at most")
     return changes
+
+
+def sift(archive: Archive, found: pa.Table) -> tuple[pa.Table, pl.DataFrame]:
+    """Return what a scan has found that may be added, and the known files that differ now.
+
+    A known file keeps its entry, retired or not. It can only gain a copy in another library.
+    """
+    inventory.require_columns(found)
+    files = pl.DataFrame(found).with_row_index("row")
+    ids = archive.ids_of(files["file"].fill_null(""))
+    listed = (ids != ABSENT) & archive.is_listed(ids)
+    old = archive.take(ids[listed], ["size", "adler32", "cartridge", "second_cartridge"])
+    both = files.filter(listed).hstack(old.select(pl.all().name.prefix("old_")))
+    summed = pl.min_horizontal("adler32", "old_adler32") != NO_CHECKSUM
+    differs = pl.col("size") != pl.col("old_size")
+    differs |= summed & (pl.col("adler32") != pl.col("old_adler32"))
+    copies = both.filter(~differs, ~covers("", "old_"), pl.col("old_second_cartridge").is_null())
+    bare = copies.with_columns(dataset=pl.lit(""), adler32=pl.lit(NO_CHECKSUM, pl.Int64))
+    more = bare.select(found.column_names).to_arrow().cast(found.schema)
+    news = pa.concat_tables([found.filter(ids == ABSENT), more])
+    return news, both.filter(differs).select("file", "size", "adler32")
+
+
+def placed(files: pa.Table, shape: Shape, archive: Archive | None = None) -> pa.Table:
+    """Guess the places that a listing leaves out. Its files are to join this `archive`, if any."""
+    known = archive or Archive()
+    labels, sizes = partial(known.labels, "cartridge"), partial(_sizes_on, known)
+    return inventory.with_guesses(files, Guesser(shape, labels, sizes))
+
+
+def _sizes_on(archive: Archive, cartridge: str) -> pl.Series:
+    parts = archive.parts(archive.labelled("cartridge", pl.Series([cartridge])))
+    near = archive.take(np.concatenate([np.zeros(0, np.int32), *parts]), _PLACES)
+    return near.filter(pl.any_horizontal(pl.col("^.*cartridge$") == cartridge))["size"]
 
 
 def retire(archive: Archive, offered: pa.Table) -> Changes:
@@ -51,14 +87,14 @@ def _near(archive: Archive, places: pl.DataFrame) -> list[Ids]:
     def copies(files: pl.DataFrame) -> pl.DataFrame:
         both = (
             files.select(pl.col("^id$"), cartridge=f"{copy}cartridge", start=f"{copy}position")
-            for copy in _COPIES
+            for copy in COPIES
         )
         return pl.concat(its.with_columns(end=start + files["size"]) for its in both)
 
     # A correction may leave a file its old place, with the largest size that is offered.
     stretches = (
         copies(places)
-        .drop_nulls("cartridge")
+        .drop_nulls()
         .group_by("cartridge")
         .agg(first=start.min(), last=start.max() + most_bytes)
     )

@@ -9,18 +9,19 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from carousel.errors import BadInput, Conflict, NotFound
-from carousel.inputs import cta, layout, values
+from carousel.inputs import cta, layout, unplaced, values
 from carousel.inputs.lookup import ABSENT, repeated, rows_of
 from carousel.inputs.source import Row, Source, quoted, shown
 from carousel.inputs.tables import FILE_NAMES, Columns, read_table
 from carousel.protocol.base import NO_CHECKSUM
+from carousel.protocol.tape import TRANCHE
 
 MAX_FILES = 2**31 - 1  # a file's id is an int32
 
 SCHEMA = pa.schema(
     {
         "file": pa.large_string(),
-        "cartridge": pa.string(),
+        "cartridge": pa.string(),  # in a listing, this and any position are null if not known
         "position": pa.int64(),
         "size": pa.int64(),
         "dataset": pa.string(),  # empty for none
@@ -60,7 +61,7 @@ COLUMNS = Columns(
         "second_position": ("secondposition",),
         "second_order": ("secondorder",),
     },
-    required=("file", "cartridge", "size"),
+    required=("file", "size"),
     cut_short=(
         "size",
         "position",
@@ -72,21 +73,43 @@ COLUMNS = Columns(
     ),
     unchecked=("dataset",),
 )
+# Read only from a table that leaves out some position.
+_TIMES = Columns(
+    {
+        "file": FILE_NAMES,
+        "size": COLUMNS.headings["size"],
+        "modified": ("modified", "mtime", "lastmodified", "modificationtime", "modtime"),
+    },
+    required=("file", "size"),
+)
 
 
 def read(path: Path, paths: Path | None = None) -> pa.Table:
     """Read a table, or CTA's listing (or a folder of them) with `paths`, its table of paths."""
-    source, cells = _cells(path, paths)
-    ordinal = "position" not in cells.columns
-    if ordinal and "order" not in cells.columns:
-        raise BadInput(
-            f"{path}: the header needs a column 'position' (the byte offset on the cartridge) "
-            "or 'order' (the file's number on it)"
-        )
+    return _from_cells(path, *_cells(path, paths))
+
+
+def read_without_places(path: Path) -> pa.Table:
+    """Read a table as if it had no cartridges and no positions."""
+    source, cells = _cells(path, None)
+    return _from_cells(path, source, cells.select("^(line|file|size|dataset|adler32)$"))
+
+
+def of_scan(found: pl.DataFrame, library: str) -> pa.Table:
+    """Make a listing of distinct files, each with its size, modified, adler32 and dataset."""
+    nowhere = {"cartridge": pl.lit(TRANCHE), "position": None, "second_cartridge": None}
+    order = unplaced.write_order(Source("the scan"), found)
+    return _to_arrow(found.with_columns(**nowhere, second_position=-1, order=order))
+
+
+def _from_cells(path: Path, source: Source, cells: pl.DataFrame) -> pa.Table:
+    """It empties `cells`, to save their memory."""
+    ordinal = "position" not in cells.columns and "order" in cells.columns
     copies = _copies(source, cells, "order" if ordinal else "position")
     if not ordinal and "order" in cells.columns:
         _refuse_contrary_order(source, copies.head(cells.height), cells["order"])
-    del cells
+    for column in cells.columns:
+        cells.drop_in_place(column)
     copies = layout.without_repeats(source, copies)
 
     def cause(row: Row) -> str:
@@ -96,8 +119,18 @@ def read(path: Path, paths: Path | None = None) -> pa.Table:
     source.refuse(layout.clashes(copies, ordinal), pl.lit(True), cause)
     if ordinal:
         copies = copies.with_columns(layout.offsets_from_order(copies), order="at")
+    if copies["at"].has_nulls():
+        copies = _with_write_order(path, source, copies)
     table = _to_arrow(layout.one_row_a_file(copies))
     return table.replace_schema_metadata(_ESTIMATED) if ordinal else table
+
+
+def _with_write_order(path: Path, source: Source, copies: pl.DataFrame) -> pl.DataFrame:
+    times = read_table(path, _TIMES)[1].select("line", modified=pl.coalesce("^modified$", None))
+    vague = copies["at"].is_null()
+    rows = copies.filter(vague).join(times, "line", "left", maintain_order="left")
+    orders = copies.select(order=pl.coalesce("^order$", pl.col("at") * None)).to_series()
+    return copies.with_columns(orders.scatter(vague.arg_true(), unplaced.write_order(source, rows)))
 
 
 def _cells(path: Path, paths: Path | None) -> tuple[Source, pl.DataFrame]:
@@ -132,6 +165,7 @@ def _with_hpss_orders(source: Source, cells: pl.DataFrame) -> pl.DataFrame:
             for name, absent in (("section", ""), ("offset", "0"))
         )
         sound = (section < 2 ** (63 - _OFFSET_BITS)) & (offset < 2**_OFFSET_BITS)
+        sound |= cells[column].is_null()
         source.refuse(
             cells.select("line", cell=column),
             ~pl.lit(sound).fill_null(False),
@@ -146,7 +180,7 @@ def _refuse_contrary_order(source: Source, copies: pl.DataFrame, orders: pl.Seri
     rows = copies.select(
         "line", "file", "cartridge", "at", order=orders.cast(pl.Int64, strict=False)
     )
-    rows = rows.drop_nulls("order").sort("cartridge", "order", "at")
+    rows = rows.drop_nulls().sort("cartridge", "order", "at")
     rows = rows.with_columns(pl.all().shift().name.suffix("_before"))
     source.refuse(
         rows,
@@ -229,14 +263,13 @@ def locate(path: Path, paths: Path | None, refusal: Conflict) -> Conflict:
 
 def _copies(source: Source, cells: pl.DataFrame, place: str) -> pl.DataFrame:
     second = f"second_{place}"
-    optional = ("dataset", "adler32", "copy", "second_cartridge", second)
+    optional = ("cartridge", place, "dataset", "adler32", "copy", "second_cartridge", second)
     cells = cells.with_columns(**{name: None for name in optional if name not in cells.columns})
     dataset = values.text(source, cells, "dataset", values.MAX_DATASET_BYTES, optional=True)
     first = cells.select(
         "line",
         file=values.text(source, cells, "file", values.MAX_FILE_NAME_BYTES),
-        cartridge=values.look(values.text(source, cells, "cartridge", values.MAX_LABEL_BYTES)),
-        at=values.whole(source, cells, place),
+        **_place(source, cells, "cartridge", place),
         size=values.whole(source, cells, "size"),
         dataset=values.look(dataset.fill_null("")),
         adler32=values.adler32(source, cells),
@@ -255,11 +288,28 @@ def _copies(source: Source, cells: pl.DataFrame, place: str) -> pl.DataFrame:
     if not twice.any():
         return first
     seconds = first.filter(twice).with_columns(
-        cartridge=labels.filter(twice),
-        at=values.whole(source, cells.filter(twice), second),
+        **_place(source, cells.filter(twice), "second_cartridge", second),
         copy=pl.col("copy").fill_null(1) + 1,
     )
     return pl.concat([first, seconds], rechunk=True)
+
+
+def _place(source: Source, cells: pl.DataFrame, cartridge: str, at: str) -> dict[str, pl.Series]:
+    """Read one copy's `cartridge` and `at` from the columns of these names."""
+    labels = values.text(source, cells, cartridge, values.MAX_LABEL_BYTES, optional=True)
+    place = {
+        "cartridge": unplaced.unnumbered(values.look(labels)),
+        "at": values.whole(source, cells, at, optional=True),
+    }
+    source.refuse(
+        cells.select("line", **place),
+        pl.col("cartridge").str.ends_with(TRANCHE) & pl.col("at").is_not_null(),
+        lambda _: (
+            f"the {at} has no {cartridge} beside it. Give that in a column {cartridge!r}, or "
+            "leave out both"
+        ),
+    )
+    return place
 
 
 def _overlap(row: Row) -> str:
@@ -345,7 +395,7 @@ def compare(
     new = offer.filter(ids == ABSENT)
     offer = offer.with_columns(ids).filter(ids != ABSENT)
     both = offer.hstack(held.select(pl.exclude("file").name.prefix("old_"))[offer["id"]])
-    both = both.with_columns(values.look(both["old_dataset"]))
+    both = unplaced.with_known_places(both.with_columns(values.look(both["old_dataset"])))
     stays = listed(known)
     other = ~stays[both["id"].to_numpy()]
     if correct:
@@ -359,7 +409,7 @@ def compare(
     del offered, offer, both
     if not estimated:
         stays[moved["id"]] = stays[corrected["id"]] = False
-        arriving = pl.concat(part.select(SCHEMA.names) for part in (new, moved, corrected))
+        arriving = pl.concat(part.select(WITH_ORDERS.names) for part in (new, moved, corrected))
         _refuse_overlaps(held.filter(stays), arriving)
     corrected, moved = (
         pl.concat([corrected, moved.filter("gained")]),
@@ -376,23 +426,19 @@ def _rewritten() -> pl.Expr:
     def differs(column: str) -> pl.Expr:
         return pl.col(column) != pl.col(f"old_{column}")
 
-    elsewhere = ~(_same_place("", "old_") | _same_place("", "old_second_"))
     summed = pl.col("adler32") != NO_CHECKSUM
-    return differs("size") | pl.when(summed).then(differs("adler32")).otherwise(elsewhere)
+    return differs("size") | pl.when(summed).then(differs("adler32")).otherwise(_elsewhere(""))
 
 
 def _refuse_unproven(both: pl.DataFrame) -> None:
     """Without a checksum, a repack and a rewrite at the same size read alike in a listing."""
 
-    def elsewhere(copy: str) -> pl.Expr:
-        return ~(_same_place(copy, "old_") | _same_place(copy, "old_second_"))
-
     def has_first(prefix: str) -> pl.Expr:
         return pl.col(f"{prefix}cartridge").ne_missing(pl.col(f"{prefix}second_cartridge"))
 
     seconds = pl.col("second_cartridge", "old_second_cartridge").is_not_null()
-    moves = (has_first("") & has_first("old_") & elsewhere("")) | (
-        pl.all_horizontal(seconds) & elsewhere("second_")
+    moves = (has_first("") & has_first("old_") & _elsewhere("")) | (
+        pl.all_horizontal(seconds) & _elsewhere("second_")
     )
     doubts = both.filter(moves | (pl.col("adler32") != NO_CHECKSUM)).select("file", moves=moves)
     if doubts.height:
@@ -406,6 +452,14 @@ def _refuse_unproven(both: pl.DataFrame) -> None:
         )
 
 
+def _elsewhere(copy: str) -> pl.Expr:
+    """Say whether an offered copy is at neither place of its entry, as far as those are known."""
+    return ~pl.any_horizontal(
+        _same_place(copy, old) | (unplaced.is_guessed(old) & unplaced.covers(old, copy))
+        for old in ("old_", "old_second_")
+    )
+
+
 def _same_place(one: str, other: str) -> pl.Expr:
     """Each is the prefix of a copy's columns. Offsets count unless both have an order."""
 
@@ -413,6 +467,16 @@ def _same_place(one: str, other: str) -> pl.Expr:
         return pl.col(one + column) == pl.col(other + column)
 
     return (same("cartridge") & same("order").fill_null(same("position"))).fill_null(False)
+
+
+def with_guesses(files: pa.Table, guesser: unplaced.Guesser) -> pa.Table:
+    """Fill in the places that a table leaves out. It may have further columns."""
+    if not (files["position"].null_count or files["second_position"].null_count):
+        return files
+    table = _to_arrow(guesser.placed(_frame(files)))
+    for name in set(files.column_names).difference(WITH_ORDERS.names):
+        table = table.add_column(0 if name == "id" else table.num_columns, name, files[name])
+    return table
 
 
 def is_estimated(offered: pa.Table) -> bool:
@@ -433,6 +497,7 @@ def _checked(offered: pa.Table) -> pl.DataFrame:
     source = Source("the uploaded inventory", "row")
     offer = _frame(offered).with_row_index("line", offset=1)
     copies = _copies(source, offer, "position").head(offer.height)
+    offer = offer.with_columns(unplaced.unnumbered(offer["cartridge"]))
     source.refuse(
         offer.filter(repeated(offer["file"])),
         ~pl.col("file").is_first_distinct(),
@@ -442,7 +507,7 @@ def _checked(offered: pa.Table) -> pl.DataFrame:
     return offer.drop("line").with_columns(
         copies["dataset"],
         copies["adler32"],
-        pl.when(second).then("second_cartridge"),
+        pl.when(second).then(unplaced.unnumbered(offer["second_cartridge"].fill_null("-"))),
         pl.when(second).then("second_position").otherwise(-1),
         pl.when(second).then("second_order"),
     )
@@ -453,7 +518,9 @@ def _moves(both: pl.DataFrame, correct: bool) -> pl.DataFrame:
     # A row that gives a known place by its offset, as `inventory list` does, leaves its order.
     both = both.with_columns(
         pl.col(f"{copy}order").fill_null(
-            pl.when(_same_place(copy, f"old_{copy}")).then(f"old_{copy}order")
+            pl.when(_same_place(copy, f"old_{copy}"), ~unplaced.is_guessed(f"old_{copy}")).then(
+                f"old_{copy}order"
+            )
         )
         for copy in ("", "second_")
     )
@@ -500,8 +567,8 @@ def _refuse_overlaps(staying: pl.DataFrame, arriving: pl.DataFrame) -> None:
 def _places(files: pl.DataFrame) -> pl.DataFrame:
     seconds = files.filter(pl.col("second_cartridge") != pl.col("cartridge"))
     return pl.concat(
-        [
-            files.select("file", "size", "cartridge", at="position"),
-            seconds.select("file", "size", cartridge="second_cartridge", at="second_position"),
-        ]
+        rows.select("file", "size", cartridge=f"{copy}cartridge", at=f"{copy}position").filter(
+            rows[f"{copy}order"].ne_missing(unplaced.GUESSED)
+        )
+        for rows, copy in zip((files, seconds), unplaced.COPIES, strict=True)
     )

@@ -21,12 +21,15 @@ def without_repeats(source: Source, copies: pl.DataFrame) -> pl.DataFrame:
     again = copies.with_row_index("row").filter(repeated(copies["file"]))
     for column, absent in FIXED.items():
         _refuse_change(source, again.filter(pl.col(column) != absent), column, "file")
-    _refuse_change(source, again, "at", "file", "cartridge")
+    _refuse_change(source, again.drop_nulls("at"), "at", "file", "cartridge")
     _refuse_change(source, again.drop_nulls("copy"), "cartridge", "file", "copy")
     if not again.height:
         return copies
     # What one row of a file leaves out, another may give.
-    filled = again.select(pl.col("adler32", "dataset").max().over("file"))
+    filled = again.select(
+        pl.col("adler32", "dataset").max().over("file"),
+        pl.col("at").max().over("file", "cartridge"),
+    )
     copies = copies.with_columns(
         copies[column].scatter(again["row"], filled[column]) for column in filled.columns
     )
@@ -69,7 +72,7 @@ def offsets_from_order(copies: pl.DataFrame) -> pl.Series:
     Allowing for unlisted files puts a later listing of a cartridge's tail after its head.
     """
     at, size = pl.col("at"), pl.col("size")
-    unlisted = (at - at.shift(fill_value=0) - 1).clip(0)
+    unlisted = (at - at.shift().fill_null(0) - 1).clip(0)
     guess = pl.min_horizontal(size.mean().cast(pl.Int64), LARGE_CARTRIDGE_BYTES // (at.max() + 1))
     offset = ((unlisted * guess + size).cum_sum() - size).over("tape")
     return _along_tape(copies).select("row", at=offset).sort("row")["at"]
@@ -91,4 +94,5 @@ def one_row_a_file(copies: pl.DataFrame) -> pl.DataFrame:
         pl.col("row").min().over("file"), place.shift(-1).over("file").name.prefix("second_")
     ).filter(pl.col("file").is_first_distinct())
     files = pl.concat([single, paired]).sort("row") if paired.height else single
-    return files.with_columns(position="at", second_position=pl.col("second_at").fill_null(-1))
+    second = pl.when(pl.col("second_cartridge").is_null()).then(-1).otherwise("second_at")
+    return files.with_columns(position="at", second_position=second)

@@ -12,6 +12,7 @@ from carousel.protocol.storage import OutputKey
 MAX_UPLOAD_BYTES = 8 * 2**30
 MAX_ENCLOSED_BYTES = 2**18  # of a Parquet file that comes inside a request
 MAX_ROWS = 100_000_000  # in one upload
+MAX_DIFFERING = 10_000  # files that one scan names
 UPLOAD_GONE = "this leader has no such upload: upload the table again"
 
 FailureKind = Literal["input", "cause", "host", "cartridge"]  # input: it could not be read
@@ -30,9 +31,30 @@ class Upload(View, kw_only=True):
 
 class InventoryRequest(Strict, frozen=True, kw_only=True):
     upload: str  # of a normalized inventory; to retire, of the one column `file`
-    verb: Literal["add", "correct", "retire"] = "add"
+    # scan: as add, but a known file can only gain a copy in another library
+    verb: Literal["add", "scan", "correct", "retire"] = "add"
     unchanged: bool = False  # the word that files with no checksum still have their content
     dry_run: bool = False
+
+
+class InventoryOutcome(Outcome, kw_only=True):
+    """What a listing did to the inventory."""
+
+    added: int = 0
+    moved: int = 0
+    # Of a scan: the known files that have another size or checksum now, and some of them.
+    differing_count: int = 0
+    differing: list[tuple[str, int, int]] = []  # file, size, adler32 or NO_CHECKSUM
+    notes: list[str] = []  # with which the message ends
+
+
+class Scanned(InventoryOutcome, kw_only=True):
+    """What a whole scan found."""
+
+    listed: int = 0
+    unlisted_folders: int = 0  # if any, the scan is not complete
+    skipped_count: int = 0
+    skipped: dict[str, str] = {}  # some of the names that were left out, with the reasons
 
 
 class InventoryQuery(Strict, frozen=True, kw_only=True):

@@ -19,7 +19,8 @@ class Forecast(View, kw_only=True):
     tasks: int
     files: int
     input_bytes: int  # each file once
-    cartridges: int
+    cartridges: int  # that are known
+    tranches: int = 0  # of files whose cartridges are not
     shared_bytes: int  # that running campaigns read anyway
     least_buffer_bytes: int  # with less, no order that the planner knows can finish
     streaming_buffer_bytes: int  # with less, drives wait for room

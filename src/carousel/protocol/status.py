@@ -251,7 +251,8 @@ class Status(View, kw_only=True):
     epoch: int
     files: int
     archive_bytes: int
-    cartridges: int
+    cartridges: int  # that are known
+    tranches: int = 0  # of files whose cartridges are not. With any, `mounts` counts only visits
     campaigns: list[CampaignStatus]  # one page of those that were asked for
     buffer: BufferStatus
     tape: TapeStatus

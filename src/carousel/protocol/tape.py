@@ -1,8 +1,11 @@
 """Between the leader and the tape service: the library, or a gateway to a site's tape system."""
 
+import re
+from collections.abc import Collection
 from typing import Literal
 
 from carousel.protocol.base import Message, Row
+from carousel.units import count
 
 TAPE = "tape"  # the name of a cluster's first tape service
 MAX_NAMED = 5  # files, in an alarm
@@ -11,6 +14,25 @@ ObstacleKind = Literal[
     "unreachable", "credentials", "busy", "failing", "expiring", "overdue", "download"
 ]
 FailureCause = Literal["taken_back", "node", "drive", "media", "cartridge", "missing"]
+# Files with no known cartridge are grouped in tranches, which are named so in a cartridge's place.
+TRANCHE = "unknown#"
+TRANCHE_NAME = re.compile(f"^([^:]*:)?{TRANCHE}([0-9]*)$")  # its library, and its number there
+
+
+def is_tranche(cartridge: str) -> bool:
+    return bool(TRANCHE_NAME.match(cartridge))
+
+
+def count_places(cartridges: Collection[str]) -> tuple[int, int]:
+    """Return how many of these are real cartridges, and how many are tranches."""
+    tranches = sum([TRANCHE in name and is_tranche(name) for name in cartridges])
+    return len(cartridges) - tranches, tranches
+
+
+def cartridges_text(real: int, tranches: int) -> str:
+    """Say how many cartridges some files are on, as far as that is known."""
+    known = [count(real, "cartridge")] * bool(real or not tranches)
+    return " and ".join(known + ["unknown cartridges"] * bool(tranches))
 
 
 class Serpentine(Row):

@@ -44,6 +44,7 @@ class Options:
     seed: int | None = None  # for faults at random
     faults: tuple[Fault, ...] = ()
     tape_api: Dialect | None = None
+    hide_positions: bool = False  # the cluster is told no cartridge and no position
     keep: Path | None = None  # the cluster's folder and logs; none: kept only after a failure
     patience_s: float = 120  # for a run that makes no progress although nothing holds it up
 

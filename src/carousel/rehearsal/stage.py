@@ -79,6 +79,10 @@ def prepare(scenario: Scenario, options: Options, folders: Folders) -> Stage:
             site.folder, library, options.tape_api, ports.free_port(), folders.journal
         )
         site = init.save(site.folder, msgspec.structs.replace(site.cluster, tape=rest))
+    if options.hide_positions:
+        inventory = _scaled_like(
+            inventories.read_without_places(scenario.inventory_path), inventory
+        )
     digests = _digests(inventory)
     parts = [
         _part(campaign, work, digests, folders)
@@ -124,6 +128,12 @@ def _write_cartridges(folder: Path, files: pa.Table, size_scale: int) -> pa.Tabl
     scaled = scaled.with_columns(pl.col("adler32").str.to_integer(base=16))
     for name in ("position", "size", "adler32"):
         files = files.set_column(files.schema.get_field_index(name), name, scaled[name].to_arrow())
+    return files
+
+
+def _scaled_like(files: pa.Table, scaled: pa.Table) -> pa.Table:
+    for name in ("size", "adler32"):
+        files = files.set_column(files.schema.get_field_index(name), name, scaled[name])
     return files
 
 

@@ -3,6 +3,8 @@
 `stage_command` runs in the background, so it may return at once or when its files have come. A
 request exists only in this process. After a restart its files show as dropped and are staged again,
 unless the site says that they are on their way.
+
+With no commands, the root is a plain folder, whose files are always online.
 """
 
 import asyncio
@@ -18,7 +20,8 @@ from carousel.protocol.base import NO_CHECKSUM
 from carousel.storage import mounted, wire
 from carousel.storage.access import programs
 from carousel.storage.client import Source, SourceBroke
-from carousel.tape.gateway.adapter import Download, News, NotDone, Refused
+from carousel.tape import folders
+from carousel.tape.gateway.adapter import Download, News, NotDone, Page, Refused
 
 CALL_TIMEOUT_S = 300  # for every command but `stage_command`
 _OFFLINE = News("dropped", named=True)
@@ -60,6 +63,8 @@ class CommandsAdapter:
             await self.forget(request)
 
     async def ping(self) -> None:
+        if not self._config.poll_command:
+            return
         try:
             await self._run("poll_command", [])
         except programs.ProgramFailed as failure:
@@ -110,6 +115,11 @@ class CommandsAdapter:
     async def size(self, path: str) -> int | None:
         return None
 
+    async def listing(self, path: str) -> AsyncIterator[Page]:
+        pages = folders.pages(path, self._config.root, but=self._folder)
+        while page := await asyncio.to_thread(next, pages, None):
+            yield page
+
     async def source(self, path: str) -> Source:
         return Source(mounted.SCHEME + path, {}, wire.trust(b""))
 
@@ -146,6 +156,8 @@ class CommandsAdapter:
         """Ask `poll_command`. No command is ever given a path that climbs out of the root."""
         news = {it: News("failed", f"{it} has a `..`") for it in paths if ".." in it.split("/")}
         asked = [path for path in paths if path not in news]
+        if not self._config.poll_command:
+            return news | dict.fromkeys(asked, _STATES["online"])
         printed = await self._call("poll_command", asked) if asked else b""
         lines = [line.decode(errors="replace").strip() for line in printed.splitlines()]
         if len(lines) != len(asked):

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import math
 import uuid
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
@@ -29,7 +29,7 @@ from carousel import waits
 from carousel.config import DoorConfig, S3Config
 from carousel.errors import BadInput, Forbidden, TooFast, Unavailable
 from carousel.storage.client import SourceBroke
-from carousel.tape.gateway.adapter import News, NotDone, Refused
+from carousel.tape.gateway.adapter import Entry, News, NotDone, Page, Refused
 from carousel.tape.gateway.door import Door, checked_url
 
 T = TypeVar("T")
@@ -131,6 +131,21 @@ class S3Adapter(Door):
 
     async def size(self, path: str) -> int | None:
         return None
+
+    async def listing(self, path: str) -> AsyncIterator[Page]:
+        """Give every object under a prefix, however deep. Some stores mark folders by objects."""
+        pages = self._client.get_paginator("list_objects_v2")
+        answers = iter(pages.paginate(Bucket=self._bucket, Prefix=path))
+        with self._translated(path):
+            while answer := await asyncio.to_thread(next, answers, None):
+                rows = (row for row in answer.get("Contents", ()) if not row["Key"].endswith("/"))
+                files = [
+                    Entry(
+                        row["Key"][len(path) :], row["Size"], int(row["LastModified"].timestamp())
+                    )
+                    for row in rows
+                ]
+                yield Page(files, [], [])
 
     async def _url_of(self, path: str) -> URL:
         """It is signed, so storage nodes need no keys. Signing may have to renew ours."""

@@ -50,7 +50,7 @@ _TAPE = (
     ("to_read_bytes", "bytes_to_read", "Claimed, and not yet staged"),
     ("read_bytes_total", "read_bytes", "Bytes read since this leader's start"),
     ("read_files_total", "read_files", "Files read since this leader's start"),
-    ("mounts_total", "mounts", "Mounts since this leader's start"),
+    ("mounts_total", "mounts", "Mounts, and visits to tranches, since this leader's start"),
 )
 _POOL = (
     ("workers", "workers", "Connected workers"),

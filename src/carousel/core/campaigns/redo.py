@@ -337,12 +337,12 @@ class Redos:
                 continue
             outputs += int(np.count_nonzero(member.state[part.tasks] == TaskState.COMMITTED))
             tasks += len(part.tasks)
-        cartridges = np.count_nonzero(np.bincount(files.cartridge[wanted]))
+        cartridges = np.flatnonzero(np.bincount(files.cartridge[wanted])).tolist()
         undone = f", take over {count(tasks - outputs, 'task')} of a cancelled redo"
         message = (
             f"{redo.name} would supersede {count(outputs, 'output')} of {redo.campaign}"
             f"{undone * (tasks > outputs)}, and read {size(int(files.size[wanted].sum()))} in "
-            f"{count(int(wanted.sum()), 'file')} from {count(int(cartridges), 'cartridge')}"
+            f"{count(int(wanted.sum()), 'file')} from {files.places_text(cartridges)}"
         )
         message += self._elsewhere(named, parts)
         from_tape = not all(part.in_place for part in parts)

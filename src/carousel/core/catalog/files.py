@@ -1,6 +1,6 @@
 """The inventory, as columns indexed by file id."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from copy import copy
 from typing import Any, NamedTuple
 
@@ -10,6 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 from carousel.core.catalog.bulk import NO_CARTRIDGE, FileBatch, Places, TaskBatch, extended
 from carousel.core.catalog.datasets import Datasets
 from carousel.core.catalog.texts import Texts
+from carousel.protocol.tape import cartridges_text, count_places, is_tranche
 
 PART_ROWS = 2**16  # at a time: a thread gives up the interpreter lock in between
 TALLIED_FRACTION = (
@@ -63,6 +64,7 @@ class Files:
         self.claims_at = self.claims.data
         self.cartridge_names: list[str] = []
         self.cartridge_ids: dict[str, int] = {}
+        self.tranches = 0  # how many of those names are tranches'
         self.total_bytes = self.largest_bytes = 0
         self.replaced: tuple[Entries, ...] = ()  # by each move or correction, the oldest first
         self._planned_on = False
@@ -89,6 +91,10 @@ class Files:
     def entries(self, files: ArrayLike) -> Entries:
         ids = np.asarray(files, np.int32)
         return Entries(ids, self.size[ids], self.cartridge[ids], self.position[ids])
+
+    def places_text(self, cartridges: Iterable[int]) -> str:
+        """Say how many cartridges these are, as far as that is known."""
+        return cartridges_text(*count_places([self.cartridge_names[it] for it in cartridges]))
 
     def second_copy(self, file: int) -> tuple[int, int] | None:
         """The cartridge and position of a file's second copy on tape."""
@@ -183,5 +189,6 @@ class Files:
             if name not in self.cartridge_ids:
                 self.cartridge_ids[name] = len(self.cartridge_names)
                 self.cartridge_names.append(name)
+                self.tranches += is_tranche(name)
         ids = [*(self.cartridge_ids[name] for name in places.names), NO_CARTRIDGE]
         return np.array(ids, np.int32)[places.cartridge]

@@ -23,9 +23,13 @@ from carousel.core.plan.survey import Survey
 from carousel.errors import BadInput, Conflict, Unavailable
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.forecast import Forecast, Neighbour
-from carousel.protocol.tape import Timing
+from carousel.protocol.tape import Timing, count_places
 from carousel.units import duration
 
+UNKNOWN_MOUNTS = (
+    "files with no known cartridge lie together if they were written together. "
+    "The site may need many more mounts, and so more time"
+)
 CRAMPED_FRACTION = (
     1 / 3
 )  # of the buffer: if inputs that wait for others need more, drives will wait
@@ -101,7 +105,14 @@ def of_cluster(context: Context, of: Parts, measures: Measures) -> Picture:
     """Call this on the leader's loop, and `forecast` beside it."""
     (timing, limited, drives), files = means(context, of), context.catalog.files
     demand = Demand(
-        [], files.size, files.cartridge, files.position, limited, drives, on_disk=of.buffer.files()
+        [],
+        files.size,
+        files.cartridge,
+        files.position,
+        limited,
+        drives,
+        on_disk=of.buffer.files(),
+        names=files.cartridge_names,
     )
     running, stalled = {}, set()
     first = islice(of.queues.on_tape, context.settings.seats.singles)  # of the requests
@@ -151,13 +162,16 @@ def forecast(before: Picture, spec: CampaignSpec, tasks: TaskBatch) -> Forecast:
     end, wanted_bytes = new.get(spec.name), int(size[wanted].sum())
     inflow = before.demand.drives * before.timing.drive_bytes_per_s
     in_flight_bytes = before.demand.drives * wanted_bytes / np.count_nonzero(wanted)
+    places = np.flatnonzero(np.bincount(before.demand.cartridge[wanted])).tolist()
+    real, tranches = count_places([before.demand.names[place] for place in places])
     return Forecast(
         name=spec.name,
         at=before.at,
         tasks=tasks.count,
         files=int(np.count_nonzero(wanted)),
         input_bytes=wanted_bytes,
-        cartridges=int(np.count_nonzero(np.bincount(before.demand.cartridge[wanted]))),
+        cartridges=real,
+        tranches=tranches,
         shared_bytes=int(size[claimed].sum()),
         least_buffer_bytes=least_bytes,
         streaming_buffer_bytes=min(
@@ -180,6 +194,7 @@ def forecast(before: Picture, spec: CampaignSpec, tasks: TaskBatch) -> Forecast:
         ],
         waits_for=waits_for,
         assumptions=assumptions(after, work, spec.name)
+        + [UNKNOWN_MOUNTS] * bool(tranches)
         + ([] if refused else _about_the_buffer(after, plan, least_bytes)),
         unknown=unknown(after, spec.name, work, others),
     )

@@ -74,7 +74,9 @@ def of_cluster(
         at=context.now,
         timing=timing,
         slots=of.slots,
-        demand=Demand([], *columns, shares, drives, on_disk=on_disk),
+        demand=Demand(
+            [], *columns, shares, drives, on_disk=on_disk, names=catalog.files.cartridge_names
+        ),
         file_name=lambda place: names[files[place]],
         no_drives=not of.drives,
         tape_factor=forecaster.measures.tape_factor,
@@ -110,7 +112,7 @@ def forecast(site: Excerpt, spec: CampaignSpec) -> Forecast:
     for rival in site.rivals:
         claimed[rival.shared] = True
     shared_bytes = int(demand.size[claimed].sum())
-    drive_s = alone.cartridges * toll_s(timing)
+    drive_s = (alone.cartridges + alone.tranches) * toll_s(timing)
     drive_s += (alone.input_bytes - shared_bytes) / timing.drive_bytes_per_s
     neighbours = [
         Neighbour(

@@ -1,5 +1,6 @@
 """What the planner is asked: a still picture of the campaigns, the tapes and the buffer."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -47,6 +48,7 @@ class Demand:
     past: list[Want] = field(default_factory=list)
     replaced: tuple[Entries, ...] = ()  # what the columns said before, the oldest first
     last: dict[int, bytes] = field(default_factory=dict)  # see OrdersProven
+    names: Sequence[str] = ()  # of the cartridges
 
     @property
     def splits(self) -> list[tuple[int, ...]]:

@@ -5,10 +5,13 @@ reaches it should start the task. The others are *minor*: small or much-read fil
 lie far from the rest.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 from scipy.sparse import coo_array
 
 from carousel.core.plan.demand import Flags, Floats, Ints, dense_ids, ranks, run_starts
+from carousel.protocol.tape import TRANCHE, TRANCHE_NAME
 
 GOLDEN = (5**0.5 - 1) / 2
 # An input is minor if its bytes for each reader are this much less than those of the task's main
@@ -18,9 +21,19 @@ NEAR_RANKS = 8  # cartridges this close in the sweep are read at about the same 
 LEAST_TIES = 3  # tasks: fewer may span two cartridges by chance
 
 
-def spread(count: int) -> Floats:
-    """A shuffle of the cartridges in which those that come close together lie far apart."""
-    return np.modf(np.arange(count, dtype=np.float64) * GOLDEN)[0]
+def spread(count: int, names: Sequence[str] = ()) -> Floats:
+    """Return a shuffle of the cartridges in which those that come close together lie far apart.
+
+    Each library's tranches, told by their `names`, keep their order: neighbours share cartridges.
+    """
+    places = np.modf(np.arange(count, dtype=np.float64) * GOLDEN)[0]
+    libraries: dict[str, list[tuple[int, int]]] = {}
+    for cartridge, name in enumerate(names[:count]):
+        if TRANCHE in name and (found := TRANCHE_NAME.match(name)):
+            libraries.setdefault(found[1], []).append((int(found[2]), cartridge))
+    for its in libraries.values():
+        places[[cartridge for _, cartridge in sorted(its)]] = np.arange(len(its)) / len(its)
+    return places
 
 
 class Layout:

@@ -124,7 +124,7 @@ class Plan:
 def make_plan(demand: Demand) -> Plan:
     count, readers = demand.cartridges, _readers(demand)
     role, masks = np.zeros(len(demand.size), np.uint8), [readers] * 4
-    rank, starts, fallback = ranks(np.argsort(spread(count))), None, None
+    rank, starts, fallback = ranks(np.argsort(spread(count, demand.names))), None, None
     if has_joins(demand):
         joins = Joins(demand)
         fallback = find_fallback(demand, joins) or improvise_fallback(demand, joins)

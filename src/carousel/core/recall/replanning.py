@@ -301,6 +301,7 @@ class Replanner:
             replaced=(*files.replaced, files.entries(list(detours))),
             past=[self._past(queue) for queue in self._cast() if queue not in active],
             last=self._catalog.site.put_last,
+            names=files.cartridge_names,
         )
         joiners = [self.entrance.want(queue, joining=True) for queue in waiting]
         self.busy, self._stale, self._barring = True, False, admission.requests.barring

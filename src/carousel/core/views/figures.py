@@ -32,7 +32,7 @@ from carousel.core.views.unknowns import why_unknown
 from carousel.core.views.why import why
 from carousel.protocol import status as s
 from carousel.protocol.base import first_id
-from carousel.protocol.tape import Drive
+from carousel.protocol.tape import Drive, is_tranche
 from carousel.units import count, duration, moment, size
 
 RATE_MARKS = 32  # rates are taken over this many rounds: about eight run times
@@ -129,7 +129,8 @@ class Figures:
             epoch=context.epoch,
             files=len(files),
             archive_bytes=files.total_bytes,
-            cartridges=len(files.cartridge_names),
+            cartridges=len(files.cartridge_names) - files.tranches,
+            tranches=files.tranches,
             campaigns=campaigns,
             buffer=self._buffer(count),
             tape=self._tape(int(left.sum())),
@@ -204,6 +205,7 @@ class Figures:
         of, now = self._of, self._context.now
         cartridge = of.media.cartridge(file)
         name = self._catalog.files.cartridge_names[cartridge]
+        name = f"an unknown cartridge (tranche {name})" if is_tranche(name) else name
         if copy := of.buffer.by_file.get(file):
             age = duration(now - copy.since)
             if copy.state is ORDERED:

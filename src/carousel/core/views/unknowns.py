@@ -7,6 +7,7 @@ from carousel.core.tasks.runtimes import OVERDUE_FACTOR
 from carousel.core.views.observed import Observed
 from carousel.core.views.stalls import committed
 from carousel.core.views.why import tape_obstacle
+from carousel.protocol.tape import is_tranche
 from carousel.units import duration
 
 RIVAL_FRACTION = (
@@ -25,6 +26,10 @@ def why_unknown(context: Context, of: Observed, forecaster: Forecaster, queue: T
     if needed := closed and closed & (of.admission.cartridges_left(queue) or set()):
         return f"it needs {context.catalog.files.cartridge_names[min(needed)]}, which is held"
     if queue.id in of.queues.requests:
+        files = context.catalog.files
+        left = of.admission.cartridges_left(queue) if files.tranches else None
+        if any(is_tranche(files.cartridge_names[cartridge]) for cartridge in left or ()):
+            return "only the site knows how many mounts its files need"
         return _own_tasks(context, of, queue)
     if reason := _own_tasks(context, of, queue) or _others(of, forecaster, queue):
         return reason

@@ -12,6 +12,7 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.views.observed import Observed
 from carousel.core.views.rivals import MAX_RIVALS
 from carousel.protocol.status import Why
+from carousel.protocol.tape import cartridges_text, count_places
 from carousel.units import count, duration, size
 
 
@@ -79,8 +80,8 @@ def barred(of: Observed, queue: TaskQueue, left: set[int]) -> tuple[str, list[Ta
     return f"its remaining files wait for {names}, which may hold no more of the buffer", culprits
 
 
-def of_request(of: Observed, queue: TaskQueue, cartridges: int) -> Why:
-    """Say what sets the pace of a request that has files to read."""
+def of_request(of: Observed, queue: TaskQueue, cartridges: list[str]) -> Why:
+    """Say what sets the pace of a request that has files to read on these cartridges."""
     requests = of.admission.requests
     line = requests.line_of(queue)
     if line in of.errands.cramped:
@@ -95,8 +96,11 @@ def of_request(of: Observed, queue: TaskQueue, cartridges: int) -> Why:
         )
     if not cartridges:
         return Why(limit="drives", message="its last files are on their way from tape")
-    message = f"it has {count(cartridges, 'cartridge')} left to read"
-    if (others := sum(requests.stops.counts.values()) - cartridges) > 0:
+    real, tranches = count_places(cartridges)
+    message = f"it has {cartridges_text(real, tranches)} left to read"
+    if tranches:
+        return Why(limit="drives", message=f"{message}, which the site mounts in its own order")
+    if (others := sum(requests.stops.counts.values()) - real) > 0:
         message += f", and other requests wait for {count(others, 'mount')}"
     if wait_s := tape_s(of, queue):
         message += f": its files should be staged in about {duration(wait_s)}"

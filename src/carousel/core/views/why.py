@@ -20,6 +20,7 @@ from carousel.core.views.rivals import MAX_RIVALS
 from carousel.core.views.stalls import MAX_RUNS_EXAMINED, committed, has_work
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import Why
+from carousel.protocol.tape import count_places
 from carousel.units import count, duration, size
 
 MAX_BLOCKERS = 20
@@ -382,8 +383,9 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
             commands=[shlex.join(["carousel", "hold", name, "--undo"]) for name in names],
             blocked=True,
         )
+    labels = [context.catalog.files.cartridge_names[cartridge] for cartridge in cartridges]
     if queue.id in of.queues.requests:
-        return waits.of_request(of, queue, len(cartridges))
+        return waits.of_request(of, queue, labels)
     if not progress.plan.fits(of.buffer.shares) and admission.lack is not Lack.NOTHING:
         return room.too_small(context, of, queue)
     if admission.frozen and queue.id not in admission.exempt:
@@ -402,7 +404,12 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
         commands = room.ways_past_limit(context) + room.ways_to_absent_room(context)
         return Why(limit="buffer", message=message, blockers=names, commands=commands)
     message, names = _whose_drives(of, queue)
-    if (share := of.figures.drives_at_work()) < HELD_UP_FRACTION:
+    if count_places(labels)[1]:
+        message += ", and the site orders the reads whose cartridges are not known"
+    elif (
+        not context.catalog.files.tranches
+        and (share := of.figures.drives_at_work()) < HELD_UP_FRACTION
+    ):
         message += (
             f", but reads and mounts lately took only {share:.0%} of their time: the rest went on "
             "seeks, or on waiting for the storage nodes or the leader"

@@ -9,6 +9,7 @@ from contextlib import AbstractAsyncContextManager
 from typing import Literal, NamedTuple, Protocol
 
 from carousel.errors import CarouselError
+from carousel.protocol.base import NO_CHECKSUM
 from carousel.storage.client import Source
 
 Download = tuple[AsyncIterator[bytes], int]  # a file's bytes, and the site's adler32 or NO_CHECKSUM
@@ -40,6 +41,23 @@ class News(NamedTuple):
     # which an eviction wipes and any release lowers.
     named: bool = False
     bad_cartridge: bool = False  # it has failed, and the site says that its cartridge is at fault
+
+
+class Entry(NamedTuple):
+    """A file in a listing."""
+
+    name: str
+    size: int
+    modified_s: int  # a Unix time, or 0
+    adler32: int = NO_CHECKSUM
+
+
+class Page(NamedTuple):
+    """A part of a folder's listing. Its names are relative to that folder."""
+
+    files: list[Entry]
+    folders: list[str]  # that have yet to be listed
+    skipped: list[tuple[str, str]]  # what is neither, and why
 
 
 class Adapter(Protocol):
@@ -81,6 +99,9 @@ class Adapter(Protocol):
 
     async def size(self, path: str) -> int | None:
         """The length of a file that need not be staged, if the site tells. It never raises."""
+
+    def listing(self, path: str) -> AsyncIterator[Page]:
+        """List the folder whose path this is, with a slash at its end. It needs no `connect`."""
 
     async def source(self, path: str) -> Source:
         """Where and how a storage node fetches a staged file. It raises only `SourceBroke`."""

@@ -3,18 +3,20 @@
 import contextlib
 import re
 from collections.abc import AsyncIterator
+from http import HTTPStatus
 from pathlib import Path
 
 import aiohttp
 from yarl import URL
 
 from carousel.config import DoorConfig, Listener
-from carousel.errors import BadInput
+from carousel.errors import BadInput, Forbidden, TooFast, Unavailable
 from carousel.net import http
 from carousel.storage import pull
 from carousel.storage.access.credentials import Credentials
 from carousel.storage.client import Source, SourceBroke
-from carousel.tape.gateway.adapter import Download
+from carousel.tape.gateway import propfind
+from carousel.tape.gateway.adapter import Download, NotDone, Page, Refused
 
 COPY_TIMEOUT = aiohttp.ClientTimeout(sock_connect=30, sock_read=pull.SILENCE_S)
 # Less than servers keep an idle connection: a POST on one that is closing is a lost reply.
@@ -23,11 +25,12 @@ _SCHEMES = {"https": "https", "davs": "https", "http": "http", "dav": "http"}
 
 
 class Door:
-    """The part of an `Adapter` that concerns bytes. Create it inside the event loop."""
+    """The part of an `Adapter` that concerns bytes and names. Create it inside the event loop."""
 
     def __init__(self, config: DoorConfig, folder: Path) -> None:
         self._root, self._token_hosts = checked_url(config.url, "[tape] url"), config.token_hosts
         self._credentials = Credentials(config, folder)
+        self._quotes_names: bool | None = None  # in its listings, once that is known
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=KEEPALIVE_S),
             cookie_jar=aiohttp.DummyCookieJar(),
@@ -72,6 +75,49 @@ class Door:
                 raise SourceBroke(detail, response.status, False, after_s)
             yield _chunks(response, url), pull.adler32_in(response.headers.getall("Digest", []))
 
+    async def listing(self, path: str) -> AsyncIterator[Page]:
+        async for page in self._propfind(path, propfind.Reader(path), depth=1):
+            odd = next((name for name in propfind.names_in(page) if "%" in name), None)
+            if odd and self._quotes_names is None:
+                self._quotes_names = not await self._echoes(path, odd)
+            yield propfind.unquoted(page) if odd and self._quotes_names else page
+
+    async def _echoes(self, folder: str, name: str) -> bool:
+        """Say whether a listed name is meant as it stands. XRootD 5 does not quote names."""
+        asking = self._propfind(folder + name, propfind.Reader(folder), depth=0)
+        try:
+            return name in [it async for page in asking for it in propfind.names_in(page)]
+        except Refused:
+            return False
+
+    async def _propfind(
+        self, path: str, reader: propfind.Reader, depth: int
+    ) -> AsyncIterator[Page]:
+        url = await self._url_of(path)
+        headers = {"Depth": str(depth), "Content-Type": "application/xml"}
+        try:
+            asking = self._read("PROPFIND", url, headers, propfind.QUESTION)
+            async with await asking as response:
+                if response.status != HTTPStatus.MULTI_STATUS:
+                    raise self._unlisted(url, response)
+                async for chunk in _chunks(response, url):
+                    if chunk:
+                        yield reader.feed(chunk)
+                yield reader.feed(b"")
+        except SourceBroke as broke:
+            raise NotDone(Unavailable(str(broke))) from None
+
+    def _unlisted(self, url: URL, response: aiohttp.ClientResponse) -> Exception:
+        detail = f"PROPFIND {pull.shown(url)} answered {response.status} {response.reason}"
+        if response.status in (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN):
+            detail += "; check the token or the certificate in [tape]"
+        if response.status == HTTPStatus.UNAUTHORIZED:
+            self._credentials.refused()
+            return NotDone(Forbidden(detail))
+        if response.status == HTTPStatus.TOO_MANY_REQUESTS:
+            return NotDone(TooFast(detail), pull.retry_after_s(response.headers.get("Retry-After")))
+        return NotDone(Unavailable(detail)) if response.status >= 500 else Refused(detail)
+
     async def _url_of(self, path: str) -> URL:
         """Raises only `SourceBroke`."""
         return self._root.with_path(path)
@@ -84,7 +130,9 @@ class Door:
         except SourceBroke:
             return 0, None
 
-    async def _read(self, method: str, url: URL, headers: dict[str, str]) -> aiohttp.ClientResponse:
+    async def _read(
+        self, method: str, url: URL, headers: dict[str, str], body: bytes | None = None
+    ) -> aiohttp.ClientResponse:
         async def with_token(
             request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
         ) -> aiohttp.ClientResponse:
@@ -98,6 +146,7 @@ class Door:
                 method,
                 url,
                 headers=headers,
+                data=body,
                 ssl=self._credentials.context(),
                 timeout=COPY_TIMEOUT,
                 middlewares=[with_token, _made_sendable],
@@ -129,7 +178,8 @@ async def _chunks(response: aiohttp.ClientResponse, url: URL) -> AsyncIterator[b
         async for chunk, _ in response.content.iter_chunks():  # `iter_any` would copy them
             yield chunk
     except http.UNREACHABLE as error:
-        raise SourceBroke(f"GET {pull.shown(url)} broke off: {type(error).__name__}") from None
+        what = f"{response.method} {pull.shown(url)}"
+        raise SourceBroke(f"{what} broke off: {type(error).__name__}") from None
 
 
 def checked_url(text: str, what: str) -> URL:

@@ -331,7 +331,7 @@ class Gateway:
 
     async def _poll(self, visit: Visit, whole: bool) -> None:
         visit.polls, visit.polled_s = visit.polls + 1, time.monotonic()
-        whole = whole or not visit.polls % FULL_POLL_EVERY
+        whole = whole or visit.to_tranche or not visit.polls % FULL_POLL_EVERY
         for request, holds in by_request(visit.requested).items():
             try:
                 news = await self._holds.poll(request, holds)
@@ -378,7 +378,8 @@ class Gateway:
         if cancelled:
             self._give_back(job)
         elif news.state == "failed" or news.error:
-            cause: FailureCause = "cartridge" if news.bad_cartridge else "media"
+            whole = news.bad_cartridge and not visit.to_tranche  # which lies on others too
+            cause: FailureCause = "cartridge" if whole else "media"
             self._failed(job, cause, news.error or "the site failed its read")
         else:
             self._stage_again(job, "the site dropped or evicted it")

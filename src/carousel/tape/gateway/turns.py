@@ -3,6 +3,9 @@
 At first only the visits that have one of our drives do. That is enough for a site that mounts at
 once. When the site has kept one of them waiting, it has mount rules or other users, and every
 visit makes requests. Our drives then stand for those that the site serves, or should serve next.
+
+A visit to a tranche is only a window on its files: the site reads them in its own order, on as many
+cartridges as they lie on. So it asks for its whole share, and any file may wait for a mount.
 """
 
 import asyncio
@@ -15,7 +18,7 @@ from collections.abc import Callable
 import msgspec
 
 from carousel.config import GatewayConfig
-from carousel.protocol.tape import Drive, MountRule, Read, TapeReport, Timing
+from carousel.protocol.tape import Drive, MountRule, Read, TapeReport, Timing, is_tranche
 from carousel.tape.backend import Send
 from carousel.tape.gateway.holds import Hold
 
@@ -24,6 +27,7 @@ log = logging.getLogger(__name__)
 EARLY_FRACTION = 0.9  # of the estimated time to a file, after which polling for it starts
 QUEUED_POLLS = 4  # between two polls for a visit that waits its turn at the site
 STREAMING_FRACTION = 1 / 2  # of `staged_bytes`, while we queue ahead: for the visits being served
+TRANCHE_FRACTION = 7 / 8  # likewise for visits to tranches
 SLOWED_FILES_PER_POLL = 25  # requested by all visits together, while the site fails every file
 LEAST_SLOWED_POLLS = 1 / 4  # between two such requests
 # These count from twice what a mount and the next file should take.
@@ -45,7 +49,7 @@ class Job(msgspec.Struct, eq=False):
 
 class Visit:
     def __init__(self, number: int, cartridge: str, request_files: int) -> None:
-        self.id, self.cartridge = number, cartridge
+        self.id, self.cartridge, self.to_tranche = number, cartridge, is_tranche(cartridge)
         self.last, self.linger_s = False, 0.0
         self.waiting: deque[Job] = deque()
         self.requested: dict[Hold, Job] = {}  # and not yet seen on the site's disk
@@ -180,8 +184,8 @@ class Turns:
         share_bytes, least_bytes = self._staged_bytes / max(len(seated), 1), 1.0
         most_bytes: float = free_bytes
         if self._ahead:
-            share_bytes *= STREAMING_FRACTION
-        if self._ahead and not self._is_streaming(visit):
+            share_bytes *= TRANCHE_FRACTION if visit.to_tranche else STREAMING_FRACTION
+        if self._ahead and not (visit.to_tranche or self._is_streaming(visit)):
             hungry = [other for other in seated if other.waiting and self._is_streaming(other)]
             most_bytes -= sum(max(share_bytes - other.requested_bytes, 0) for other in hungry)
             share_bytes, least_bytes = 0, self._ahead.bytes
@@ -189,7 +193,8 @@ class Turns:
 
     def poll_due_s(self, visit: Visit) -> float:
         """No poll is spent while the next file cannot be there yet."""
-        expected_s = next(iter(visit.requested)).size / self._timing.drive_bytes_per_s
+        next_bytes = 0 if visit.to_tranche else next(iter(visit.requested)).size
+        expected_s = next_bytes / self._timing.drive_bytes_per_s
         if not visit.files:
             expected_s += self._timing.mount_s
         early_s = visit.progress_s + EARLY_FRACTION * expected_s - self._poll_s
@@ -203,7 +208,7 @@ class Turns:
         if self._newest_served_s <= from_s + age_s or not self._ahead:
             from_s = math.inf if visit.drive is None else max(from_s, visit.since_s)
         waited_s = time.monotonic() - from_s
-        polls = PATIENCE_POLLS if visit.files else FIRST_PATIENCE_POLLS
+        polls = PATIENCE_POLLS if visit.files and not visit.to_tranche else FIRST_PATIENCE_POLLS
         doublings = min(self.overdue_in_a_row // len(self._drives), MAX_PATIENCE_DOUBLINGS)
         return waited_s > age_s + self._wait_s(visit, polls) * (1 << doublings)
 

@@ -95,7 +95,7 @@ function draw() {
     view.colours,
   );
   const parts = {
-    archive: `${plural(status.files, "file")}, ${size(status.archive_bytes)} on ${plural(status.cartridges, "cartridge")}`,
+    archive: `${plural(status.files, "file")}, ${size(status.archive_bytes)} on ${status.tranches ? "cartridges that are not all known" : plural(status.cartridges, "cartridge")}`,
     updated: `${utc(status.at, { ...DATE, ...SECOND })} UTC`,
     verdict: view.old ? pill("out of date", "bad") : verdict(status),
     alarms: alarmBanners(status, view.allAlarms),

@@ -125,7 +125,8 @@ function finishTile(status) {
 }
 
 // The history's counters go on through a change of leader, and those of the status do not.
-function mountTile(history, now) {
+function mountTile(history, { at: now, tranches }) {
+  if (tranches) return tile("Each mount", "–", "only the site knows its mounts");
   const { read_bytes = 0, mounts = 0 } = history.at(-1) ?? {};
   if (!mounts) return tile("Each mount", "–", "no mount yet");
   const note = `${plural(mounts, "mount")} by ${moment(history.at(-1).at, now)} UTC`;
@@ -159,7 +160,7 @@ function tiles(status, history) {
     tape.connected
       ? tile("From tape", speed(tape.bytes_per_s), `the drives can do ${speed(full)}`)
       : tile("From tape", "–", "not connected", "bad"),
-    mountTile(history, status.at),
+    mountTile(history, status),
     tile(
       "Buffer",
       size(buffer.staged_bytes),

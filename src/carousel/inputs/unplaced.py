@@ -1,0 +1,179 @@
+"""Guesses the places that a listing leaves out, so that the scheduler sees one for every file.
+
+A copy with no cartridge joins a *tranche*: files that were probably written together, and are
+planned as if they were one cartridge. A copy with no position follows those that were probably
+written before it. journal/unknown-positions.md has the design.
+
+In a listing, such a copy has a null `position`, and its `order` says when it was written. In the
+inventory, its `position` is the guess and its `order` is GUESSED.
+"""
+
+from collections.abc import Callable, Mapping
+from typing import NamedTuple, Protocol
+
+import polars as pl
+
+from carousel.errors import BadInput
+from carousel.inputs.source import Source, shown
+from carousel.protocol.tape import TRANCHE, TRANCHE_NAME
+
+GUESSED = -1
+COPIES = ("", "second_")  # before the names of each copy's columns
+PLACE = ("cartridge", "position", "order")
+# A tranche holds as much as a cartridge, so those that are open reach one or more for each drive.
+CARTRIDGE_BYTES = 10**13  # at full scale, unless the library says
+TRANCHE_FILES = 2**17  # the most, roughly
+TRANCHES_PER_DRIVE = 2  # the least, in a small archive
+_DIGITS = 12  # to which a number in a name is padded, so that 9 comes before 10
+_ISO_TIME = r"^\d{4}-\d\d-\d\d"
+
+
+class Tape(Protocol):
+    """These keys of a library's table in cluster.toml."""
+
+    @property
+    def drives(self) -> int: ...
+    @property
+    def cartridge_bytes(self) -> int | None: ...
+    @property
+    def size_scale(self) -> int: ...
+
+
+class Shape(NamedTuple):
+    """What decides the size of a tranche."""
+
+    sites: Mapping[str, Tape]  # the libraries that find a file by its name alone
+    known_bytes: int = 0  # in the inventory so far
+
+    def tranche_bytes(self, stem: str, new_bytes: int) -> int:
+        """Return how much goes into each tranche whose name is `stem` and a number."""
+        tape = self.sites.get(stem.rpartition(":")[0] or "main")
+        if tape is None:
+            raise BadInput(
+                "some files have no cartridge, and the simulated library finds a file only by "
+                "that: give it in a column 'cartridge'. If [tape] has just become a site's, "
+                "restart the coordinators"
+            )
+        even_bytes = (self.known_bytes + new_bytes) // (TRANCHES_PER_DRIVE * tape.drives)
+        return min((tape.cartridge_bytes or CARTRIDGE_BYTES) // tape.size_scale, even_bytes) + 1
+
+
+def in_tranche(cartridge: str) -> pl.Expr:
+    return pl.col(cartridge).str.contains(TRANCHE_NAME.pattern).fill_null(False)
+
+
+def is_guessed(copy: str) -> pl.Expr:
+    return pl.col(f"{copy}order").eq_missing(GUESSED)
+
+
+def write_order(source: Source, rows: pl.DataFrame) -> pl.Series:
+    """Rank files as they were probably written: by `modified`, and then by name."""
+    padded = pl.col("file").str.replace_all("[0-9]+", "0" * _DIGITS + "$0")
+    name = padded.str.replace_all(f"0*([0-9]{{{_DIGITS}}})", "$1")
+    keys = rows.select(time=_times(source, rows), name=name)
+    order = keys.select(pl.arg_sort_by("time", "name", nulls_last=True)).to_series()
+    return order.arg_sort().cast(pl.Int64)
+
+
+def _times(source: Source, rows: pl.DataFrame) -> pl.Series:
+    """Return values that sort as the column `modified` does in time."""
+    cells = rows["modified"]
+    if cells.dtype != pl.String:
+        return cells
+    if (seconds := cells.cast(pl.Float64, strict=False)).null_count() == cells.null_count():
+        return seconds
+    source.refuse(
+        rows,
+        ~pl.col("modified").str.contains(_ISO_TIME),
+        lambda row: (
+            f"modified {shown(row['modified'])} is not like 2026-03-01T12:00:00. Give every "
+            "time so, or every one in seconds, or delete the column"
+        ),
+    )
+    return cells
+
+
+def covers(vague: str, other: str) -> pl.Expr:
+    """Say whether a copy with no known position may be the other. Each is a prefix of columns."""
+    one, two = pl.col(f"{vague}cartridge"), pl.col(f"{other}cartridge")
+    same_library = one.str.extract("^([^:]*):").eq_missing(two.str.extract("^([^:]*):"))
+    return two.is_not_null() & ((one == two) | (in_tranche(f"{vague}cartridge") & same_library))
+
+
+def with_known_places(both: pl.DataFrame) -> pl.DataFrame:
+    """Give each offered copy with no position the place that its entry, in `old_*`, has for it.
+
+    A file that is only said to be somewhere in another library has a second copy there.
+    """
+    if not (both["position"].has_nulls() or both["second_position"].has_nulls()):
+        return both
+
+    def take(copy: str, other: str, where: pl.Expr) -> list[pl.Expr]:
+        return [pl.when(where).then(other + c).otherwise(copy + c).alias(copy + c) for c in PLACE]
+
+    alone = pl.col("position").is_null() & pl.col("second_cartridge").is_null()
+    known = covers("", "old_") | covers("", "old_second_")
+    further = alone & in_tranche("cartridge") & ~known
+    both = both.with_columns(
+        *take("second_", "", further & pl.col("old_second_cartridge").is_null()),
+        *take("", "old_", further | (alone & known)),
+    )
+    for copy in COPIES:
+        for old in ("old_", "old_second_"):
+            vague = pl.col(f"{copy}position").is_null()
+            both = both.with_columns(take(copy, old, vague & covers(copy, old)))
+    return both
+
+
+class Guesser:
+    """Fills in the places that are missing from one listing. It tops up each last tranche."""
+
+    def __init__(
+        self, shape: Shape, labels: Callable[[], pl.Series], sizes: Callable[[str], pl.Series]
+    ) -> None:
+        """`labels` gives the inventory's cartridges, and `sizes` those of the files on one."""
+        self._shape, self._labels, self._sizes = shape, labels, sizes
+
+    def placed(self, files: pl.DataFrame) -> pl.DataFrame:
+        for copy in COPIES:
+            if files[f"{copy}position"].has_nulls():
+                rows = files.select("size", **{c: copy + c for c in PLACE}).with_row_index("row")
+                found = self._guess(rows.filter(pl.col("position").is_null()).sort("order", "row"))
+                filled = (files[copy + c].clone().scatter(found["row"], found[c]) for c in PLACE)
+                files = files.with_columns(filled)
+        return files
+
+    def _guess(self, rows: pl.DataFrame) -> pl.DataFrame:
+        parts = [rows.filter(~in_tranche("cartridge")).with_columns(start=pl.lit(0, pl.Int64))]
+        parts += map(self._cut, rows.filter(in_tranche("cartridge")).partition_by("cartridge"))
+        before = (pl.col("size").cum_sum() - pl.col("size")).over("cartridge")
+        places = {"position": pl.col("start") + before, "order": pl.lit(GUESSED, pl.Int64)}
+        return pl.concat(parts).with_columns(**places).sort("row")
+
+    def _cut(self, rows: pl.DataFrame) -> pl.DataFrame:
+        """Put one library's files into tranches, and say at which byte each of those goes on."""
+        stem, labels = rows["cartridge"][0], self._labels()
+        numbers = labels.filter(labels.str.starts_with(stem)).str.strip_prefix(stem)
+        last = max(numbers.cast(pl.Int64, strict=False).drop_nulls(), default=1)
+        there = self._sizes(f"{stem}{last}")
+        most_bytes = self._shape.tranche_bytes(stem, int(rows["size"].cast(pl.Float64).sum()))
+        weight = pl.col("size").clip(most_bytes // TRANCHE_FILES, most_bytes)
+        used = min(there.to_frame("size").select(weight.sum()).item(), most_bytes)
+        further = (used + weight.cum_sum() - weight) // most_bytes
+        return rows.with_columns(
+            cartridge=pl.format("{}{}", pl.lit(stem), last + further),
+            start=(further == 0).cast(pl.Int64) * there.sum(),
+        )
+
+
+def as_listed(files: pl.DataFrame) -> pl.DataFrame:
+    """Take the guessed positions out of entries. A tranche keeps its name."""
+    return files.with_columns(pl.when(~is_guessed(c)).then(f"{c}position") for c in COPIES)
+
+
+def unnumbered(labels: pl.Series) -> pl.Series:
+    """Give the copies with no cartridge, or with a tranche for one, the bare name of a tranche."""
+    labels = labels.fill_null("")
+    if not ((labels == "") | labels.str.contains(TRANCHE, literal=True)).any():
+        return labels
+    return labels.replace("", TRANCHE).str.replace(TRANCHE_NAME.pattern, f"${{1}}{TRANCHE}")

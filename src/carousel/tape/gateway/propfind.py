@@ -1,0 +1,82 @@
+"""Reads WebDAV's listing of a folder as it arrives, since one folder may have a million files."""
+
+import contextlib
+import email.utils
+from functools import partial
+from typing import Any
+from urllib.parse import unquote
+from xml.etree import ElementTree
+
+from carousel.storage import pull
+from carousel.tape.gateway.adapter import Entry, Page, ReplyLost
+
+_CHECKSUMS = "{http://www.dcache.org/2013/webdav}Checksums"  # other servers say that they lack it
+QUESTION = (
+    b'<?xml version="1.0" encoding="utf-8"?><propfind xmlns="DAV:"><prop><resourcetype/>'
+    b'<getcontentlength/><getlastmodified/><Checksums xmlns="http://www.dcache.org/2013/webdav"/>'
+    b"</prop></propfind>"
+)
+
+
+class Reader:
+    """Turns the answer about a folder into pages, with names as the server spells them."""
+
+    def __init__(self, path: str) -> None:
+        self._parts, self._path = _parts(path), path
+        self._parser: Any = ElementTree.XMLPullParser(["start", "end"])
+        self._top: Any = None  # the outermost element
+
+    def feed(self, chunk: bytes) -> Page:
+        """Return what this piece completes. An empty one is the answer's end."""
+        page = Page([], [], [])
+        try:
+            self._parser.feed(chunk) if chunk else self._parser.close()
+            for event, element in self._parser.read_events():
+                self._top = element if self._top is None else self._top
+                if self._top.tag != "{DAV:}multistatus":
+                    raise ElementTree.ParseError("it is not WebDAV's")
+                if event == "end" and element.tag == "{DAV:}response":
+                    self._add(page, element)
+                    self._top.clear()
+        except ElementTree.ParseError as error:
+            raise ReplyLost(f"the listing of {self._path} makes no sense: {error}") from None
+        return page
+
+    def _add(self, page: Page, response: ElementTree.Element) -> None:
+        said = {it.tag: (it.text or "") for it in response.iter() if it.text or not len(it)}
+        href = said.get("{DAV:}href", "")
+        parts, size = _parts(href)[2 * href.startswith(("http://", "https://")) :], None
+        is_folder = "{DAV:}collection" in said
+        with contextlib.suppress(ValueError):
+            size = int(said.get("{DAV:}getcontentlength", ""))
+        if self._is_ours(parts):
+            page.skipped.extend([] if is_folder else [("", "it is not a folder")])
+        elif not self._is_ours(parts[:-1]):
+            page.skipped.append(("", f"its listing has {href!r}, which is not in it"))
+        elif is_folder:
+            page.folders.append(parts[-1])
+        elif size is None:
+            page.skipped.append((parts[-1], "the site gives no size"))
+        else:
+            time = email.utils.parsedate_tz(said.get("{DAV:}getlastmodified"))
+            modified_s = email.utils.mktime_tz(time) if time else 0
+            adler32 = pull.adler32_in([said.get(_CHECKSUMS, "")])
+            page.files.append(Entry(parts[-1], size, modified_s, adler32))
+
+    def _is_ours(self, parts: list[str]) -> bool:
+        same_depth = len(parts) == len(self._parts)
+        return same_depth and self._parts in (parts, list(map(unquote, parts)))
+
+
+def names_in(page: Page) -> list[str]:
+    return [*(file.name for file in page.files), *page.folders]
+
+
+def unquoted(page: Page) -> Page:
+    plain = partial(unquote, errors="surrogateescape")
+    files = [file._replace(name=plain(file.name)) for file in page.files]
+    return Page(files, list(map(plain, page.folders)), page.skipped)
+
+
+def _parts(path: str) -> list[str]:
+    return [part for part in path.split("/") if part]
