@@ -65,8 +65,9 @@ The price is that a manifest, and so a catalogue, hears of a file only once it i
 
 A repeat must not read the file, which may be a recall by then. So the path must have `{output_id}`: whatever is there came by a move of a checked draft. The site's size and Adler-32 are compared once more at the end.
 
-`{dataset}` is the first part of a path that can change for an output, by `inventory correct`. The tombstone then names a path with no file, and the file stays. The cure is for `collect`
-to take its paths from the manifests, or for the commit to hold the dataset. Neither is built.
+`{dataset}` is the first part of a path that can change for an output, by `inventory correct`. The tombstone then named a path with no file, and the file stayed. So with such a template, `collect`
+first passes over the manifests, a page at a time, and removes the doomed files that they list at other paths. To hold the dataset in each commit would cost every campaign for a rare case.
+A file that was written under the old name and never listed still stays.
 
 ## A cursor over the manifests
 

@@ -53,8 +53,10 @@ class Place:
             answer.entries = folder.get(answer.through, [])
             answer.intent = answer.through in folder.keys() - written.keys()
         elif isinstance(order, m.RemoveFiles):
-            ids = {entry.output_id for entry in order.entries}
+            ids = {entry.output_id for entry in order.entries if not entry.files}  # see ONE_FILE
             self.files = {p: it for p, it in self.files.items() if ids.isdisjoint(p.split("/"))}
+            for file in (file for entry in order.entries for file in entry.files):
+                self.files.pop(file.path, None)
         return answer
 
     def standing(self) -> set[int]:

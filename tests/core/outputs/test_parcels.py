@@ -1,19 +1,28 @@
 """Paths with `{dataset}`, in virtual time."""
 
+import pytest
+
 from carousel.core.catalog.datasets import Datasets
-from tests.support.deliveries import Delivering
-from tests.support.expected_failures import known, need
+from carousel.protocol import commands as c
+from carousel.protocol.delivery import RemoveFiles
+from tests.support.deliveries import Restorable
 
 
-@known("journal/grid-delivery.md")
-def test_a_tombstone_has_the_delivered_path_after_its_dataset_is_renamed(monkeypatch):
-    site = Delivering(path="{dataset}/{output_id}/{file}")
-    delivered = set(site.place.files)
+@pytest.mark.parametrize("twice", [False, True])
+def test_collect_removes_the_delivered_paths_after_a_dataset_is_renamed(monkeypatch, twice):
+    site = Restorable(path="{dataset}/{output_id}/{file}")
+    if twice:
+        monkeypatch.setattr(Datasets, "take", lambda _, files: ["second"] * len(files))
+        site.command(c.Amend(campaign="reco", destination=c.DestinationChange(drop=True)))
+        site.wait(200)
     monkeypatch.setattr(Datasets, "take", lambda _, files: ["renamed"] * len(files))
-    site.redo("reco", [0])
-    site.settle()
-    site.collect()
-    removals = [entry for order in site.orders_of("RemoveFiles") for entry in order.entries]
-    folders = {file.path.split("/")[0] for entry in removals for file in entry.files}
-    need(folders)
-    assert folders <= {path.split("/")[0] for path in delivered}
+    for task in range(2):
+        site.redo("reco", [task], f"fix-{task}")
+        site.settle()
+        site.holds = lambda order, task=task: task and isinstance(order, RemoveFiles)
+        site.collect()
+    site.holds = lambda order: False
+    site.restart()
+    site.wait(200)
+    assert set(site.place.files.values()) == site.winners() == site.place.standing()
+    assert site.status("reco").ending == "complete"

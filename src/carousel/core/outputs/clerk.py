@@ -2,12 +2,17 @@
 
 It takes one batch at a time: it looks the outputs up, posts their entries, and only once their
 tombstones are at the destination orders the removal of any files.
+
+A path with `{dataset}` may have changed since its delivery. For those, each `collect` begins with a
+pass over the manifests, which removes the files that they list at any other path.
 """
 
 from collections.abc import Callable
 from functools import partial
+from itertools import compress
 
 import numpy as np
+from msgspec.structs import replace
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
@@ -21,8 +26,9 @@ from carousel.core.outputs.listings import record_listed
 from carousel.core.outputs.needs import PAGE_TASKS, pages
 from carousel.core.outputs.order_runner import Listeners, OrderRunner
 from carousel.core.outputs.outlet import MANIFEST_FILES, Outlet, Posting
-from carousel.core.outputs.owed import had_replacing_redo, untold
-from carousel.protocol.delivery import Entry, Parcel, RemoveFiles
+from carousel.core.outputs.owed import flagged, had_replacing_redo, untold
+from carousel.core.outputs.recap import is_known
+from carousel.protocol.delivery import Entry, OrderDone, Parcel, ReadManifests, RemoveFiles
 
 REMOVED_AT_ONCE = 200  # outputs
 
@@ -44,8 +50,19 @@ class Clerk:
         self._cursor: int | None = None  # the next task to look at
         self._busy = self._closed = False
         self._tombstones: list[Entry] = []  # at the destination, while their files may still be
+        self._passed_at: int | None = None  # the inventory's edition when the last pass began
+        self._pass: int | None = None  # the manifest that the present pass has come to
+        self._of_the_pass = False  # whether the tombstones are
         self.ledger_trouble = ""
         self.look_again()
+
+    def changed(self, record: r.Record) -> None:
+        """Look again if the manifests may have to hear of this record."""
+        if isinstance(record, r.OutputsFlagged) and record.flags & TaskFlag.DOOMED:
+            self._passed_at = None
+            self.look_again()
+        elif isinstance(record, r.TasksChanged) and record.state == r.TaskState.SUPERSEDED:
+            self.look_again()
 
     def look_again(self) -> None:
         self._cursor = 0
@@ -81,6 +98,13 @@ class Clerk:
                 outlet, some = self._outlet, self._tombstones[:REMOVED_AT_ONCE]
                 order = partial(RemoveFiles, url=outlet.url, mark=outlet.mark, entries=some)
                 self.runner.send(order, lambda _: self._removed(some))
+        elif self._pass is not None:
+            if self.runner.free:
+                where = self._outlet.url, self._outlet.mark, self._campaign.root.manifest_folder
+                after = self._pass
+                self.runner.send(
+                    lambda token: ReadManifests(token, *where, after, True), self._page
+                )
         elif self._cursor is not None:
             self._search(self._cursor)
 
@@ -103,7 +127,28 @@ class Clerk:
             return
         self.ledger_trouble = ""
         entries = list(map(self._entry, parcels.parcels(context.catalog, self._campaign, commits)))
-        self._outlet.post(Posting(entries, self._holds, self._posted))
+        edition, collects = context.catalog.site.files_edition, map(_is_tombstone, entries)
+        if self._passed_at != edition and parcels.may_move(self._campaign) and any(collects):
+            self._passed_at, self._pass = edition, 0
+            self._rested()
+        else:
+            self._outlet.post(Posting(entries, self._holds, self._posted))
+
+    def _page(self, answer: OrderDone) -> None:
+        """Post a tombstone for the doomed files that these manifests list at former paths."""
+        campaign, self._pass = self._campaign, answer.through or None
+        if self._closed:
+            return
+        own = [it for it in answer.entries if it.event == "delivered" and is_known(campaign, it)]
+        rows = np.array([it.task_id for it in own], np.int64)
+        due = flagged(campaign, rows, TaskFlag.DOOMED) & untold(campaign, rows)
+        if moved := parcels.moved(self._context.catalog, campaign, list(compress(own, due))):
+            self._busy, tombstones = True, [replace(it, event="collected") for it in moved]
+            self._outlet.post(Posting(tombstones, self._holds, self._posted_for_the_pass))
+
+    def _posted_for_the_pass(self, tombstones: list[Entry]) -> None:
+        self._rested()
+        self._tombstones, self._of_the_pass = list(tombstones), True
 
     def _rested(self) -> None:
         self._busy = False
@@ -130,11 +175,12 @@ class Clerk:
         if not self._closed:
             record_listed(self._context, self._campaign, entries)
         self._record(r.OutputsFlagged, TaskFlag.RETRACTED, entries, "superseded", "collected")
-        self._tombstones = [entry for entry in entries if entry.event == "collected"]
+        self._tombstones, self._of_the_pass = list(filter(_is_tombstone, entries)), False
 
     def _removed(self, tombstones: list[Entry]) -> None:
         del self._tombstones[: len(tombstones)]
-        self._record(r.OutputsFlagged, TaskFlag.COLLECTED, tombstones, "collected")
+        if not self._of_the_pass:
+            self._record(r.OutputsFlagged, TaskFlag.COLLECTED, tombstones, "collected")
 
     def _record(
         self,
@@ -146,3 +192,7 @@ class Clerk:
         tasks = [entry.task_id for entry in entries if entry.event in events]
         if tasks and not self._closed:
             self._context.record(kind(self._context.now, self._campaign.id, r.pack(tasks), flags))
+
+
+def _is_tombstone(entry: Entry) -> bool:
+    return entry.event == "collected"

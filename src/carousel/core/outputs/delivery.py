@@ -96,8 +96,7 @@ class Deliveries:
             for campaign, tasks in r.tasks_of(record):
                 if courier := couriers.get(campaign):
                     courier.changed(record, tasks)
-                    if _is_news(record):
-                        self._clerks[campaign].look_again()
+                    self._clerks[campaign].changed(record)
 
     def answered(self, answer: OutputsDelivered | OrderDone) -> None:
         if listener := self._listeners.get(answer.token):
@@ -279,13 +278,6 @@ class Deliveries:
             return shared
         outage = clerk.runner.outage or clerk.ledger_trouble or shared
         return outage if outage and clerk.left() else ""
-
-
-def _is_news(record: r.Record) -> bool:
-    """Tell whether the manifests may have to hear of this record."""
-    if isinstance(record, r.OutputsFlagged):
-        return bool(record.flags & r.TaskFlag.DOOMED)
-    return isinstance(record, r.TasksChanged) and record.state == r.TaskState.SUPERSEDED
 
 
 def _with_all_made_from(root: Campaign) -> Iterator[Campaign]:

@@ -14,6 +14,7 @@ from carousel.protocol import paths
 from carousel.protocol.delivery import Entry, Event, ListedFile, Parcel
 from carousel.protocol.location import place_of
 from carousel.protocol.storage import OutputKey
+from carousel.protocol.worker import OutputFile
 
 REDONE = "redone/{output_id}/"  # goes before a template that would give a redo's outputs old paths
 
@@ -50,12 +51,31 @@ def removable(campaign: Campaign, task: int) -> list[str]:
     return [template for template in own if "{output_id}" in template]
 
 
+def may_move(campaign: Campaign) -> bool:
+    """Tell whether `inventory correct` can change the paths that its outputs are given."""
+    return any("{dataset}" in there.path for there in campaign.destinations)
+
+
+def moved(catalog: Catalog, campaign: Campaign, entries: list[Entry]) -> list[Entry]:
+    """Pick the entries whose files are removable, and not at the paths that they would get now."""
+    entries = [it for it in entries if it.files and it.output_id in it.files[0].path]
+    datasets = datasets_of(catalog, campaign, [it.task_id for it in entries]) if entries else []
+
+    def has_moved(it: Entry, dataset: str) -> bool:
+        key, first = OutputKey(campaign.id, it.task_id, it.attempt), it.files[0]
+        facts = it.output_id, it.campaign, it.task, it.revision, [OutputFile(first.name, 0)]
+        parcel = Parcel(key, *facts, removable(campaign, it.task_id), dataset=dataset)
+        return all(paths.paths_of(parcel, each) != [first.path] for each in parcel.templates)
+
+    return [it for it, dataset in zip(entries, datasets, strict=True) if has_moved(it, dataset)]
+
+
 def parcels(catalog: Catalog, campaign: Campaign, commits: Sequence[Commit]) -> list[Parcel]:
     """Pack these outputs, with no holders. Releases before 0.4.0 used the bare template."""
     tasks, template = [commit.task for commit in commits], campaign.destinations[-1].path
     names = campaign.tasks.names.take(tasks) if tasks else []
     remade = _remade(campaign, np.array(tasks, np.int64), template).tolist()
-    wanted = tasks and any("{dataset}" in there.path for there in campaign.destinations)
+    wanted = tasks and may_move(campaign)
     datasets = datasets_of(catalog, campaign, tasks) if wanted else [""] * len(tasks)
     return [
         Parcel(

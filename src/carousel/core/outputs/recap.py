@@ -27,7 +27,7 @@ def take_in(
     known: defaultdict[Campaign, list[Entry]] = defaultdict(list)
     unknown: dict[str, Entry] = {}
     for entry in entries:
-        if (member := family.get(entry.campaign)) and _is_known(member, entry):
+        if (member := family.get(entry.campaign)) and is_known(member, entry):
             known[member].append(entry)
         else:
             unknown[entry.output_id] = entry
@@ -57,7 +57,8 @@ def _tasks(entries: list[Entry], *events: str) -> Tasks:
     return np.unique(np.array([it.task_id for it in entries if it.event in events], np.int64))
 
 
-def _is_known(member: Campaign, entry: Entry) -> bool:
+def is_known(member: Campaign, entry: Entry) -> bool:
+    """Tell whether the entry is about an output that this campaign has committed."""
     row = entry.task_id
     made = 0 <= row < member.tasks.count and member.state_at[row] >= COMMITTED
     return made and member.attempt_at[row] == entry.attempt
