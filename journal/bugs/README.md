@@ -10,10 +10,10 @@ Names that begin with `r` and a number were known from earlier entries.
 | [absent-share-is-not-lent](absent-share-is-not-lent.md) | Work waits for an absent node whose share leaves too little of the cap |
 | [crawl-beside-stalled-campaign](crawl-beside-stalled-campaign.md) | Tasks that nothing links to a stalled campaign crawled beside it |
 | [drain-waits-with-no-alarm](drain-waits-with-no-alarm.md) | A drain waits with no alarm while no other node can fsync a hot file |
-| [forgotten-file-holds-its-path](forgotten-file-holds-its-path.md) | After a restore, a forgotten output's file holds its plain path, and the step is `held` |
 | [lift-offered-for-task-above-the-cap](lift-offered-for-task-above-the-cap.md) | `limit --lift` was offered for a task that the whole cap could not hold |
 | [lone-needs-more-than-16-mb](lone-needs-more-than-16-mb.md) | A single coordinator needed more free room than it said |
 | [lowered-cap-stops-all-work](lowered-cap-stops-all-work.md) | A cap that is lowered below what half-read tasks hold stops all work |
+| [namesake-holds-its-paths](namesake-holds-its-paths.md) | A campaign that a restore forgot whole holds the plain paths of its namesake |
 | [one-input-waits-behind-wide-tasks](one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
 | [paused-step-paces-anothers-campaign](paused-step-paces-anothers-campaign.md) | Another owner's paused step paces a campaign that is later made intermediate, or given `drop` |
 | [r03-old-disk-copies-deleted](r03-old-disk-copies-deleted.md) | Claimed copies that an old disk brings back are deleted |
@@ -165,6 +165,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [flipped-schema-bit-crashes-node](flipped-schema-bit-crashes-node.md) | A flipped top bit in the schema of the outputs' database crashed the node at every start |
 | [follower-dies-of-dropped-entry](follower-dies-of-dropped-entry.md) | A follower ended when the log dropped an entry that it had applied |
 | [forbidden-sample-holds-sound-files](forbidden-sample-holds-sound-files.md) | Sound files were held in an outage, if the site forbade the file that it was tested with |
+| [forgotten-file-holds-its-path](forgotten-file-holds-its-path.md) | After a restore, a forgotten output's file held its plain path, or a late write of it replaced the new one. The new output now goes under `redone/` |
 | [former-witnesses-not-asked](former-witnesses-not-asked.md) | An old log served though former witnesses that were up had later marks |
 | [found-output-loses-copies](found-output-loses-copies.md) | An output that was found at its destination lost its good copies |
 | [from-disk-too-many-files](from-disk-too-many-files.md) | `backup --from-disk` failed with over 1,020 bulk files |

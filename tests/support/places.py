@@ -24,7 +24,8 @@ class Place:
 
     def deliver(self, parcel: m.Parcel, answer: m.OutputsDelivered) -> None:
         attempt, parcel = parcel.key.attempt, replace(parcel, files=ONE_FILE)
-        for template in parcel.templates[: 1 if parcel.holders else None]:
+        written = filter(None, (parcel.templates[0], parcel.detour))
+        for template in written if parcel.holders else parcel.templates:
             (path,) = paths.paths_of(parcel, template)
             if parcel.holders:
                 self.files.setdefault(path, attempt)

@@ -18,8 +18,9 @@ MOVES = 25
 class Walk:
     def __init__(self, seed: int) -> None:
         self.rng = rng = Random(seed)
-        self.site = site = Restorable(path=OWN, drop=rng.random() < 0.5, settle=False)
-        path = rng.choice([OWN, "skim/{task}/{attempt}"])
+        path = rng.choice([OWN, "{campaign}/{task}/{file}"])
+        self.site = site = Restorable(path=path, drop=rng.random() < 0.5, settle=False)
+        path = rng.choice([OWN, "skim/{task}/{attempt}", "skim/{task}/{file}"])
         site.step("skim", "reco", destination=c.Destination(url=URL, path=path))
         self.backups, self.seen = [site.back_up()], Counter()
 

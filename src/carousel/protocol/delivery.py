@@ -58,6 +58,7 @@ class Parcel(Row):
     holders: list[str] = []  # which may have left drafts of it. With none, it is only looked for
     dataset: str = ""  # if a template needs it
     elsewhere: dict[str, list[str]] = {}  # templates by earlier URL, where it is looked for too
+    detour: str = ""  # the template to use if a forgotten output has its paths, or could take them
 
 
 class DeliverOutputs(Message):

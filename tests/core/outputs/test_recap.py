@@ -169,6 +169,9 @@ def test_an_output_that_never_arrived_is_not_reinstated():
     site = Restorable(settle=False)
     site.place.files["reco/t0/out"] = -1  # in its way
     site.settle()
+    sent = (it for order in site.orders_of("DeliverOutputs") for it in order.parcels)
+    own = next(it.output_id for it in sent if it.task == "t0")
+    site.place.files[f"redone/{own}/reco/t0/out"] = -1  # and in that of its detour
     saved = site.back_up()
     site.redo("reco", [0])
     site.settle()

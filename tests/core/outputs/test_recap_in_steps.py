@@ -6,8 +6,7 @@ import pytest
 from carousel.core.outputs.delivery import OWN_PATHS
 from carousel.protocol import commands as c
 from tests.support.deliveries import OWN, URL, Restorable
-
-PLAIN = [f"step/{task}/out" for task in range(4)]
+from tests.support.expected_failures import known
 
 
 def formed_anew(**destination) -> tuple[Restorable, dict[str, int]]:
@@ -29,35 +28,32 @@ def is_complete(site: Restorable) -> bool:
     return site.status("step").ending == "complete" and site.place.standing() == site.winners()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/forgotten-file-holds-its-path.md"
-)
-def test_a_step_with_plain_paths_ends_by_itself():
-    assert is_complete(formed_anew()[0])
+@pytest.mark.parametrize("drop", [True, False])
+def test_a_step_with_plain_paths_ends_by_itself_and_the_forgotten_files_stay(drop):
+    site, forgotten = formed_anew(drop=drop)
+    assert is_complete(site) and forgotten.items() <= site.place.files.items()
+    assert site.place.standing() == set(site.place.files.values()) - set(forgotten.values())
+    assert "not by a glob" in site.catalog.campaign("step").facts.decisions[-1].what
 
 
 def test_a_step_whose_paths_have_ids_ends_by_itself():
     assert is_complete(formed_anew(path=OWN_PATHS)[0])
 
 
-@pytest.mark.parametrize("drop", [True, False])
-def test_a_forgotten_file_stays_and_never_counts_as_the_new_tasks_output(drop):
-    site, forgotten = formed_anew(drop=drop)
-    assert forgotten.items() <= site.place.files.items()
-    assert site.place.standing().isdisjoint(forgotten.values())
-    assert site.place.standing() <= set(site.place.files.values())
-    assert site.status("step").delivered == len(site.place.standing()) - 4  # those of `reco`
-    assert site.kept("step") == [0, 1, 2, 3]
+def test_an_output_that_went_aside_can_be_collected():
+    site, forgotten = formed_anew()
+    site.redo("step", [0])
+    site.settle()
+    assert site.collect("step").tasks == 1
+    assert set(site.place.files.values()) == site.winners() | set(forgotten.values())
 
 
-@pytest.mark.parametrize("drop", [True, False])
-@pytest.mark.parametrize("way_out", ["amend", "move"])
-def test_either_way_out_ends_the_step(way_out, drop):
-    site, _ = formed_anew(drop=drop)
-    if way_out == "amend":
-        site.command(c.Amend(campaign="step", destination=c.DestinationChange(path=OWN_PATHS)))
-    else:
-        for path in PLAIN:
-            del site.place.files[path]
-    site.wait(200)
-    assert is_complete(site)
+@known("journal/bugs/namesake-holds-its-paths.md")
+def test_a_forgotten_step_that_is_submitted_again_ends_by_itself():
+    site = Restorable(path=OWN)
+    saved = site.back_up()
+    for _ in range(2):
+        site.restore(saved)
+        site.step("step", "reco", destination=c.Destination(url=URL))
+        site.settle()
+    assert site.status("step").ending == "complete"

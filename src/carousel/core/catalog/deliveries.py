@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from carousel.core.catalog import records as r
-from carousel.core.catalog.campaign import NO_NODE, Campaign
+from carousel.core.catalog.campaign import NO_NODE, Campaign, Decision
 from carousel.core.catalog.records import TaskFlag
 from carousel.protocol.commands import Destination
 from carousel.protocol.location import place_of
@@ -66,6 +66,12 @@ def _manifested(root: Campaign, record: r.Manifested) -> None:
 def _manifests_read(root: Campaign, record: r.ManifestsRead) -> None:
     root.facts.manifests_read = [*(root.facts.manifests_read or ()), record.place]
     root.facts.manifests |= {record.place: record.number} if record.number else {}
+    if record.forgotten:
+        what = (
+            f"a restore forgot outputs whose files stay at {record.place}, beside those made "
+            "again: go by the manifests there, and not by a glob"
+        )
+        root.facts.decisions.append(Decision(record.at, what))
 
 
 def _redo_forgotten(root: Campaign, _: r.RedoForgotten) -> None:

@@ -453,6 +453,7 @@ class ManifestsRead(Record):
     campaign: int  # its root
     place: str
     number: int  # of the last of them; 0 if there is none
+    forgotten: bool = False  # they list outputs whose commits the restore has lost
 
 
 class RedoForgotten(Record):

@@ -65,7 +65,7 @@ class Outlet:
         self._stir = partial(stir, self)
         self.runner = OrderRunner(context, listeners, self._stir, root.id)
         self.users: list[Callable[[], None]] = []  # each is stirred when the outlet gets ready
-        self._opened = self._wanted = False
+        self._opened = self._wanted = self._lists_forgotten = False
         self._seen_mark = ""  # it is recorded with the first manifest
         self._postings: list[Posting] = []
         self._weight = self._written = 0
@@ -152,6 +152,7 @@ class Outlet:
             for entry in answer.entries:
                 self._to_repeat.pop(entry.output_id, None)
         if unknown := recap.take_in(context, self.root, list(self._members()), answer.entries):
+            self._lists_forgotten = True
             forgotten = [replace(entry, event="forgotten") for entry in unknown]
             self.post(Posting(forgotten, lambda _: True, lambda _: None))
 
@@ -165,7 +166,7 @@ class Outlet:
         elif self._found:
             self._intents, self._found = self._found, []
         else:
-            read = self.root.id, self.place, self._read_through
+            read = self.root.id, self.place, self._read_through, self._lists_forgotten
             self._context.record(r.ManifestsRead(self._context.now, *read))
             self._stir_users()
 

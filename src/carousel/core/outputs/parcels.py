@@ -21,13 +21,27 @@ REDONE = "redone/{output_id}/"  # goes before a template that would give a redo'
 
 def _remade(campaign: Campaign, tasks: Tasks, template: str) -> NDArray[np.bool_]:
     """Tell which of these outputs the template might give the paths of an earlier one."""
-    if "{output_id}" in template or "{attempt}" in template:
+    if _is_unique(template):
         return np.zeros(len(tasks), np.bool_)
     if not (step := campaign.step):
         return np.full(len(tasks), campaign is not campaign.root and "{campaign}" not in template)
     if "{task}" in template:  # the heirs of a dissolved task have new names
         return np.asarray(step.previous.values[tasks] != NONE)
     return np.asarray(tasks >= step.first_repeat)
+
+
+def _may_detour(campaign: Campaign, template: str) -> bool:
+    """Tell whether the template might give outputs the paths of some that a restore forgot."""
+    return campaign.root.facts.manifests_read is not None and not _is_unique(template)
+
+
+def _is_unique(template: str) -> bool:
+    return "{output_id}" in template or "{attempt}" in template
+
+
+def _aside(campaign: Campaign, tasks: Tasks, template: str) -> NDArray[np.bool_]:
+    """Tell which of these outputs may have gone under REDONE."""
+    return _remade(campaign, tasks, template) | _may_detour(campaign, template)
 
 
 def _templates(campaign: Campaign) -> list[str]:
@@ -38,15 +52,14 @@ def _templates(campaign: Campaign) -> list[str]:
 
 def have_ids(campaign: Campaign, tasks: Tasks) -> NDArray[np.bool_]:
     """Tell which of these outputs may have paths there with their own ids."""
-    masks = [_remade(campaign, tasks, it) | ("{output_id}" in it) for it in _templates(campaign)]
+    masks = [_aside(campaign, tasks, it) | ("{output_id}" in it) for it in _templates(campaign)]
     return np.asarray(np.any(masks, axis=0))
 
 
 def removable(campaign: Campaign, task: int) -> list[str]:
     """Give the templates of those paths."""
     own = (
-        REDONE * bool(_remade(campaign, np.array([task]), it)[0]) + it
-        for it in _templates(campaign)
+        REDONE * bool(_aside(campaign, np.array([task]), it)[0]) + it for it in _templates(campaign)
     )
     return [template for template in own if "{output_id}" in template]
 
@@ -77,6 +90,7 @@ def parcels(catalog: Catalog, campaign: Campaign, commits: Sequence[Commit]) -> 
     remade = _remade(campaign, np.array(tasks, np.int64), template).tolist()
     wanted = tasks and may_move(campaign)
     datasets = datasets_of(catalog, campaign, tasks) if wanted else [""] * len(tasks)
+    detour = (REDONE + template) * _may_detour(campaign, template)
     return [
         Parcel(
             OutputKey(commit.campaign, commit.task, commit.attempt),
@@ -87,6 +101,7 @@ def parcels(catalog: Catalog, campaign: Campaign, commits: Sequence[Commit]) -> 
             commit.files,
             [REDONE + template] * again + [template],
             dataset=dataset,
+            detour="" if again else detour,
         )
         for commit, name, again, dataset in zip(commits, names, remade, datasets, strict=True)
     ]

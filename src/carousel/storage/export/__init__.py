@@ -14,6 +14,8 @@ from io import FileIO
 from pathlib import Path
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from carousel import streams
 from carousel.config import Site
 from carousel.errors import CarouselError, Conflict, Corrupt, NotFound, Unavailable
@@ -28,7 +30,7 @@ from carousel.storage.export.drafts import Drafts
 from carousel.storage.export.endpoints import Endpoints
 from carousel.storage.export.folder import Folder
 from carousel.storage.export.grid import GridFolder
-from carousel.storage.export.place import Draft, PathClosed, Place, Write
+from carousel.storage.export.place import Draft, PathClosed, Place, Unguarded, Write
 from carousel.storage.export.store import Store
 from carousel.storage.output_index import Output
 from carousel.storage.outputs import Outputs
@@ -212,7 +214,7 @@ class Exporter:
                 return await loop.run_in_executor(threads, _seek, job, parcel)
             output = await self._outputs.get(parcel.key)
             try:
-                return await loop.run_in_executor(threads, self._send, job, parcel, output, name)
+                return await loop.run_in_executor(threads, self._place, job, parcel, output, name)
             except Corrupt as error:
                 await self._outputs.verify(parcel.key)  # which removes a bad copy, and raises
                 raise Unavailable(str(error)) from None
@@ -236,6 +238,14 @@ class Exporter:
             place.discard(note.draft)
         self._drafts.forget(name)
 
+    def _place(self, job: _Job, parcel: m.Parcel, output: Output, name: str) -> m.Arrival:
+        """Send the output to its usual paths, or else by its detour."""
+        if parcel.detour:
+            with contextlib.suppress(Conflict, Unguarded):
+                return self._send(job, parcel, output, name)
+            parcel = replace(parcel, templates=[parcel.detour], detour="")
+        return self._send(job, parcel, output, name)
+
     def _send(self, job: _Job, parcel: m.Parcel, output: Output, name: str) -> m.Arrival:
         """A file that is right stays even if a later one is refused: another output with the same
         name and content may have been delivered on the strength of it.
@@ -245,7 +255,7 @@ class Exporter:
         self._tidy(name, place)
         files = list(zip(paths.paths_of(parcel, template), parcel.files, strict=True))
         _refuse_twins(files)
-        contested = paths.may_clash(parcel, template)
+        contested = paths.may_clash(parcel, template) or bool(parcel.detour)
         writes, start = [], 0
         for path, file in files:
             paths.check_path(path)
@@ -303,10 +313,14 @@ def _send_file(place: Place, write: Write) -> int:
             yield piece
         sums.append(checksum.value)
 
-    if place.add(dataclasses.replace(write, pieces=summed)):
-        return sums[-1]
+    refusal: CarouselError = Conflict(f"{write.draft.path} is there already, with other content")
+    try:
+        if place.add(dataclasses.replace(write, pieces=summed)):
+            return sums[-1]
+    except Unguarded as error:  # it may be there since before the path was contested
+        refusal = error
     if place.sha256(write.draft.path) != write.sha256:
-        raise Conflict(f"{write.draft.path} is there already, with other content")
+        raise refusal
     return write.adler32()
 
 

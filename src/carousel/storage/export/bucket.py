@@ -9,7 +9,7 @@ from functools import partial
 
 from carousel.errors import Corrupt, Unavailable
 from carousel.lane import Lane
-from carousel.storage.export.place import Draft, Write
+from carousel.storage.export.place import Draft, Unguarded, Write
 from carousel.storage.export.store import BadName, Denied, Store
 
 PART_BYTES = 8 << 20  # of a multipart upload, or more if it would take too many
@@ -73,7 +73,7 @@ class Bucket:
             with self._probing, self._test_object():
                 self._guards_uploads = self._store.guards_uploads(self._probe)
         if not (self._guards_uploads if in_parts else self._guards_puts):
-            raise Unavailable(
+            raise Unguarded(
                 "the store ignores If-None-Match, so two outputs with one path could overwrite "
                 "each other: put {output_id} and {file} in the destination's path"
             )

@@ -15,6 +15,10 @@ class PathClosed(Unavailable):
     """The destination denies this node a call about one path. Others may be open."""
 
 
+class Unguarded(Unavailable):
+    """The write is contested, and the destination would let another replace its file."""
+
+
 class Draft(msgspec.Struct):
     """A file on its way to a destination: enough to clear away what an interruption left."""
 
