@@ -26,20 +26,21 @@ from tests.trials.nemesis import FAULTS
 from tests.trials.production import ProductionTrial
 from tests.trials.sites import TRAITS
 from tests.trials.trial import Trial
+from tests.trials.yielding import with_yielding
 
 SEEDS_SHOWN = 12
 
 
-def trial(args: argparse.Namespace) -> type[Trial]:
-    if args.steps:
-        return ProductionTrial
-    return ChangingTrial if args.changing else Trial
+def trial(args: argparse.Namespace, seed: int) -> Trial:
+    kind = ProductionTrial if args.steps else ChangingTrial if args.changing else Trial
+    made = kind(seed, args.traits, args.faults, requests=args.requests)
+    return with_yielding(made) if args.yielding else made
 
 
 def attempt(args: argparse.Namespace, seed: int) -> tuple[Counter, str, str]:
     """What the seed reached, and its failure's kind and story. A crash of the core is a result."""
     try:
-        return trial(args)(seed, args.traits, args.faults, requests=args.requests).run(), "", ""
+        return trial(args, seed).run(), "", ""
     except Exception as error:
         where = traceback.extract_tb(error.__traceback__)[-1]
         crash = f"{type(error).__name__} in {where.name} ({where.filename}:{where.lineno})"
@@ -57,11 +58,12 @@ def main() -> int:
     parser.add_argument("--traits", nargs="*", choices=TRAITS, help="default: drawn for each seed")
     parser.add_argument("--faults", nargs="*", choices=FAULTS, help="default: drawn for each seed")
     parser.add_argument("--changing", action="store_true", help="campaigns grow, and files change")
+    parser.add_argument("--yielding", action="store_true", help="add `limit --yield-after`")
     parser.add_argument("--requests", action="store_true", help="serve most campaigns as requests")
     parser.add_argument("--jobs", type=int, default=min(6, os.cpu_count() or 1))
     args = parser.parse_args()
     if args.count == 1:
-        print(dict(trial(args)(args.first, args.traits, args.faults, requests=args.requests).run()))
+        print(dict(trial(args, args.first).run()))
         return 0
     seeds, began = range(args.first, args.first + args.count), time.monotonic()
     seen, failures = Counter(), defaultdict(dict)

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 # Between machines' clocks.
@@ -16,7 +16,23 @@ DISK_LOST = ("wipe", "rollback", "corrupt")
 # How the names of a production's campaigns begin. A redo changes their winners and their counts.
 PRODUCED = "p-"
 
+# The default number of further attempts after a failure.
+RETRIES = 3
+
 Span = tuple[float, float]
+
+
+@dataclass
+class Yield:
+    """A time for which a campaign's own history says that it gave up claims."""
+
+    start: float
+    end: float
+    tasks: int  # so many held ones, or 0 for the whole campaign
+    allowed: bool  # by a decision, and a fault of the campaign, that had both lasted long enough
+
+    def covers(self, start: float, end: float) -> bool:
+        return self.start - SLACK_S <= end and start <= self.end + SLACK_S
 
 
 @dataclass
@@ -84,6 +100,7 @@ class History:
         }
         self._produced = self._productions_claims()
         self.faults = self._faults()
+        self.yields = {name: list(self._yields(row)) for name, row in self.final.items()}
         self.copies = self._copies()
         self.copies_of: dict[int, list[Copy]] = defaultdict(list)
         for copy in self.copies:
@@ -146,6 +163,35 @@ class History:
             faults.append(Fault(row["fault"], row["node"], row["how"], row["at"], end))
         return faults
 
+    def _yields(self, final: dict) -> Iterator[Yield]:
+        history = final.get("history", [])
+        for place, (at, what) in enumerate(history):
+            if what == "aside":
+                tasks, ends = 0, (start for start, _ in final["active"] if start > at)
+            elif what.endswith("deferred: they held others up"):
+                tasks = int(what.split()[0].replace(",", ""))
+                ends = (then for then, words in history[place:] if " open: " in words)
+            else:
+                continue
+            yield Yield(at, next(ends, math.inf), tasks, self._may_yield(final["campaign"], at))
+
+    def _may_yield(self, campaign: str, at: float) -> bool:
+        """The time runs from the first of the decisions that have followed each other."""
+        after_s, since = None, math.inf
+        for row in self.rows["yield_after"]:
+            if row["asked" if row["seconds"] is not None else "at"] <= at + SLACK_S:
+                after_s = row["seconds"]
+                since = math.inf if after_s is None else min(since, row["asked"])
+        sick = [fault.start for fault in self.during(0, at, "campaign") if fault.node == campaign]
+        return (
+            after_s is not None and at + SLACK_S >= max(since, min(sick, default=at + 1)) + after_s
+        )
+
+    def is_spent(self, campaign: str, task: str, at: float) -> bool:
+        """Return whether the task had used up its retries by then."""
+        ends = [run["end"] for run in self.runs[campaign, task] if run["end"]]
+        return sum(end["failed"] and end["at"] <= at + SLACK_S for end in ends) > RETRIES
+
     def _copies(self) -> list[Copy]:
         copies, held, written_at = [], defaultdict(dict), {}
         for row in self.rows["buffer"]:
@@ -184,6 +230,13 @@ class History:
 
     def surely_wanted(self, campaign: str, task: str, start: float, end: float) -> bool:
         spans = self.wanted(campaign, task, surely=True)
+        if any(
+            given.allowed
+            and given.covers(start, end)
+            and (not given.tasks or self.is_spent(campaign, task, given.start))
+            for given in self.yields.get(campaign, ())
+        ):
+            return False
         return any(low < start - SLACK_S and end + SLACK_S < high for low, high in spans)
 
     def claimants(self, file: int, start: float, end: float) -> list[tuple[str, str]]:

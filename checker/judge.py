@@ -9,8 +9,8 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from checker import archive, herd, lineage, payload, times
-from checker.history import DISK_LOST, FAULTS, SLACK_S, Copy, Fault, History, Span, gaps
+from checker import archive, herd, lineage, payload, times, yields
+from checker.history import DISK_LOST, FAULTS, RETRIES, SLACK_S, Copy, Fault, History, Span, gaps
 
 REMOVAL_S = 300
 RESUME_S = 5
@@ -22,8 +22,6 @@ FREE_TASKS = 50
 IN_FLIGHT_S = 1
 # A run that takes this many times its nominal time is a straggler, and may be duplicated.
 STRAGGLER = 2
-# The default number of further attempts after a failure.
-RETRIES = 3
 # The least part of their time for which drives read, when tape sets the pace.
 STREAMING = 0.75
 # With tasks to do, fewer commands than this at a time, for this long, are a crawl. The lab runs 32.
@@ -540,7 +538,7 @@ CHECKS = [
     removal, tapes, resumes, goes_on, no_repeats, no_rereads, stops_without_majority, catches_up,
     books, losses_are_told, restores, spares_retries, holds_only_the_unreadable, waits_for_room,
     delays_only_the_linked, outlives_a_rack, streams, herd.herd_returns, times.in_time,
-    *lineage.CHECKS,
+    yields.yields_by_decision, *lineage.CHECKS,
 ]  # fmt: skip
 
 

@@ -21,7 +21,7 @@ import msgspec
 
 from carousel.client import Client
 from carousel.errors import CarouselError, Conflict, Unavailable
-from carousel.protocol.commands import ChangeCampaign, ChangeTasks
+from carousel.protocol.commands import ChangeCampaign, ChangeTasks, Limit
 from checker import archive, production
 from checker.history import PRODUCED
 from checker.poll import winners
@@ -136,6 +136,10 @@ class Load:
             command = ChangeCampaign(campaign=name, verb=verb)
         self.call(lambda: self._client.command(command), campaign=name, verb=verb, tasks=tasks)
 
+    def yield_after(self, seconds: float | None) -> None:
+        command = Limit(yield_after_s="none" if seconds is None else seconds)
+        self.call(lambda: self._client.command(command), "yield_after", seconds=seconds)
+
     def campaign(self, seed: int, number: int) -> None:
         draw = random.Random(f"{seed} {number}")
         shape = SHAPES[number % len(SHAPES)]
@@ -227,8 +231,10 @@ class Load:
             manifest = self._client.manifest(name)
             rows = manifest.select(["task", "state", "inputs", "nodes", "output"]).to_pylist()
             books = msgspec.to_builtins(self._client.books(name))
+            detail = self._client.detail(name)
+            past = {"history": [(x.at, x.what) for x in detail.history], "active": detail.active}
             self._recorder.add(
-                "final", campaign=name, rows=rows, winners=winners(manifest), books=books
+                "final", campaign=name, rows=rows, winners=winners(manifest), books=books, **past
             )
             self.fetch(name, final=True)
         counted = status.buffer.staged_bytes + status.buffer.arriving_bytes

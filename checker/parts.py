@@ -324,6 +324,14 @@ def stalls(lab: Lab) -> None:
     scenes.stall(lab, "paused", range(3, FILES, 5))
 
 
+def yields(lab: Lab) -> None:
+    """The leader is killed while each campaign's time runs."""
+    for how, step in (("failing-tasks", 2), ("paused", 3), ("bad-release", 2)):
+        scenes.begin_holdup(lab, how, range(1, FILES, step))
+        lab.strike("leader", "kill")
+        scenes.end_holdup(lab, how)
+
+
 def productions(lab: Lab) -> None:
     """Steps, redos, deliveries and notices are under way at each fault."""
     lab.save_disks("coordinator", "storage")
@@ -487,6 +495,7 @@ PARTS = (
             outputs,
             retries,
             stalls,
+            yields,
             productions,
             backup,
             everything,
@@ -511,6 +520,7 @@ SITES = {
     "racks": {"options": ["--racks=a,a,b,c"]},
     "outputs": {"options": ["--output-size=15MB"]},
     "stalls": STALLING,
+    "yields": STALLING,
     "pause": STALLING | {"dialect": "eos"},
     "troubles": {"dialect": "storm"},
     "everything": {"dialect": "dcache", "store": True},

@@ -33,6 +33,7 @@ STILL_WITHIN_S = 400
 # A pool that never has a worker.
 EMPTY_POOL = "empty"
 SPARE_FILES = 600
+YIELD_AFTER_S = 15
 STALLS = {
     "no-workers": f'pools = ["{EMPTY_POOL}"]',
     "bad-release": f'env.{payload.FAIL} = "1"',
@@ -132,6 +133,26 @@ def stall(lab: Lab, how: str, files: range) -> None:
     lab.owner.steer(how, "suspend")
     until(lambda: bool(lab.campaign(f"beside-{how}").finished_at), "the others to be freed")
     lab.owner.steer(how, "cancel")
+
+
+@by_the_client
+def begin_holdup(lab: Lab, how: str, files: range) -> None:
+    """A campaign holds on to these files, and the operator has decided that it may not for long."""
+    lab.owner.yield_after(YIELD_AFTER_S)
+    lab.recorder.add("begin", fault="campaign", node=how, how=how)
+    lab.owner.submit(how, singles(files), TASK_S, STALLS[how])
+    if how == "paused":
+        lab.owner.steer(how, "pause")
+    lab.owner.submit(f"beside-{how}", singles(range(1, lab.files)), TASK_S)
+
+
+@by_the_client
+def end_holdup(lab: Lab, how: str) -> None:
+    """The others end with nobody's help, and a campaign that is resumed gets its claims back."""
+    until(lambda: bool(lab.campaign(f"beside-{how}").finished_at), "a yield", STILL_WITHIN_S)
+    lab.owner.steer(how, "resume" if how == "paused" else "cancel")
+    until(lambda: bool(lab.campaign(how).finished_at), "its return", STILL_WITHIN_S)
+    lab.recorder.add("end", node=how)
 
 
 def full_areas(lab: Lab) -> None:

@@ -23,6 +23,7 @@ OF_SCENES = {
     "delays_only_the_linked",
     "streams",
     "spares_retries",
+    "yields_by_decision",
 }
 TWO_DAYS_S = 2 * 86_400
 

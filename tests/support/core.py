@@ -55,6 +55,9 @@ class Obliging:
     def staged(self, files):
         return files
 
+    def quota_left(self, campaign):
+        return float("inf")
+
     def crowded_out(self, campaign):
         return False
 

@@ -60,10 +60,24 @@ class Books:
         self.destroyed_floors: Counter[str] = Counter()  # and below these, for good
         self.written_off: set[str] = set()
         self.absent_s: dict[str, float] = {}
+        self.quotas: dict[str, bool] = {}  # by group: whether its outputs have a limit
+        self.groups: dict[str, str | None] = {}  # by owner
+        self.owners: dict[int, str | None] = {}  # by campaign
+        self.leave_s: dict[
+            str, float | None
+        ] = {}  # to hold others up: by group, and "" for the site
         self._census: Sequence[int] = [0]  # the next number then, and the copies on hand
 
     def account(self, name: str) -> Account | None:
         return next((a for a in self.accounts if a.declared.spec.name == name), None)
+
+    def patience_s(self, campaign: int) -> float | None:
+        """Return for how long the decisions in force let a campaign hold others up."""
+        spec = self.accounts[campaign].declared.spec
+        group = self.groups.get(self.owners.get(campaign)) or spec.group
+        by_quota = 0 if self.quotas.get(group) else None
+        decisions = self.leave_s.get(group), self.leave_s.get(""), by_quota
+        return 0 if spec.may_step_aside else next((s for s in decisions if s is not None), None)
 
     def claimed(self, file: int) -> bool:
         return any(account.claimants(file) for account in self.accounts)
@@ -93,6 +107,15 @@ class Books:
 
     def apply(self, record: r.Record) -> None:
         match record:
+            case r.YieldAfter():
+                self.leave_s[""] = record.seconds
+            case r.GroupSet():
+                self.leave_s[record.name] = record.yield_after_s
+                self.quotas[record.name] = record.output_bytes is not None
+            case r.TokenIssued():
+                self.groups[record.name] = record.group
+            case r.OwnerChanged():
+                self.owners[record.campaign] = record.owner
             case r.Declared():
                 declared = self.declarations[record.blob]
                 self.accounts.append(Account(declared, [], growing=record.patterns is not None))

@@ -216,11 +216,15 @@ class Checker(Observer):
                 )
         elif isinstance(record, r.PhaseChanged):
             self.seen[record.phase.name] += 1
-            spec = self.books.accounts[record.campaign].declared.spec
-            allowed = record.phase != Phase.ASIDE or spec.may_step_aside
-            require(allowed, "stood aside without leave", spec.name)
+            if record.phase == Phase.ASIDE:
+                self._check_leave(record)
         elif isinstance(record, r.TasksChanged):
             self.seen[record.state.name] += 1
+            if record.cause == r.Cause.YIELDED:
+                self._check_leave(record)
+                states = self.books.accounts[record.campaign].states
+                were = {states[task] for task in r.unpack(record.tasks).tolist()}
+                require(were <= set(CLAIMING[1:]), "yielded a task that was not held", f"{record}")
             if record.state == TaskState.HELD:
                 self._check_holds(
                     self.books.accounts[record.campaign], r.unpack(record.tasks).tolist()
@@ -234,6 +238,13 @@ class Checker(Observer):
         require(
             total_bytes <= self._site.scenario.cap_bytes, "over the cap", f"{self.books.shares}"
         )
+
+    def _check_leave(self, record: r.PhaseChanged | r.TasksChanged) -> None:
+        declared = self.books.accounts[record.campaign].declared
+        patience_s = self.books.patience_s(record.campaign)
+        allowed = patience_s is not None and record.at >= patience_s
+        require(allowed, "stood aside without leave", declared.spec.name)
+        self.seen["yields of held tasks" if isinstance(record, r.TasksChanged) else "yields"] += 1
 
     def _check_census(self, stay: _Stay) -> None:
         number, books = stay.copy.copy, self.books

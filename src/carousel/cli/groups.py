@@ -13,7 +13,7 @@ from carousel.errors import BadInput
 from carousel.protocol import commands
 from carousel.protocol.commands import GroupSetting
 from carousel.protocol.people import Use
-from carousel.units import parse_percent, parse_size, percent, size
+from carousel.units import duration, parse_duration, parse_percent, parse_size, percent, size
 
 NameArgument = Annotated[str, typer.Argument(help="The group's name.")]
 
@@ -28,6 +28,9 @@ def group_set(
     max_priority: Annotated[str | None, _option("N", "The highest that it may ask for")] = None,
     campaigns: Annotated[str | None, _option("N", "Its members' at a time. More queue")] = None,
     outputs: Annotated[str | None, _option("SIZE", "What it may keep on the nodes")] = None,
+    yield_after: Annotated[
+        str | None, _option("TIME", "Its campaigns give up claims that hold others up for so long")
+    ] = None,
     dry_run: DryRunOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
@@ -38,6 +41,7 @@ def group_set(
         "max_priority": (max_priority, _whole_number),
         "campaigns": (campaigns, _whole_number),
         "output_bytes": (outputs, partial(parse_size, bare=False)),
+        "yield_after_s": (yield_after, parse_duration),
     }
     unset = [key for key, (text, _) in texts.items() if text == "none"]
     given: dict[str, Any] = {
@@ -76,11 +80,13 @@ def group_list(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = F
             "" if group.max_priority is None else group.max_priority,
             "" if group.campaigns is None else group.campaigns,
             "" if group.output_bytes is None else size(group.output_bytes),
+            "" if group.yield_after_s is None else duration(group.yield_after_s),
             " ".join(group.members),
         ]
         for group in groups
     ]
-    text = common.table(["GROUP", "SHARE", "MAX PRIORITY", "CAMPAIGNS", "OUTPUTS", "MEMBERS"], rows)
+    header = ["GROUP", "SHARE", "MAX PRIORITY", "CAMPAIGNS", "OUTPUTS", "YIELD AFTER", "MEMBERS"]
+    text = common.table(header, rows)
     common.emit(groups, as_json, text if rows else "There are no groups.")
 
 

@@ -260,14 +260,26 @@ def limit(
     buffer: Annotated[
         str | None, typer.Option(metavar="SIZE", help="Shrink to this, as files are released.")
     ] = None,
-    lift: Annotated[bool, typer.Option("--lift", help="Remove both limits.")] = False,
+    lift: Annotated[bool, typer.Option("--lift", help="Remove those two limits.")] = False,
+    yield_after: Annotated[
+        str | None,
+        typer.Option(
+            metavar="TIME",
+            help="A campaign that holds others up for so long gives up claims; or `none`.",
+        ),
+    ] = None,
     dry_run: DryRunOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
     """Lend drives, or shrink the buffer, while campaigns run. With no option, show the limits."""
     buffer_bytes = None if buffer is None else units.parse_size(buffer)
-    command = commands.Limit(drives=drives, buffer_bytes=buffer_bytes, lift=lift, dry_run=dry_run)
+    after: float | Literal["none"] | None = None
+    if yield_after is not None:
+        after = "none" if yield_after == "none" else units.parse_duration(yield_after)
+    command = commands.Limit(
+        drives=drives, buffer_bytes=buffer_bytes, lift=lift, yield_after_s=after, dry_run=dry_run
+    )
     send(cluster, command, as_json)
 
 

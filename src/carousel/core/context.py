@@ -82,6 +82,9 @@ class Scheduling(Part, Protocol):
     def steps_halted(self, root: Campaign) -> AbstractContextManager[None]:
         """Within it, the steps that follow a campaign start no task, and remove no output."""
 
+    def quota_left(self, campaign: Campaign) -> float:
+        """Return how many more bytes of outputs the campaign's group may commit."""
+
     def crowded_out(self, campaign: int) -> bool:
         """Whether a queued campaign would not fit beside the others even in an empty buffer."""
 

@@ -55,6 +55,7 @@ class Durations:
 
     # Campaigns.
     start_wait_s: float = 60  # `submit` and `resume` wait so long for room, and then say "queued"
+    holdup_note_s: float = 1  # at least, between the log's records of how long others are held up
     between_turns_s: float = 0.005  # of a command whose work is too much for one step
 
     # Outputs.
@@ -77,6 +78,7 @@ class Durations:
     tape_alarm_s: float = 10  # from the tape service's lost connection
     peer_alarm_s: float = 5  # from when something was first found against a node
     barrier_alarm_s: float = 5  # from when something began to wait for a storage node
+    yield_alarm_s: float = 30  # at least so long is a campaign said to have given up claims
     release_alarm_s: float = 120  # from an unanswered delete; the promise is 5 minutes
 
     def sped_up(self, factor: float) -> Self:

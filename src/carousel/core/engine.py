@@ -287,7 +287,7 @@ class Engine(Generic[S]):
         return records
 
     def _judge_offers(self) -> None:
-        dismissed = self._judge.judge()
+        dismissed = self._judge.judge(self.scheduler.quota_left)
         self.scheduler.dismissed(dismissed)
         if dismissed:
             self.outputs.dismissed(dismissed)

@@ -2,7 +2,9 @@
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.moves import Mover
+from carousel.core.campaigns.holdups import Holdups
 from carousel.core.campaigns.preemption import Preemption
+from carousel.core.campaigns.yielding import Yielding
 from carousel.core.context import Context
 from carousel.core.outputs.group_room import GroupRoom
 from carousel.core.recall.admission import Admission
@@ -29,11 +31,16 @@ class Parts:
         self.replanner = Replanner(context, (buffer, queues, visits, media, admission))
         self.entrance = self.replanner.entrance
         self.errands = Errands(context, (buffer, queues, visits, admission))
-        self.preemption = Preemption(context, (buffer, queues, visits, admission), self.replanner)
         self.blame = Blame(context, queues)
         self.workforce = self.blame.workforce
         self.group_room = GroupRoom(context)
         self.dispatcher = Dispatcher(context, buffer, queues, self.workforce)
+        parts = buffer, queues, visits, admission
+        holdups = Holdups(
+            (buffer, queues, admission, self.replanner, self.errands, self.dispatcher)
+        )
+        self.preemption = Preemption(context, parts, self.entrance, holdups)
+        self.yielding = Yielding(context, (*parts, self.group_room), holdups, self.preemption)
         self.giving_way = GivingWay(context, queues, self.workforce, self.dispatcher)
         self.production = Production(context, queues, self.giving_way.stop)
         # Until the workers are back, a task whose inputs an earlier leader staged may be running.

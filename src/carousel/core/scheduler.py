@@ -177,6 +177,9 @@ class Scheduler(Observed):
     def steps_halted(self, root: Campaign) -> AbstractContextManager[None]:
         return self.production.halted(root)
 
+    def quota_left(self, campaign: Campaign) -> float:
+        return self.group_room.quota_left(campaign)
+
     def crowded_out(self, campaign: int) -> bool:
         queue = self.queues.all[campaign]
         return self.entrance.is_crowded_out(queue) or campaign in self.replanner.crowded_out
@@ -263,10 +266,11 @@ class Scheduler(Observed):
         admission, lack = self.admission, self.admission.lack
         self.entrance.advance()
         self._order_reads()
-        self._preemption_due |= self.replanner.found_blockers
+        self._preemption_due |= self.replanner.found_blockers() or self.yielding.is_due
         if (self._preemption_due or admission.lack is not lack) and not self.awaits_workers:
             self._preemption_due = False
-            self.preemption.review()  # after admission, which finds who keeps the drives idle
+            self.yielding.review()  # after admission, which finds who keeps the drives idle
+            self.preemption.review()
         if self.errands.are_stuck() or self.entrance.is_stuck():
             self.entrance.seat_the_stuck(self.errands.stuck())
         self.replanner.advance()
@@ -377,7 +381,10 @@ class Scheduler(Observed):
                 self._mended(self.queues.all[record.campaign])
                 self.preemption.watch(self.queues.all[record.campaign])
             case r.RevisionWithdrawn():
-                self._revision_withdrawn(record)
+                self._voided(queue := self.queues.all[record.campaign], list(queue.runs))
+            case r.AttemptsVoided():
+                queue, tasks = self.queues.all[record.campaign], r.unpack(record.tasks).tolist()
+                self._voided(queue, [task for task in tasks if task in queue.runs])
             case r.FilesAdded():
                 self.buffer.fit_inventory()
             case r.FilesMoved():
@@ -457,11 +464,9 @@ class Scheduler(Observed):
         if few is None:
             self._changed(queue)
         if record.state == TaskState.DEFERRED and not queue.campaign.step:
-            self.preemption.deferred(queue, by_owner=record.cause is r.Cause.OWNER)
+            self.preemption.deferred(queue, by_owner=record.cause is not r.Cause.OTHER)
 
-    def _revision_withdrawn(self, record: r.RevisionWithdrawn) -> None:
-        queue = self.queues.all[record.campaign]
-        tasks = list(queue.runs)
+    def _voided(self, queue: TaskQueue, tasks: list[int]) -> None:
         self.workforce.cancel_hopeless(queue, tasks)
         for task in tasks:
             if task not in queue.runs:

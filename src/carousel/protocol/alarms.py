@@ -12,6 +12,7 @@ CampaignAlarmKind = Literal[
     "campaign_stalled",
     "campaign_failing",
     "campaign_too_large",
+    "campaign_yielded",
     "tasks_overdue",
     "tasks_outlast_workers",
     "tasks_restarting",

@@ -11,6 +11,7 @@ MAY_FAIL = ("grep:1", "diff:1", "cmp:1")  # their status 1 is an answer
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
 Count = Annotated[int, Meta(ge=0, le=2**62)]
 Seconds = Annotated[float, Meta(gt=0, le=1e12)]
+Patience = Annotated[float, Meta(ge=0, le=1e12)]  # in seconds
 Priority = Annotated[int, Meta(ge=-1_000, le=1_000)]
 Retries = Annotated[int, Meta(ge=0, le=100)]
 ExitCodes = list[Annotated[int, Meta(ge=1, le=255)]]
@@ -172,6 +173,8 @@ class Limit(Command, frozen=True, kw_only=True):
     drives: Count | None = None
     buffer_bytes: Count | None = None
     lift: bool = False
+    # How long a campaign may hold others up before it gives up claims. `lift` leaves it as it is.
+    yield_after_s: Patience | Literal["none"] | None = None
 
 
 class HoldCartridge(Command, frozen=True, kw_only=True):
@@ -235,7 +238,7 @@ class IssueToken(Command, frozen=True, kw_only=True):
     group: Name | None = None  # of an owner
 
 
-GroupSetting = Literal["share", "max_priority", "campaigns", "output_bytes"]
+GroupSetting = Literal["share", "max_priority", "campaigns", "output_bytes", "yield_after_s"]
 GROUP_SETTINGS: tuple[str, ...] = get_args(GroupSetting)
 
 
@@ -247,6 +250,7 @@ class SetGroup(Command, frozen=True, kw_only=True):
     max_priority: Priority | None = None
     campaigns: Count | None = None  # that its members may have under way
     output_bytes: Count | None = None  # that it may keep in the output area
+    yield_after_s: Patience | None = None  # as in `Limit`, which it overrides
     unset: list[GroupSetting] = []
 
 

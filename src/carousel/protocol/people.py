@@ -28,6 +28,7 @@ class Group(View, kw_only=True):
     max_priority: int | None = None
     campaigns: int | None = None  # that its members may have under way
     output_bytes: int | None = None  # that it may keep in the output area
+    yield_after_s: float | None = None  # how long its campaigns may hold others up
     members: list[str] = []  # the names of valid tokens
 
 

@@ -15,6 +15,7 @@ import polars as pl
 
 from carousel.client import Client
 from carousel.errors import BadInput, CarouselError
+from carousel.protocol.commands import Limit, SetGroup
 from carousel.rehearsal import books, history, logs
 from carousel.rehearsal.books import Book
 from carousel.rehearsal.disks import DiskWatch
@@ -92,6 +93,7 @@ def _rehearse(
         first_epoch = play.status.epoch
         with Client(site) as client:
             client.add_inventory(stage.inventory)
+            _decide(client, scenario, options)
         try:
             play.run(faults, show)
         except Stuck as error:
@@ -165,3 +167,12 @@ def _disk_violations(disks: DiskWatch, cap_bytes: int) -> dict[str, str]:
     if left_bytes := disks.now_bytes():
         violations["buffer not empty at the end"] = f"{left_bytes} bytes"
     return violations
+
+
+def _decide(client: Client, scenario: scenarios.Scenario, options: Options) -> None:
+    """Give the operator's commands that the scenario stands for."""
+    shares = {group.name: group.share for group in scenario.groups}
+    for name in sorted(shares.keys() | {its.group for its in scenario.campaigns if its.group}):
+        client.command(SetGroup(name=name, share=shares.get(name)))
+    if scenario.yield_after_s is not None:
+        client.command(Limit(yield_after_s=scenario.yield_after_s / options.time_scale))

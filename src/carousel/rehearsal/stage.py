@@ -158,6 +158,7 @@ def _part(campaign: Campaign, work: Work, digests: NDArray[np.uint64], folders: 
         pools=campaign.pools,
         priority=campaign.priority,
         may_step_aside=campaign.may_step_aside,
+        group=campaign.group,
     )
     return Part(campaign, spec, files, sums, float((work.seconds * work.straggle).max()))
 

@@ -160,6 +160,9 @@ class Baseline:
     def steps_halted(self, root: Campaign) -> AbstractContextManager[None]:
         return nullcontext()
 
+    def quota_left(self, campaign: Campaign) -> float:
+        return float("inf")
+
     def crowded_out(self, campaign: int) -> bool:
         return False
 

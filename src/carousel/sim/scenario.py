@@ -71,6 +71,7 @@ class Library(Strict, frozen=True, kw_only=True):
 
 class Buffer(Strict, frozen=True, kw_only=True):
     cap_bytes: Count
+    yield_after_s: Time | None = None
 
 
 class Pool(Strict, frozen=True, kw_only=True):
@@ -135,6 +136,7 @@ class Scenario:
     campaigns: list[Campaign]
     events: list[Event]
     groups: Sequence[Group] = ()
+    yield_after_s: float | None = None
 
     @property
     def inventory_path(self) -> Path:
@@ -171,6 +173,7 @@ def load(folder: Path) -> Scenario:
         spec.campaign,
         spec.event,
         spec.group,
+        yield_after_s=spec.buffer.yield_after_s,
     )
 
 

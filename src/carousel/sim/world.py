@@ -126,6 +126,8 @@ def simulate(
         engine.add_files(0.0, 0, ("inventory", files))
         for group in scenario.groups:
             engine.context.record(r.GroupSet(0.0, group.name, group.share))
+        if scenario.yield_after_s is not None:
+            engine.context.record(r.YieldAfter(0.0, scenario.yield_after_s))
         world = _World(nodes, engine, recorder, plays, tick_s or _tick_s(scenario, plays))
         return world.run()
 

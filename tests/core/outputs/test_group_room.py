@@ -2,12 +2,14 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from carousel.core.catalog import records as r
 from carousel.core.outputs import group_room
 from carousel.protocol.commands import IssueToken, RevokeToken, SetGroup
 from carousel.protocol.storage import ROW_BYTES
-from tests.support.expected_failures import known
+from carousel.protocol.worker import Result
+from carousel.sim import workers
 from tests.support.scheduler import Site, each, tidy
 
 OUTPUT_BYTES = 1 + ROW_BYTES
@@ -57,17 +59,32 @@ def test_intermediate_outputs_that_no_step_reads_leave_room_for_other_groups(mon
     assert "outputs that wait for steps" in site.status("skim48").why.message
 
 
-SHARES_INPUTS = known("the stopped campaign's claims fill the buffer")
-
-
-@pytest.mark.parametrize(
-    ("first", "may_step_aside"),
-    [(300, False), (0, True), pytest.param(0, False, marks=SHARES_INPUTS)],
-)
-def test_a_group_at_its_limit_does_not_stop_another_by_filling_the_buffer(first, may_step_aside):
+@pytest.mark.parametrize("first", [300, 0])
+def test_a_group_at_its_limit_does_not_stop_another_by_filling_the_buffer(first):
     site = Site(tidy(600), (30, 30), 2, {"grid": (2, 4)})
     site.command(SetGroup(name="students", output_bytes=20 * OUTPUT_BYTES))
-    site.submit("skim", each(range(300)), group="students", may_step_aside=may_step_aside)
+    site.submit("skim", each(range(300)), group="students")
     site.wait(5_000)
     site.submit("reco", each(range(first, first + 300)))
     site.finish("reco")
+    skim = site.status("skim")
+    assert (skim.state, skim.why.limit) == ("running" if first else "aside", "outputs")
+    site.command(SetGroup(name="students", unset=["output_bytes"]))
+    site.finish()
+
+
+def test_outputs_of_unknown_size_pass_the_limit_by_at_most_one(monkeypatch):
+    def large(*fields, **named):
+        return replace(Result(*fields, **named), size=10_000)
+
+    monkeypatch.setattr(workers, "Result", large)
+    site = Site(tidy(40), (200, 200), 2, {"grid": (2, 20)})
+    site.command(SetGroup(name="students", output_bytes=25_000))
+    site.set_pool("grid", up=False)
+    site.submit("skim", each(range(40)), group="students")
+    site.wait(1_000)
+    site.set_pool("grid", up=True)
+    site.wait(1_000)
+    assert (site.status("skim").committed, site.status("skim").failures) == (3, 0)
+    site.command(SetGroup(name="students", unset=["output_bytes"]))
+    site.finish()

@@ -23,7 +23,7 @@ from carousel.core.steps.removals import foresee
 from carousel.errors import BadInput, Conflict, NotFound
 from carousel.protocol import commands as c
 from carousel.protocol.commands import Outcome
-from carousel.units import count, size
+from carousel.units import count, duration, size
 
 Tasks = NDArray[np.int32]
 
@@ -273,8 +273,19 @@ class Controls:
             f"campaigns may use {'all' if drives is None else drives} drives and "
             f"{size(cap_bytes if buffer_bytes is None else buffer_bytes)} of buffer"
         )
-        record = r.Limited(self._context.now, drives, buffer_bytes)
-        return _Change(what, [] if (drives, buffer_bytes) == before else [record])
+        now, after_s = self._context.now, site.yield_after_s
+        records: list[r.Record] = []
+        if (drives, buffer_bytes) != before:
+            records.append(r.Limited(now, drives, buffer_bytes))
+        if limit.yield_after_s is not None:
+            after_s = None if limit.yield_after_s == "none" else limit.yield_after_s
+        if after_s != site.yield_after_s:
+            records.append(r.YieldAfter(now, after_s))
+        if after_s is not None:
+            what += f", and give up claims that hold others up for {duration(after_s)}"
+        elif limit.yield_after_s:
+            what += ", and keep their claims unless their group or their file says otherwise"
+        return _Change(what, records)
 
     def _hold(self, hold: c.HoldCartridge) -> _Change:
         cartridge = self._catalog.files.cartridge_ids.get(hold.cartridge)

@@ -1,19 +1,18 @@
-"""Campaigns that give way and come back: standing aside, and the later sweep for deferred tasks."""
+"""Gives claims back: to campaigns that stand aside, and to deferred tasks in a later sweep."""
+
+from collections.abc import Callable
+from functools import cache
 
 from carousel.core.buffer.copies import Buffer
+from carousel.core.campaigns.holdups import Holdups
 from carousel.core.catalog import records as r
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.recall.admission import Admission
-from carousel.core.recall.orders import Lack
-from carousel.core.recall.replanning import Replanner
+from carousel.core.recall.entrance import Entrance
 from carousel.core.recall.visits import Visits
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
-
-# A campaign that is only slow stands aside if it keeps more than this share of the drives idle
-# for as long as they would take to fill the buffer. Less is cheaper than reading its files again.
-IDLE_FRACTION = 1 / 2
 
 
 class Preemption:
@@ -21,18 +20,21 @@ class Preemption:
         self,
         context: Context,
         parts: tuple[Buffer, TaskQueues, Visits, Admission],
-        replanner: Replanner,
+        entrance: Entrance,
+        holdups: Holdups,
     ) -> None:
-        self._context, self._replanner = context, replanner
+        self._context, self._entrance, self._holdups = context, entrance, holdups
         self._buffer, self._queues, self._visits, self._admission = parts
-        self._waste_s: dict[int, float] = {}
         self._away_s: dict[int, float] = {}  # how long each stayed away last time
         self._back_at: dict[int, float] = {}
         self._sweeping: dict[int, int] = {}  # how many campaigns there were at its last deferral
         self._inherited = len(context.catalog.campaigns)
         self._asked: set[int] = set()  # their owners have deferred tasks since the last sweep
-        self._reviewed_at = context.now
         self._watched = dict(self._queues.on_tape)  # all that may stand aside or have a later sweep
+
+    @property
+    def watches_any(self) -> bool:
+        return bool(self._watched)
 
     def watch(self, queue: TaskQueue) -> None:
         if self._matters(queue):
@@ -60,76 +62,56 @@ class Preemption:
 
     def sweep_begun(self, queue: TaskQueue) -> None:
         self._asked.discard(queue.id)
+        self._back_at.pop(queue.id, None)
         self._context.record(r.LaterSweep(self._context.now, queue.id, spent=True))
 
-    def review(self) -> None:
-        now = self._context.now
-        elapsed_s, self._reviewed_at = now - self._reviewed_at, now
-        while self._asked:
-            self._context.record(r.LaterSweep(now, self._asked.pop(), spent=False))
-        self._watched = {c: queue for c, queue in self._watched.items() if self._matters(queue)}
-        for _, queue in sorted(self._watched.items()):
-            facts = queue.campaign.facts
-            if facts.phase == Phase.ASIDE:
-                self._consider_return(queue)
-            elif queue.live:
-                if queue.campaign.spec.may_step_aside:
-                    self._consider_stepping_aside(queue, elapsed_s)
-                if facts.counts[TaskState.DEFERRED]:
-                    self._consider_later_sweep(queue)
-
-    def _healthy(self, but: TaskQueue) -> list[TaskQueue]:
-        """The other campaigns that could use more files."""
-        blocked = self._admission.budgets.soft
-        return [
-            queue
-            for queue in self._queues.live.values()
-            if queue is not but
-            and queue.open_tasks
-            and not queue.stalled
-            and queue.id not in blocked
-        ]
-
-    def _consider_stepping_aside(self, queue: TaskQueue, elapsed_s: float) -> None:
-        admission = self._admission
-        if not admission.drives:
+    def leaves(self, queue: TaskQueue) -> None:
+        """The campaign is about to yield. If nothing will tell when it is well, it gets its claims
+        back after a time that doubles with each absence.
+        """
+        facts, self._watched[queue.id] = queue.campaign.facts, queue
+        whole = facts.yielded and facts.yielded.whole
+        if not whole and queue.id in self._back_at:
             return
-        in_the_way = (
-            queue.id in admission.budgets.soft
-            and admission.lack is not Lack.NOTHING
-            and any(admission.holds_up(queue.id, other.id) for other in self._healthy(queue))
-        )
-        idle_share = 1 - len(self._visits.open) / admission.drives if in_the_way else 0
-        waste_s = max(self._waste_s.get(queue.id, 0) + (idle_share - IDLE_FRACTION) * elapsed_s, 0)
-        self._waste_s[queue.id] = waste_s
-        in_the_way |= queue.id in admission.requests.barring
-        stuck = queue.stalled or (queue.id in admission.budgets.hard and not queue.runs)
-        keeps_out = self._replanner.keeps_out(queue)
-        if (in_the_way and stuck) or keeps_out or waste_s > IDLE_FRACTION * self._fill_s():
-            if queue.slots and not queue.campaign.facts.paused:  # nothing will tell when it is well
-                away_s = 2 * max(self._away_s.get(queue.id, 0), self._fill_s())
-                self._away_s[queue.id] = away_s
+        self._back_at.pop(queue.id, None)
+        if queue.slots and not facts.paused:
+            last_s = self._away_s.get(queue.id, 0)
+            self._away_s[queue.id] = away_s = 2 * max(last_s, self.fill_s())
+            if last_s or self._holdups.may_store(queue):  # at first, room for outputs tells
                 self._back_at[queue.id] = self._context.now + away_s
-                self._context.timers.set(self._back_at[queue.id], self._consider_return, queue)
-            self._waste_s[queue.id] = 0
-            self._context.set_phase(queue.id, Phase.ASIDE)
+                self._context.timers.set(self._back_at[queue.id], self._is_due_back, queue)
 
-    def _consider_return(self, queue: TaskQueue) -> None:
-        if queue.campaign.facts.phase != Phase.ASIDE:
-            return
-        due = self._context.now >= self._back_at.get(queue.id, 0) or not any(
-            self._needs_tape(other) or other.campaign.facts.phase == Phase.QUEUED
-            for other in self._queues.on_tape.values()
-            if other.live or other.campaign.facts.phase == Phase.QUEUED
+    def review(self) -> None:
+        while self._asked:
+            self._context.record(r.LaterSweep(self._context.now, self._asked.pop(), spent=False))
+        self._watched = {c: queue for c, queue in self._watched.items() if self._matters(queue)}
+        tape_is_wanted = cache(self._tape_is_wanted)
+        for _, queue in sorted(self._watched.items()):
+            self._consider(queue, tape_is_wanted)
+
+    def _is_due_back(self, queue: TaskQueue) -> None:
+        self._consider(queue, self._tape_is_wanted)
+
+    def _consider(self, queue: TaskQueue, tape_is_wanted: Callable[[], bool]) -> None:
+        facts = queue.campaign.facts
+        early = bool(facts.yielded) and self._context.now < self._back_at.get(queue.id, 0)
+        due = not (early and tape_is_wanted())
+        if facts.phase == Phase.ASIDE:
+            able = bool(queue.slots) and not facts.paused and self._holdups.may_store(queue)
+            self._entrance.set_returning(queue, due and able)
+        elif queue.live and facts.counts[TaskState.DEFERRED] and due:
+            self._consider_later_sweep(queue)
+
+    def _tape_is_wanted(self) -> bool:
+        accounts, lines = self._admission.budgets.accounts, self._admission.requests.stops.counts
+        return (
+            any(not line.stalled for line in lines)
+            or any(
+                queue.open_tasks and (queue.id not in accounts or accounts[queue.id].unread)
+                for queue in self._queues.swept.values()
+            )
+            or any(q.campaign.facts.phase == Phase.QUEUED for q in self._queues.on_tape.values())
         )
-        able = bool(queue.slots) and not queue.campaign.facts.paused
-        self._replanner.entrance.set_returning(queue, due and able)
-
-    def _needs_tape(self, queue: TaskQueue) -> bool:
-        if queue.id in self._queues.requests:  # it is soon served, whoever comes back
-            return False
-        account = self._admission.budgets.accounts.get(queue.id)
-        return bool(queue.open_tasks and (account is None or account.unread))
 
     def _consider_later_sweep(self, queue: TaskQueue) -> None:
         """The sweep is over once the campaigns that were in it have read all that they can."""
@@ -145,9 +127,10 @@ class Preemption:
             if other.id not in self._admission.budgets.hard or other.runs
         )
         if not sweeping:
-            self._replanner.entrance.sweep_again(queue)
+            self._entrance.sweep_again(queue)
 
-    def _fill_s(self) -> float:
+    def fill_s(self) -> float:
+        """Return how long the drives take to fill the buffer."""
         timing = self._visits.timing
         rate = timing.drive_bytes_per_s * max(self._admission.drives, 1) if timing else 1
         return sum(self._buffer.shares) / rate

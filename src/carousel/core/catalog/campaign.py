@@ -17,6 +17,7 @@ from carousel.core.catalog.records import (
     StepRedone,
     TaskFlag,
     TaskState,
+    Yielded,
     pack,
     unpack,
 )
@@ -106,6 +107,7 @@ class Facts(msgspec.Struct):
     collects: bool = False  # its owner has given `collect`
     # The blobs that follow the whole list, each with the number of tasks up to its end.
     pieces: dict[str, int] = {}
+    yielded: Yielded | None = None  # the latest, until it has all its claims back
 
 
 class Campaign:

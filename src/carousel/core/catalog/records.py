@@ -15,6 +15,7 @@ from carousel.protocol.base import Row
 from carousel.protocol.commands import CampaignSpec, Destination, PersonRole, Redo, SetHook
 from carousel.protocol.people import Notice
 from carousel.protocol.worker import Exceeded, Result
+from carousel.units import duration
 
 
 class Phase(IntEnum):
@@ -22,7 +23,7 @@ class Phase(IntEnum):
 
     QUEUED = 0  # accepted or resumed, and waiting for the scheduler to find room
     ACTIVE = 1
-    ASIDE = 2  # suspended by the scheduler, under `may_step_aside`
+    ASIDE = 2  # suspended by the scheduler: see `Yielded`
     SUSPENDED = 3  # by its owner
     CANCELLED = 4
 
@@ -60,6 +61,7 @@ class Cause(IntEnum):
     LATER_SWEEP = 2
     DISSOLVED = 3  # ABANDONED for good: a step's tasks whose outputs form new ones
     READABLE = 4  # OPEN again: none of their inputs is failing any more
+    YIELDED = 5  # DEFERRED: see `Yielded`
 
 
 class TaskFlag(IntFlag):
@@ -638,10 +640,37 @@ class GroupSet(Record):
     max_priority: int | None = None
     campaigns: int | None = None  # that its members may have under way
     output_bytes: int | None = None  # that it may keep in the output area
+    yield_after_s: float | None = None  # as in `YieldAfter`, which it overrides
 
 
 class GroupRemoved(Record):
     name: str
+
+
+class YieldAfter(Record):
+    """An operator has decided for how long any campaign may hold others up; None for no limit."""
+
+    seconds: float | None
+
+
+class HeldUp(Record):
+    """These campaigns, and no others, have held others up for so long, by the leaders' count."""
+
+    seconds: dict[int, float]
+
+
+class Yielded(Record):
+    """A campaign has held others up for as long as it may. The next record withdraws claims."""
+
+    campaign: int
+    after_s: float
+    whole: bool  # it stands aside. Otherwise some of its held tasks are deferred
+
+    def in_words(self) -> str:
+        held = "held other campaigns up" + f" for {duration(self.after_s)}" * bool(self.after_s)
+        if self.whole:
+            return f"{held}, and stands aside with no claims until it can run again"
+        return f"{held}, so held tasks gave up their claims, and will run in a later sweep"
 
 
 class NoticeSent(Record):
@@ -665,6 +694,7 @@ AnyRecord = (
     | NodeTidied | AttemptsVoided | SupersededCounted | SharesKnown | OutputsAccepted
     | WithdrawnCounted | GroupSet | GroupRemoved | DropsUndone
     | OutputsUnflagged | MountSeen | Manifested | ManifestsRead | RedoForgotten
+    | YieldAfter | HeldUp | Yielded
 )  # fmt: skip
 
 

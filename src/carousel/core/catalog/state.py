@@ -73,6 +73,8 @@ class SiteFacts(msgspec.Struct):
     learned_doubt_bytes: int = 0  # the largest of the shares that count, among restarted nodes'
     corrected_floor: int = 0  # of the latest FilesCorrected
     backup_files_edition: int = 0  # `files_edition` just before the latest restore
+    yield_after_s: float | None = None
+    held_up_s: dict[int, float] = {}  # as in the latest HeldUp
 
     @property
     def files_edition(self) -> int:
@@ -135,6 +137,9 @@ class Catalog:
             r.DestinationChanged: self._destination_changed,
             r.MountSeen: self._mount_seen,
             r.Limited: self._limited,
+            r.YieldAfter: self._yield_after,
+            r.HeldUp: self._held_up,
+            r.Yielded: self._yielded,
             r.FilesFailing: self._files_failing,
             r.CartridgeHeld: self._cartridge_held,
             r.HostDrained: self._host_drained,
@@ -202,6 +207,19 @@ class Catalog:
     def group_of(self, campaign: Campaign) -> str:
         root = campaign.root.supplies or campaign.root
         return self.site.people.group_for(self.owner_of(root), root.spec.group)
+
+    def patience_s(self, campaign: Campaign, *, at_quota: bool = False) -> float | None:
+        """Return for how long a campaign may hold others up before it gives up claims, or None if
+        nobody has decided that it must.
+        """
+        return 0 if campaign.spec.may_step_aside else self.yield_after_s(campaign, at_quota)
+
+    def yield_after_s(self, campaign: Campaign, at_quota: bool) -> float | None:
+        """Return what operators have decided. `at_quota`: its group's `--outputs` is full."""
+        group = self.site.groups.by_name.get(self.group_of(campaign))
+        its_s = group.yield_after_s if group else None
+        decisions = its_s, self.site.yield_after_s, 0 if at_quota else None
+        return next((seconds for seconds in decisions if seconds is not None), None)
 
     def step_supplied_by(self, name: str) -> Campaign | None:
         """The step with shared files, if any, whose supplier has this name."""
@@ -708,6 +726,15 @@ class Catalog:
     def _limited(self, record: r.Limited) -> None:
         self.site.drive_limit, self.site.buffer_limit_bytes = record.drives, record.buffer_bytes
 
+    def _yield_after(self, record: r.YieldAfter) -> None:
+        self.site.yield_after_s = record.seconds
+
+    def _held_up(self, record: r.HeldUp) -> None:
+        self.site.held_up_s = record.seconds
+
+    def _yielded(self, record: r.Yielded) -> None:
+        self.campaigns[record.campaign].facts.yielded = record
+
     def _files_failing(self, record: r.FilesFailing) -> None:
         if record.files:
             self.site.failing[record.cartridge] = record
@@ -785,6 +812,10 @@ def _decided(campaign: Campaign, record: r.Record, what: str) -> None:
     facts = campaign.facts
     facts.decisions.append(Decision(record.at, what, not r.tasks_of(record)))
     del facts.decisions[1:-MAX_DECISIONS]
+    if campaign.ended or not (facts.phase == r.Phase.ASIDE or facts.counts[TaskState.DEFERRED]):
+        facts.yielded = None
+    elif facts.yielded:
+        facts.yielded = replace(facts.yielded, whole=facts.phase == r.Phase.ASIDE)
     facts.finished_at = (facts.finished_at or record.at) if campaign.ended else None
 
 

@@ -122,7 +122,7 @@ def of_cluster(context: Context, of: Parts, measures: Measures) -> Picture:
             is_open = campaign.state == int(TaskState.OPEN)
             want = Want(campaign.id, campaign.tasks, is_open, facts.priority)
             running[campaign.name] = want, measures.work(queue)
-            if queue.live and queue.stalled and not campaign.spec.may_step_aside:
+            if queue.live and queue.stalled and context.catalog.patience_s(campaign) is None:
                 stalled.add(campaign.name)
     return Picture(
         at=context.now,

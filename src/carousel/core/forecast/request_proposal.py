@@ -99,7 +99,7 @@ def _rivals(context: Context, of: Parts, forecaster: Forecaster, files: Ints) ->
     for number, its in sorted(shared.items()):
         queue, end_at = queues.all[number], forecaster.end_at(number)
         finish_s = None if end_at is None or queue.stalled else end_at - context.now
-        holds_on = queue.stalled and not queue.campaign.spec.may_step_aside
+        holds_on = queue.stalled and of.yielding.left_s(queue) is None
         if queue.open_tasks:
             places = files.searchsorted(distinct(its))
             rivals.append(_Rival(queue.campaign.name, places, finish_s, holds_on))

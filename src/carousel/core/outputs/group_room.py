@@ -109,6 +109,14 @@ class GroupRoom:
             )
         return left
 
+    def quota_left(self, campaign: Campaign) -> float:
+        """Return how many more bytes of its outputs its group's own limit allows."""
+        groups = self._catalog.site.groups.by_name
+        group = groups.get(self._catalog.group_of(campaign)) if groups else None
+        if not group or group.output_bytes is None or passes_through(campaign.root):
+            return math.inf
+        return group.output_bytes - self.kept_by_group()[group.name]
+
 
 def _part_of(room_bytes: float) -> float:
     return max(GROUP_FRACTION * room_bytes, 1)

@@ -10,7 +10,7 @@ from carousel.core.catalog.state import Catalog
 from carousel.errors import BadInput, Conflict, TooLarge
 from carousel.protocol import commands as c
 from carousel.protocol.people import Group
-from carousel.units import count, percent, size
+from carousel.units import count, duration, percent, size
 
 MAX_GROUPS = 200
 MAX_NAMED = 5  # in a message
@@ -78,6 +78,10 @@ def _in_words(group: r.GroupSet) -> str:
         parts.append(f"{count(group.campaigns, 'campaign')} at a time")
     if group.output_bytes is not None:
         parts.append(f"up to {size(group.output_bytes)} of outputs")
+    if group.yield_after_s is not None:
+        parts.append(f"and gives up claims that hold others up for {duration(group.yield_after_s)}")
+    elif group.output_bytes is not None:
+        parts.append("and at that limit gives up claims that hold others up")
     return f"the group {group.name} has {', '.join(parts)}"
 
 

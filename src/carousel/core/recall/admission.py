@@ -101,6 +101,12 @@ class Admission:
         return next(others, None) is None and self._at_rest(apart)
 
     @property
+    def lacks_room(self) -> bool:
+        """Whether a drive has nothing to read, for lack of room."""
+        fed = sum([bool(visit.pending) for visit in self._visits.open.values()])
+        return fed < self.drives and (self.lack is Lack.ROOM or bool(self._stuck))
+
+    @property
     def exempt(self) -> list[int]:
         """The campaigns that go on while the others are frozen."""
         live = self._queues.swept

@@ -3,7 +3,8 @@
 A campaign is *charged* every byte that it claims and that is owed, on order or on disk, whether its
 task waits or runs, and whoever else claims it too. Three limits apply.
 
-- Its *backlog*, the part that waits for a slot or for its owner, comes from a pool that all share.
+- Its *backlog*, the part that waits for a slot, comes from a pool that all share. What its held
+  tasks pin may take most of the buffer, but only through reads that others need.
 - Its *window* bounds the whole charge. Any campaign may fall sick and keep what it holds, so it
   earns its window by committing, and the more slowly the more that sick campaigns hold already.
 - Its *reserve* is what it needs to keep the drives streaming. While it is healthy, no other
@@ -39,6 +40,9 @@ LEAST_WINDOW_FRACTION = 1 / 8  # of what they have left: it gets this much if it
 STREAMING_FILES = 4  # for each drive: on order, being read, waiting and running
 JOINED_FRACTION = 1 / 8  # of the buffer: kept besides for inputs that wait for one another
 BORROW_FACTOR = 4  # times the common room that is free: what long tasks may hold past a reserve
+# Times the room that the sick leave. If its held tasks pin more than the first, nothing is read for
+# a campaign's own sake. Past the second, it keeps out the files that it shares.
+LADEN_FACTOR, FULL_FACTOR = 1 / 2, 7
 SPILL_FRACTION = 3 / 4  # of the room that nobody holds or needs: for files shared with the crowded
 
 
@@ -205,19 +209,19 @@ class Budgets:
         before = self.soft, self.hard, self.stalled, self.barring
         self._booked_bytes, self._used_bytes = progress.booked_bytes, self._buffer.used_bytes
         self._open_accounts(progress, inflow)
-        soft, hard = self._limit_backlogs()
+        soft, hard, laden = self._limit_backlogs()
         self._set_windows(rate, progress.plan.starts)
         self._leave_reserves(progress)
         hard |= {c for c, a in self.accounts.items() if a.charge > a.window and not a.starved}
         soft |= self._overdrawn()
-        self.soft, self.hard = frozenset(soft | hard), frozenset(hard)
+        self.soft, self.hard = frozenset(soft | hard | laden), frozenset(hard)
         self.stalled = frozenset(c for c in hard if self.accounts[c].queue.stalled)
         self.standing = frozenset(c for c in self.soft if self.accounts[c].queue.standing)
         self.owed_bytes = 0
         if progress.debts:
             payable = progress.plan.kinds.readers @ ~progress.flags(self.stalled)
             self.owed_bytes = float(progress.owed_by_kind @ payable)
-        self.barring = self._bar(progress, spill) if self.soft else frozenset()
+        self.barring = self._bar(progress, soft | hard, spill) if soft or hard else frozenset()
         return before != (self.soft, self.hard, self.stalled, self.barring)
 
     def _open_accounts(self, progress: Progress, inflow: Floats) -> None:
@@ -236,13 +240,20 @@ class Budgets:
                 account = Account(queue, unread_bytes + owed_bytes, max(charge, 0), starved)
                 self.accounts[campaign] = account
 
-    def _limit_backlogs(self) -> tuple[set[int], set[int]]:
-        accounts, soft, hard = self.accounts.values(), set(), set()
-        backlogs = [a.charge if a.queue.stalled else a.queue.pinned_bytes for a in accounts]
-        total_bytes, running = sum(backlogs), sum([not a.queue.stalled for a in accounts])
-        running_bytes = sum([a.queue.running_bytes for a in accounts if not a.queue.stalled])
-        self._running_bytes = max(min(running_bytes, self._buffer.used_bytes - total_bytes), 0)
-        room_bytes = self._buffer.room_bytes - self._running_bytes
+    def _limit_backlogs(self) -> tuple[set[int], set[int], set[int]]:
+        accounts, soft, hard, laden = self.accounts.values(), set(), set(), set()
+        backlogs = [a.charge if a.queue.stalled else a.queue.backlog_bytes for a in accounts]
+        going, used_bytes = (
+            [a.queue for a in accounts if not a.queue.stalled],
+            self._buffer.used_bytes,
+        )
+        total_bytes, running = sum(backlogs), len(going)
+        held_bytes = min(sum([queue.held_bytes for queue in going]), used_bytes)
+        running_bytes = sum([queue.running_bytes for queue in going])
+        self._running_bytes = max(min(running_bytes, used_bytes - total_bytes - held_bytes), 0)
+        room_bytes = self._buffer.room_bytes - self._running_bytes - held_bytes
+        sick_bytes = held_bytes + sum([a.charge for a in accounts if a.queue.stalled])
+        left_bytes = max(self._buffer.room_bytes - min(sick_bytes, used_bytes), 0)
         limits = [
             backlog_limits(room_bytes, total_bytes, running, stalled=s) for s in (False, True)
         ]
@@ -251,11 +262,14 @@ class Budgets:
             account.soft_limit, hard_limit = limits[queue.stalled]
             account.fullness = queue.backlog_bytes / max(FED_FRACTION * account.soft_limit, 1)
             # While some tasks are accused, more bad files would take the room of the next scout.
-            if backlog_bytes > hard_limit or queue.listed >= MAX_READY or queue.breaker.accused:
+            full = backlog_bytes > hard_limit or queue.held_bytes > FULL_FACTOR * left_bytes
+            if full or queue.listed >= MAX_READY or queue.breaker.accused:
                 hard.add(queue.id)
-            elif backlog_bytes - queue.held_bytes > account.soft_limit:
+            elif backlog_bytes - queue.stalled * queue.held_bytes > account.soft_limit:
                 soft.add(queue.id)
-        return soft, hard
+            elif queue.held_bytes > LADEN_FACTOR * left_bytes:
+                laden.add(queue.id)
+        return soft, hard, laden
 
     def _set_windows(self, rate: float, starts: Starts | None) -> None:
         room_bytes, accounts = self._buffer.room_bytes, self.accounts.values()
@@ -373,11 +387,13 @@ class Budgets:
         )
         return min(appetite, outlook.drives) * each_bytes
 
-    def _bar(self, progress: Progress, spill: bool) -> frozenset[tuple[int, int]]:
+    def _bar(
+        self, progress: Progress, crowded: set[int], spill: bool
+    ) -> frozenset[tuple[int, int]]:
         """A campaign that is over budget holds up another unless all the files that they share
         fit. Reading only a part of them would free nobody.
         """
-        over, others = progress.flags(self.soft), progress.flags(self.accounts.keys() - self.hard)
+        over, others = progress.flags(crowded), progress.flags(self.accounts.keys() - self.hard)
         shared = self.shared * over[:, None] * others
         np.fill_diagonal(shared, 0)
         one, other = np.nonzero(shared)

@@ -72,6 +72,7 @@ class Replanner:
         self.crowded_out: dict[int, int] = {}
         self.choice = Choice(0)
         self._in_the_way: dict[int, frozenset[int]] = {}  # likewise
+        self._found_blockers = False
         self._weighed: frozenset[int] = frozenset()  # the campaigns that might have been in it
         self._answers: list[Callable[[], None]] = []  # to those retries, after the next plan
         self.busy = False
@@ -160,24 +161,26 @@ class Replanner:
         else:
             then()
 
-    @property
     def found_blockers(self) -> bool:
-        return any(self._in_the_way.values())
+        """Return whether a plan has found sick campaigns in the way, since the last call."""
+        found, self._found_blockers = self._found_blockers, False
+        return found
 
-    def keeps_out(self, queue: TaskQueue) -> bool:
-        """Whether it is stalled, and a plan has shown that a queued campaign lacks its room."""
+    def keeping_out(self) -> frozenset[int]:
+        """Return the sick campaigns whose room a queued one lacks, as a plan has shown."""
         if self.busy or self._stale or self._weighed != self._yielding():
-            return False
-        kept_out = (self._queues.all[c] for c, by in self._in_the_way.items() if queue.id in by)
-        return any(map(_could_start, kept_out))
+            return frozenset()
+        able = (by for c, by in self._in_the_way.items() if _could_start(self._queues.all[c]))
+        return frozenset[int]().union(*able)
 
     def _yielding(self) -> frozenset[int]:
-        """The campaigns that may stand aside and are stalled, if any other is queued."""
+        """The campaigns that may have to yield and are sick, if any other is queued."""
         queues = self._queues
         found = frozenset(
             queue.id
             for queue in queues.swept.values()
-            if queue.campaign.spec.may_step_aside and queue.stalled and queue.open_tasks
+            if ((queue.stalled or queue.stuck) and queue.open_tasks) or queue.held_bytes
+            if self._catalog.patience_s(queue.campaign, at_quota=queue.stuck) is not None
         )
         return (
             found
@@ -369,6 +372,7 @@ class Replanner:
         self.busy, self.crowded_out = False, {} if self._stale else proposal.crowded_out
         self.choice, self._obstacles = sharing.choice, None
         self._in_the_way, self._weighed = proposal.in_the_way, begun.yielding
+        self._found_blockers = any(proposal.in_the_way.values())
         admission, plan = self._admission, proposal.progress.plan
         on_disk = np.r_[self._buffer.files(), self._unstaged()]
         counts_on_absent = bool(plan.starts) and sum(plan.demand.shares) > begun.sure_bytes

@@ -184,6 +184,11 @@ class Requests:
         return self.booking.kept_bytes + sum(self._asked.values())
 
     @property
+    def lack_room(self) -> bool:
+        """Whether a healthy request is within its limits, and finds the buffer full."""
+        return any(not line.stalled for line in self._asked)
+
+    @property
     def holds_any(self) -> bool:
         """Whether anybody waits on the strength of the last count."""
         return bool(self.barring or self.kept_bytes or self.stalled_bytes or self._refused)

@@ -1,6 +1,8 @@
 """Which results win. This is the only place that makes a Committed record."""
 
+import math
 from collections import defaultdict
+from collections.abc import Callable
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
@@ -9,6 +11,7 @@ from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.node import LiveNode
 from carousel.locality import prefetch
+from carousel.protocol.storage import ROW_BYTES
 from carousel.protocol.worker import Cancel, Ended, Held, Report, Result, Verdicts, WorkerHello
 
 SHA256_BYTES = 32
@@ -44,7 +47,7 @@ class Judge:
         if report.results:
             self._offers.append((peer, self._hosts[peer], report.results))
 
-    def judge(self) -> list[Result]:
+    def judge(self, quota_left: Callable[[Campaign], float]) -> list[Result]:
         """Commit the winners and answer every offer. Return those that end with no commit."""
         if not self._offers:
             return []
@@ -58,6 +61,10 @@ class Judge:
             if not facts.draining and facts.absent_s < grace_s
         }
         self._prefetch()
+        if any(
+            its.output_bytes is not None for its in context.catalog.site.groups.by_name.values()
+        ):
+            self._void_past_quotas(quota_left)
         record = r.Committed(context.now, [], [])
         winners: defaultdict[int, dict[int, int]] = defaultdict(dict)  # by campaign and task
         dismissed, answers = [], []
@@ -83,6 +90,23 @@ class Judge:
             context.record(record)
         context.ready.sends.extend(answers)
         return dismissed
+
+    def _void_past_quotas(self, quota_left: Callable[[Campaign], float]) -> None:
+        """Dispatch goes by the sizes that it expects. Results past a group's limit run again."""
+        context, left_bytes = self._context, dict[str, float]()
+        floors: defaultdict[int, dict[int, int]] = defaultdict(dict)  # by campaign and task
+        for result in (result for _, _, results in self._offers for result in results):
+            campaign = context.catalog.campaigns[result.campaign]
+            its_bytes = quota_left(campaign)
+            if its_bytes < math.inf and campaign.can_win(result.task, result.attempt):
+                group, its = context.catalog.group_of(campaign), floors[campaign.id]
+                if left_bytes.setdefault(group, its_bytes) <= 0:
+                    its[result.task] = max(its.get(result.task, 0), result.attempt + 1)
+                left_bytes[group] -= result.size + ROW_BYTES
+        for number, its in floors.items():
+            if its:
+                tasks = r.pack(list(its))
+                context.record(r.AttemptsVoided(context.now, number, tasks, list(its.values())))
 
     def _prefetch(self) -> None:
         tasks: defaultdict[int, list[int]] = defaultdict(list)  # by campaign

@@ -59,6 +59,7 @@ def _of_nodes(context: Context, of: Observed, status: Status) -> Iterator[Alarm]
 def _of_work(context: Context, of: Observed, status: Status) -> Iterator[Alarm]:
     yield from context.alarms.values()
     yield from of.blame.retries.alarms()
+    yield from of.yielding.alarms()
     yield from room.alarms(context, of)
     for queue in of.queues.running.values():
         if queue.failing and not (queue.outlasting and queue.outlasted):

@@ -63,7 +63,7 @@ def _others(of: Observed, forecaster: Forecaster, queue: TaskQueue) -> str:
             waits = forecaster.limit(queue.id) == "slots" and other.pools & queue.pools
             if large and waits and other.mean_run_s() is None and not other.runs:
                 return f"it shares its slots with {name}, whose run time is not known yet"
-        elif {queue.id, other.id} <= columns.keys() and not other.campaign.spec.may_step_aside:
+        elif {queue.id, other.id} <= columns.keys() and of.yielding.left_s(other) != 0:
             shared_bytes = shared[columns[queue.id], columns[other.id]]
             if shared_bytes > STUCK_FRACTION * of.buffer.room_bytes:
                 return f"it shares files with {name}, which cannot run"

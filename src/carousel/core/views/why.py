@@ -29,6 +29,20 @@ HELD_UP_FRACTION = 1 / 2
 
 
 def why(context: Context, of: Observed, queue: TaskQueue) -> Why:
+    found = _limit(context, of, queue)
+    if yielded := queue.campaign.facts.yielded:
+        found.message += f"; it {yielded.in_words()}"
+    if found.limit in ("campaign", "buffer"):
+        numbers = (context.catalog.campaign_ids.get(name, -1) for name in found.blockers)
+        lefts = [of.yielding.left_s(it) for it in filter(None, map(of.queues.live.get, numbers))]
+        if lefts and None not in lefts and (found.limit == "campaign" or not queue.runs):
+            left = duration(max(filter(None, lefts), default=0))
+            found.message += f"; claims that hold it up for {left} more are given up"
+            found.blocked = False
+    return found
+
+
+def _limit(context: Context, of: Observed, queue: TaskQueue) -> Why:
     if queue.campaign.step:
         return (
             _by_barrier(context, of, queue)
@@ -81,7 +95,9 @@ def _by_phase(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         message += f"; part of the buffer stands idle for {_names(stalled)}" * bool(stalled)
         return _blocked("buffer", message, stalled)
     if facts.phase == Phase.ASIDE and queue.slots and not queue.breaker.tripped:
-        return Why(limit="campaign", message="it held other campaigns up, and stands aside for now")
+        if not of.dispatcher.outputs_allowed(queue):
+            return waits.for_its_group(context, of, queue)
+        return Why(limit="campaign", message="other campaigns go first for a while")
     return None
 
 
@@ -108,7 +124,7 @@ def _by_owner(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
             commands=[f"carousel failures {name}", f"carousel amend {name} -- COMMAND"],
             blocked=True,
         )
-    over_budget = queue.id in of.admission.budgets.hard and queue.held_bytes > queue.backlog_bytes
+    over_budget = queue.id in of.admission.budgets.soft and queue.held_bytes > queue.backlog_bytes
     if queue.open_tasks and not over_budget:
         return None
     verbs = [f"carousel {verb} {name}" for verb in ("retry", "defer", "abandon")]

@@ -1,0 +1,103 @@
+"""Finds the campaigns whose claims hold other campaigns up at this moment."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from carousel.core.buffer.copies import Buffer
+from carousel.core.catalog.records import TaskState
+from carousel.core.recall.admission import Admission
+from carousel.core.recall.errands import Errands
+from carousel.core.recall.orders import Lack
+from carousel.core.recall.replanning import Replanner
+from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.tasks.dispatch import Dispatcher
+from carousel.core.tasks.queues import TaskQueues
+from carousel.core.tasks.readers import WIDE_READERS
+
+HARMLESS_FRACTION = 1 / 32  # of the buffer: idle claims on less delay nobody who can go on at all
+
+
+class Holdups:
+    def __init__(
+        self, parts: tuple[Buffer, TaskQueues, Admission, Replanner, Errands, Dispatcher]
+    ) -> None:
+        self._buffer, self._queues, self._admission, self._replanner = parts[:4]
+        self._errands, self._dispatcher = parts[4:]
+
+    def find(self) -> tuple[set[int], set[int]]:
+        """Return those that keep another campaign or its files out, and those with idle room."""
+        accounts = self._admission.budgets.accounts.values()
+        hungry = [a.queue for a in accounts if a.unread and self._is_hungry(a.queue)]
+        found = {
+            *self._keeping_files_from(hungry),
+            *self._barring_requests(),
+            *self._errands.shut_by,
+            *self._replanner.keeping_out(),
+        }
+        return found, set(self._keeping_room_from(hungry))
+
+    def is_halted(self, queue: TaskQueue) -> bool:
+        """Return whether the campaign commits nothing, and so frees nothing."""
+        if queue.stalled or queue.stuck or not queue.open_tasks:
+            return True
+        return not queue.runs and (queue.allowance == 0 or not self.may_store(queue))
+
+    def may_store(self, queue: TaskQueue) -> bool:
+        return self._dispatcher.outputs_allowed(queue) > 0
+
+    def idle_bytes(self, queue: TaskQueue) -> float:
+        """Return what the campaign pins until its owner or its pool acts."""
+        if not self.is_halted(queue):
+            return queue.held_bytes
+        account = self._admission.budgets.accounts.get(queue.id)
+        return account.charge if account else queue.pinned_bytes + queue.running_bytes
+
+    def _is_hungry(self, queue: TaskQueue) -> bool:
+        """Return whether the campaign would run more tasks if it had their files."""
+        if queue.id in self._queues.waiting or queue.id in self._admission.budgets.standing:
+            return False
+        return queue.live and not self.is_halted(queue) and self._admission.can_read_more(queue.id)
+
+    def _keeping_files_from(self, hungry: list[TaskQueue]) -> list[int]:
+        """A campaign is not held up while it has other files to keep the drives busy with."""
+        admission, budgets = self._admission, self._admission.budgets
+        if not ((course := admission.course) and budgets.barring):
+            return []
+        progress = course.progress
+        left = progress.unread_by_kind + progress.owed_by_kind
+        waiting = progress.flags({queue.id for queue in hungry} - budgets.soft)
+        if admission.lack is Lack.NOTHING:
+            waiting &= progress.by_campaign(left * course.filters.new_visit) < 1
+        blockers = course.filters.blockers((left > 0) & (course.plan.kinds.readers @ waiting))
+        return [progress.campaigns[column] for column in np.flatnonzero(blockers)]
+
+    def _keeping_room_from(self, hungry: list[TaskQueue]) -> list[int]:
+        admission = self._admission
+        if not admission.lacks_room:  # but what the sick hold narrows the others' windows
+            idle = admission.lack is not Lack.NOTHING
+            hungry = [queue for queue in hungry if idle and queue.id in admission.budgets.hard]
+        if not (hungry or admission.requests.lack_room):
+            return []
+        idle_bytes = {
+            queue.id: size_bytes
+            for queue in self._queues.running.values()
+            if not queue.campaign.step and (hungry != [queue] or admission.requests.lack_room)
+            if (size_bytes := self.idle_bytes(queue))
+        }
+        harmful = sum(idle_bytes.values()) > HARMLESS_FRACTION * self._buffer.room_bytes
+        return list(idle_bytes) if harmful or admission.quiet else []
+
+    def _barring_requests(self) -> Iterator[int]:
+        """Yield the requests whose files nobody may read, if a healthy campaign needs one."""
+        requests, queues = self._admission.requests, self._queues
+        if not (requests.barring and queues.readers):
+            return
+        wanted: set[int] = set()
+        for campaign, files, tasks in queues.readers.of(requests.barred_files(), WIDE_READERS):
+            queue = queues.live.get(campaign)
+            if queue and campaign not in requests.barring and not self.is_halted(queue):
+                wanted.update(files[queue.campaign.state[tasks] == TaskState.OPEN].tolist())
+        for queue in filter(None, map(queues.requests.get, requests.barring if wanted else ())):
+            if not wanted.isdisjoint(requests.unread(queue).tolist()):
+                yield queue.id

@@ -1,0 +1,54 @@
+"""The judge of promise 1 excuses what an operator's `--yield-after` allows, and no more."""
+
+import pytest
+
+from checker import judge, yields
+from checker.history import RETRIES, History
+
+ASIDE, DEFERRED = "aside", "1 task deferred: they held others up"
+
+
+def record(what=ASIDE, went=(1,), left_at=50, decisions=((0, 30),), sick_at=10, told=True):
+    """The tasks t1 and t2 use up their retries. The campaign yields from second 49 to 70."""
+    tasks = {f"t{n}": [n] for n in (1, 2, 3)}
+    sample = {"kind": "buffer", "node": "s1", "first": False, "came": [], "went": []}
+    asking = {"verb": "submit", "asked": 0, "tasks": None, "refused": False}
+    past = {"history": [(49, what), (70, "1 task open: a later sweep")], "active": [(70, None)]}
+    rows = [
+        {"kind": "declared", "at": 0, "campaign": "a", "tasks": tasks},
+        {"kind": "request", "at": 0, "campaign": "a", **asking},
+        {"kind": "begin", "at": sick_at, "fault": "campaign", "node": "a", "how": "paused"},
+        sample | {"at": 2, "came": [1, 2, 3]},
+        sample | {"at": left_at, "since": left_at, "went": list(went)},
+        {"kind": "status", "at": 51, "alarms": ["a held other campaigns up"] * told},
+        {"kind": "final", "at": 100, "campaign": "a", "winners": {}, **past},
+    ]
+    rows += [{"kind": "yield_after", "asked": at, "at": at, "seconds": s} for at, s in decisions]
+    for nonce, task in enumerate(["t1", "t2"] * (RETRIES + 1)):
+        rows.append({"kind": "started", "at": 3, "campaign": "a", "task": task, "nonce": nonce})
+        rows.append({"kind": "ended", "at": 4, "nonce": nonce, "failed": True})
+    return History(sorted(rows, key=lambda row: row["at"]))
+
+
+@pytest.mark.parametrize(
+    ("change", "early_deletes", "wrong_yields"),
+    [
+        ({"went": (1, 2, 3)}, 0, 0),
+        ({"what": DEFERRED}, 0, 0),
+        ({"decisions": ()}, 1, 1),
+        ({"decisions": ((0, 30), (40, None))}, 1, 1),
+        ({"decisions": ((25, 30),)}, 1, 1),
+        ({"sick_at": 25}, 1, 1),
+        ({"sick_at": 90}, 1, 1),
+        ({"left_at": 48}, 1, 0),
+        ({"left_at": 71}, 1, 0),
+        ({"what": DEFERRED, "left_at": 71}, 1, 0),
+        ({"what": DEFERRED, "went": (3,)}, 1, 0),
+        ({"what": DEFERRED, "went": (1, 2)}, 0, 1),
+        ({"told": False}, 0, 1),
+    ],
+)
+def test_a_yield_excuses_only_its_own_deletes(change, early_deletes, wrong_yields):
+    history = record(**change)
+    assert len(list(judge.claims(history))) == early_deletes
+    assert len(list(yields.yields_by_decision(history))) == wrong_yields
