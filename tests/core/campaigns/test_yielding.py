@@ -73,8 +73,10 @@ def test_held_tasks_that_gave_up_their_claims_run_again_by_themselves():
     site.fail_over()
     assert alarms(site) == ["flawed"]
     site.wait(50_000)
-    flawed = site.status("flawed")
-    assert flawed.committed == 1_000 - flawed.held > 970 and not alarms(site)
+    assert not (site.status("flawed").deferred or alarms(site))
+    kept_claims = site.tell("flawed", "abandon").tasks
+    site.finish()
+    assert site.status("flawed").committed == 1_000 - kept_claims > 970
 
 
 def test_a_stalled_campaign_yields_after_its_time_and_returns_with_its_workers():

@@ -670,7 +670,7 @@ class Yielded(Record):
         held = "held other campaigns up" + f" for {duration(self.after_s)}" * bool(self.after_s)
         if self.whole:
             return f"{held}, and stands aside with no claims until it can run again"
-        return f"{held}, so held tasks gave up their claims, and will run in a later sweep"
+        return f"{held}, so held tasks gave up their claims until a later sweep"
 
 
 class NoticeSent(Record):

@@ -1,0 +1,36 @@
+# Yielding: a sick campaign, unattended
+
+## The problem
+
+One task in 20 of a campaign always fails. Each is held and keeps its input, and a healthy campaign on the same files stopped for good with 12 of 30 places in use.
+Only the sick campaign's own file could prevent that, with `may_step_aside` or `out_of_retries`, and its owner has no reason to set either.
+
+## With no decision
+
+Held inputs counted as backlog, whose limit is a third of the buffer. A campaign past it keeps out every file that it shares.
+
+| option | verdict |
+| --- | --- |
+| Raise the limit for all that is sick | A stalled campaign keeps every file that is read for it, so half a buffer more buys the others half a buffer of work: 0.3 days at Helix. It then costs every bystander that room. Only reasoned. |
+| Leave held inputs out of the backlog | A flawed campaign alone then fills the buffer for its own sake. Only reasoned. |
+| **Two marks for held inputs** | Past a third it gets no reads of its own, and keeps nobody out. Past seven eighths it does. The healthy campaign gets to 478 of 1,000, with 28 of 30 places in use. |
+
+## The decision
+
+- **The time adds up, and is spent once.** Giving up the fewest claims means being in the way again soon. If each time began a new wait, the others would pay it many times.
+- **It is a sum, and not "since".** One record of when the trouble began would be simpler, but two short delays a day apart would then cost a campaign its claims.
+- **Halves.** How much must go depends on the windows, the guard and the placement of files. So half goes, and the scheduler looks again after the time of a mount.
+- **A stalled campaign goes whole.** Deferring only its tasks that share files would keep its staged third of the buffer, at the price of a record with millions of tasks.
+- **`may_step_aside` is the same rule with no time**, and its own test for being in the way is gone. That one suspended requests whose files nobody else wanted.
+
+A group at its `--outputs` can only be cured by running its tasks or by withdrawing its claims. So that limit, an operator's recorded decision, now includes the second.
+The default of three quarters is nobody's decision, and withdraws nothing.
+
+That limit could be passed by all the attempts that began before a campaign's first commit. Starting one attempt at a time until then would double a request's wait, and any guess at the size can be wrong.
+Results past the limit are voided instead. The refusal goes through the log, since a worker deletes what is refused, and a repeated offer must not win afterwards.
+
+## What went wrong
+
+- "Lacks room" was first the reason why no visit could begin. That missed visits which had begun and got no reads: the healthy campaign ended 2% past its bound. Counting those too made a paused campaign
+  yield while every drive was reading. It is now a drive with nothing to read.
+- The rule about room, applied to `may_step_aside`, suspended a campaign for 2 of 24 places, which an older test forbids. It needs an operator's decision.
