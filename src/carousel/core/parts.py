@@ -36,9 +36,8 @@ class Parts:
         self.group_room = GroupRoom(context)
         self.dispatcher = Dispatcher(context, buffer, queues, self.workforce)
         parts = buffer, queues, visits, admission
-        holdups = Holdups(
-            (buffer, queues, admission, self.replanner, self.errands, self.dispatcher)
-        )
+        recall = buffer, queues, admission, self.replanner, self.errands
+        holdups = Holdups(recall, self.workforce, self.dispatcher)
         self.preemption = Preemption(context, parts, self.entrance, holdups)
         self.yielding = Yielding(context, (*parts, self.group_room), holdups, self.preemption)
         self.giving_way = GivingWay(context, queues, self.workforce, self.dispatcher)

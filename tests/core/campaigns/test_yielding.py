@@ -142,6 +142,15 @@ def test_a_stalled_campaign_that_is_in_nobodys_way_keeps_its_claims():
     assert site.status("paused").state == "paused" and site.used_bytes
 
 
+def test_healthy_campaigns_that_take_turns_in_a_full_pool_keep_their_claims():
+    site = Site(tidy(400), (10, 10, 10), 4, {"grid": (1, 4)})
+    site.command(Limit(yield_after_s=0))
+    site.submit("one", each(range(400)), seconds=240)
+    site.submit("other", each(range(400)), seconds=200)
+    site.finish()
+    assert all(len(campaign.facts.spans) == 1 for campaign in site.catalog.campaigns)
+
+
 def test_of_those_that_have_the_room_only_as_many_yield_as_must():
     site = Site(tidy(200), (60,), pools={"grid": (10, 10)})
     for name, files in (("large", range(30)), ("small", range(30, 31))):

@@ -14,16 +14,20 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.dispatch import Dispatcher
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.readers import WIDE_READERS
+from carousel.core.tasks.workforce import Workforce
 
 HARMLESS_FRACTION = 1 / 32  # of the buffer: idle claims on less delay nobody who can go on at all
 
 
 class Holdups:
     def __init__(
-        self, parts: tuple[Buffer, TaskQueues, Admission, Replanner, Errands, Dispatcher]
+        self,
+        parts: tuple[Buffer, TaskQueues, Admission, Replanner, Errands],
+        workforce: Workforce,
+        dispatcher: Dispatcher,
     ) -> None:
-        self._buffer, self._queues, self._admission, self._replanner = parts[:4]
-        self._errands, self._dispatcher = parts[4:]
+        self._buffer, self._queues, self._admission, self._replanner, self._errands = parts
+        self._pools, self._dispatcher = workforce.pools, dispatcher
 
     def find(self) -> tuple[set[int], set[int]]:
         """Return those that keep another campaign or its files out, and those with idle room."""
@@ -57,6 +61,10 @@ class Holdups:
         """Return whether the campaign would run more tasks if it had their files."""
         if queue.id in self._queues.waiting or queue.id in self._admission.budgets.standing:
             return False
+        if not any(self._pools[name].idle for name in queue.pools & self._pools.keys()):
+            rivals = sum([bool(it.pools & queue.pools) for it in self._queues.swept.values()])
+            if 2 * queue.load * rivals >= queue.slots:  # it has half its part of a full pool
+                return False
         return queue.live and not self.is_halted(queue) and self._admission.can_read_more(queue.id)
 
     def _keeping_files_from(self, hungry: list[TaskQueue]) -> list[int]:

@@ -187,7 +187,8 @@ class Yielding:
 
     def _stand_aside(self, due: list[TaskQueue]) -> bool:
         """Suspend the campaigns that pin the larger half. Say whether there were any."""
-        holdups, most_s = self._holdups, IDLE_FRACTION * self._preemption.fill_s()
+        holdups, least_s = self._holdups, self._context.durations.stall_s
+        most_s = IDLE_FRACTION * max(self._preemption.fill_s(), least_s)
         due = [q for q in due if holdups.is_halted(q) or self._waste_s.get(q.id, 0) > most_s]
         for place in _larger_half(np.array([holdups.idle_bytes(queue) + 1 for queue in due])):
             self._record(due[place], whole=True)

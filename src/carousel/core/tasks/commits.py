@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable
+from functools import cache
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
@@ -64,7 +65,7 @@ class Judge:
         if any(
             its.output_bytes is not None for its in context.catalog.site.groups.by_name.values()
         ):
-            self._void_past_quotas(quota_left)
+            self._void_past_quotas(cache(quota_left))
         record = r.Committed(context.now, [], [])
         winners: defaultdict[int, dict[int, int]] = defaultdict(dict)  # by campaign and task
         dismissed, answers = [], []
