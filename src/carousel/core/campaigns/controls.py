@@ -273,13 +273,13 @@ class Controls:
             f"campaigns may use {'all' if drives is None else drives} drives and "
             f"{size(cap_bytes if buffer_bytes is None else buffer_bytes)} of buffer"
         )
-        now, after_s = self._context.now, site.yield_after_s
+        now, after_s = self._context.now, site.groups.yield_after_s
         records: list[r.Record] = []
         if (drives, buffer_bytes) != before:
             records.append(r.Limited(now, drives, buffer_bytes))
         if limit.yield_after_s is not None:
             after_s = None if limit.yield_after_s == "none" else limit.yield_after_s
-        if after_s != site.yield_after_s:
+        if after_s != site.groups.yield_after_s:
             records.append(r.YieldAfter(now, after_s))
         if after_s is not None:
             what += f", and give up claims that hold others up for {duration(after_s)}"

@@ -41,7 +41,9 @@ class Yielding:
         self._context, self._catalog = context, context.catalog
         self._holdups, self._preemption = holdups, preemption
         self._buffer, self._queues, self._visits, self._admission, self._group_room = parts
-        self._held_up_s = dict(self._catalog.site.held_up_s)  # this and the next are by campaign
+        self._held_up_s = dict(
+            self._catalog.site.groups.held_up_s
+        )  # this and the next are by campaign
         self._waste_s: dict[int, float] = {}  # of all drives, past IDLE_FRACTION
         self._holders: dict[int, float] = {}  # at the last look, each with its patience
         self._idle_share = 0.0  # of the drives, then
@@ -94,11 +96,12 @@ class Yielding:
     def _find(self) -> list[TaskQueue]:
         """Only an operator's decision applies to a campaign that merely takes up room."""
         barring, idle = self._holdups.find()
+        patience_s, group_of = self._catalog.site.groups.patience_s, self._catalog.group_of
         return [
             queue
             for queue in filter(None, map(self._queues.live.get, sorted(barring | idle)))
             if queue.id in barring
-            or self._catalog.yield_after_s(queue.campaign, self._at_quota(queue)) is not None
+            or patience_s(group_of(queue.campaign), at_quota=self._at_quota(queue)) is not None
         ]
 
     def _fall_due(self) -> None:
@@ -108,7 +111,7 @@ class Yielding:
         site = self._catalog.site
         groups = site.groups.by_name.values()
         return (
-            site.yield_after_s is not None
+            site.groups.yield_after_s is not None
             or self._preemption.watches_any
             or any((its.yield_after_s, its.output_bytes) != (None, None) for its in groups)
         )
@@ -152,7 +155,7 @@ class Yielding:
         return max(most_s, context.durations.holdup_note_s)
 
     def _note(self, *, anyway: bool) -> None:
-        noted = self._catalog.site.held_up_s
+        noted = self._catalog.site.groups.held_up_s
         counted = {campaign: its for campaign, its in self._held_up_s.items() if its}
         pairs = ((counted.get(c, 0), noted.get(c, 0)) for c in counted.keys() | noted.keys())
         due = any(abs(now_s - was_s) >= self._unnoted_s(was_s) for now_s, was_s in pairs)

@@ -1,4 +1,4 @@
-"""The groups among which the site is shared."""
+"""The groups among which the site is shared, and how long one may hold up another."""
 
 from typing import NamedTuple
 
@@ -7,7 +7,7 @@ import msgspec
 from carousel.core.catalog import records as r
 from carousel.errors import BadInput
 
-GroupRecord = r.GroupSet | r.GroupRemoved
+GroupRecord = r.GroupSet | r.GroupRemoved | r.YieldAfter | r.HeldUp
 
 
 class RoomLeft(NamedTuple):
@@ -20,11 +20,21 @@ class RoomLeft(NamedTuple):
 
 class Groups(msgspec.Struct):
     by_name: dict[str, r.GroupSet] = {}
+    yield_after_s: float | None = None  # for the whole site
+    held_up_s: dict[int, float] = {}  # as in the latest HeldUp
 
     @property
     def shares(self) -> dict[str, float]:
         """The part of the site that each group has been promised, if any."""
         return {name: group.share for name, group in self.by_name.items() if group.share}
+
+    def patience_s(self, name: str, *, at_quota: bool = False) -> float | None:
+        """Return for how long operators let a group's campaigns hold others up, or None for no
+        limit. `at_quota` says that the group has used up its `output_bytes`.
+        """
+        its_s = self.by_name[name].yield_after_s if name in self.by_name else None
+        decisions = its_s, self.yield_after_s, 0 if at_quota else None
+        return next((seconds for seconds in decisions if seconds is not None), None)
 
     def require(self, name: str) -> None:
         if name not in self.by_name:
@@ -33,5 +43,9 @@ class Groups(msgspec.Struct):
     def apply(self, record: GroupRecord) -> None:
         if isinstance(record, r.GroupSet):
             self.by_name[record.name] = record
+        elif isinstance(record, r.YieldAfter):
+            self.yield_after_s = record.seconds
+        elif isinstance(record, r.HeldUp):
+            self.held_up_s = record.seconds
         else:
             del self.by_name[record.name]

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from carousel import units
-from carousel.core.catalog import deliveries, failure_groups, notes
+from carousel.core.catalog import deliveries, failure_groups, history, notes
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import Bulk, EnclosedTasks, FileBatch, TaskBatch
 from carousel.core.catalog.campaign import (
@@ -18,7 +18,6 @@ from carousel.core.catalog.campaign import (
     NO_NODE,
     PAGE_SHIFT,
     Campaign,
-    Decision,
     Facts,
     FailureGroup,
     Step,
@@ -36,7 +35,6 @@ from carousel.locality import prefetch
 from carousel.protocol.commands import SUPPLIER_SUFFIX, SUPPLY
 from carousel.protocol.worker import Result
 
-MAX_DECISIONS = 200
 COMMITTED = int(TaskState.COMMITTED)
 
 T = TypeVar("T")
@@ -73,8 +71,6 @@ class SiteFacts(msgspec.Struct):
     learned_doubt_bytes: int = 0  # the largest of the shares that count, among restarted nodes'
     corrected_floor: int = 0  # of the latest FilesCorrected
     backup_files_edition: int = 0  # `files_edition` just before the latest restore
-    yield_after_s: float | None = None
-    held_up_s: dict[int, float] = {}  # as in the latest HeldUp
 
     @property
     def files_edition(self) -> int:
@@ -137,16 +133,13 @@ class Catalog:
             r.DestinationChanged: self._destination_changed,
             r.MountSeen: self._mount_seen,
             r.Limited: self._limited,
-            r.YieldAfter: self._yield_after,
-            r.HeldUp: self._held_up,
-            r.Yielded: self._yielded,
             r.FilesFailing: self._files_failing,
             r.CartridgeHeld: self._cartridge_held,
             r.HostDrained: self._host_drained,
             r.CopiesListed: self._copies_listed,
             r.OrdersProven: self._orders_proven,
             r.SplitChosen: self._split_chosen,
-            r.LaterSweep: self._later_sweep,
+            **dict.fromkeys((r.LaterSweep, r.Yielded), self._claims_noted),
             r.OutputsVouched: self._outputs_vouched,
             **dict.fromkeys(get_args(GroupRecord), lambda record: self.site.groups.apply(record)),
             r.Noted: lambda note: self.apply(notes.typed(note)),
@@ -209,17 +202,9 @@ class Catalog:
         return self.site.people.group_for(self.owner_of(root), root.spec.group)
 
     def patience_s(self, campaign: Campaign, *, at_quota: bool = False) -> float | None:
-        """Return for how long a campaign may hold others up before it gives up claims, or None if
-        nobody has decided that it must.
-        """
-        return 0 if campaign.spec.may_step_aside else self.yield_after_s(campaign, at_quota)
-
-    def yield_after_s(self, campaign: Campaign, at_quota: bool) -> float | None:
-        """Return what operators have decided. `at_quota`: its group's `--outputs` is full."""
-        group = self.site.groups.by_name.get(self.group_of(campaign))
-        its_s = group.yield_after_s if group else None
-        decisions = its_s, self.site.yield_after_s, 0 if at_quota else None
-        return next((seconds for seconds in decisions if seconds is not None), None)
+        """Return for how long it may hold others up before it gives up claims; None for ever."""
+        by_operators = self.site.groups.patience_s(self.group_of(campaign), at_quota=at_quota)
+        return 0 if campaign.spec.may_step_aside else by_operators
 
     def step_supplied_by(self, name: str) -> Campaign | None:
         """The step with shared files, if any, whose supplier has this name."""
@@ -321,7 +306,7 @@ class Catalog:
         )
         facts.floor = self.site.restored_floor
         facts.sent = {facts.revisions[0]: record.spec.sent} if record.spec.sent else {}
-        _decided(campaign := self.add_campaign(facts, tasks), record, "submitted")
+        history.decided(campaign := self.add_campaign(facts, tasks), record, "submitted")
         self.site.hooks.reopened(campaign.root.name)
 
     def _tasks_listed(self, record: r.TasksListed) -> None:
@@ -348,12 +333,12 @@ class Catalog:
         facts.input_bytes += self.files.bytes_of(inputs)
         if campaign.active:
             count_into(self.files.claims, inputs)
-        _decided(campaign, record, f"took in {units.count(added, 'more task')}")
+        history.decided(campaign, record, f"took in {units.count(added, 'more task')}")
 
     def _closed(self, record: r.Closed) -> None:
         campaign = self.campaigns[record.campaign]
         campaign.facts.growing = False
-        _decided(campaign, record, "closed")
+        history.decided(campaign, record, "closed")
 
     def _step(self, number: int) -> tuple[Campaign, Step]:
         campaign = self.campaigns[number]
@@ -365,13 +350,13 @@ class Catalog:
         (campaign, step), sizes = self._step(record.campaign), np.frombuffer(record.sizes, "<i8")
         step.form(r.unpack(record.counts), r.unpack(record.sources), r.unpack(record.pieces), sizes)
         campaign.facts.input_bytes += int(sizes.sum())
-        _opened(campaign, len(sizes))
+        history.opened(campaign, len(sizes))
 
     def _tasks_repeated(self, record: r.TasksRepeated) -> None:
         (campaign, step), tasks = self._step(record.campaign), r.unpack(record.tasks)
         step.repeat(step.key.values[tasks])
         self.site.hooks.reopened(campaign.name)
-        _opened(campaign, len(tasks))
+        history.opened(campaign, len(tasks))
 
     def _growing(self, record: r.Growing) -> None:
         campaign = self.campaigns[record.campaign]
@@ -391,7 +376,7 @@ class Catalog:
         if new.intermediate and not old.intermediate:
             campaign.facts.onlookers = record.onlookers
         campaign.spec = campaign.facts.spec = new
-        _decided(campaign, record, record.what)
+        history.decided(campaign, record, record.what)
 
     def _claim(self, tasks: TaskBatch, inputs: NDArray[np.int32]) -> None:
         if inputs is tasks.inputs and tasks.readers is not None:
@@ -414,7 +399,7 @@ class Catalog:
         facts, was_active = campaign.facts, campaign.active
         self._remember_split(campaign)
         facts.phase = record.phase
-        _decided(campaign, record, record.phase.name.lower())
+        history.decided(campaign, record, record.phase.name.lower())
         if campaign.active == was_active:
             return None
         facts.floor = max(facts.floor, record.floor)
@@ -434,20 +419,20 @@ class Catalog:
     def _paused(self, record: r.Paused) -> None:
         campaign = self.campaigns[record.campaign]
         campaign.facts.paused = record.paused
-        _decided(campaign, record, "paused" if record.paused else "resumed")
+        history.decided(campaign, record, "paused" if record.paused else "resumed")
 
     def _amended(self, record: r.Amended) -> None:
         campaign = self.campaigns[record.campaign]
         if record.priority is not None:
             campaign.facts.priority = record.priority
-            _decided(campaign, record, f"priority set to {record.priority}")
+            history.decided(campaign, record, f"priority set to {record.priority}")
         if record.command is not None:
             campaign.facts.commands.append(record.command)
             campaign.facts.revision_floors.append(record.floor)
             campaign.revisions.append(record.revision or campaign.revision + 1)
             if campaign.spec.sent:
                 campaign.facts.sent[campaign.revision] = campaign.spec.sent
-            _decided(campaign, record, f"command replaced by revision {campaign.revision}")
+            history.decided(campaign, record, f"command replaced by revision {campaign.revision}")
 
     def _revision_withdrawn(self, record: r.RevisionWithdrawn) -> None:
         campaign = self.campaigns[record.campaign]
@@ -457,7 +442,7 @@ class Catalog:
             campaign.facts.withdrawn_bytes = None
             campaign.facts.redoing |= {record.revision: record.redo} if record.redo else {}
         campaign.facts.floor = max(campaign.facts.floor, record.floor)
-        _decided(campaign, record, f"revision {record.revision} withdrawn, to be redone")
+        history.decided(campaign, record, f"revision {record.revision} withdrawn, to be redone")
 
     def _superseded(self, campaign: Campaign, record: r.TasksChanged) -> None:
         """It ends no claim. All of a campaign's tasks may come at once, so it goes by parts."""
@@ -482,7 +467,7 @@ class Catalog:
             if facts.counts[COMMITTED] and campaign.made_by(n).any()
         }
         facts.redoing = {n: redo for n, redo in facts.redoing.items() if n in facts.half_redone}
-        _changed(campaign, record, len(tasks))
+        history.changed(campaign, record, len(tasks))
 
     def _outputs_deleted(self, record: r.OutputsDeleted) -> None:
         campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
@@ -490,7 +475,9 @@ class Catalog:
         campaign.facts.deleted += int(np.count_nonzero(campaign.state[tasks] == COMMITTED))
         campaign.touch(tasks)
         if not record.intermediate:
-            _decided(campaign, record, f"{units.count(len(tasks), 'output')} deleted by the owner")
+            history.decided(
+                campaign, record, f"{units.count(len(tasks), 'output')} deleted by the owner"
+            )
 
     def _tasks_changed(self, record: r.TasksChanged) -> Unclaimed | None:
         campaign, tasks, state = (
@@ -531,7 +518,7 @@ class Catalog:
         elif record.cause == r.Cause.DISSOLVED:
             self._dissolved(*self._step(campaign.id), tasks)
         campaign.attempt[tasks[(before > LAST_CLAIMING) | (state > LAST_CLAIMING)]] = record.floor
-        _changed(campaign, record, len(tasks))
+        history.changed(campaign, record, len(tasks))
         if not campaign.active:
             return None
         if state <= LAST_CLAIMING:
@@ -717,7 +704,9 @@ class Catalog:
     def _destination_changed(self, record: r.DestinationChanged) -> None:
         campaign, new = self.campaigns[record.campaign], record.destination
         deliveries.change_destination(campaign, new)
-        _decided(campaign, record, f"destination set to {new}" if new else "destination removed")
+        history.decided(
+            campaign, record, f"destination set to {new}" if new else "destination removed"
+        )
 
     def _mount_seen(self, record: r.MountSeen) -> None:
         self.site.mounts = sorted({*self.site.mounts, record.mount})
@@ -725,15 +714,6 @@ class Catalog:
 
     def _limited(self, record: r.Limited) -> None:
         self.site.drive_limit, self.site.buffer_limit_bytes = record.drives, record.buffer_bytes
-
-    def _yield_after(self, record: r.YieldAfter) -> None:
-        self.site.yield_after_s = record.seconds
-
-    def _held_up(self, record: r.HeldUp) -> None:
-        self.site.held_up_s = record.seconds
-
-    def _yielded(self, record: r.Yielded) -> None:
-        self.campaigns[record.campaign].facts.yielded = record
 
     def _files_failing(self, record: r.FilesFailing) -> None:
         if record.files:
@@ -764,8 +744,8 @@ class Catalog:
         ):
             facts.split = self.site.split
 
-    def _later_sweep(self, record: r.LaterSweep) -> None:
-        self.campaigns[record.campaign].facts.swept = record.spent
+    def _claims_noted(self, record: r.LaterSweep | r.Yielded) -> None:
+        history.note_claims(self.campaigns[record.campaign], record)
 
     def _outputs_vouched(self, record: r.OutputsVouched) -> None:
         self.site.nodes[record.node].vouched = record.incarnation, record.restored_floor
@@ -791,32 +771,7 @@ class Catalog:
     def _outputs_accepted(self, record: r.OutputsAccepted) -> None:
         campaign = self.campaigns[record.campaign]
         campaign.facts.redo_forgotten = False
-        _decided(campaign, record, "outputs accepted after a restore that forgot a redo")
-
-
-def _opened(campaign: Campaign, count: int) -> None:
-    """A step has so many further rows."""
-    campaign.fit_columns()
-    campaign.facts.counts[TaskState.OPEN] += count
-    campaign.facts.finished_at = None
-    first, last = campaign.tasks.count - count, campaign.tasks.count - 1
-    campaign.changed_pages.update(range(first >> PAGE_SHIFT, (last >> PAGE_SHIFT) + 1))
-
-
-def _changed(campaign: Campaign, record: r.TasksChanged, tasks: int) -> None:
-    word = (record.cause if record.cause == r.Cause.DISSOLVED else record.state).name.lower()
-    _decided(campaign, record, f"{units.count(tasks, 'task')} {word}: {record.reason}")
-
-
-def _decided(campaign: Campaign, record: r.Record, what: str) -> None:
-    facts = campaign.facts
-    facts.decisions.append(Decision(record.at, what, not r.tasks_of(record)))
-    del facts.decisions[1:-MAX_DECISIONS]
-    if campaign.ended or not (facts.phase == r.Phase.ASIDE or facts.counts[TaskState.DEFERRED]):
-        facts.yielded = None
-    elif facts.yielded:
-        facts.yielded = replace(facts.yielded, whole=facts.phase == r.Phase.ASIDE)
-    facts.finished_at = (facts.finished_at or record.at) if campaign.ended else None
+        history.decided(campaign, record, "outputs accepted after a restore that forgot a redo")
 
 
 def _set_or_clear(table: dict[Any, T], key: Any, value: T | None) -> None:
