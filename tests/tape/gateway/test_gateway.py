@@ -142,6 +142,28 @@ async def test_a_site_that_refuses_every_stage_is_not_asked_again_at_once(tmp_pa
     assert asked_s[-1] - asked_s[0] > 0.9 * poll_s * turns.LEAST_SLOWED_POLLS * 10
 
 
+@every_dialect
+async def test_a_tranche_spans_cartridges_and_is_not_condemned_with_one(tmp_path, dialect):
+    async with connected(tmp_path, dialect, [SMALL]) as rig, rig.tape():
+        inject(rig, conditions.Unreadable("T1", time.time() + 3_600))
+        reads = [read for label in ("T0", "T1", "T2") for read in rig.reads(label)]
+        assert await rig.outcomes(rig.recall(1, "unknown#1", reads)) == [
+            "staged",
+            "media",
+            "staged",
+        ]
+    assert_clean(rig)
+
+
+async def test_a_file_of_a_tranche_does_not_wait_for_an_earlier_request(tmp_path, monkeypatch):
+    monkeypatch.setattr(gateway, "FULL_POLL_EVERY", 10**9)
+    async with connected(tmp_path, "dcache", [SMALL], request_files=1) as rig, rig.tape():
+        recall = rig.remote._recall
+        rig.remote._recall = lambda files: recall([it for it in files if "/0/" not in it.path])
+        reads = rig.recall(1, "unknown#1", rig.reads("T0") + rig.reads("T1"))
+        assert await rig.outcomes(reads[1:]) == ["staged"]
+
+
 async def test_a_lost_file_does_not_condemn_its_cartridge(tmp_path):
     async with connected(tmp_path, "dcache", [SMALL]) as rig, rig.tape():
         inject(rig, conditions.Unreadable("T0", time.time() + 3_600))
