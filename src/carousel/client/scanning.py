@@ -78,6 +78,8 @@ async def run(
     if dataset is not None:
         given = pl.DataFrame({"line": 1, "dataset": dataset})
         values.text(Source("the scan"), given, "dataset", values.MAX_DATASET_BYTES, optional=True)
+    if not to:  # a listing may take hours, so first see that the cluster would take it
+        await offer(inventory.SCHEMA.empty_table())
 
     def take(files: list[Entry]) -> None:
         haul.add(files)
