@@ -533,12 +533,30 @@ def streams(h: History) -> Found:
             yield f"the drives read for {part:.0%} of the time in {fault}"
 
 
+def sound_share(h: History, campaign: str, slots: int) -> float:
+    """Give the share of the sound slots' time in which the campaign's good runs were under way."""
+    runs = [run for (name, _), its in h.runs.items() if name == campaign for run in its]
+    spans = [(r["at"], r["end"]["at"]) for r in runs if r["end"] and not r["end"]["failed"]]
+    end = max((end for _, end in spans), default=math.inf)
+    return overlap(spans, min(run["at"] for run in runs), end) / slots
+
+
+def spares_the_sound(h: History) -> Found:
+    for fault, look in h.looks("pilots"):
+        if left := look["left"].get(fault.node):
+            yield f"{len(left)} tasks of {fault.node} are held, though each can succeed"
+        if look.get("killed"):
+            yield f"{look['killed']} pilots were killed for their memory"
+        if (slots := look.get("sound_slots")) and sound_share(h, fault.node, slots) < STREAMING:
+            yield f"the sound host was busy for {sound_share(h, fault.node, slots):.0%} of the time"
+
+
 CHECKS = [
     complete, claims, one_winner, right_outputs, readable, never_backwards, decisions_hold, cap,
     removal, tapes, resumes, goes_on, no_repeats, no_rereads, stops_without_majority, catches_up,
     books, losses_are_told, restores, spares_retries, holds_only_the_unreadable, waits_for_room,
     delays_only_the_linked, outlives_a_rack, streams, herd.herd_returns, times.in_time,
-    yields.yields_by_decision, *lineage.CHECKS,
+    yields.yields_by_decision, spares_the_sound, *lineage.CHECKS,
 ]  # fmt: skip
 
 
@@ -562,6 +580,11 @@ def figures(h: History) -> Found:
         inputs = [f for tasks in left.values() for f in tasks.values()]
         apart = sum(map(files.isdisjoint, inputs))
         yield f"{len(inputs)} tasks waited for {fault.node}; {apart} shared no input with it"
+    for fault, look in h.looks("pilots"):
+        if slots := look.get("sound_slots"):
+            yield f"the sound host was busy for {sound_share(h, fault.node, slots):.0%} of the time"
+        else:
+            yield f"greedy tasks took their pilot to {look['peak_bytes']:,} bytes"
     if parts := [f"{part:.0%}" for _, part in failover_reading(h)]:
         yield f"through the failovers, the drives read for {', '.join(parts)} of the time"
     for fault in h.faults if h.rows["status"] else []:

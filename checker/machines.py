@@ -117,11 +117,12 @@ class Machine:
         command = [CAROUSEL, self.kind, *words, "--cluster", self.cluster]
         self._node = self._spawn(command, "node.log", env)
 
+    def start_pilot(self, name: str, options: list[str], env: dict[str, str]) -> subprocess.Popen:
+        words = ["--name", name, *options, "--scratch", self.data, "--cluster", self.cluster]
+        return self._spawn([CAROUSEL, "worker", *words], "pilots.log", env)
+
     def add_pilots(self, count: int) -> None:
-        for number in range(count):
-            words = ["--name", f"pilot{number}", "--slots=1", "--scratch", self.data]
-            command = [CAROUSEL, "worker", *words, "--cluster", self.cluster]
-            self._pilots.append(self._spawn(command, "pilots.log", {}))
+        self._pilots += (self.start_pilot(f"pilot{n}", ["--slots=1"], {}) for n in range(count))
 
     def add_herd(self, count: int) -> None:
         words = ["--record", self._record, "herd", self.cluster, count]

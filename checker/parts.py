@@ -12,6 +12,7 @@ from checker import archive, partial, restored, scenes, services
 from checker.lab import OUTAGE_S, SHORT_S, Lab, both_ways, scaled
 from checker.local import LAST_SAMPLE_S, checker, noted, until
 from checker.machines import CLIENTS, POOL, Machine
+from checker.pilots import pilots
 
 OTHERS = ["s1", "s2", "s3", "s4", "tape", "w1", "w2"]
 FILES = 1500
@@ -501,6 +502,7 @@ PARTS = (
             everything,
             troubles,
             pause,
+            pilots,
         )
     }
     | {"partial": partial.run}
@@ -521,6 +523,7 @@ SITES = {
     "outputs": {"options": ["--output-size=15MB"]},
     "stalls": STALLING,
     "yields": STALLING,
+    "pilots": {"options": STALLING["options"]},
     "pause": STALLING | {"dialect": "eos"},
     "troubles": {"dialect": "storm"},
     "everything": {"dialect": "dcache", "store": True},

@@ -40,3 +40,17 @@ class Pilots:
         for _, message in site.nodes.wire.sent:
             if isinstance(message, WorkerHello):
                 message.seconds_left = seconds_left
+
+
+def fail_at_once(worker, campaign=0):
+    """Have every task of a campaign fail on this worker, in a twentieth of a second."""
+    start = worker._start
+
+    def starting(attempt, now):
+        script = worker._scripts[attempt.campaign]
+        seconds, worker.faulty = script.seconds, attempt.campaign == campaign
+        script.seconds = {attempt.task: 0.05} if worker.faulty else seconds
+        start(attempt, now)
+        script.seconds = seconds
+
+    worker._start = starting

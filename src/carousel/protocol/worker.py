@@ -12,7 +12,7 @@ MAX_PAYLOAD_CHARACTERS = 6 * 2**20  # Linux starts no program with more
 # These go into the log as they come, where one that no column can hold would stay for good.
 _Number = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 _Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
-# `memory`: a process got a KILL that the command did not send, as from the kernel when it runs out.
+# `memory`: the worker stopped it for that, or a process got a KILL that the command did not send.
 Exceeded = Literal["", "time", "memory"]
 
 

@@ -40,6 +40,11 @@ class Job:
     log: LiveLog | None = None  # once its command is about to run
 
     @property
+    def root(self) -> int | None:
+        """The process under which its command runs, while it does."""
+        return self.log and self.log.shepherd
+
+    @property
     def key(self) -> OutputKey:
         return OutputKey(self.attempt.campaign, self.attempt.task, self.attempt.attempt)
 

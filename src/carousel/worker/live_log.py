@@ -11,6 +11,7 @@ MOST_QUESTIONS = 5
 
 class LiveLog:
     def __init__(self) -> None:
+        self.shepherd: int | None = None
         self._channel: socket.socket | None = None
         self._answer: asyncio.Future[str | None] | None = None
 
@@ -20,7 +21,7 @@ class LiveLog:
         try:
             yield
         finally:
-            self._channel = None
+            self._channel = self.shepherd = None
             self.heard(None)
 
     def heard(self, text: str | None) -> None:

@@ -45,6 +45,7 @@ from carousel.protocol.worker import (
 )
 from carousel.storage.client import StorageClient
 from carousel.storage.patience import Patience
+from carousel.worker import memory
 from carousel.worker.job import Job, NoResult, Output, Runner
 from carousel.worker.offers import Offers
 
@@ -65,6 +66,7 @@ class Offer:
     slots: int
     resources: Resources = field(default_factory=Resources)
     deadline: float | None = None  # on the monotonic clock
+    guards_memory: bool = False  # its tasks are real processes
 
 
 @dataclass(slots=True)
@@ -123,6 +125,8 @@ class Worker:
     async def run(self) -> None:
         """Until cancelled. Then whatever still runs is lost, with no word to the leader."""
         link = self._spawn(self._link.run())
+        if self.offer.guards_memory:
+            self._spawn(self._guard_memory())
         self._storage.on_cramped.append(self._cramped)
         self._storage.lookout.watchers.append(self._complain)
         try:
@@ -139,6 +143,13 @@ class Worker:
             await asyncio.gather(*self._tasks, return_exceptions=True)
             for attempt in list(self._kept):
                 self._forget(attempt)
+
+    async def _guard_memory(self) -> None:
+        await memory.guard(
+            self.offer.resources.memory_bytes,
+            lambda: [held.job for held in self._running.values()],
+            lambda job, why: self._stop([job.attempt.attempt] * bool(job.root), why),
+        )
 
     def drain(self) -> None:
         """Take no more work, and hand back what has not started."""

@@ -6,7 +6,7 @@ import logging
 import os
 import signal
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from carousel.config import Site
@@ -41,7 +41,7 @@ class Settings:
 
 async def run(site: Site, settings: Settings) -> None:
     """Returns once drained, idle or at the deadline. If cancelled, hands its work back first."""
-    offer = settings.offer
+    offer = replace(settings.offer, guards_memory=settings.offer.resources.memory_bytes > 0)
     if offer.pool not in site.cluster.pools:
         pools = ", ".join(site.cluster.pools)
         raise BadInput(f"the cluster has no pool named {offer.pool!r}; its pools are {pools}")

@@ -134,3 +134,13 @@ def children_of(parent: int) -> list[int]:
             if int(read(int(pid), "stat").rpartition(b")")[2].split()[1]) == parent:
                 found.append(int(pid))
     return found
+
+
+def family_of(pid: int) -> list[int]:
+    """Give a process and then its descendants. One that is just changing parents may be missed."""
+    found = [pid]
+    for member in found:
+        with contextlib.suppress(OSError):
+            for thread in os.listdir(f"/proc/{member}/task"):
+                found += map(int, read(member, f"task/{thread}/children").split())
+    return found

@@ -203,5 +203,7 @@ class _Lines:
             elif line.startswith(b'"'):
                 self._unread = rest
                 self._live.heard(json.loads(line))
+            elif line.isdigit():
+                self._unread, self._live.shepherd = rest, int(line)
             else:
                 return line

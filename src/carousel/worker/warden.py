@@ -289,6 +289,7 @@ def _answers(channel: socket.socket) -> Iterator[dict[str, Any]]:
     as_new, changes = (_identities(order["hidden"]), heritage.settings()), select.poll()
     changes.register(mounts := os.open("/proc/self/mounts", os.O_RDONLY), select.POLLPRI)
     while True:
+        channel.sendall(b"%d\n" % os.getpid())
         answer = _watch(order, channel, woken)
         os.chdir("/")
         os.closerange(mounts + 1, os.sysconf("SC_OPEN_MAX"))
@@ -303,8 +304,8 @@ def _answers(channel: socket.socket) -> Iterator[dict[str, Any]]:
 
 
 def _tend(channel: socket.socket) -> None:
-    """A shepherd's life: orders in, and answers out, each a line of JSON. Before an answer come any
-    ends of the log that were asked for, as strings.
+    """A shepherd's life: orders in, and answers out, each a line of JSON. Before an answer come its
+    process id, and any ends of the log that were asked for, as strings.
     """
     with contextlib.suppress(ConnectionError):
         for answer in _answers(channel):

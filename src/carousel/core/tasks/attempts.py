@@ -58,6 +58,7 @@ class TaskQueue(Backlog):
         self.comes_last = False  # at a free slot, while such attempts give theirs up
         self.tries: dict[int, int] = {}  # task: attempts that have started and are over
         self.deaths: dict[int, int] = {}  # task: workers that have died while they ran it
+        self.appeals: dict[int, None] = {}  # parked tasks that wait for a host that works
         self.overdue: set[int] = set()  # tasks that may have a second attempt beside the first
         self.held = self.count_held()  # how many wait for their owner, as last counted
         self.held_bytes = 0
@@ -143,7 +144,7 @@ class TaskQueue(Backlog):
         """How many would be handed out now, if there were slots enough."""
         count = self.ready_tasks() + (0 if self.outlasted else len(self.outlasting))
         count = min(count, max(self.max_running - self.load, 0))
-        if self.breaker.tripped:
+        if self.only_probed:
             count = min(count, self.breaker.probes)
         return count if self.allowance is None else min(count, max(self.allowance, 0))
 
@@ -152,7 +153,7 @@ class TaskQueue(Backlog):
         """One whose breaker has tripped must go on reading until it has a task to probe with."""
         if not self.slots or self.campaign.facts.paused:
             return True
-        return self.breaker.tripped and (
+        return self.only_probed and (
             not self.live or any((self.ready, self.again, self.runs, self.resting))
         )
 
@@ -162,9 +163,14 @@ class TaskQueue(Backlog):
         return self.stalled or self.held_bytes > self.backlog_bytes
 
     @property
+    def only_probed(self) -> bool:
+        """Its breaker has tripped, and spares no host."""
+        return self.breaker.tripped and not self.breaker.spared
+
+    @property
     def failing(self) -> bool:
-        """Its breaker has tripped, and it has tasks left to probe with."""
-        return self.breaker.tripped and self.open_tasks > 0
+        """It is only probed, and has tasks left to probe with."""
+        return self.only_probed and self.open_tasks > 0
 
     def count_held(self) -> int:
         return sum(self.campaign.facts.counts[TaskState.HELD : TaskState.DEFERRED])
@@ -410,6 +416,7 @@ class Run(msgspec.Struct, eq=False):
     parties: Parties  # the queue's, as they were when it was assigned
     started: float = NOT_STARTED
     in_slot: bool = True
+    is_appeal: bool = False  # its host was chosen for being known to work
     output_bytes: int = 0  # as expected
     needs: Resources | None = None  # as they were when it was assigned
     kept_since: float = math.inf  # if it fills a gap: since when its worker has been kept

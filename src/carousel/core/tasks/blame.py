@@ -6,10 +6,16 @@ tried again only as often as it could be if every such failure were charged.
 
 After a run of bad files there may be no later attempt. So a task that failed both before and after
 the success of a scout (see recall/scouts.py) is charged too.
+
+Bad hosts fail faster than sound ones succeed, and so can trip a campaign's breaker. That stops no
+host which is running its tasks and has not failed. Afterwards the hosts that failed are doubted
+until they succeed, and cannot trip it again. A task that has failed only on hosts that keep failing
+is not given up. It gets an appeal: one more attempt, on a host that is known to work.
 """
 
 import math
 from dataclasses import dataclass
+from functools import cache
 
 from carousel.backoff import Backoff
 from carousel.core.catalog import records as r
@@ -52,6 +58,7 @@ class Doubt:
     at: float
     cause: str
     final: bool = False  # by its exit code: if it is the task's own doing, no retry will help
+    is_appeal: bool = False
 
 
 class Blame:
@@ -68,7 +75,12 @@ class Blame:
         """Whether `review` has something to come back to."""
         live = self._queues.running.values()
         return bool(self.doubts) or any(
-            queue.failing or queue.outlasting or queue.breaker.accused for queue in live
+            queue.failing
+            or queue.outlasting
+            or queue.breaker.accused
+            or queue.breaker.spared
+            or queue.appeals
+            for queue in live
         )
 
     def advance(self) -> None:
@@ -82,6 +94,7 @@ class Blame:
             if queue.breaker.tripped and queue.breaker.won >= queue.breaker.trust_from:
                 # If these were bad files, they must not trip the breaker again.
                 failed, scout = list(queue.breaker.failed), queue.breaker.scout
+                queue.breaker.doubted |= queue.breaker.failed_on
                 self._clear(queue)
                 queue.suspect[failed] = True
                 if scout is not None and queue.campaign.state_at[scout] == TaskState.COMMITTED:
@@ -95,6 +108,10 @@ class Blame:
             breaker = queue.breaker
             if breaker.accused:
                 self._review_accused(queue)
+            if breaker.spared:
+                breaker.spared &= self._busy_hosts(queue)
+                if not breaker.spared:
+                    self._queues.upset()
             if breaker.tripped and now >= breaker.probe_at:
                 breaker.probes, breaker.probe_at = 1, now + breaker.pause_s
                 most_s = max(
@@ -106,6 +123,17 @@ class Blame:
         for campaign in list(self.doubts):
             queue = self._queues.all[campaign]
             self._charge(queue, final=self._nothing_to_learn(queue, tape_idle))
+
+    def _busy_hosts(self, queue: TaskQueue) -> set[str]:
+        """Return the hosts that hold one of its attempts, other than one that seems to hang."""
+        since = self._context.now - queue.patience_s(self._context.durations)
+        runs = (run for runs in queue.runs.values() for run in runs)
+        return {r.worker.host.name for r in runs if not NOT_STARTED < r.started < since}
+
+    def _is_doubted(self, queue: TaskQueue, host: Host) -> bool:
+        """The last host that is left has to be believed."""
+        others = queue.hosts > 1 or queue.id in host.barred
+        return others and host.name in queue.breaker.doubted
 
     def _review_accused(self, queue: TaskQueue) -> None:
         """If one succeeds, it was an outage after all. One that waits for an input is let off."""
@@ -126,12 +154,13 @@ class Blame:
 
     def _nothing_to_learn(self, queue: TaskQueue, tape_idle: bool) -> bool:
         """The tasks themselves are then all there is to blame."""
-        idle = not queue.runs and queue.id not in self._queues.waiting
+        idle = not (queue.runs or queue.appeals) and queue.id not in self._queues.waiting
         return idle and (tape_idle or queue.open_tasks <= len(queue.parked))
 
     def reset(self, queue: TaskQueue) -> None:
         """The owner has mended the campaign: it starts with a clean sheet."""
         self._clear(queue)
+        queue.breaker.doubted.clear()
         self.retries.start_afresh(queue)
 
     def _clear(self, queue: TaskQueue) -> None:
@@ -146,6 +175,8 @@ class Blame:
     def forget(self, queue: TaskQueue, tasks: list[int] | None) -> None:
         """Some tasks are no longer open, or the campaign is not active. `tasks` may say which."""
         doubts, deaths = self.doubts.get(queue.id, {}), queue.deaths
+        if not queue.live:
+            queue.breaker.proven.clear()
         for task in [*doubts, *deaths] if tasks is None else tasks:
             if queue.campaign.state_at[task] or not queue.live:
                 doubts.pop(task, None)
@@ -224,6 +255,8 @@ class Blame:
         if breaker.tripped or queue.suspect_at[run.task]:
             return False
         queue.suspect_at[run.task] = True
+        if self._is_doubted(queue, run.worker.host):
+            return False
         breaker.strike(Strike(run.attempt, run.serial, run.worker.host.name, True))
         if breaker.convicts(queue.assigned, BREAKER_TASKS, min(queue.hosts, 2)):
             self._trip(queue, seconds)
@@ -234,6 +267,9 @@ class Blame:
         current = ended.revision == queue.campaign.revision
         if breaker.tripped and current:
             breaker.failed.add(task)
+            if breaker.spared:
+                self._queues.upset()
+            breaker.note_failing_host(host.name, run.attempt)
             if run.attempt >= breaker.trust_from and breaker.quick_probes:
                 breaker.probes, breaker.quick_probes = 1, breaker.quick_probes - 1
         if breaker.tripped or run.attempt < breaker.trust_from or not current:
@@ -241,46 +277,61 @@ class Blame:
             return
         doubts = self.doubts.setdefault(queue.id, {}).setdefault(task, [])
         first = not queue.suspect_at[task]
-        final = ended.exit_code in queue.campaign.spec.final_exit_codes
-        doubts.append(Doubt(run.attempt, host, self._context.now, ended.cause, final))
+        spec = queue.campaign.spec
+        final = ended.exit_code in spec.final_exit_codes
+        doubts.append(
+            Doubt(run.attempt, host, self._context.now, ended.cause, final, run.is_appeal)
+        )
         if not self._strike(run, ended.seconds):
             self._strike_host(run, first=first)
         failures = len(self.doubts.get(queue.id, {}).get(task, ())) + queue.failures_at[task]
         if not failures or breaker.tripped:
             self.workforce.run_again(run, host.name)
-        elif failures <= queue.campaign.spec.retries and not final:
+        elif failures <= spec.retries and not final:
             self.retries.after_failure(run, failures, ended.seconds)
         elif not queue.place_at[task]:
             queue.park(task)
 
     def _trip(self, queue: TaskQueue, seconds: float) -> None:
         breaker, failed = queue.breaker, set(self.doubts.get(queue.id, ()))
+        hosts = {strike.host for strike in breaker.streak}
         self._clear(queue)
         breaker.failed, breaker.quick_probes = failed, QUICK_PROBES
         breaker.set(tripped=True, next_attempt=self._context.next_id)
+        breaker.failed_on = hosts
+        breaker.spared = self._busy_hosts(queue) - hosts - breaker.doubted
         breaker.pause_s = max(self._run_s(queue), seconds)
         breaker.probe_at = breaker.tripped_at = self._context.now
         self.workforce.cancel_waiting(queue)
 
     def _strike_host(self, run: Run, *, first: bool) -> None:
-        queue, host, context = run.queue, run.worker.host, self._context
+        queue, host = run.queue, run.worker.host
         breaker = host.breaker
         if breaker.tripped and breaker.won >= breaker.trust_from:
             breaker.set(tripped=False, next_attempt=0)
         breaker.strike(Strike(run.attempt, run.host_serial, host.name, first))
+        if len(losses := queue.breaker.losses.setdefault(host.name, {})) < BAR_TASKS:
+            losses.setdefault(run.task, run.attempt)
         if queue.id in host.barred:
             self._forgive(queue, host)
-        elif queue.hosts > 1 and (breaker.tripped or breaker.convicts(host.assigned, BAR_TASKS, 1)):
-            run_s = self._run_s(queue)
-            if not breaker.tripped:
-                host.bars.clear()
-            runs = Backoff(PATIENCE_RUNS, MAX_BAR_RUNS).following(host.bars.get(queue.id, 0))
-            breaker.set(tripped=True, next_attempt=context.next_id)
-            host.bars[queue.id], host.barred[queue.id] = runs, (until := context.now + runs * run_s)
-            context.timers.set(context.now + PATIENCE_RUNS * run_s, self._unbar, queue, host, until)
-            queue.hosts -= 1
-            self.workforce.recount()
-            self._forgive(queue, host)
+        elif queue.hosts > 1 and (
+            breaker.tripped or breaker.convicts(host.assigned, BAR_TASKS, 1) or _only_fails(run)
+        ):
+            self._bar(queue, host)
+
+    def _bar(self, queue: TaskQueue, host: Host) -> None:
+        context, run_s = self._context, self._run_s(queue)
+        if not host.breaker.tripped and host.name not in queue.breaker.doubted:
+            host.bars.clear()
+        if queue.breaker.won > min(queue.breaker.losses[host.name].values()):
+            queue.breaker.doubted.add(host.name)
+        runs = Backoff(PATIENCE_RUNS, MAX_BAR_RUNS).following(host.bars.get(queue.id, 0))
+        host.breaker.set(tripped=True, next_attempt=context.next_id)
+        host.bars[queue.id], host.barred[queue.id] = runs, (until := context.now + runs * run_s)
+        context.timers.set(context.now + PATIENCE_RUNS * run_s, self._unbar, queue, host, until)
+        queue.hosts -= 1
+        self.workforce.recount()
+        self._forgive(queue, host)
 
     def _unbar(self, queue: TaskQueue, host: Host, until: float) -> None:
         """A long bar ends early once no other worker is left to take the campaign's tasks."""
@@ -330,6 +381,7 @@ class Blame:
         overdue = now - PATIENCE_RUNS * self._run_s(queue)
         charged: list[int] = []
         causes: dict[int, Doubt] = {}
+        has_judge = cache(lambda: queue.breaker.won and bool(self.workforce.known_to_work(queue)))
         for task, its in list(doubts.items()):
             spread = len({doubt.host for doubt in its}) > 1
             left = [
@@ -344,6 +396,10 @@ class Blame:
             if campaign.state_at[task]:
                 left = []
                 queue.unpark(task)
+            elif len(left) < len(its) and self._is_unproven(queue, its) and has_judge():
+                left = its
+                if task in queue.parked and task not in queue.appeals:
+                    left, queue.appeals[task] = its[:-1], None  # in place of its last attempt
             elif len(left) < len(its):
                 charged += [task] * (len(its) - len(left))
                 causes[task] = next((d for d in its if d.final and d not in left), its[-1])
@@ -363,6 +419,16 @@ class Blame:
         for task in causes.keys() - doubts.keys():  # nothing else would come back to it
             self._unpark(queue, task)
 
+    def _is_unproven(self, queue: TaskQueue, doubts: list[Doubt]) -> bool:
+        """Whether none of a task's failures was on a host that can be believed."""
+        breaker = queue.breaker
+        return all(
+            not doubt.is_appeal
+            and breaker.distrusts(doubt.host.name)
+            and doubt.host.name != breaker.won_on
+            for doubt in doubts
+        )
+
     def _give_up(self, queue: TaskQueue, tasks: list[int], reason: str) -> None:
         tasks = [task for task in tasks if not queue.campaign.state_at[task]]
         if tasks and queue.live:
@@ -370,3 +436,11 @@ class Blame:
             self._context.set_tasks(
                 queue.id, tasks, TaskState.DEFERRED if defer else TaskState.HELD, reason
             )
+
+
+def _only_fails(run: Run) -> bool:
+    """Whether the host of a failed attempt fails all of a campaign that succeeds elsewhere."""
+    queue, others = run.queue, run.worker.runs.values()
+    losses = queue.breaker.losses[run.worker.host.name]
+    lasting = any(x.queue is queue and NOT_STARTED < x.started < run.started for x in others)
+    return len(losses) >= BAR_TASKS and queue.breaker.won > min(losses.values()) and not lasting

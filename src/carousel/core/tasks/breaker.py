@@ -6,6 +6,7 @@ from dataclasses import dataclass
 # proves nothing while most of those attempts are still running.
 FAILED_FRACTION = 2 / 3
 MAX_STREAK = 100_000
+MAX_LAPSES = 4  # once so many spared hosts have failed a new attempt, the hosts are not the cause
 
 
 @dataclass(slots=True)
@@ -20,12 +21,14 @@ class Breaker:
     """Attempt ids rise with time. A success speaks only for the attempts assigned before it."""
 
     __slots__ = (
-        "accused", "failed", "pause_s", "probe_at", "probes", "quick_probes", "scout", "streak",
-        "tripped", "tripped_at", "trust_from", "won",
+        "accused", "doubted", "failed", "failed_on", "lapses", "losses", "pause_s", "probe_at",
+        "probes", "proven", "quick_probes", "scout", "spared", "streak", "tripped", "tripped_at",
+        "trust_from", "won", "won_on",
     )  # fmt: skip
 
     def __init__(self) -> None:
         self.won = 0  # the latest attempt that has succeeded
+        self.won_on = ""  # and its host
         self.streak: list[Strike] = []
         self.tripped = False
         self.trust_from = 0  # earlier attempts belong to the last spell, good or bad
@@ -35,6 +38,17 @@ class Breaker:
         self.scout: int | None = None  # a task that is read from elsewhere on tape, as a probe
         # They failed before a scout succeeded. If they fail after it too, it is their own doing.
         self.accused: set[int] = set()
+        self.failed_on: set[str] = set()  # the hosts that tripped it, or have failed since
+        # These were running its tasks as it tripped, and have not failed. They get work as usual.
+        self.spared: set[str] = set()
+        self.lapses = 0  # spared hosts on which a new attempt has failed
+        # These failed while it was tripped, or were barred while others succeeded. Until they
+        # succeed, what fails there says nothing about the release.
+        self.doubted: set[str] = set()
+        # By host: the first tasks that have failed since the campaign's last success there, each
+        # with its attempt. A host may lack what one campaign needs, and do well with all others.
+        self.losses: dict[str, dict[int, int]] = {}
+        self.proven: set[str] = set()  # the hosts on which it has ever succeeded
         self.pause_s = self.probe_at = self.tripped_at = 0.0
 
     def strike(self, strike: Strike) -> None:
@@ -54,6 +68,27 @@ class Breaker:
         firsts = sum(strike.first for strike in streak)
         return firsts >= tasks and len({strike.host for strike in streak}) >= hosts
 
+    def note_failing_host(self, host: str, attempt: int) -> None:
+        """Call this for a failure while the breaker is tripped."""
+        self.failed_on.add(host)
+        self.lapses += host in self.spared and attempt >= self.trust_from
+        self.spared.discard(host)
+        if self.lapses >= MAX_LAPSES:
+            self.spared.clear()
+
+    def note_success(self, host: str) -> None:
+        self.proven.add(host)
+        self.doubted.discard(host)
+        self.losses.pop(host, None)
+
+    def distrusts(self, host: str) -> bool:
+        """Whether a host has failed several tasks since its last success, or one with none."""
+        return len(self.losses.get(host, ())) > (host in self.proven and host not in self.doubted)
+
+    def admits(self, host: str) -> bool:
+        return not self.tripped or self.probes > 0 or host in self.spared
+
     def set(self, *, tripped: bool, next_attempt: int) -> None:
         self.tripped, self.trust_from = tripped, next_attempt
         self.streak, self.probes, self.scout = [], 0, None
+        self.failed_on, self.spared, self.lapses, self.losses = set(), set(), 0, {}

@@ -155,7 +155,7 @@ class Dispatcher:
             and queue.load < queue.max_running
             and (queue.frees_room or not outputs_blocked)
             and (queue.allowance is None or queue.allowance > 0)
-            and (not queue.breaker.tripped or queue.breaker.probes > 0)
+            and (not queue.only_probed or queue.breaker.probes > 0)
             and self.outputs_allowed(queue) > 0
         )
 
@@ -170,17 +170,13 @@ class Dispatcher:
                     break
 
     def _place(self, queue: TaskQueue, task: int, workers: list[Worker]) -> bool:
-        now, least_s, breaker = self._context.now, queue.least_s[task], queue.breaker
+        now, least_s = self._context.now, queue.least_s[task]
         able = [w for w in workers if w.usable and w.suits(queue, now) and w.lasts(least_s, now)]
         queue.outlasted = not able
         if task in queue.campaign.facts.shortfalls:  # it waits on the worker for its memory
             able = [w for w in able if w.has(queue.grown(task)[0], [0, 0, 0])]
         able = [w for w in able if w.load <= w.most and w.has(queue.needs, w.taken)]
-        barred = (self.outputs_blocked and not queue.frees_room) or (
-            breaker.tripped and not breaker.probes
-        )
-        barred = barred or not self.outputs_allowed(queue)
-        if not able or barred or not queue.campaign.may_run or queue.load >= queue.max_running:
+        if not able or not self._may_place(queue):
             return False
         # Of those that name no deadline, one that has already stayed so long, or else the newest.
         worker = max(able, key=lambda w: (w.deadline, now - w.joined_at > least_s, w.joined_at))
@@ -189,6 +185,36 @@ class Dispatcher:
         self._assign(worker, worker.last_peer, [queue], own_urgency, 1)
         self._workforce.file(worker)
         return True
+
+    def _may_place(self, queue: TaskQueue) -> bool:
+        return (
+            (queue.frees_room or not self.outputs_blocked)
+            and (queue.breaker.probes > 0 or not queue.breaker.tripped)
+            and self.outputs_allowed(queue) > 0
+            and queue.campaign.may_run
+            and queue.load < queue.max_running
+        )
+
+    def _place_appeals(self, queue: TaskQueue) -> None:
+        """Give the tasks that have failed only on failing hosts to hosts that are known to work."""
+        workers = self._workforce.known_to_work(queue)
+        for task in [task for task in queue.appeals if not workers or task not in queue.parked]:
+            self._end_appeal(queue, task)
+        for worker in sorted(workers, key=lambda worker: worker.load - worker.slots):
+            while queue.appeals and worker.load < worker.most and self._may_place(queue):
+                if not worker.has(queue.needs, worker.taken):
+                    break
+                self._end_appeal(queue, task := next(iter(queue.appeals)))
+                queue.latest_retry_first()
+                self._assign(worker, worker.last_peer, [queue], own_urgency, 1)
+                for run in queue.runs.get(task, ()):
+                    run.is_appeal = True
+            self._workforce.file(worker)
+
+    def _end_appeal(self, queue: TaskQueue, task: int) -> None:
+        del queue.appeals[task]
+        if queue.unpark(task) and task not in queue.runs:
+            self._queues.requeue(queue, task)
 
     def duplicate_stragglers(self, queue: TaskQueue, least_s: float) -> None:
         times, now = queue.times, self._context.now
@@ -224,6 +250,8 @@ class Dispatcher:
     def rebalance(self) -> None:
         """Take back attempts that wait on busy workers while others have free slots."""
         self.place_outlasting()
+        for queue in [queue for queue in self._queues.running.values() if queue.appeals]:
+            self._place_appeals(queue)
         for queue in self._queues.waiting.values():
             queue.retry_anywhere()
         for pool in self._workforce.pools.values():
@@ -258,7 +286,8 @@ class Dispatcher:
         backlog = sum([queue.listed + len(queue.again) for queue in queues]) - keep
         if any(queue.bulk for queue in queues):
             backlog = MAX_ASSIGNED_PER_STEP
-        ids, some_needs = {queue.id for queue in queues}, any(queue.has_needs for queue in queues)
+        ids = {queue.id for queue in queues}
+        choosy = any(queue.has_needs or queue.breaker.spared for queue in queues)
         queues.sort(key=urgency)
         refusals = 0
         turns: list[Worker] = []
@@ -271,9 +300,9 @@ class Dispatcher:
             peer = workers.pop(worker)
             room = (worker.most if ahead else worker.slots) - worker.load
             suited = queues
-            if some_needs or worker.host.barred or worker.deadline < math.inf:
-                suited = [queue for queue in queues if worker.suits(queue, now)]
-                if not any(worker.suits(self._queues.all[campaign], now) for campaign in ids):
+            if choosy or worker.host.barred or worker.deadline < math.inf:
+                suited = [queue for queue in queues if _takes(worker, queue, now)]
+                if not any(_takes(worker, self._queues.all[campaign], now) for campaign in ids):
                     pool.refused = pool.refused & ids if pool.passed else ids
                     pool.passed[worker] = None
                     continue
@@ -298,18 +327,14 @@ class Dispatcher:
                 most = int(worker.has(queue.needs, worker.taken))
                 if not most and turn + 1 < len(queues):
                     kept_s = min(kept_s, worker.free_in_s(queue.needs, self._context.now))
-            if breaker.tripped:
+            if probing := breaker.tripped and worker.host.name not in breaker.spared:
                 most = min(breaker.probes, 1)
             most = min(most, max(queue.max_running - queue.load, 0), self.outputs_allowed(queue))
             if shared:
                 most = min(most, -(-count // TURNS_PER_WORKER))
             if queue.allowance is not None:
                 most = min(most, max(queue.allowance, 0))
-            if (
-                most
-                and breaker.tripped
-                and not (queue.again and queue.again[0][0] in queue.least_s)
-            ):
+            if most and probing and not (queue.again and queue.again[0][0] in queue.least_s):
                 queue.probe_first(breaker.failed, breaker.scout)
             elif most and queue.again:
                 queue.retry_first(worker.host.name)
@@ -323,7 +348,7 @@ class Dispatcher:
                 durable_first |= queue.find_inputs is not None
                 if queue.allowance is not None:
                     queue.allowance -= len(given)
-                if breaker.probes:
+                if probing:
                     breaker.probes = max(breaker.probes - len(given), 0)
                 if worker.payloads.get(queue.id) != given[0].revision:
                     worker.payloads[queue.id] = given[0].revision
@@ -397,6 +422,11 @@ class Dispatcher:
                 attempt += 1
         context.next_id = queue.last_served = attempt
         return attempts
+
+
+def _takes(worker: Worker, queue: TaskQueue, now: float) -> bool:
+    breaker = queue.breaker
+    return (not breaker.spared or breaker.admits(worker.host.name)) and worker.suits(queue, now)
 
 
 def _late(runs: list[Run], times: RunTimes, now: float) -> list[tuple[Run, float]]:

@@ -170,7 +170,8 @@ class Workforce:
                 times.unseen += 1
                 times.done_bytes += run.input_bytes + 1
                 if attempt > queue.breaker.won:
-                    queue.breaker.won = attempt
+                    queue.breaker.won, queue.breaker.won_on = attempt, worker.host.name
+                queue.breaker.note_success(worker.host.name)
                 if attempt > breaker.won:
                     breaker.won = attempt
 
@@ -288,6 +289,18 @@ class Workforce:
             worker.usable and worker.pool.name in queue.pools and worker.suits(queue, now)
             for worker in self._by_name.values()
         )
+
+    def known_to_work(self, queue: TaskQueue) -> list[Worker]:
+        """Return the workers for the queue on whose hosts it has succeeded and not failed since, or
+        else those of the host with its last success.
+        """
+        now, workers = self._context.now, self._by_name.values()
+        able = [
+            w for w in workers if w.usable and w.pool.name in queue.pools and w.suits(queue, now)
+        ]
+        hosts = queue.breaker.proven - queue.breaker.losses.keys() - queue.breaker.doubted
+        sound = [worker for worker in able if worker.host.name in hosts]
+        return sound or [worker for worker in able if worker.host.name == queue.breaker.won_on]
 
     def recall_passed(self, pool: Pool) -> None:
         for worker in list(pool.passed):

@@ -1,0 +1,26 @@
+# Most hosts fail everything
+
+**Problem.** With four hosts of five failing each task at once, 2 of 24 tasks had committed when `wait` gave up. Failures are quick and successes slow,
+so the bad hosts tripped the campaign's breaker before the sound one could speak. Each trip and each closing lifted all bars, so it tripped again.
+
+**Rules.** All evidence about a host is now kept for each campaign.
+
+1. A trip spares the hosts that hold an attempt and have not failed. They get work as usual. Once four of them have failed a new attempt, the hosts are not the cause,
+   and nobody is spared. So an outage costs a few more failures than before, and not one for each of 20,000 pilots.
+2. Hosts that failed during a trip cannot trip the breaker again until they have succeeded.
+3. A host is also barred if four tasks have failed there, none is still running there, and a later one has succeeded elsewhere.
+4. No task is held on the word of hosts where the campaign has never succeeded, or has since failed others. It first gets an *appeal*, on a host that works.
+
+**What was tried,** on the simulated site with five hosts of one slot, 24 tasks of 20 s, and the default three retries:
+
+| design | sound tasks held |
+| --- | --- |
+| rules 1 and 2, and a doubted host is barred when it would hold a task | 1; and 2 of a campaign of 3, which never trips the breaker |
+| appeals, with a host believed once it has succeeded at anything | 0. But **16 of 80** in the checker, whose bad hosts did well with the other campaigns |
+| evidence for each campaign, with a host believed until it has failed two tasks | at least 1 of 20: the first task walked over the bad hosts, and was the first failure of each |
+| rule 4 | 0 |
+
+Not built: refusing to trip while any host has not failed. In an outage, hosts with one long task would keep it from tripping for hours, and every other task would use up its retries.
+
+**Cost.** A task that is truly bad can run once more than its `retries` allow. The alarm for a bad release waits while spared hosts still run older tasks.
+**Limit.** A campaign with no success at all has no host to appeal to, so a campaign of a few tasks can still be held by bad hosts. `retry` frees it.

@@ -1,0 +1,23 @@
+# A worker stops its greediest task
+
+**Problem.** A batch system kills a whole pilot for its memory. [Parting the suspects](parting-suspects.md) finds the culprit after five dead pilots,
+and holds it. `memory_growth` never applied, since no attempt had ended for its memory.
+
+| option | |
+| --- | --- |
+| a cgroup for each task | exact, but a pilot is seldom allowed to make one |
+| `RLIMIT_AS` or `RLIMIT_DATA` | counts one process, and address space that Java, CUDA and ROOT never touch |
+| stop each task at its `memory` | fails tasks that harm nobody, and has no answer for those that declare none |
+| **watch the sum, and stop the task that is furthest over when it nears the limit** | chosen |
+
+The sum is the cgroup's own count if the limit is a cgroup's, and otherwise that of `RssAnon` and `RssShmem` over the worker's descendants. The latter counts
+a forked page once for each process, so it only decides when to look closer: before a task is stopped, `smaps_rollup` gives the proportional sizes.
+The next look comes when 4 GB/s could have filled what is left, and looks take at most a twentieth of a core. Growth since the last look counts twice more.
+
+Nothing is stopped if the tasks' excess is smaller than the distance from the mark. Otherwise a task that is 1 MB over would pay for neighbours that fill their own `memory`.
+
+In the checker, with a limit of 1 GB and four tasks of 40 taking 600 MB at one stroke beside neighbours of 150 MB, the pilot peaked at 969 MB. Each of the four was stopped
+once and then committed, and no other task ran twice.
+
+**Limit.** It samples, so a fast enough command wins. With a cgroup the kernel then usually kills the largest process, which also counts for `memory_growth`.
+It has not been tried under a real Slurm or HTCondor.

@@ -1,0 +1,44 @@
+"""Hosts that fail everything stop no sound host, and get no sound task held."""
+
+import pytest
+
+from tests.support.failing_pilots import fail_at_once
+from tests.support.scheduler import FOR_GOOD, Site, each, tidy
+
+
+def spoil_four(site):
+    for worker in site.nodes.workers:
+        if worker.host != "grid-3":
+            fail_at_once(worker)
+
+
+@pytest.mark.parametrize("from_the_start", [True, False])
+@pytest.mark.parametrize("slots", [1, 4])
+def test_the_one_sound_host_of_five_stays_busy(slots, from_the_start):
+    site = Site(tidy(20), pools={"grid": (5, slots)})
+    site.submit("all", each(list(range(20)) * (1 if from_the_start else 2)), seconds=60)
+    if not from_the_start:
+        site.until(lambda: site.runs)
+        site.wait(30)
+    spoil_four(site)
+    site.until(lambda: site.fates["all", "failed"])
+    began, left = site.now, site.status("all").open
+    site.finish()
+    assert site.now - began < 60 * (left / slots + 1)
+
+
+def test_a_task_that_has_met_only_bad_hosts_is_tried_on_a_sound_one_before_it_is_held():
+    site = Site(tidy(6), pools={"grid": (5, 1)})
+    spoil_four(site)
+    site.submit("few", each(range(6)), seconds=100, fails={5: FOR_GOOD}, retries=1)
+    site.until(lambda: not site.status("few").open)
+    assert (site.status("few").committed, site.status("few").held) == (5, 1)
+
+
+def test_hosts_that_fail_one_campaign_are_not_believed_for_their_success_with_another():
+    site = Site(tidy(20), pools={"grid": (5, 2)})
+    spoil_four(site)
+    site.submit("picky", each(range(20)), seconds=10)
+    site.submit("plain", each(list(range(20)) * 10), seconds=5)
+    site.until(lambda: not site.status("picky").open)
+    assert site.status("picky").committed == 20

@@ -1,0 +1,69 @@
+"""A worker stops the greediest task before its own memory runs out."""
+
+import sys
+
+import pytest
+
+from carousel.protocol.worker import Resources
+from carousel.worker import machine, memory
+from carousel.worker.job import Job
+from tests.support.payloads import attempt, payload
+from tests.support.sites import until
+
+# The first attempt takes more and more. The others hold 60 MB in six processes, until it is gone.
+EATS = """
+import os, sys, time
+pid_file, held = sys.argv[1], []
+if os.environ["CAROUSEL_ATTEMPT"] == "1":
+    os.symlink(f"/proc/{os.getpid()}", pid_file)
+    for _ in range(100):
+        held.append(b"x" * 10**7)
+        time.sleep(0.03)
+else:
+    held.append(b"x" * 6 * 10**7)
+    children = all(os.fork() for _ in range(5))
+    while os.path.exists(pid_file) or not os.path.islink(pid_file):
+        time.sleep(0.05)
+print("done")
+"""
+
+
+@pytest.mark.parametrize("flags", [["--slots", "3", "--memory", "600MB"]])
+async def test_only_the_greedy_task_is_stopped_and_shared_pages_count_once(pilot, tmp_path):
+    (script := tmp_path / "eats.py").write_text(EATS)
+    command = sys.executable, str(script), str(tmp_path / "pid"), ">", "x"
+    pilot.assign(*command, count=3, resources=Resources(memory_bytes=10**8))
+    await until(lambda: len(pilot.told("results") + pilot.told("ended")) == 3)
+    (ended,) = pilot.told("ended")
+    assert (ended.attempt, ended.outcome, ended.exceeded) == (1, "failed", "memory")
+    assert "has a `memory` of 100 MB" in ended.log_tail
+
+
+@pytest.mark.parametrize(
+    ("declared", "used", "growth", "stopped"),
+    [
+        ([100, 600], [340, 620], 0, (0, "failed")),  # the furthest over, and not the largest
+        ([100, 100], [700, 100], 0, None),  # there is room for it
+        ([100, 100], [700, 100], 200, (0, "failed")),  # but not for long
+        ([500, 500], [490, 490], 0, None),
+        ([500, 500], [501, 490], 0, None),  # its excess is not the trouble
+        ([500, 400], [501, 300], 200, None),  # nor here, where the other grows within its rights
+        ([0, 0, 0], [100, 800, 60], 0, (1, "failed")),
+        ([0], [960], 0, (0, "failed")),
+        ([0, 0], [480, 490], 0, (1, "failed")),
+        ([900, 0], [890, 100], 0, (1, "returned")),
+    ],
+)
+def test_who_is_stopped(declared, used, growth, stopped):
+    running = {
+        n: Job(attempt(n), payload("x", resources=Resources(memory_bytes=memory_bytes)))
+        for n, memory_bytes in enumerate(declared)
+    }
+    found = memory.greediest(running, memory.Use(sum(used), dict(enumerate(used))), 1_000, growth)
+    assert (found and (found[0].attempt.attempt, found[1].outcome)) == stopped
+
+
+@pytest.mark.parametrize("text", ["anon 5\nfile 90\nshmem 2", "rss 1\ntotal_rss 5\ntotal_shmem 2"])
+def test_a_cgroups_cached_files_are_not_counted(tmp_path, text):
+    (tmp_path / "memory.stat").write_text(text)
+    assert machine.group_bytes(tmp_path) == 7
