@@ -12,11 +12,14 @@ and holds it. `memory_growth` never applied, since no attempt had ended for its 
 
 The sum is the cgroup's own count if the limit is a cgroup's, and otherwise that of `RssAnon` and `RssShmem` over the worker's descendants. The latter counts
 a forked page once for each process, so it only decides when to look closer: before a task is stopped, `smaps_rollup` gives the proportional sizes.
-The next look comes when 4 GB/s could have filled what is left, and looks take at most a twentieth of a core. Growth since the last look counts twice more.
+The next look comes when 10 GB/s could have filled what is left, and while nothing grows, looks take at most a twentieth of a core. Growth since the last look counts twice more.
 
 Nothing is stopped if the tasks' excess is smaller than the distance from the mark. Otherwise a task that is 1 MB over would pay for neighbours that fill their own `memory`.
 
-In the checker, with a limit of 1 GB and four tasks of 40 taking 600 MB at one stroke beside neighbours of 150 MB, the pilot peaked at 969 MB. Each of the four was stopped
+In the checker, with a limit of 1 GB and four tasks of 40 taking 600 MB at one stroke beside neighbours of 150 MB, a first version
+kept the pilot to 969 MB in one run, and lost it at 1,177 MB in the next, on an overloaded machine. It went through all pages at each close look, and rested afterwards.
+The shares are now kept until the set of processes changes, and there is no rest during growth. That was not enough (1,205 MB): the shepherd also read all of `/proc` before it killed.
+The worker now sends the `KILL` itself. Each of the four was stopped
 once and then committed, and no other task ran twice.
 
 **Limit.** It samples, so a fast enough command wins. With a cgroup the kernel then usually kills the largest process, which also counts for `memory_growth`.

@@ -42,7 +42,7 @@ class Job:
     @property
     def root(self) -> int | None:
         """The process under which its command runs, while it does."""
-        return self.log and self.log.shepherd
+        return self.log.shepherd if self.log else None
 
     @property
     def key(self) -> OutputKey:

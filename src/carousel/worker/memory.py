@@ -7,8 +7,9 @@ fault. So the worker looks first, and the more often the less memory is left.
 import asyncio
 import contextlib
 import os
+import signal
+import sys
 import time
-from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 from typing import NamedTuple
@@ -18,7 +19,7 @@ from carousel.worker import machine, proc
 from carousel.worker.job import Job, NoResult
 
 FULL_FRACTION = 0.95  # of the limit
-FASTEST_BYTES_PER_S = 4e9  # at which commands are taken to fill memory
+FASTEST_BYTES_PER_S = 1e10  # at which commands are taken to fill memory
 LOOKS_AHEAD = 2  # a growth is expected to go on for so many times as long as it was seen
 LEAST_GAP_S, MOST_GAP_S = 0.01, 2.0
 REST_FACTOR = 20  # between two looks, times the CPU that the last one took
@@ -36,21 +37,30 @@ async def guard(
 ) -> None:
     """Watch the running `jobs` until cancelled."""
     full_bytes, before_bytes = FULL_FRACTION * limit_bytes, limit_bytes
-    group = machine.limited_group(limit_bytes)
+    gauge = Gauge(machine.limited_group(limit_bytes))
     while True:
         began_s = time.thread_time()
-        used_bytes = machine.group_bytes(group) if group else _family_bytes()
-        growth_bytes = LOOKS_AHEAD * max(used_bytes - before_bytes, 0)
-        before_bytes, rest_s = used_bytes, REST_FACTOR * (time.thread_time() - began_s)
+        used_bytes = gauge.look()
+        growth_bytes = min(LOOKS_AHEAD * max(used_bytes - before_bytes, 0), limit_bytes // 4)
+        rest_s = REST_FACTOR * (time.thread_time() - began_s)
         if used_bytes + growth_bytes > full_bytes:
-            running, began_s = {job.root: job for job in jobs() if job.root}, time.monotonic()
-            use = await asyncio.to_thread(_measure, running, group)
-            used_bytes, rest_s = use.total, rest_s + time.monotonic() - began_s
-            growth_bytes = min(growth_bytes, limit_bytes // 4)
+            running = {job.root: job for job in jobs() if job.root}
+            used_bytes = (use := await gauge.look_closely(running)).total
             if found := greediest(running, use, limit_bytes, growth_bytes):
+                _kill_at_once(found[0])
                 stop(*found)
-        gap_s = (full_bytes - used_bytes) / FASTEST_BYTES_PER_S
-        await asyncio.sleep(min(max(gap_s, rest_s, LEAST_GAP_S), MOST_GAP_S))
+        left_bytes, before_bytes = full_bytes - used_bytes, used_bytes
+        if growth_bytes > abs(left_bytes) / REST_FACTOR:
+            rest_s = 0
+        gap_s = max(left_bytes / FASTEST_BYTES_PER_S, rest_s, LEAST_GAP_S)
+        await asyncio.sleep(min(gap_s, MOST_GAP_S))
+
+
+def _kill_at_once(job: Job) -> None:
+    """Its shepherd would do it too, but on a busy machine that may come too late."""
+    for pid in proc.family_of(job.root)[1:] if job.root else ():
+        with contextlib.suppress(OSError):
+            os.kill(pid, signal.SIGKILL)
 
 
 def greediest(
@@ -82,26 +92,56 @@ def greediest(
     return job, NoResult("failed", "out of memory", advice, exceeded="memory")
 
 
-def _family_bytes() -> int:
-    """Give a quick bound on what the worker and its family use. Shared pages count for each."""
-    total_bytes = 0
-    for pid in proc.family_of(os.getpid()):
-        with contextlib.suppress(OSError):
-            total_bytes += _sum_of(proc.read(pid, "status"), b"RssAnon:", b"RssShmem:")
-    return total_bytes
+class Gauge:
+    """Measures the worker's cgroup, or else the worker and its descendants."""
+
+    def __init__(self, group: Path | None) -> None:
+        self._group = group
+        self._sizes: dict[int, int] = {}  # by process. A shared page counts for each that has it
+        self._shared: dict[int, int] = {}  # by process: how much of that was others' part
+        self._shared_until = 0.0
+
+    def look(self) -> int:
+        """Give the total quickly. It is too high after a fork."""
+        if self._group:
+            return machine.group_bytes(self._group)
+        self._read_sizes()
+        if time.monotonic() > self._shared_until:
+            self._shared = {}
+        return self._total(self._sizes)
+
+    async def look_closely(self, roots: Collection[int]) -> Use:
+        """Count each shared page once. For that the kernel goes through all pages."""
+        if self._group:
+            self._read_sizes()
+        if self._sizes.keys() != self._shared.keys() or time.monotonic() > self._shared_until:
+            began = time.monotonic()
+            self._shared = await asyncio.to_thread(lambda: {x: _shared(x) for x in self._sizes})
+            self._shared_until = began + max(REST_FACTOR * (time.monotonic() - began), MOST_GAP_S)
+        by_root = {root: self._total(proc.family_of(root)[1:]) for root in roots}
+        total_bytes = machine.group_bytes(self._group) if self._group else self._total(self._sizes)
+        return Use(total_bytes, by_root)
+
+    def _total(self, pids: Iterable[int]) -> int:
+        return sum(max(self._sizes.get(pid, 0) - self._shared.get(pid, 0), 0) for pid in pids)
+
+    def _read_sizes(self) -> None:
+        self._sizes = {}
+        for pid in proc.family_of(os.getpid()):
+            with contextlib.suppress(OSError):
+                self._sizes[pid] = _sum_of(proc.read(pid, "status"), b"RssAnon:", b"RssShmem:")
 
 
-def _measure(roots: Collection[int], group: Path | None) -> Use:
-    """Count each shared page once. That is slow, since the kernel goes through all pages."""
-    sizes = defaultdict[int, int](int)
-    for pid in proc.family_of(os.getpid()):
-        with contextlib.suppress(OSError):
-            # A process with privileges shows only the first, and so does Linux before 5.3.
-            sizes[pid] = _sum_of(proc.read(pid, "status"), b"RssAnon:", b"RssShmem:")
-            pages = proc.read(pid, "smaps_rollup")
-            sizes[pid] = _sum_of(pages, b"Pss_Anon:", b"Pss_Shmem:") or sizes[pid]
-    by_root = {root: sum(sizes[pid] for pid in proc.family_of(root)[1:]) for root in roots}
-    return Use(machine.group_bytes(group) if group else sum(sizes.values()), by_root)
+def _shared(pid: int) -> int:
+    """A process with privileges does not tell, nor does Linux before 5.3."""
+    try:
+        pages, status = proc.read(pid, "smaps_rollup"), proc.read(pid, "status")
+    except PermissionError:
+        return 0
+    except OSError:  # it has ended, so nothing of its last size is its own
+        return sys.maxsize
+    own_bytes = _sum_of(pages, b"Pss_Anon:", b"Pss_Shmem:")
+    return max(_sum_of(status, b"RssAnon:", b"RssShmem:") - own_bytes, 0) if own_bytes else 0
 
 
 def _sum_of(text: bytes, *keys: bytes) -> int:
