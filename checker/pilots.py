@@ -37,7 +37,8 @@ def bad_hosts(lab: Lab) -> None:
             pilots.enter_context(pilot(lab, f"bad{number}", **{payload.BAD_HOST: "bad-hosts"}))
         count = len(lab.of("worker")) + BAD_HOSTS + 1
         until(lambda: sum(p.workers for p in lab.client.status().pools) == count, "the pilots")
-        lab.owner.submit("bad-hosts", scenes.singles(range(1, 81)), TASK_S, KEYS)
+        # They share one input, so that tape does not set the pace.
+        lab.owner.submit("bad-hosts", {f"t{n}": [1] for n in range(80)}, TASK_S, KEYS)
         until(lambda: not lab.campaign("bad-hosts").open, "its end", scenes.STILL_WITHIN_S)
         scenes.look(lab, sound_slots=SLOTS)
 
