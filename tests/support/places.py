@@ -57,7 +57,7 @@ class Place:
             ids = {entry.output_id for entry in order.entries if not entry.files}  # see ONE_FILE
             self.files = {p: it for p, it in self.files.items() if ids.isdisjoint(p.split("/"))}
             for file in (file for entry in order.entries for file in entry.files):
-                self.files.pop(file.path, None)
+                self.files.pop(file.path.replace(file.name, ONE_FILE[0].name), None)
         return answer
 
     def standing(self) -> set[int]:
