@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import PurePath
 
 from checker import archive
-from checker.history import DISK_LOST, History
+from checker.history import DISK_LOST, SLACK_S, History
 
 Found = Iterator[str]
 # Until the log has it that a notice was sent.
@@ -54,6 +54,16 @@ def steps(h: History) -> Found:
             yield f"{p.plan['make']} or its step never ended"
         for look in p.closing:
             yield from _wrongly_made(p.plan, look["rows"], made)
+            yield from committed_early(h, look, made)
+
+
+def committed_early(h: History, look: dict, made: dict[int, dict]) -> Found:
+    """A stamp from before the winning run's end would cut its task's claims short."""
+    for name, rows in look["rows"].items():
+        for row in rows:
+            run = made.get(row["attempt"])
+            if run and h.true_time(row, look["at"]) < run["at"] - SLACK_S:
+                yield f"{name}/{row['task']}: committed before its command ended"
 
 
 def _wrongly_made(plan: dict, rows: dict[str, list[dict]], made: dict[int, dict]) -> Found:

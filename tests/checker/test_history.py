@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from checker import judge
+from checker import judge, lineage
 from checker.history import History
 from checker.record import Recorder, read
 
@@ -42,6 +42,15 @@ def test_a_jump_of_the_date_neither_makes_nor_hides_an_early_delete(
 ):
     history = History(record(jump_s, stamped_after_it, COMMITTED_AT + delay_s))
     assert len(list(judge.claims(history))) == early_deletes
+
+
+@pytest.mark.parametrize(("skew_s", "flags"), [(0, 0), (2, 1)])
+def test_a_skewed_stamp_is_not_taken_for_one_from_after_a_jump(skew_s, flags):
+    rows = record(JUMPS_S[0], False, COMMITTED_AT - 50)
+    look = next(row for row in rows if "rows" in row)
+    look["rows"]["p"][0]["committed_at"] += skew_s
+    made = {2: {"at": COMMITTED_AT - 1}}
+    assert len(list(lineage.committed_early(History(rows), look, made))) == flags
 
 
 def test_each_jump_of_the_date_is_noted_once(tmp_path, monkeypatch):
