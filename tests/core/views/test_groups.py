@@ -60,3 +60,19 @@ def test_a_campaign_whose_attempts_often_fail_is_not_shown_as_well(failures, com
     status.campaigns = [views.campaign("skim", 1_000, committed=committed, failures=failures)]
     status.mark_attention()
     assert status.campaigns[0].attention == attention
+
+
+def test_an_answer_looks_through_the_crowd_once_however_many_rows_it_has(site, monkeypatch):
+    for number in range(100):
+        site.submit(f"c{number}", each([0]), 50_000)
+    site.wait(5_000)
+    queues, passes = site.engine.scheduler.queues, []
+
+    class Counted(dict):
+        def values(self):
+            passes.append(None)
+            return super().values()
+
+    monkeypatch.setattr(queues, "running", Counted(queues.running))
+    assert sum("which it shares" in row.why.message for row in site.status().campaigns) > 30
+    assert len(passes) < 15

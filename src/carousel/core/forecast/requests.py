@@ -15,7 +15,7 @@ def tape_s(of: Parts, queue: TaskQueue) -> float | None:
         return None
     files = distinct(requests.unread(queue))
     if not len(files):
-        return toll_s(timing) / 2 * (queue.open_tasks > len(queue.runs) + queue.ready_tasks())
+        return toll_s(timing) * (queue.open_tasks > len(queue.runs) + queue.ready_tasks())
     mounts = len(distinct(of.media.cartridges(files)))
     visit_s = toll_s(timing) + requests.bytes_of(files) / timing.drive_bytes_per_s / mounts
     # The lines take turns, and within its own it may be anywhere.

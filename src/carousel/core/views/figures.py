@@ -25,7 +25,7 @@ from carousel.core.plan.progress import Progress
 from carousel.core.tasks.attempts import NOT_STARTED, Pool, TaskQueue
 from carousel.core.views.alarms import alarms
 from carousel.core.views.groups import GroupFigures
-from carousel.core.views.observed import Observed
+from carousel.core.views.observed import Observed, Ranking
 from carousel.core.views.peers import tape_services
 from carousel.core.views.stalls import Stalls, committed
 from carousel.core.views.unknowns import why_unknown
@@ -79,6 +79,7 @@ class Figures:
         self._ordered_for: Ints | None = None
         self._totals: tuple[int, Ints] = (-1, np.zeros(0, np.int64))
         self._groups = GroupFigures(context, scheduler)
+        self.ranking = Ranking(scheduler)
         self.stalls = Stalls(context, scheduler)
         self.forecaster = Forecaster(context, scheduler)
         self.mark()
@@ -115,6 +116,7 @@ class Figures:
 
     def campaigns(self, ids: Iterable[int]) -> list[s.CampaignStatus]:
         self.stalls.observe()
+        self.ranking = Ranking(self._of)
         count, queues = self._counted(), [self._of.queues.all[number] for number in ids]
         unstarted = self._unstarted(queues)
         return [self._campaign(queue, count, unstarted[queue.id]) for queue in queues]

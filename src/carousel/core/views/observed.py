@@ -1,12 +1,31 @@
 """What a view may look at: the scheduler's parts, and what has been measured of them."""
 
+from functools import cached_property
 from typing import Protocol
 
 from carousel.core.parts import Parts
+from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.views.stalls import Stalls
 
 
+class Ranking:
+    """The campaigns that hold the most. One answer ranks them once, however many rows it has."""
+
+    def __init__(self, of: Parts) -> None:
+        self._queues = of.queues.running.values()
+
+    @cached_property
+    def by_runs(self) -> list[TaskQueue]:
+        return sorted([it for it in self._queues if it.runs], key=lambda it: -len(it.runs))
+
+    @cached_property
+    def by_pinned_bytes(self) -> list[TaskQueue]:
+        holders = [it for it in self._queues if it.pinned_bytes]
+        return sorted(holders, key=lambda it: -it.pinned_bytes)
+
+
 class Measurements(Protocol):
+    ranking: Ranking
     stalls: Stalls
 
     def drives_at_work(self) -> float: ...

@@ -44,8 +44,7 @@ def on_the_drives(of: Observed, queue: TaskQueue) -> tuple[float, list[TaskQueue
 
 def in_its_pools(of: Observed, queue: TaskQueue) -> list[TaskQueue]:
     """Those with tasks running there, the most first."""
-    others = [o for o in of.queues.running.values() if o is not queue and o.pools & queue.pools]
-    return sorted([other for other in others if other.runs], key=lambda other: -len(other.runs))
+    return [it for it in of.figures.ranking.by_runs if it is not queue and it.pools & queue.pools]
 
 
 def short_of_slots(of: Observed, queue: TaskQueue) -> bool:

@@ -53,6 +53,7 @@ class Stalls:
         self.tape_lost_at = context.now
         # These are by earlier leaders' clocks.
         self._steered_before = {n: _steered_at(c) for n, c in context.catalog.unfinished.items()}
+        self._found_at_work: tuple[set[str], set[str]] | None = None  # since `observe`
 
     def gone(self, peer: Peer) -> None:
         if peer == self._of.visits.peer:
@@ -60,7 +61,7 @@ class Stalls:
 
     def observe(self) -> None:
         """Call at each round, and before any question."""
-        now, of = self._context.now, self._of
+        now, of, self._found_at_work = self._context.now, self._of, None
         for queue in of.queues.running.values():
             self._pulse(queue)
         self._reads.feel(of.visits.read_files, now)
@@ -91,15 +92,22 @@ class Stalls:
             return True
         if self.still_s(queue) <= self._tape_patience_s():
             return False
-        others = [other for other in self._of.queues.running.values() if other is not queue]
+        names, pools = self._at_work()
         if why.limit == "slots":
-            pools = queue.pools.union(why.blockers)
-            return not any(self._working(other) for other in others if other.pools & pools)
+            return pools.isdisjoint(queue.pools.union(why.blockers))
         if why.limit == "campaign" and why.blockers:
-            return not any(self._working(o) for o in others if o.campaign.name in why.blockers)
+            return names.isdisjoint(why.blockers)
         if self.tape_silent_s() is None:
             return False
-        return self._of.visits.reading or not any(map(self._working, others))
+        return self._of.visits.reading or not names
+
+    def _at_work(self) -> tuple[set[str], set[str]]:
+        """Return the names of the campaigns that are working, and their pools."""
+        if self._found_at_work is None:
+            working = list(filter(self._working, self._of.queues.running.values()))
+            pools = {pool for queue in working for pool in queue.pools}
+            self._found_at_work = {queue.campaign.name for queue in working}, pools
+        return self._found_at_work
 
     def tape_silent_s(self) -> float | None:
         """How long no file has arrived, if that is longer than mounts and reads explain."""

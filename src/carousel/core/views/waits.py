@@ -94,13 +94,13 @@ def of_request(of: Observed, queue: TaskQueue, cartridges: list[str]) -> Why:
             blockers=[other.campaign.name for other in holders],
             commands=_ways_to_free(holders),
         )
-    if not cartridges:
-        return Why(limit="drives", message="its last files are on their way from tape")
     real, tranches = count_places(cartridges)
     message = f"it has {cartridges_text(real, tranches)} left to read"
     if tranches:
         return Why(limit="drives", message=f"{message}, which the site mounts in its own order")
-    if (others := sum(requests.stops.counts.values()) - real) > 0:
+    if not cartridges:
+        message = "its last reads are on order"
+    elif (others := sum(requests.stops.counts.values()) - real) > 0:
         message += f", and other requests wait for {count(others, 'mount')}"
     if wait_s := tape_s(of, queue):
         message += f": its files should be staged in about {duration(wait_s)}"
@@ -109,8 +109,8 @@ def of_request(of: Observed, queue: TaskQueue, cartridges: list[str]) -> Why:
 
 def _holders(of: Observed, queue: TaskQueue) -> list[TaskQueue]:
     """Return the campaigns that pin most of the buffer while their tasks do not run."""
-    others = [q for q in of.queues.running.values() if q is not queue and q.pinned_bytes]
-    return list(islice(sorted(others, key=lambda other: -other.pinned_bytes), MAX_RIVALS))
+    others = (other for other in of.figures.ranking.by_pinned_bytes if other is not queue)
+    return list(islice(others, MAX_RIVALS))
 
 
 def _ways_to_free(holders: list[TaskQueue]) -> list[str]:
