@@ -135,12 +135,15 @@ def never_serve(remote, paths):
 def violations(config, sizes: Sequence[int], mounts, reads) -> dict:
     """What the referee's laws of tape make of a trace over `archive(sizes)`."""
     judge = referee.Referee.__new__(referee.Referee)
-    judge.library, judge.spec = msgspec.structs.asdict(config), {}
+    judge.libraries, judge.spec = {referee.MAIN: msgspec.structs.asdict(config)}, {}
+    judge.drives = [referee.MAIN] * config.drives
+    judge.seconds = pl.DataFrame(schema={"id": pl.Int64, "cartridge": pl.String, "position": int})
     judge.violations, judge.skew = {}, referee.ROUNDING_S
     positions = [0, *itertools.accumulate(sizes)]
     nth = pl.col("file") % len(sizes)
     judge.mounts = mounts
     judge.reads = reads.with_columns(
+        id="file",
         cartridge=pl.format("T{}", pl.col("file") // len(sizes)),
         position=nth.replace_strict(dict(enumerate(positions))),
         size=nth.replace_strict(dict(enumerate(sizes))),
