@@ -85,6 +85,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | --- | --- |
 | [library-clock](library-clock.md) | how the simulated library keeps time |
 | [tape-gateway](tape-gateway.md) | staging and releasing at most once. **Replaced**, in its copying processes, by [nodes-pull-from-tape](nodes-pull-from-tape.md) |
+| [libraries](libraries.md) | several libraries behind one buffer: their outages, and the choice among copies |
 | [nodes-pull-from-tape](nodes-pull-from-tape.md) | why storage nodes fetch from tape themselves |
 | [mount-rules](mount-rules.md) | keeping pace at a site that chooses its mounts |
 | [site-trouble](site-trouble.md) | telling a site's trouble from a file's. **Replaced**, in its verdicts, by [failing-files](failing-files.md) |

@@ -14,7 +14,7 @@ from carousel import files
 from carousel.errors import BadInput, CarouselError, NotFound, VersionMismatch
 from carousel.protocol.commands import Count, Name, Seconds, Strict
 from carousel.protocol.location import GRID_URL, place_of
-from carousel.protocol.tape import TAPE
+from carousel.protocol.tape import MAIN, MAX_LIBRARIES, TAPE
 from carousel.units import parse_size
 
 log = logging.getLogger(__name__)
@@ -31,6 +31,7 @@ Wraps = Annotated[int, Meta(ge=4, le=100_000, multiple_of=4)]  # in four bands
 Role = Literal["operator", "worker", "node", "viewer"]
 ROLES: tuple[Role, ...] = get_args(Role)
 SITE_MOUNT_AGE_S = 3_600.0
+SHELF = "tape"
 RETIRED_TAPE_KEYS = ("movers", "mover_hosts")  # a stored cluster.toml may have them
 
 
@@ -77,6 +78,8 @@ class TapeConfig(Strict, frozen=True, kw_only=True, tag_field="kind"):
     divided by `size_scale`.
     """
 
+    # Those of a `[library.NAME]`, of which one is on duty. By default it has one, of its own name.
+    services: Annotated[list[Name], Meta(min_length=1)] | None = None
     drives: Positive = 4
     drive_bytes_per_s: Seconds = 291_666_667
     mount_s: Annotated[float, Meta(ge=0)] = 90
@@ -100,7 +103,7 @@ class TapeConfig(Strict, frozen=True, kw_only=True, tag_field="kind"):
 class LibraryConfig(TapeConfig, frozen=True, kw_only=True, tag="library"):
     """The simulated library."""
 
-    path: str = "tape"  # relative to the cluster's folder
+    path: str = SHELF  # relative to the cluster's folder; in a `[library.NAME]`, tape-NAME
     others_mount_s: Wait = 0  # other users take each idle drive, for about this long at a time
     server: list[Listener] | None = None  # they send its large files; default: the tape service
 
@@ -219,12 +222,38 @@ class Cluster(Strict, frozen=True, kw_only=True):
         default_factory=lambda: [TAPE]
     )
     tape: AnyTapeConfig
+    library: dict[Name, AnyTapeConfig] | None = None  # further ones, beside `tape`
     endpoint: list[Endpoint] | None = None
     timers: Timers = msgspec.field(default_factory=Timers)
 
     @property
+    def libraries(self) -> dict[str, AnyTapeConfig]:
+        """Every library by its name, the one in `[tape]` first."""
+        return {MAIN: self.tape} | (self.library or {})
+
+    @property
+    def services(self) -> dict[str, str]:
+        """The library of each tape service."""
+        return {name: library for library in self.libraries for name in self.services_of(library)}
+
+    def services_of(self, library: str) -> list[str]:
+        return (
+            self.tape_services if library == MAIN else self.tape_of(library).services or [library]
+        )
+
+    def tape_of(self, library: str) -> AnyTapeConfig:
+        if library not in self.libraries:
+            known = ", ".join(self.libraries)
+            raise NotFound(f"{FILE_NAME} has no library named {library!r}: it has {known}")
+        return self.libraries[library]
+
+    @property
+    def simulated(self) -> list[LibraryConfig]:
+        return [tape for tape in self.libraries.values() if isinstance(tape, LibraryConfig)]
+
+    @property
     def tape_servers(self) -> list[Listener]:
-        return self.tape.server or [] if isinstance(self.tape, LibraryConfig) else []
+        return [server for tape in self.simulated for server in tape.server or []]
 
     @property
     def listeners(self) -> list[Listener]:
@@ -241,7 +270,9 @@ class Cluster(Strict, frozen=True, kw_only=True):
 
     def check(self) -> None:
         """Refuse what each key allows, but the whole does not."""
-        nodes = [*self.tape_services, *(node.name for node in self.listeners)]
+        self._check_libraries()
+        services = [name for library in self.libraries for name in self.services_of(library)]
+        nodes = [*services, *(node.name for node in self.listeners)]
         names = [*nodes, *(worker.name for worker in self.worker)]
         if taken := set(ROLES) & set(nodes):
             raise BadInput(f"{min(taken)} is the name of a role, so no node may have it")
@@ -266,6 +297,16 @@ class Cluster(Strict, frozen=True, kw_only=True):
         if both := set(self.witnesses) & set(self.gone_witnesses or ()):
             raise BadInput(f"{min(both)} is in `gone_witnesses`, so take it out of `witnesses`")
 
+    def _check_libraries(self) -> None:
+        if MAIN in (self.library or ()):
+            raise BadInput(f"{MAIN} is the library in [tape], so no other may have that name")
+        if len(self.libraries) > MAX_LIBRARIES:
+            raise BadInput(f"a cluster has {MAX_LIBRARIES} libraries at most, [tape] included")
+        if self.tape.services:
+            raise BadInput("the services of [tape] are named in `tape_services`, at the top")
+        if len({Path(tape.path) for tape in self.simulated}) < len(self.simulated):
+            raise BadInput("two simulated libraries have the same `path`")
+
 
 class Site:
     """A cluster's folder, opened."""
@@ -284,8 +325,7 @@ class Site:
     def own_paths(self) -> list[Path]:
         """What the cluster itself keeps in its folder."""
         names = [FILE_NAME, "secrets", "data", "logs", "run"]
-        if isinstance(self.cluster.tape, LibraryConfig):
-            names.append(self.cluster.tape.path)
+        names += [tape.path for tape in self.cluster.simulated]
         return [self.folder / name for name in names]
 
     def data(self, node: str) -> Path:
@@ -326,6 +366,11 @@ class Site:
             if node.name == name:
                 return node
         raise NotFound(f"{self.folder / FILE_NAME} has no storage node named {name!r}")
+
+
+def shelf_of(library: str) -> str:
+    """Return where a simulated library keeps its cartridges by default."""
+    return SHELF if library == MAIN else f"{SHELF}-{library}"
 
 
 def endpoint_of(folder: Path, url: str) -> tuple[Endpoint, str]:
@@ -376,6 +421,9 @@ def _load(path: Path) -> Cluster:
         _read_sizes(keys)
         for key in RETIRED_TAPE_KEYS if isinstance(keys.get("tape"), dict) else ():
             keys["tape"].pop(key, None)
+        for name, table in keys["library"].items() if isinstance(keys.get("library"), dict) else ():
+            if isinstance(table, dict) and table.get("kind") == "library":
+                table.setdefault("path", shelf_of(name))
         cluster = msgspec.convert(keys, Cluster)
         cluster.check()
         return cluster

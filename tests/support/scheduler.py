@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+from msgspec import structs
 
 from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
@@ -40,7 +41,7 @@ def inventory(cartridges, sizes=None, seconds=None):
     return pa.table(
         {
             "file": pa.array([f"/raw/{file}" for file in range(count)], pa.large_string()),
-            "cartridge": [f"T{cartridge}" for cartridge in cartridges],
+            "cartridge": [name if ":" in str(name) else f"T{name}" for name in cartridges],
             "position": positions,
             "size": sizes,
             "adler32": [-1] * count,
@@ -69,7 +70,9 @@ def task_table(tasks, first=0):
 
 
 class Site(Observer):
-    """`pools` gives each pool's workers and the slots of each. A plan takes `planning_s`."""
+    """`pools` gives each pool's workers and the slots of each. A plan takes `planning_s`.
+    `others` has the further libraries, each with the keys in which it differs from the first.
+    """
 
     def __init__(
         self,
@@ -81,6 +84,7 @@ class Site(Observer):
         planning_s=0,
         tapes=("tape",),
         portions=None,
+        others=None,
     ):
         library = Library(
             inventory="",
@@ -101,7 +105,8 @@ class Site(Observer):
         self.read_order, self.ends, self.replies = [], {}, {}
         self.now = self._wake_s = 0.0
         self._jobs, self._requests = [], 0
-        scenario = Scenario(Path(), library, self.cap_bytes, pools, [], list(events))
+        others = {name: structs.replace(library, **keys) for name, keys in (others or {}).items()}
+        scenario = Scenario(Path(), library, self.cap_bytes, pools, [], list(events), others=others)
         self.nodes = Nodes(scenario, FileBatch(table), self, shares, True, tapes)
         self._outbox = Outbox(
             store=lambda records: None,

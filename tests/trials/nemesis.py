@@ -8,6 +8,7 @@ from typing import Literal, get_args
 from carousel.protocol.commands import ChangeNode
 from carousel.protocol.storage import Copy, OutputKey
 from carousel.protocol.tape import ReadFailure
+from carousel.sim.library import TapeService
 from carousel.sim.nodes import Nodes
 from carousel.sim.storage import StorageNode
 from carousel.sim.wire import Node
@@ -58,6 +59,8 @@ class Nemesis:
                 self._clock.at(rng.uniform(0, span_s), partial(self._strike, fault, strike))
         for _ in range(3):
             self._clock.at(rng.uniform(0, span_s), self._back_up)
+        for _ in range(rng.randint(0, 3) if self._nodes.scenario.others else 0):
+            self._clock.at(rng.uniform(0, span_s), self._lose_library)
 
     def heal(self) -> None:
         self._network.heal()
@@ -96,7 +99,7 @@ class Nemesis:
             ),
             "worker_leaves": self._end_pilot,
             "worker_faulty": self._spoil_worker,
-            "library_restart": lambda: self._kill(self._nodes.tape),
+            "library_restart": lambda: self._kill(self._tape()),
             "drive_dies": self._kill_drive,
             "bad_read": self._spoil_read,
             "unreadable": self._spoil_cartridge,
@@ -175,7 +178,7 @@ class Nemesis:
 
     def _lose_tape(self) -> None:
         """The one on duty is killed, or cut off from the leader or from the storage nodes."""
-        tape, how = self.obstructions.on_duty(), self._rng.randrange(3)
+        tape, how = self.obstructions.on_duty(self._tape().library), self._rng.randrange(3)
         self.obstructions.time_relief(tape)
         if how == 0:
             self._kill(tape)
@@ -322,12 +325,27 @@ class Nemesis:
         worker.faulty = True
         self._repair_later((worker, "faulty"), lambda: setattr(worker, "faulty", False))
 
+    def _tape(self) -> TapeService:
+        nodes = self._nodes
+        return self._rng.choice(nodes.tapes) if nodes.scenario.others else nodes.tape
+
+    def _lose_library(self) -> None:
+        """Its services lose the leader for long, perhaps a new one, and read on meanwhile."""
+        library, length_s = self._tape().library, self._rng.uniform(20, 1_000)
+        self._checker.seen["libraries lost"] += 1
+        for tape in self._nodes.tapes:
+            if tape.library == library:
+                self._network.cut(tape, length_s)
+        if self._rng.random() < 0.5:
+            self._council.fail_over(self._rng.uniform(1, 4), 0, QUICK_S)
+
     def _kill_drive(self) -> None:
-        now, drive = self._clock.now, self._rng.randrange(self._nodes.scenario.library.drives)
-        self._nodes.tape.drives.outage(drive, now, now + self._length_s(), abrupt=True)
+        now, tape = self._clock.now, self._tape()
+        drive = self._rng.randrange(self._nodes.scenario.libraries[tape.library].drives)
+        tape.drives.outage(drive, now, now + self._length_s(), abrupt=True)
 
     def _spoil_read(self) -> None:
-        tape = self._nodes.tape
+        tape = self._tape()
         if tape.reading:
             drive, read = self._rng.choice(list(tape.reading.items()))
             failure = ReadFailure(read.copy, "media", "the checksum is wrong")
@@ -336,15 +354,16 @@ class Nemesis:
     def _spoil_files(self) -> None:
         """Some files fail for long enough to have their tasks held, and then heal."""
         if leader := self._council.leader:
-            count, tape = len(leader.engine.context.catalog.files), self._nodes.tape
+            count, tape = len(leader.engine.context.catalog.files), self._tape()
             files = self._rng.sample(range(count), min(self._rng.choice([1, 3, 30]), count))
             tape.bad_files.update(files)
             self._repair_much_later(partial(tape.bad_files.difference_update, files))
 
     def _spoil_every_cartridge(self) -> None:
         if leader := self._council.leader:
-            drives = self._nodes.tape.drives
-            drives.unreadable.update(leader.engine.context.catalog.files.cartridge_names)
+            drives = self._tape().drives
+            names = leader.engine.context.catalog.files.cartridge_names
+            drives.unreadable.update(name.rpartition(":")[2] for name in names)
             self._repair_much_later(drives.unreadable.clear)
 
     def _repair_much_later(self, repair: Callable[[], None]) -> None:
@@ -352,7 +371,7 @@ class Nemesis:
         self._clock.after(self._rng.uniform(100, 1_500), partial(self._repair, thing))
 
     def _spoil_cartridge(self) -> None:
-        tape = self._nodes.tape
+        tape = self._tape()
         if visits := tape.drives.visits():
             cartridge = self._rng.choice(visits).cartridge
             tape.drives.unreadable.add(cartridge)

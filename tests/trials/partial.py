@@ -9,6 +9,7 @@ from random import Random
 
 from carousel.protocol.base import Message
 from carousel.protocol.storage import OUTPUT_COPIES, Complaints
+from carousel.protocol.tape import MAIN, Read
 from carousel.protocol.worker import Assign, Ended, Report
 from carousel.sim.library import TapeService
 from carousel.sim.nodes import Nodes
@@ -45,7 +46,10 @@ class Obstructions:
         key = object()
         self._cuts[key] = callers, nodes
         self._notice_later(callers)
-        everyone = self.on_duty() in callers or len(callers) == len(self._nodes.workers)
+        on_duty = map(self.on_duty, self._nodes.scenario.libraries)
+        everyone = any(tape in callers for tape in on_duty) or len(callers) == len(
+            self._nodes.workers
+        )
         if everyone and len(nodes) == 1 and (term := self._council.leader):
             slack_s = 2 * self._council.batch_s
             if self._is_plain(key, term):
@@ -85,15 +89,16 @@ class Obstructions:
             self._clock.after(due_s, partial(self._time_alarm, key, term, worker.host))
         return lambda: (self._hung.remove(worker), self._repair(key))
 
-    def on_duty(self) -> TapeService:
-        name = self._council.terms[-1].engine.context.catalog.site.tape_service
-        return next((tape for tape in self._nodes.tapes if tape.name == name), self._nodes.tape)
+    def on_duty(self, library: str) -> TapeService:
+        relief = self._council.terms[-1].engine.context.catalog.site.reliefs.get(library)
+        crew = [tape for tape in self._nodes.tapes if tape.library == library]
+        return next((tape for tape in crew if relief and tape.name == relief.service), crew[0])
 
     def time_relief(self, tape: TapeService) -> None:
         """Call it just before the service is struck."""
         term, network, began = self._council.leader, self._network, self._clock.now
         calm = network.weather == Weather() and all(map(network.serves, self._nodes))
-        (standby,) = set(self._nodes.tapes) - {tape}
+        (standby,) = {it for it in self._nodes.tapes if it.library == tape.library} - {tape}
 
         def check() -> None:
             nodes = self._nodes.storage.values()
@@ -101,7 +106,7 @@ class Obstructions:
             lasts = self._repaired_at < began and (cut_off or not network.serves(tape))
             alone = len(self._cuts) == cut_off and all(map(network.serves, [standby, *nodes]))
             steady = network.troubled_at < began and term is self._council.leader
-            if self.on_duty() is standby:
+            if self.on_duty(tape.library) is standby:
                 self._council.checker.seen["reliefs timed"] += 1
             elif lasts and alone and steady:
                 raise Violation("slow relief", f"{tape.name} is still on duty")
@@ -169,9 +174,11 @@ class Obstructions:
         if (complaints := self._complaints.get(caller)) and complaints != Complaints([]):
             caller.send(complaints)
 
-    def _admit(self, node: StorageNode, *read: object) -> bool:
-        reached = node.name not in self._out_of_reach(self.on_duty())
-        return reached and StorageNode.admit(node, *read)
+    def _admit(self, node: StorageNode, read: Read, now: float) -> bool:
+        tapes = self._nodes.tapes if self._cuts and self._nodes.scenario.others else ()
+        senders = (t.library for t in tapes for visit in t.drives.visits() if read in visit.reads)
+        reached = node.name not in self._out_of_reach(self.on_duty(next(senders, MAIN)))
+        return reached and StorageNode.admit(node, read, now)
 
     def _filter(self, caller: Node, message: Message) -> Message:
         """A worker hands back the attempts whose inputs it cannot fetch."""

@@ -265,8 +265,7 @@ class ProductionTrial(Trial):
         faults: Collection[Fault] | None = None,
         redos: bool = True,
         discards: bool = True,
-        *,
-        requests: bool = False,
+        **options: bool,
     ) -> None:
         rng = self._rng = Random(f"production {seed}")
         later = FAULTS.index("tape_lost") + 1  # those are drawn apart, so a seed keeps its site
@@ -274,7 +273,7 @@ class ProductionTrial(Trial):
         drawn = rng.sample(usable, rng.choice([0, 1, 2, 4, 8]))
         apart, odds = Random(f"production faults {seed}"), len(drawn) / len(usable)
         drawn += [fault for fault in FAULTS[later:] if apart.random() < odds]
-        super().__init__(seed, traits, drawn if faults is None else faults, requests=requests)
+        super().__init__(seed, traits, drawn if faults is None else faults, **options)
         checker, site, meanings = self.checker, self.site, self.owners.meanings
         checker.followers.remove(meanings.durable)
         checker.overseers.remove(meanings.decided)

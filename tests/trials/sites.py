@@ -1,5 +1,6 @@
 """Small random sites. A seed picks the layout, the campaigns, the stalls and the cap."""
 
+import dataclasses
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.commands import CampaignSpec, Destination
+from carousel.protocol.tape import MAIN, qualified
 from carousel.sim.scenario import Campaign, Event, Library, Pool, Scenario, Work
 from carousel.sim.world import spec_of
 
@@ -98,6 +100,42 @@ def draw(rng: Random, traits: Collection[Trait]) -> RandomSite:
     events = _stalls(rng, library, pools, declared, span_s) if "stalls" in traits else []
     scenario = Scenario(Path(), library, cap_bytes, pools, [], events)
     return RandomSite(scenario, _inventory(rng, sizes), sizes, shares, declared, span_s)
+
+
+def with_libraries(site: RandomSite, rng: Random) -> RandomSite:
+    """Deal the cartridges out to unlike libraries, with second copies in any, and long outages."""
+    first = site.scenario.library
+    others = {
+        name: replace(
+            first,
+            drives=rng.randint(1, 3),
+            drive_bytes_per_s=first.drive_bytes_per_s * rng.choice([0.5, 1, 3]),
+            mount_s=rng.choice([2, 5, 30]),
+        )
+        for name in ("east", "west", "north")[: rng.randint(1, 3)]
+    }
+    libraries, doubled = {MAIN: first} | others, rng.choice([0, 0.5, 1])
+    labels, table = site.inventory["cartridge"].to_pylist(), site.inventory
+    for column, label, odds in (
+        ("cartridge", "{}", 1),
+        ("second_cartridge", "copy of {}", doubled),
+    ):
+        names = {
+            old: qualified(rng.choice(list(libraries)), label.format(old))
+            for old in dict.fromkeys(labels)
+            if rng.random() < odds
+        }
+        cells = pa.array(map(names.get, labels), pa.string())
+        table = table.set_column(table.column_names.index(column), column, cells)
+    events = list(site.scenario.events)
+    for name in rng.sample(list(others), rng.randint(0, len(others))):
+        from_s, to_s = sorted(rng.uniform(0, site.span_s) for _ in range(2))
+        count = others[name].drives
+        events.append(
+            Event(kind="drives_down", from_s=from_s, to_s=to_s, count=count, library=name)
+        )
+    scenario = dataclasses.replace(site.scenario, others=others, events=events)
+    return dataclasses.replace(site, scenario=scenario, inventory=table)
 
 
 def _inventory(rng: Random, sizes: list[int]) -> pa.Table:

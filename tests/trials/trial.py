@@ -62,6 +62,7 @@ class Trial:
         faults: Collection[Fault] | None = None,
         *,
         requests: bool = False,
+        libraries: bool = False,
     ) -> None:
         rng = Random(seed)
         drawn_traits = [t for t in TRAITS if rng.random() < (0.1 if t == "crowd" else 0.5)]
@@ -72,6 +73,8 @@ class Trial:
         self.traits = drawn_traits if traits is None else traits
         self.faults = drawn_faults if faults is None else faults
         self.site = site = sites.draw(rng, self.traits)
+        if libraries:
+            self.site = site = sites.with_libraries(site, Random(f"libraries {seed}"))
         self.clock, self.checker = Clock(), self.checker_kind(site)
         shares = site.shares + [0] * (3 - len(site.shares))  # so that outputs outlive one node
         shares += [0] * (racks.LEAST_NODES - len(shares)) * ("rack_lost" in self.faults)

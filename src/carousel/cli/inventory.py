@@ -13,6 +13,7 @@ from carousel import files, units
 from carousel.cli import common
 from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, DryRunOption, JsonOption, YesOption
 from carousel.errors import BadInput
+from carousel.protocol.tape import MAIN
 
 if TYPE_CHECKING:
     from carousel.protocol.api import Scanned
@@ -40,12 +41,18 @@ def add(
             "--unchanged", help="Your word that known files with no checksum have the same content."
         ),
     ] = False,
+    library: Annotated[
+        str, typer.Option(metavar="NAME", help="The library of the rows that name none.")
+    ] = MAIN,
+    second_copies: Annotated[
+        bool, typer.Option("--second-copies", help="Known files keep their first copies.")
+    ] = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
     """Tell the cluster which files are on tape, and where. Known files at new places have moved."""
     with common.connect(cluster) as client:
-        outcome = client.add_inventory(inventory, paths, unchanged)
+        outcome = client.add_inventory(inventory, paths, unchanged, library, second_copies)
     common.emit(outcome, as_json, outcome.message)
 
 

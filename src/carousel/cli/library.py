@@ -19,6 +19,7 @@ from carousel.cli.common import (
 )
 from carousel.config import AnyGatewayConfig, LibraryConfig, Site
 from carousel.errors import BadInput
+from carousel.protocol.tape import MAIN
 
 if TYPE_CHECKING:
     from carousel.tape.accession import Ingested
@@ -33,6 +34,11 @@ InventoryOption = Annotated[
 CartridgeSizeOption = Annotated[
     str | None,
     typer.Option(metavar="SIZE", help="Such as 2GB.", show_default="4 cartridges a drive"),
+]
+
+
+LibraryOption = Annotated[
+    str, typer.Option("--library", metavar="NAME", help="One of the cluster's libraries.")
 ]
 
 
@@ -51,6 +57,7 @@ def ingest(
         typer.Option(help="Files are named /DATASET/PATH.", show_default="the folder's name"),
     ] = None,
     cartridge_size: CartridgeSizeOption = None,
+    name: LibraryOption = MAIN,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
@@ -59,7 +66,9 @@ def ingest(
 
     site = Site(cluster)
     size_bytes = units.parse_size(cartridge_size) if cartridge_size else None
-    done = laying.ingest(folder, cluster, _library(site), inventory, dataset, size_bytes)
+    done = laying.ingest(
+        folder, cluster, _library(site, name), inventory, dataset, size_bytes, name
+    )
     for path in done.skipped[:SHOWN_SKIPS]:
         common.warn(f"Skipped {path}: not a plain file or folder of yours.")
     if len(done.skipped) > SHOWN_SKIPS:
@@ -73,17 +82,20 @@ def generate(
     inventory: InventoryOption = None,
     dataset: Annotated[str, typer.Option(help="Files are named /DATASET/NUMBER.raw.")] = "made",
     cartridge_size: CartridgeSizeOption = None,
+    name: LibraryOption = MAIN,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
     """Put made-up files on new simulated cartridges, to test at full size. They take no disk."""
     from carousel.tape import ingest as laying
 
-    library, mean_bytes = _library(Site(cluster)), units.parse_size(size)
+    library, mean_bytes = _library(Site(cluster), name), units.parse_size(size)
     if mean_bytes > MAX_GENERATED_BYTES:
         raise BadInput(f"the mean size may be {units.size(MAX_GENERATED_BYTES)} at most")
     most_bytes = units.parse_size(cartridge_size) if cartridge_size else None
-    done = laying.generate(files, mean_bytes, cluster, library, inventory, dataset, most_bytes)
+    done = laying.generate(
+        files, mean_bytes, cluster, library, inventory, dataset, most_bytes, name
+    )
     _tell_of(done, as_json)
 
 
@@ -97,13 +109,17 @@ def _tell_of(done: "Ingested", as_json: bool) -> None:
     )
 
 
-def verify(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False) -> None:
+def verify(
+    name: LibraryOption = MAIN,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
     """Read every simulated cartridge, and check it against the checksums it was written with."""
     from carousel.tape.accession import audit
     from carousel.tape.cartridge import Shelf
 
     site = Site(cluster)
-    shelf = Shelf(site.folder / _library(site).path)
+    shelf = Shelf(site.folder / _library(site, name).path)
     sound, damaged = audit(shelf)
     if not sound and not damaged:
         raise BadInput(f"{shelf.folder} has no cartridges: run `carousel library ingest`")
@@ -119,6 +135,7 @@ def verify(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False
 def check(
     file: Annotated[str, typer.Argument(help="A file's name, as in the inventory.")],
     wait: Annotated[str, typer.Option(metavar="TIME", help="For the site to stage it.")] = "30 min",
+    name: LibraryOption = MAIN,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
@@ -130,7 +147,7 @@ def check(
     from carousel.tape.gateway import check as checking
 
     site = Site(cluster)
-    wait_s, tape = units.parse_duration(wait), _gateway(site)
+    wait_s, tape = units.parse_duration(wait), _gateway(site, name)
 
     async def try_out() -> checking.Outcome:
         async with contextlib.aclosing(adapter_for(tape, site.folder)) as adapter:
@@ -149,14 +166,17 @@ def check(
 
 
 def pins(
-    cluster: ClusterOption = DEFAULT_CLUSTER, data: DataOption = None, as_json: JsonOption = False
+    name: LibraryOption = MAIN,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    data: DataOption = None,
+    as_json: JsonOption = False,
 ) -> None:
     """List the files that the gateway holds at the site, or may have left pinned there."""
     from carousel.tape.gateway import record
 
     site = Site(cluster)
-    _gateway(site)
-    folder = data or site.data(site.cluster.tape_services[0])
+    _gateway(site, name)
+    folder = data or site.data(site.cluster.services_of(name)[0])
     if not folder.is_dir():
         raise BadInput(f"{folder} does not exist: run this where the tape service runs")
     found = record.pins(folder)
@@ -187,20 +207,21 @@ def serve(
     from carousel.net import process
     from carousel.tape.rest import dialects, server
 
-    config = server.read_library(library) if library else _library(Site(cluster))
+    config = server.read_library(library) if library else _library(Site(cluster), MAIN)
     folder = (library.parent if library else cluster) / config.path
     cache_bytes = units.parse_size(cache)
     spoken = msgspec.structs.replace(dialects.named(dialect), rereads=reread)
     process.run("site", server.run(config, folder, spoken, port, cache_bytes, token_file, journal))
 
 
-def _library(site: Site) -> LibraryConfig:
-    if not isinstance(site.cluster.tape, LibraryConfig):
+def _library(site: Site, name: str) -> LibraryConfig:
+    if not isinstance(tape := site.cluster.tape_of(name), LibraryConfig):
         raise BadInput(f"{site.folder} uses a site's tape system, not the simulated library")
-    return site.cluster.tape
+    return tape
 
 
-def _gateway(site: Site) -> AnyGatewayConfig:
-    if not isinstance(site.cluster.tape, AnyGatewayConfig):
-        raise BadInput(f"{site.folder} uses the simulated library: [tape] needs a site's `kind`")
-    return site.cluster.tape
+def _gateway(site: Site, name: str) -> AnyGatewayConfig:
+    if not isinstance(tape := site.cluster.tape_of(name), AnyGatewayConfig):
+        table = "[tape]" if name == MAIN else f"[library.{name}]"
+        raise BadInput(f"{site.folder} uses the simulated library: {table} needs a site's `kind`")
+    return tape

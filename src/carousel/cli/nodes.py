@@ -47,7 +47,7 @@ def tape(
     name: Annotated[
         str | None,
         typer.Argument(
-            help="One of `tape_services`, or a tape server of the simulated library.",
+            help="A library's service, or a tape server of a simulated library.",
             show_default="the first service",
         ),
     ] = None,
@@ -63,7 +63,7 @@ def tape(
 
     site = Site(cluster)
     name = name or site.cluster.tape_services[0]
-    if name in site.cluster.tape_services:
+    if name in site.cluster.services:
         process.run(name, service.run(site, data or site.data(name), journal, name))
     else:
         process.run(name, tape_server.run(site, name))

@@ -64,6 +64,8 @@ def simulate(
         raise BadInput(f"cannot write {report}: name a file in a folder that exists")
     loaded = load(scenario)
     heap.reuse_warm_blocks()
+    if loaded.others and policy != "carousel":
+        raise BadInput(f"the policy {policy} knows only one library")
     run = world.simulate(loaded, policies.POLICIES[policy], trace, seed, tick, storage_nodes)
     if report:
         summary.draw(report, loaded, run, policy)

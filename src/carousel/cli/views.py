@@ -9,8 +9,14 @@ from typing import TYPE_CHECKING
 from carousel.cli.common import table
 from carousel.protocol.api import Audit, CampaignDetail, FailureGroup, Moment, Story
 from carousel.protocol.commands import Sent
-from carousel.protocol.status import CampaignQuery, CampaignStatus, Status, TapeStatus
-from carousel.protocol.tape import cartridges_text
+from carousel.protocol.status import (
+    CampaignQuery,
+    CampaignStatus,
+    Status,
+    TapeServiceStatus,
+    TapeStatus,
+)
+from carousel.protocol.tape import cartridges_text, qualified
 from carousel.units import count, duration, moment, size
 
 if TYPE_CHECKING:
@@ -42,6 +48,7 @@ def status(now: Status, everything: bool, query: CampaignQuery | None = None) ->
         "\n".join(why(c) for c in shown if needs_attention(c)),
         _no_forecasts(shown),
         "\n".join([_buffer(now), _tape(now), *_pools(now), *_health(now)]),
+        _libraries(now.tape),
         _drives(now.tape, now.at),
         _queue(now.tape, now.at, None if everything else QUEUE_ROWS),
         _nodes(now) if everything else "",
@@ -121,8 +128,8 @@ def _tape(now: Status) -> str:
         facts.append(
             f"{size(tape.read_bytes / tape.mounts)} a mount over {count(tape.mounts, 'mount')}"
         )
-    if len(tape.services) > 1:
-        facts += [f"{each.name} {each.state.replace('_', ' ')}" for each in tape.services]
+    if len(tape.services) > 1 >= len(tape.libraries):
+        facts += map(_service, tape.services)
     if tape.drive_limit is not None:
         facts.append(f"limited to {count(tape.drive_limit, 'drive')}")
     facts += [
@@ -160,12 +167,34 @@ def _health(now: Status) -> list[str]:
     ]
 
 
+def _service(service: TapeServiceStatus) -> str:
+    return f"{service.name} {service.state.replace('_', ' ')}"
+
+
+def _libraries(tape: TapeStatus) -> str:
+    rows = [
+        [
+            *(it.name, "DOWN" if it.problem else "up", f"{it.drives_up} of {it.drives}"),
+            *(size(it.read_bytes), size(it.bytes_to_read)),
+            ", ".join(_service(each) for each in tape.services if each.library == it.name),
+        ]
+        for it in tape.libraries
+    ]
+    heads = ["LIBRARY", "STATE", ">DRIVES", ">READ", ">TO READ", "SERVICES"]
+    return table(heads, rows) if len(rows) > 1 else ""
+
+
 def _drives(tape: TapeStatus, at: float) -> str:
     if all(drive.state == "idle" for drive in tape.drives):
         return ""
     rows = [
         [
-            *(d.drive, d.state, d.cartridge, duration(max(0, at - d.since))),
+            *(
+                qualified(d.library, str(d.drive)),
+                d.state,
+                d.cartridge,
+                duration(max(0, at - d.since)),
+            ),
             *(d.files, size(d.bytes), f"{size(d.bytes_per_s)}/s"),
         ]
         for d in tape.drives

@@ -60,6 +60,7 @@ from carousel.protocol.status import (
     Sample,
     Status,
 )
+from carousel.protocol.tape import MAIN
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -232,13 +233,16 @@ class AsyncClient:
         inventory: "Path | str | pa.Table",
         paths: Path | str | None = None,
         unchanged: bool = False,
+        library: str = MAIN,
+        second_copies: bool = False,
     ) -> Outcome:
         """A file or a folder as `inventory add` takes, or a table of `inputs.inventory.SCHEMA`.
 
         An entry with no checksum may move or gain one only on the word that it is `unchanged`.
+        A file's rows that name no library are in `library`, and may all be `second_copies`.
         """
         request = api.InventoryRequest(upload="", unchanged=unchanged)
-        return await self._offer_inventory(inventory, paths, request)
+        return await self._offer_inventory(inventory, paths, request, library, second_copies)
 
     async def scan_inventory(
         self,
@@ -312,11 +316,17 @@ class AsyncClient:
         inventory: "Path | str | pa.Table",
         paths: Path | str | None,
         request: api.InventoryRequest,
+        library: str = MAIN,
+        second_copies: bool = False,
     ) -> Outcome:
         from carousel.inputs.inventory import locate, read
+        from carousel.inputs.libraries import Shelving
 
         inventory, paths = _as_path(inventory), _as_path(paths)
-        table = read(inventory, paths) if isinstance(inventory, Path) else inventory
+        shelving = Shelving(self.site.cluster.libraries, library, second_copies)
+        if not isinstance(inventory, Path) and (library != MAIN or second_copies):
+            raise BadInput("`library` and `second_copies` go with a file, not with a table")
+        table = read(inventory, paths, shelving) if isinstance(inventory, Path) else inventory
         try:
             return await self._with_upload(
                 table,

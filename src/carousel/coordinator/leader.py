@@ -71,7 +71,7 @@ class Leader:
         settings = Settings(
             cap_bytes=cluster.cap_bytes,
             pools=tuple(cluster.pools),
-            tape_services=tuple(cluster.tape_services),
+            tape_services=cluster.services,
             earlier_workers=earlier_workers,
             storage_nodes={node.name: node.buffer_bytes for node in cluster.storage},
             durations=Durations(timers.worker_grace_s, timers.storage_grace_s).sped_up(

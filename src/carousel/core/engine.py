@@ -385,11 +385,12 @@ class Engine(Generic[S]):
             self.scheduler.receive(peer, report)
 
     def _relieve_tape(self) -> None:
-        relieved = self._tapes.on_duty
-        if relief := self._tapes.relieve():
-            if relieved.peer is not None:  # its next hello says what it has to give up
-                self._drop(relieved.peer)
-            self.scheduler.receive(*relief)
+        for crew in self._tapes.crews.values():
+            relieved = crew.on_duty
+            if relief := crew.relieve():
+                if relieved.peer is not None:  # its next hello says what it has to give up
+                    self._drop(relieved.peer)
+                self.scheduler.receive(*relief)
 
     def _storage_hello(self, peer: Peer, hello: storage.StorageHello) -> None:
         if self._roster.refuses(hello):

@@ -13,7 +13,7 @@ from carousel.core.seats import Seats
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
-from carousel.protocol.tape import TAPE
+from carousel.protocol.tape import MAIN, TAPE
 from carousel.protocol.worker import OutputFile, Result
 
 Peer = int  # one connection; a node that reconnects is a new peer, and opens with its hello
@@ -30,7 +30,8 @@ class Settings:
     portions: Portions = field(default_factory=Portions)
     seats: Seats = field(default_factory=Seats)
     seed: int = 0
-    tape_services: tuple[str, ...] = (TAPE,)
+    # The library of each tape service. The first of a library's is on duty to begin with.
+    tape_services: Mapping[str, str] = field(default_factory=lambda: {TAPE: MAIN})
     earlier_workers: int = 0  # that the last leader had just before it ended, if that is known
 
 

@@ -9,7 +9,9 @@ from carousel.core.context import Context
 from carousel.core.outputs.group_room import GroupRoom
 from carousel.core.recall.admission import Admission
 from carousel.core.recall.errands import Errands
+from carousel.core.recall.libraries import Libraries
 from carousel.core.recall.media import Media
+from carousel.core.recall.outages import Outages
 from carousel.core.recall.replanning import Replanner
 from carousel.core.recall.visits import Visits
 from carousel.core.steps.production import Production
@@ -25,8 +27,10 @@ class Parts:
         self.buffer = buffer = Buffer(context)
         self.mover = Mover(context, buffer)
         self.queues = queues = TaskQueues(context, buffer)
-        self.media = media = Media(context, queues)
-        self.visits = visits = Visits(context, buffer, media)
+        self.libraries = Libraries(context, lambda: self.visits.rested())
+        self.media = media = Media(context, queues, self.libraries)
+        self.visits: Visits = Visits(context, buffer, media)
+        visits, self.outages = self.visits, Outages(context, self.visits)
         self.admission = admission = Admission(context, buffer, queues, visits, media)
         self.replanner = Replanner(context, (buffer, queues, visits, media, admission))
         self.entrance = self.replanner.entrance

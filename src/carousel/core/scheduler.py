@@ -62,7 +62,6 @@ class Scheduler(Observed):
 
     def gone(self, peer: Peer) -> None:
         self.workforce.gone(peer)
-        self.figures.stalls.gone(peer)
         self.visits.gone(peer)
         if peer in self._context.node_at:
             self.buffer.away(self._store(peer))
@@ -264,6 +263,10 @@ class Scheduler(Observed):
 
     def _recall(self) -> None:
         admission, lack = self.admission, self.admission.lack
+        if self.outages.advance():
+            self.media.reroute_all()
+            self.entrance.reach_again()
+            admission.reconsider()
         self.entrance.advance()
         self._order_reads()
         self._preemption_due |= self.replanner.found_blockers() or self.yielding.is_due
@@ -327,8 +330,8 @@ class Scheduler(Observed):
 
     def _tape_hello(self, peer: Peer, hello: tape.TapeHello) -> None:
         self.visits.hello(peer, hello)
-        progress = self.admission.progress
-        if self.replanner.busy or (progress and progress.plan.demand.drives != len(hello.drives)):
+        progress, drives = self.admission.progress, self.visits.drive_count
+        if self.replanner.busy or (progress and progress.plan.demand.drives != drives):
             self.replanner.replan()
 
     def _await_workers(self) -> None:
@@ -404,6 +407,8 @@ class Scheduler(Observed):
                     self.replanner.replan()
             case r.GroupSet() | r.GroupRemoved() | r.TokenIssued() | r.OwnerChanged():
                 self._party_changed(record)
+            case r.TapeRelieved() if record.floor:
+                self.visits.spare_the_others(record.library)
             case r.HostDrained():
                 self.workforce.review_host(record.host)
 

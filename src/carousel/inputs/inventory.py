@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from carousel.errors import BadInput, Conflict, NotFound
 from carousel.inputs import cta, layout, unplaced, values
+from carousel.inputs.libraries import Shelving, shelved
 from carousel.inputs.lookup import ABSENT, repeated, rows_of
 from carousel.inputs.source import Row, Source, quoted, shown
 from carousel.inputs.tables import FILE_NAMES, Columns, read_table
@@ -57,6 +58,8 @@ COLUMNS = Columns(
         ),
         "unit": ("unit", "units", "sizeunit", "sizeunits"),
         "copy": ("copy", "copynb"),
+        "library": ("library",),
+        "second_library": ("secondlibrary",),
         "second_cartridge": ("secondcartridge",),
         "second_position": ("secondposition",),
         "second_order": ("secondorder",),
@@ -84,9 +87,11 @@ _TIMES = Columns(
 )
 
 
-def read(path: Path, paths: Path | None = None) -> pa.Table:
+def read(path: Path, paths: Path | None = None, shelving: Shelving | None = None) -> pa.Table:
     """Read a table, or CTA's listing (or a folder of them) with `paths`, its table of paths."""
-    return _from_cells(path, *_cells(path, paths))
+    source, cells = _cells(path, paths)
+    cells = shelved(source, cells, shelving or Shelving())
+    return _from_cells(path, source, cells)
 
 
 def read_without_places(path: Path) -> pa.Table:

@@ -6,6 +6,7 @@ from typing import Annotated, Literal, get_args
 import msgspec
 
 from carousel.protocol.alarms import Alarm, CampaignAlarmKind
+from carousel.protocol.tape import MAIN
 
 CampaignState = Literal[
     "queued", "running", "paused", "suspended", "aside", "held", "delivering", "idle", "done",
@@ -169,6 +170,7 @@ class DriveStatus(View, kw_only=True):
     files: int
     bytes: int
     bytes_per_s: float = 0.0  # over this visit, its mount included
+    library: str = MAIN
 
 
 class VisitStatus(View, kw_only=True):
@@ -182,15 +184,29 @@ class VisitStatus(View, kw_only=True):
 class TapeServiceStatus(View, kw_only=True):
     name: str
     state: Literal["on_duty", "standby", "away"]
+    library: str = MAIN
+
+
+class LibraryStatus(View, kw_only=True):
+    name: str
+    problem: str  # why nothing can be read there; empty if all is well
+    drives: int
+    drives_up: int
+    drive_bytes_per_s: float
+    bytes_to_read: int  # by the sweep, or on order
+    read_bytes: int  # this and the next two count from the leader's start
+    read_files: int
+    mounts: int
 
 
 class TapeStatus(View, kw_only=True):
-    connected: bool  # the service on duty
+    connected: bool  # some library's service on duty
+    libraries: list[LibraryStatus] = []
     services: list[TapeServiceStatus] = []
     drives: list[DriveStatus]
     drive_limit: int | None
     queue: list[VisitStatus]
-    drive_bytes_per_s: float  # what one drive can do
+    drive_bytes_per_s: float  # what the average drive can do
     bytes_per_s: float  # recently
     bytes_to_read: int
     read_bytes: int  # this and the next two count from the leader's start

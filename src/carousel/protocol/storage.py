@@ -116,6 +116,7 @@ class SetShare(Message):
     share_bytes: int
     read_floor: int = 0  # and none with a lower number, even if begun: its service was relieved
     sharing: Sharing = Sharing()
+    spared: list[int] = []  # copies below the floor that other libraries have on order
 
 
 class Delete(Message):

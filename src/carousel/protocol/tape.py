@@ -8,6 +8,8 @@ from carousel.protocol.base import Message, Row
 from carousel.units import count
 
 TAPE = "tape"  # the name of a cluster's first tape service
+MAIN = "main"  # the name of its first library, which `[tape]` describes
+MAX_LIBRARIES = 10
 MAX_NAMED = 5  # files, in an alarm
 FAILURES_IN_A_ROW = 10  # with no file between them, after which all reads are slowed
 ObstacleKind = Literal[
@@ -33,6 +35,11 @@ def cartridges_text(real: int, tranches: int) -> str:
     """Say how many cartridges some files are on, as far as that is known."""
     known = [count(real, "cartridge")] * bool(real or not tranches)
     return " and ".join(known + ["unknown cartridges"] * bool(tranches))
+
+
+def qualified(library: str, label: str) -> str:
+    """Return the inventory's name for a library's cartridge. Its tape service knows the label."""
+    return label if library == MAIN else f"{library}:{label}"
 
 
 class Serpentine(Row):
@@ -134,6 +141,7 @@ class TapeHello(Message):
     visits: list[Visit]
     obstacles: list[Obstacle] = []
     name: str = TAPE
+    library: str = MAIN
 
 
 class ReadFailure(Row):

@@ -20,7 +20,7 @@ from carousel import eventlog
 from carousel.errors import BadInput
 from carousel.eventlog import EventLog
 from carousel.protocol.status import Status
-from carousel.protocol.tape import TAPE
+from carousel.protocol.tape import MAIN, TAPE
 from carousel.rehearsal.options import Fault, Kind, Options
 from carousel.rehearsal.stage import Stage
 from carousel.site.local import LocalCluster
@@ -63,7 +63,7 @@ class Faults:
             "coordinator": [node.name for node in stage.site.cluster.coordinator],
             "storage": [node.name for node in stage.site.cluster.storage],
             "farm": stage.farms,
-            TAPE: [TAPE],
+            TAPE: list(stage.site.cluster.services),
         }
         self._events = EventLog(stage.folders.journal, "faults")
         self._undos: list[tuple[float, int, str, Callable[[], object]]] = []
@@ -159,7 +159,7 @@ class Faults:
             has_past = fault.kind == "wipe" or self._old_disk(name).exists()
             return has_past and len({name, *self._unrepaired} & set(group)) <= most
         if fault.kind == "site-trouble":
-            return self._stage.tape_server is not None
+            return self._stage.tape_server is not None and name == TAPE
         return not fault.kind.endswith("etcd") or self._stage.site.cluster.consensus == "etcd"
 
     def _note_repairs(self, status: Status) -> None:
@@ -190,7 +190,10 @@ class Faults:
                 for member in set(self._groups["coordinator"]) - self._hit:
                     self._take_down(member, "kill", fault.seconds)
             case "drive-dies" | "bad-reads" | "site-trouble":
-                conditions.add(self._stage.cartridges, self._tape_condition(fault))
+                library = self._stage.site.cluster.services.get(name, MAIN)
+                conditions.add(
+                    self._stage.cartridges(library), self._tape_condition(fault, library)
+                )
             case _:
                 self._take_down(name, fault.kind, fault.seconds)
 
@@ -204,7 +207,12 @@ class Faults:
             self._cluster.wipe(name)
             if kind != "wipe" and old.exists():
                 old.rename(disk)
-        elif disk.exists() and not old.exists() and name != TAPE and self._rolls_back:
+        elif (
+            disk.exists()
+            and not old.exists()
+            and name not in self._groups[TAPE]
+            and self._rolls_back
+        ):
             shutil.copytree(disk, old)
         self._later(seconds, name, lambda: self._cluster.start(name))
 
@@ -246,13 +254,13 @@ class Faults:
         """The node's disk as it was at an earlier kill or restart."""
         return self._stage.folders.root / "old-disks" / name
 
-    def _tape_condition(self, fault: Fault) -> conditions.Condition:
+    def _tape_condition(self, fault: Fault, library: str) -> conditions.Condition:
         turn = self.done[fault.kind]
         if fault.kind == "bad-reads":
             return conditions.BadReads(1 + turn % 3, "short" if turn % 2 else "corrupt")
         if fault.kind == "site-trouble":
             return conditions.SiteTrouble(1 + turn % 3, _TROUBLES[turn % len(_TROUBLES)])
-        drive, now = turn % self._stage.site.cluster.tape.drives, time.time()
+        drive, now = turn % self._stage.site.cluster.tape_of(library).drives, time.time()
         return conditions.Outage([drive], now, now + fault.seconds, abrupt=True)
 
     def _signal_children(self, name: str, number: signal.Signals) -> None:

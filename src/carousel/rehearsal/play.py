@@ -86,14 +86,14 @@ class Play:
     def _set_origin(self) -> None:
         self.origin = origin = Origin.after(ORIGIN_NOTICE_S, self._options.time_scale)
         files.write_atomic(self._stage.folders.origin, msgspec.json.encode(origin))
-        drives = self._scenario.library.drives
         for event in self._scenario.events:
             if event.kind == "drives_down" and event.count:
                 begin, end = (
                     origin.wall + s / origin.time_scale for s in (event.from_s, event.to_s)
                 )
+                drives = self._scenario.libraries[event.library].drives
                 outage = conditions.Outage(list(range(drives - event.count, drives)), begin, end)
-                conditions.add(self._stage.cartridges, outage)
+                conditions.add(self._stage.cartridges(event.library), outage)
 
     def _own(self, part: Part, uploaded: threading.Barrier) -> None:
         """An upload tells the scheduler nothing, so it is made ahead of the campaign's start."""

@@ -106,7 +106,9 @@ def _rehearse(
             _restart_coordinators(cluster)
         shelf = _read_books(stage, summary)
     recorded = logs.read(journal)
-    tracer = Tracer(play.origin, pl.Series(stage.inventory["file"]), options.faulty)
+    tracer = Tracer(
+        play.origin, pl.Series(stage.inventory["file"]), options.faulty, scenario.drives
+    )
     tracer.write(options.trace, journal, recorded, shelf)
 
     violations, summary.slowest_removal_s = history.check(recorded, shelf)

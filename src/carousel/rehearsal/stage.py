@@ -11,10 +11,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from carousel.config import LibraryConfig, Site, Timers
+from carousel.config import LibraryConfig, Site, Timers, shelf_of
 from carousel.inputs import inventory as inventories
 from carousel.net import ports
 from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.tape import MAIN, qualified
 from carousel.rehearsal import standin
 from carousel.rehearsal.options import Options
 from carousel.rehearsal.script import BEHAVIOUR, Folders, Script
@@ -61,9 +62,8 @@ class Stage:
     def farms(self) -> list[str]:
         return [f"farm{index}" for index in range(self.script.processes)]
 
-    @property
-    def cartridges(self) -> Path:
-        return self.site.folder / LibraryConfig().path
+    def cartridges(self, library: str) -> Path:
+        return self.site.folder / shelf_of(library)
 
 
 def prepare(scenario: Scenario, options: Options, folders: Folders) -> Stage:
@@ -72,7 +72,14 @@ def prepare(scenario: Scenario, options: Options, folders: Folders) -> Stage:
     size_scale = _size_scale(true_files, options.file_bytes)
     library = scenario.library.config(options.time_scale, size_scale)
     site = _found(scenario, options, folders, library)
-    inventory = _write_cartridges(site.folder / library.path, true_files, size_scale)
+    others = {
+        name: msgspec.structs.replace(
+            it.config(options.time_scale, size_scale), path=shelf_of(name)
+        )
+        for name, it in scenario.others.items()
+    }
+    site = init.save(site.folder, msgspec.structs.replace(site.cluster, library=others or None))
+    inventory = _write_cartridges(site, true_files, size_scale)
     tape_server = None
     if options.tape_api:
         rest, tape_server = tape_site.prepare(
@@ -122,12 +129,29 @@ def _found(scenario: Scenario, options: Options, folders: Folders, tape: Library
     )
 
 
-def _write_cartridges(folder: Path, files: pa.Table, size_scale: int) -> pa.Table:
-    columns = ["file", "cartridge", "position", "size", "dataset"]
-    scaled = pl.DataFrame(synthetic.build(folder, files.select(columns), size_scale))
-    scaled = scaled.with_columns(pl.col("adler32").str.to_integer(base=16))
-    for name in ("position", "size", "adler32"):
-        files = files.set_column(files.schema.get_field_index(name), name, scaled[name].to_arrow())
+def _write_cartridges(site: Site, files: pa.Table, size_scale: int) -> pa.Table:
+    """Write every first copy, and each second one that is in another library."""
+
+    def library_of(column: str) -> pl.Expr:
+        prefix = pl.col(column).str.extract("^([^:]*):")
+        return pl.when(prefix.is_in([*site.cluster.libraries][1:])).then(prefix).fill_null(MAIN)
+
+    rows, parts = pl.DataFrame(files).with_row_index("id"), []
+    firsts = rows.select("id", "file", "size", "cartridge", "position", first=True)
+    doubled = rows.drop_nulls("second_cartridge")
+    seconds = doubled.filter(library_of("second_cartridge") != library_of("cartridge")).select(
+        "id", "file", "size", cartridge="second_cartridge", position="second_position", first=False
+    )
+    for (name,), copies in pl.concat([firsts, seconds]).group_by(library=library_of("cartridge")):
+        copies = copies.with_columns(pl.col("cartridge").str.strip_prefix(qualified(name, "")))
+        built = synthetic.build(site.folder / shelf_of(name), copies.to_arrow(), size_scale)
+        parts.append(pl.DataFrame(built).drop("file", "cartridge"))
+    scaled = pl.concat(parts).sort("id").with_columns(pl.col("adler32").str.to_integer(base=16))
+    firsts, seconds = scaled.filter("first"), scaled.filter(first=False)
+    moved = rows["second_position"].scatter(seconds["id"], seconds["position"])
+    for column in (firsts["position"], firsts["size"], firsts["adler32"], moved):
+        place = files.schema.get_field_index(column.name)
+        files = files.set_column(place, column.name, column.to_arrow())
     return files
 
 

@@ -19,11 +19,14 @@ CLOCK_SLACK_WALL_S = 0.01
 
 
 class Tracer:
-    def __init__(self, origin: Origin, file_names: pl.Series, faults: bool) -> None:
+    def __init__(
+        self, origin: Origin, file_names: pl.Series, faults: bool, drives: list[str]
+    ) -> None:
+        self._drives = drives
         self._origin, self._file_names, self._faults = origin, file_names, faults
 
     def write(self, folder: Path, journal: Path, logs: Logs, books: list[Book]) -> None:
-        mounts, reads = tape_journal.tables(journal, self._origin.wall)
+        mounts, reads = tape_journal.tables(journal, self._origin.wall, self._drives)
         reads, removals = self._pair(reads, logs.stays)
         with TraceWriter(folder, self._origin.time_scale, self._faults) as writer:
 

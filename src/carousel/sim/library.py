@@ -2,11 +2,17 @@
 
 from collections.abc import Mapping
 
-import numpy as np
-import numpy.typing as npt
-
+from carousel.core.catalog.bulk import FileBatch
 from carousel.protocol.base import Message
-from carousel.protocol.tape import TAPE, Read, ReadFailure, Recall, TakeBack, TapeHello, TapeReport
+from carousel.protocol.tape import (
+    Read,
+    ReadFailure,
+    Recall,
+    TakeBack,
+    TapeHello,
+    TapeReport,
+    qualified,
+)
 from carousel.sim.scenario import Scenario
 from carousel.sim.storage import StorageNode
 from carousel.sim.wire import Node, Observer, Wire
@@ -19,13 +25,15 @@ class TapeService(Node):
         wire: Wire,
         observer: Observer,
         scenario: Scenario,
-        positions: npt.NDArray[np.int64],
+        files: FileBatch,
         storage: Mapping[str, StorageNode],
-        name: str = TAPE,
+        name: str,
+        library: str,
     ) -> None:
         super().__init__(wire, observer)
         self.name, self._scenario, self._storage = name, scenario, storage
-        self._positions = positions.data
+        self.library, self._first_drive = library, scenario.drives.index(library)
+        self._positions, self._seconds = files.first.position.data, files.second
         self.bad_files: set[int] = set()  # whose reads come out corrupt
         self._failures: list[ReadFailure] = []
         self.drives = self._power_on(0)
@@ -33,10 +41,10 @@ class TapeService(Node):
     def _power_on(self, now: float) -> Drives:
         self.reading: dict[int, Read] = {}  # by drive
         self.loaded = 0  # drives that hold a cartridge
-        count = self._scenario.library.drives
-        drives = Drives(self._scenario.library.timing, count, self, now)
+        machine = self._scenario.libraries[self.library]
+        drives = Drives(machine.timing, count := machine.drives, self, now)
         for event in self._scenario.events:
-            if event.count and event.to_s > now:
+            if event.count and event.to_s > now and event.library == self.library:
                 for drive in range(count - event.count, count):
                     drives.outage(drive, max(event.from_s, now), event.to_s)
         return drives
@@ -45,13 +53,26 @@ class TapeService(Node):
         drives = self.drives
         drives.take_report(now)
         self._failures = []
-        self.send(TapeHello(drives.timing, drives.drives(now), drives.visits(), name=self.name))
+        self.send(
+            TapeHello(
+                drives.timing, drives.drives(now), drives.visits(), [], self.name, self.library
+            )
+        )
 
     def receive(self, message: Message, now: float) -> None:
         if isinstance(message, Recall):
-            self.drives.recall(now, message, [self._positions[r.file] for r in message.reads])
+            self.drives.recall(now, message, self._places(message))
         elif isinstance(message, TakeBack):
             self.drives.take_back(now, message.copies)
+
+    def _places(self, order: Recall) -> list[int]:
+        places, seconds = [self._positions[read.file] for read in order.reads], self._seconds
+        if seconds and self._scenario.others:
+            name = qualified(self.library, order.cartridge)
+            for number, read in enumerate(order.reads):
+                if (its := seconds.cartridge.item(read.file)) >= 0 and seconds.names[its] == name:
+                    places[number] = seconds.position.item(read.file)
+        return places
 
     def flush(self, now: float) -> None:
         if self._failures:
@@ -65,7 +86,8 @@ class TapeService(Node):
 
     def mount_ended(self, drive: int, cartridge: str, start_s: float, end_s: float, /) -> None:
         self.loaded -= 1
-        self._observer.mounted(drive, cartridge, start_s, end_s)
+        name = qualified(self.library, cartridge)
+        self._observer.mounted(self._first_drive + drive, name, start_s, end_s)
 
     def read_began(self, drive: int, read: Read, start_s: float, end_s: float, /) -> bool:
         admitted = self._storage[read.node].admit(read, start_s)
@@ -77,7 +99,7 @@ class TapeService(Node):
         self, drive: int, read: Read, start_s: float, end_s: float, aborted: bool, /
     ) -> None:
         del self.reading[drive]
-        self._observer.read(drive, read, start_s, end_s, aborted)
+        self._observer.read(self._first_drive + drive, read, start_s, end_s, aborted)
         node = self._storage[read.node]
         if not aborted and read.file in self.bad_files:
             self._break_off(read, end_s)

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from carousel.core.catalog.bulk import FileBatch
 from carousel.core.interface import Peer, Settings
 from carousel.protocol.base import Message
-from carousel.protocol.tape import TAPE
+from carousel.protocol.tape import MAIN, TAPE
 from carousel.sim.library import TapeService
 from carousel.sim.scenario import Pool, Scenario
 from carousel.sim.storage import StorageNode
@@ -41,7 +41,16 @@ class Nodes:
                 self.wire, observer, name, share, self.storage, keeps_outputs
             )
         self.tapes = [
-            TapeService(self.wire, observer, scenario, files.first.position, self.storage, name)
+            TapeService(
+                self.wire,
+                observer,
+                scenario,
+                files,
+                self.storage,
+                name if library == MAIN else f"{library}-{name}",
+                library,
+            )
+            for library in scenario.libraries
             for name in tape_services
         ]
         self.tape = self.tapes[0]
@@ -61,7 +70,7 @@ class Nodes:
             tuple(pool.name for pool in self.scenario.pools),
             {name: node.most_bytes for name, node in self.storage.items()},
             seed=seed,
-            tape_services=tuple(tape.name for tape in self.tapes),
+            tape_services={tape.name: tape.library for tape in self.tapes},
         )
 
     @property

@@ -65,10 +65,10 @@ class Recorder(Observer):
         self.tally = Tally()
         self.mounts: list[Mount] = []
         self._scenario, self._files, self._trace = scenario, files, trace
-        self._timing = scenario.library.timing
+        self._timings = [scenario.libraries[name].timing for name in scenario.drives]
         self._position = files.first.position.data
-        self._heads = [0] * scenario.library.drives
-        self._loaded_s = self._locating_s = 0.0
+        self._heads = [0] * len(self._timings)
+        self._loaded_s = self._locating_s = self._reading_s = self._mounting_s = 0.0
         self._buffer_bytes = 0
         self._pools = {pool.name: number for number, pool in enumerate(scenario.pools)}
         self._scripts, self._scribe = scripts, scribe
@@ -88,8 +88,9 @@ class Recorder(Observer):
     def mounted(self, drive: int, cartridge: str, start_s: float, end_s: float) -> None:
         self.mounts.append((drive, cartridge, start_s, end_s))
         self.tally.mounts += 1
+        self._mounting_s += self._timings[drive].mount_s + self._timings[drive].unmount_s
         self._loaded_s += end_s - start_s
-        self._locating_s += travel_s(self._timing, self._heads[drive], 0)
+        self._locating_s += travel_s(self._timings[drive], self._heads[drive], 0)
         self._heads[drive] = 0
 
     def read(self, drive: int, read: Read, start_s: float, end_s: float, aborted: bool) -> None:
@@ -97,7 +98,7 @@ class Recorder(Observer):
         self._reads += _READ.pack(drive, file, start_s, end_s, read.copy)
         position = self._position[file]
         if position != heads[drive]:
-            self._locating_s += travel_s(self._timing, heads[drive], position)
+            self._locating_s += travel_s(self._timings[drive], heads[drive], position)
         heads[drive] = position + size
 
     def admitted(self, node: StorageNode, copy: Copy, now: float) -> None:
@@ -129,6 +130,8 @@ class Recorder(Observer):
         attempts = _drain(self._attempts, _ATTEMPT)
         self.tally.reads += len(reads[1])
         self.tally.read_bytes += int(self._files.size[reads[1]].sum())
+        rates = np.array([timing.drive_bytes_per_s for timing in self._timings])
+        self._reading_s += float((self._files.size[reads[1]] / rates[reads[0]]).sum())
         self.tally.attempts += len(attempts[0])
         self.tally.slot_s += float((attempts[4] - attempts[3]).sum())
         if self._trace is not None:
@@ -179,11 +182,9 @@ class Recorder(Observer):
             )
 
     def drive_time(self, end_s: float) -> DriveTime:
-        library = self._scenario.library
-        reading_s = self.tally.read_bytes / library.drive_bytes_per_s
-        mounting_s = self.tally.mounts * (library.mount_s + library.unmount_s)
+        reading_s, mounting_s = self._reading_s, self._mounting_s
         waiting_s = max(0, self._loaded_s - reading_s - mounting_s - self._locating_s)
-        empty_s = max(0, library.drives * end_s - self._loaded_s)
+        empty_s = max(0, len(self._timings) * end_s - self._loaded_s)
         outages = ((e.count or 0, min(e.to_s, end_s) - e.from_s) for e in self._scenario.events)
         down_s = min(empty_s, sum(count * max(0, span_s) for count, span_s in outages))
         return DriveTime(

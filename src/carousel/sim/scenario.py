@@ -2,8 +2,8 @@
 
 import itertools
 import math
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -22,7 +22,7 @@ from carousel.inputs.lookup import ABSENT, Index
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.inputs.source import Source
 from carousel.protocol.commands import Count, Name, Priority, Seconds, Strict
-from carousel.protocol.tape import Timing
+from carousel.protocol.tape import MAIN, MAX_LIBRARIES, Timing
 from carousel.tape.machine import timing_of
 
 FILE_NAME = "scenario.toml"
@@ -40,8 +40,9 @@ _EVENT_KEYS: dict[EventKind, set[str]] = {
 _PAYLOAD_DEFAULTS = {"fails": 0, "straggle": 1.0}
 
 
-class Library(Strict, frozen=True, kw_only=True):
-    inventory: str
+class Machine(Strict, frozen=True, kw_only=True):
+    """One library's drives, and what they cost."""
+
     drives: Positive
     drive_bytes_per_s: Seconds
     mount_s: Time
@@ -61,12 +62,18 @@ class Library(Strict, frozen=True, kw_only=True):
 
     def config(self, time_scale: float = 1, size_scale: int = 1) -> LibraryConfig:
         keys = {key: value for key, value in structs.asdict(self).items() if value is not None}
-        del keys["inventory"]
+        keys.pop("inventory", None)
         return LibraryConfig(**keys, time_scale=time_scale, size_scale=size_scale)
 
     @property
     def timing(self) -> Timing:
         return timing_of(self.config())
+
+
+class Library(Machine, frozen=True, kw_only=True):
+    """The first library, with the inventory of all."""
+
+    inventory: str
 
 
 class Buffer(Strict, frozen=True, kw_only=True):
@@ -104,12 +111,14 @@ class Event(Strict, frozen=True, kw_only=True):
     factor: Seconds | None = None
     campaign: str | None = None
     count: Positive | None = None
+    library: str = MAIN  # of the drives
 
 
 class Spec(Strict, frozen=True, kw_only=True):
     """The contents of `scenario.toml`."""
 
     library: Library
+    libraries: Annotated[dict[Name, Machine], Meta(max_length=MAX_LIBRARIES - 1)] = {}
     buffer: Buffer
     pool: Annotated[list[Pool], Meta(min_length=1)]
     campaign: Annotated[list[Campaign], Meta(min_length=1)]
@@ -137,6 +146,20 @@ class Scenario:
     events: list[Event]
     groups: Sequence[Group] = ()
     yield_after_s: float | None = None
+    others: Mapping[str, Machine] = field(default_factory=dict)  # the further libraries
+
+    @property
+    def libraries(self) -> dict[str, Machine]:
+        return {MAIN: self.library, **self.others}
+
+    @property
+    def drives(self) -> list[str]:
+        """The library of each drive. A trace numbers them in this order."""
+        return [name for name, library in self.libraries.items() for _ in range(library.drives)]
+
+    @property
+    def bytes_per_s(self) -> float:
+        return sum(it.drives * it.drive_bytes_per_s for it in self.libraries.values())
 
     @property
     def inventory_path(self) -> Path:
@@ -163,6 +186,8 @@ def load(folder: Path) -> Scenario:
         raise NotFound(f"{path} does not exist: name the folder that holds {FILE_NAME}")
     document = Document(path)
     spec = document.convert((), document.data, Spec)
+    if MAIN in spec.libraries:
+        raise document.error(("libraries", MAIN), f"{MAIN} is the name of the one in [library]")
     for section, number, problem in _problems(spec):
         raise document.error((section, number), problem)
     return Scenario(
@@ -174,6 +199,7 @@ def load(folder: Path) -> Scenario:
         spec.event,
         spec.group,
         yield_after_s=spec.buffer.yield_after_s,
+        others=spec.libraries,
     )
 
 
@@ -200,10 +226,16 @@ def _problems(spec: Spec) -> Iterable[tuple[str, int, str]]:
             yield "event", number, "the event ends before it begins"
         if event.pool not in (None, *pools) or event.campaign not in (None, *campaigns):
             yield "event", number, f"the event names the unknown {event.pool or event.campaign!r}"
-        if (event.count or 0) > spec.library.drives:
+        if event.library not in (MAIN, *spec.libraries):
+            yield "event", number, f"the event names the unknown library {event.library!r}"
+        elif (event.count or 0) > spec.libraries.get(event.library, spec.library).drives:
             yield "event", number, "the event takes down more drives than the library has"
         for other in spec.event[:number] if event.kind != "campaign_broken" else ():
-            alike = (other.kind, other.pool) == (event.kind, event.pool)
+            alike = (other.kind, other.pool, other.library) == (
+                event.kind,
+                event.pool,
+                event.library,
+            )
             if alike and other.from_s < event.to_s and event.from_s < other.to_s:
                 yield "event", number, "the event overlaps an earlier one of its kind"
 

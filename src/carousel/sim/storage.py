@@ -54,6 +54,7 @@ class StorageNode(Node):
         self.rack = ""
         self.reachable = True  # by the tape service, the workers and the other storage nodes
         self.share_bytes = self.used_bytes = self._output_bytes = self._read_floor = 0
+        self._spared: set[int] = set()
         self.staged: dict[int, Copy] = {}
         self.arriving: dict[int, Copy] = {}
         self.output_limit_bytes = OUTPUT_LIMIT_BYTES
@@ -88,11 +89,14 @@ class StorageNode(Node):
         if missing := [key for key in self._rotten if key.attempt not in self.outputs]:
             self.send(OutputsLost(missing))
 
+    def _is_void(self, copy: int) -> bool:
+        return copy < self._read_floor and copy not in self._spared
+
     def admit(self, read: Read, now: float) -> bool:
         """The first byte of a read has come."""
         number, used_bytes = read.copy, self.used_bytes + read.size
         known = number in self.staged or number in self.arriving or number in self._refused
-        if known or not self.reachable or number < self._read_floor:
+        if known or not self.reachable or self._is_void(number):
             return False
         if used_bytes > self.share_bytes:
             self._observer.overflowed(self, number)
@@ -129,8 +133,9 @@ class StorageNode(Node):
             self._delete(copies, message.reason, now, ordered=True)
         elif isinstance(message, SetShare):
             self.share_bytes = min(message.share_bytes, self.most_bytes)
-            self._read_floor = floor = message.read_floor
-            self.lose([copy for copy in self.arriving if copy < floor], now)
+            if message.read_floor != self._read_floor:
+                self._read_floor, self._spared = message.read_floor, set(message.spared)
+            self.lose([*filter(self._is_void, self.arriving)], now)
         elif isinstance(message, Barrier):
             self.flush()
             self.send(BarrierPassed(message.token, self.used_bytes))

@@ -156,9 +156,8 @@ def _load(scenario: Scenario) -> tuple[FileBatch, list[tuple[Script, TaskBatch]]
 
 def _tick_s(scenario: Scenario, plays: list[tuple[Script, TaskBatch]]) -> float:
     """Small beside a task's run, and beside the time in which the drives fill the buffer."""
-    library = scenario.library
     task_s = min(script.mean_s for script, _ in plays)
-    fill_s = scenario.cap_bytes / (library.drives * library.drive_bytes_per_s)
+    fill_s = scenario.cap_bytes / scenario.bytes_per_s
     return max(MIN_TICK_S, min(MAX_TICK_S, min(task_s, fill_s) / TICKS_PER_TASK))
 
 

@@ -59,7 +59,7 @@ def _needs(site: Site, name: str) -> list[Path]:
         if name == role:
             return [authority, *_tokens(site, role)]
     paths = [authority, *_tokens(site, "node")]
-    if name in site.cluster.tape_services:
+    if name in site.cluster.services:
         return paths
     for node in site.cluster.listeners:
         if node.name == name:
@@ -69,5 +69,5 @@ def _needs(site: Site, name: str) -> list[Path]:
             paths += [path for tls in own for path in (tls.authority, tls.certificate, tls.key)]
             return paths + [security.digest_path(site, role) for role in ROLES]
     choices = [node.name for node in site.cluster.listeners]
-    choices += [*site.cluster.tape_services, *CLIENT_ROLES]
+    choices += [*site.cluster.services, *CLIENT_ROLES]
     raise NotFound(f"nothing is named {name!r}: choose from {', '.join(choices)}")

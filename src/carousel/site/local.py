@@ -134,7 +134,7 @@ class LocalCluster:
         waves = (
             {worker.name for worker in cluster.worker},
             {node.name for node in cluster.coordinator},
-            {*cluster.tape_services, *(node.name for node in cluster.storage)},
+            {*cluster.services, *(node.name for node in cluster.storage)},
             set(chosen),
         )
         for wave in waves:
@@ -222,7 +222,7 @@ def _commands(site: Site, journal: Path | None) -> dict[str, list[str]]:
     recorded = ["--journal", str(journal.resolve())] if journal else []
     words = {node.name: ["coordinator", node.name] for node in site.cluster.coordinator}
     words |= {node.name: ["storage", node.name, *recorded] for node in site.cluster.storage}
-    words |= {name: ["tape", name, *recorded] for name in site.cluster.tape_services}
+    words |= {name: ["tape", name, *recorded] for name in site.cluster.services}
     for worker in site.cluster.worker:
         words[worker.name] = [
             *("worker", "--name", worker.name, "--pool", worker.pool),

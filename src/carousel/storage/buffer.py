@@ -12,7 +12,7 @@ import os
 import time
 import zlib
 from collections import OrderedDict
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -123,6 +123,7 @@ class Buffer:
         self.disk_bytes = math.inf  # the most that its disk has room for, whatever its share
         self._arriving_bytes = 0
         self._read_floor = 0  # no copy with a lower number is admitted
+        self._spared: frozenset[int] = frozenset()  # but for these
         self.removals = Removals()
         self.parting = Parting[Entry](self._try_to_rename, send, self._free_later)
         self._share_bytes: int | None = None  # none until the leader has spoken
@@ -162,11 +163,14 @@ class Buffer:
     def set_share(self, share_bytes: int) -> None:
         self._share_bytes = min(share_bytes, self.most_bytes)
 
-    def set_read_floor(self, floor: int) -> None:
+    def set_read_floor(self, floor: int, spared: Iterable[int] = ()) -> None:
         """Transfers under way end too, since a new leader may know nothing of them."""
         if floor > self._read_floor:
-            self._read_floor = floor
-            self.delete([copy for copy in self._entries if copy < floor], "lost", unless_whole=True)
+            self._read_floor, self._spared = floor, frozenset(spared)
+            self.delete([*filter(self._is_void, self._entries)], "lost", unless_whole=True)
+
+    def _is_void(self, copy: int) -> bool:
+        return copy < self._read_floor and copy not in self._spared
 
     async def open(self) -> None:
         """Count the disk again, and keep every copy but those that are provably not whole."""
@@ -496,7 +500,7 @@ class Buffer:
             return Unavailable(f"copy {copy} is arriving already")
         if copy in self._entries or copy in self._tombstones:
             return Conflict(f"copy {copy} has been removed already")
-        if copy < self._read_floor:
+        if self._is_void(copy):
             return Conflict(f"copy {copy} comes from a tape service that has been relieved")
         if self._share_bytes is None:
             return Unavailable("the storage node has not been given its share yet")

@@ -208,10 +208,10 @@ class StorageNode:
                 self._answer(lambda: self.buffer.sync(copies))
             case m.Barrier(token):
                 self._barrier(token)
-            case m.SetShare(share_bytes, read_floor, sharing):
+            case m.SetShare(share_bytes, read_floor, sharing, spared):
                 self.buffer.set_share(share_bytes)
                 self._last_share.set(share_bytes, sharing)
-                self.buffer.set_read_floor(read_floor)
+                self.buffer.set_read_floor(read_floor, spared)
             case m.Directory():
                 self._client.update(message)
             case m.CollectOutputs(keys):

@@ -8,12 +8,12 @@ import asyncio
 import contextlib
 import re
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from fnmatch import fnmatchcase
 from functools import partial
 from http.client import HTTPException, HTTPResponse
-from pathlib import Path
+from pathlib import Path, PurePath
 from typing import Any, NamedTuple
 from urllib.parse import quote
 
@@ -104,9 +104,9 @@ class _Place(NamedTuple):
 
 
 class Puller:
-    def __init__(self, buffer: Buffer, meter: Meter, tape: AnyTapeConfig) -> None:
+    def __init__(self, buffer: Buffer, meter: Meter, tapes: Iterable[AnyTapeConfig]) -> None:
         self._buffer, self._meter = buffer, meter
-        self._root = tape.root if isinstance(tape, CommandsConfig) else None
+        self._roots = [tape.root for tape in tapes if isinstance(tape, CommandsConfig)]
         self._trusts: dict[bytes, Tls] = {}
         self._idle: dict[_Place, list[tuple[float, Pipe]]] = {}
         self._sweeping: asyncio.TimerHandle | None = None
@@ -153,8 +153,9 @@ class Puller:
 
     async def _read_mounted(self, order: wire.PullCopy, path: str) -> None:
         """The node's own settings say where it may read, whatever the order says."""
-        if self._root is None:
+        if not self._roots:
             raise SourceBroke("its cluster.toml has no `root` in [tape]")
+        root = max(self._roots, key=lambda it: (PurePath(path).is_relative_to(it), len(it)))
         admitted = False
 
         async def pour(sink: streams.Sink) -> int:
@@ -166,7 +167,7 @@ class Puller:
             return poured_bytes
 
         try:
-            async with mounted.reading(self._root, path) as (size_bytes, parts):
+            async with mounted.reading(root, path) as (size_bytes, parts):
                 if size_bytes != order.size:
                     raise Corrupt(f"what was read has {size_bytes} bytes, not {order.size}")
                 admitted = True

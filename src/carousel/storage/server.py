@@ -91,7 +91,7 @@ class Server:
         self._roles, self._readers = renewal.Roles(site), readers
         self._buffer, self._outputs, self._probes = buffer, outputs, probes
         self._meter, self._races = Meter(), http.RateLimit("races", RACES_PER_S)
-        self._puller = Puller(buffer, self._meter, site.cluster.tape)
+        self._puller = Puller(buffer, self._meter, site.cluster.libraries.values())
         self._receipt = wire.Reply(incarnation=incarnation)
         self._stopping = False
         self._streams = 0

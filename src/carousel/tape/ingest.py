@@ -16,6 +16,7 @@ from carousel import files, streams
 from carousel.config import LibraryConfig
 from carousel.errors import BadInput, Conflict
 from carousel.protocol.base import as_hex
+from carousel.protocol.tape import MAIN, qualified
 from carousel.tape import accession, cartridge, recipe
 from carousel.tape.accession import Ingested
 
@@ -38,6 +39,7 @@ def ingest(
     inventory: Path | None = None,
     dataset: str | None = None,
     cartridge_bytes: int | None = None,
+    name: str = MAIN,
 ) -> Ingested:
     """Files are named `/DATASET/path/in/folder`. On an error, nothing is left behind."""
     dataset = _checked(folder.resolve().name if dataset is None else dataset)
@@ -46,7 +48,7 @@ def ingest(
         sources, skipped = _survey(folder.resolve(), dataset, own)
     except OSError as error:
         raise BadInput(f"{error.filename}: {error.strerror}") from None
-    done = _put(sources, cluster_folder, library, inventory, dataset, cartridge_bytes)
+    done = _put(sources, cluster_folder, library, inventory, dataset, cartridge_bytes, name)
     return msgspec.structs.replace(done, skipped=skipped)
 
 
@@ -58,6 +60,7 @@ def generate(
     inventory: Path | None,
     dataset: str,
     cartridge_bytes: int | None,
+    name: str = MAIN,
 ) -> Ingested:
     """Files of a half to one and a half times the mean. Every machine makes the same ones."""
     dataset = _checked(dataset)
@@ -66,7 +69,7 @@ def generate(
         _Source(f"/{dataset}/{number:08}.raw", None, round(mean_bytes * (0.5 + draw.random())))
         for number in range(count)
     ]
-    return _put(sources, cluster_folder, library, inventory, dataset, cartridge_bytes)
+    return _put(sources, cluster_folder, library, inventory, dataset, cartridge_bytes, name)
 
 
 def _checked(dataset: str) -> str:
@@ -82,6 +85,7 @@ def _put(
     inventory: Path | None,
     dataset: str,
     cartridge_bytes: int | None,
+    name: str = MAIN,
 ) -> Ingested:
     shelf = cartridge.Shelf(cluster_folder / library.path)
     inventory = inventory or cluster_folder / f"{quote(dataset, safe='')}.csv"
@@ -105,7 +109,7 @@ def _put(
             loads = [*_pack(sources, limit_bytes if cartridge_bytes is None else cartridge_bytes)]
             done.cartridges = accession.new_labels(shelf, len(loads))
             with accession.drafting(shelf) as drafts:
-                _lay_out(drafts, loads, library.size_scale, done)
+                _lay_out(drafts, loads, library.size_scale, done, name)
                 accession.publish(shelf, drafts, done)
     except OSError as error:
         raise BadInput(f"{error.filename or shelf.folder}: {error.strerror}") from None
@@ -156,7 +160,7 @@ def _pack(sources: list[_Source], limit_bytes: int) -> Iterator[list[_Source]]:
 
 
 def _lay_out(
-    drafts: cartridge.Shelf, loads: list[list[_Source]], scale: int, done: Ingested
+    drafts: cartridge.Shelf, loads: list[list[_Source]], scale: int, done: Ingested, library: str
 ) -> None:
     labels, dataset = done.cartridges, done.dataset
     with (drafts.folder / accession.LISTING).open("w", encoding="utf-8", newline="") as out:
@@ -170,8 +174,8 @@ def _lay_out(
             cartridge.write(drafts.path(label), index, data, header, real_bytes)
             files.sync(drafts.path(label))
             for source, at, adler32 in zip(load, index.positions, index.adler32s, strict=True):
-                size = source.size_bytes
-                table.writerow([source.name, label, at // scale, size, dataset, as_hex(adler32)])
+                size, place = source.size_bytes, qualified(library, label)
+                table.writerow([source.name, place, at // scale, size, dataset, as_hex(adler32)])
         out.flush()
         os.fsync(out.fileno())
 

@@ -1,12 +1,14 @@
 """Turns the tape service's event logs into the `mounts` and `reads` of a trace."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
 import polars as pl
 
 from carousel import eventlog
-from carousel.tape.logs import GATEWAY_LOG, LIBRARY_LOG, SITE_LOG
+from carousel.protocol.tape import MAIN, qualified
+from carousel.tape.logs import GATEWAY_LOG, LIBRARY_LOG, SITE_LOG, log_of
 
 CLOCK_SLACK_WALL_S = 0.001
 
@@ -17,12 +19,23 @@ _READS: _Schema = {"drive": pl.Int64, "copy": pl.Int64, "file": pl.Int64, **_SPA
 _COPYING: _Schema = {"wall_s": pl.Float64, "copy": pl.Int64, "file": pl.Int64, "path": pl.String}
 
 
-def tables(folder: Path, origin_wall_s: float) -> tuple[pl.DataFrame, pl.DataFrame]:
-    """Mounts and reads, in scenario seconds since `origin_wall_s`."""
-    if eventlog.files(folder, SITE_LOG):
-        mounts, reads = site_tables(folder, origin_wall_s)
-        return mounts, reads.drop_nulls("copy")
-    return _runs(folder, LIBRARY_LOG, _READS, origin_wall_s)[:2]
+def tables(
+    folder: Path, origin_wall_s: float, drives: Sequence[str] = (MAIN,)
+) -> tuple[pl.DataFrame, pl.DataFrame]:
+    """Mounts and reads, in scenario seconds since `origin_wall_s`. `drives` has the library of
+    each drive, in the order in which they are to be numbered.
+    """
+    all_mounts, all_reads = [], []
+    for library in dict.fromkeys(drives):
+        if library == MAIN and eventlog.files(folder, SITE_LOG):
+            mounts, reads = site_tables(folder, origin_wall_s)
+        else:
+            mounts, reads, _ = _runs(folder, log_of(library, LIBRARY_LOG), _READS, origin_wall_s)
+        drive = pl.col("drive") + drives.index(library)
+        name = qualified(library, "") + pl.col("cartridge")
+        all_mounts.append(mounts.with_columns(drive, cartridge=name))
+        all_reads.append(reads.drop_nulls("copy").with_columns(drive))
+    return pl.concat(all_mounts), pl.concat(all_reads)
 
 
 def site_tables(folder: Path, origin_wall_s: float) -> tuple[pl.DataFrame, pl.DataFrame]:

@@ -17,4 +17,10 @@ knows no copies or file ids, so its `read` has a serial number and a path. The g
     data         the folder with its record of pins
 """
 
+from carousel.protocol.tape import MAIN
+
 LIBRARY_LOG, SITE_LOG, GATEWAY_LOG = "tape-library", "tape-site", "tape-gateway"
+
+
+def log_of(library: str, kind: str) -> str:
+    return kind if library == MAIN else f"library-{library}+{kind}"

@@ -52,11 +52,10 @@ class Servers(NamedTuple):
 
 async def run(site: Site, name: str) -> None:
     """One of `[[tape.server]]`, until cancelled."""
-    config = site.cluster.tape
-    listed = {server.name: server for server in site.cluster.tape_servers}
-    if name not in listed or not isinstance(config, LibraryConfig):
+    listed = {it.name: (tape, it) for tape in site.cluster.simulated for it in tape.server or []}
+    if name not in listed:
         raise NotFound(f"cluster.toml has no tape service and no [[tape.server]] named {name!r}")
-    files, listener = security.node_files(site, name), listed[name]
+    files, (config, listener) = security.node_files(site, name), listed[name]
     security.server_ssl(site, name)  # says what is wrong with the files
     tls = Tls.server(files.certificate, files.key) if site.cluster.tls else None
     async with _serving(site, config, listener.listen or listener.host, listener.port, tls):

@@ -24,7 +24,7 @@ from carousel.tape.gateway.copying import Copier
 from carousel.tape.gateway.gateway import Gateway
 from carousel.tape.gateway.record import Record
 from carousel.tape.library import Library
-from carousel.tape.logs import GATEWAY_LOG, LIBRARY_LOG
+from carousel.tape.logs import GATEWAY_LOG, LIBRARY_LOG, log_of
 
 FLUSH_S = 1.0
 TALLY_S = 0.25
@@ -40,7 +40,7 @@ async def run(site: Site, data: Path, journal: Path | None, name: str = TAPE) ->
         files.claim_folder(data, "tape", f"{site.cluster.id}/{name}")
         try:
             async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
-                tape, servers = site.cluster.tape, None
+                tape, servers = site.cluster.tape_of(site.cluster.services[name]), None
                 if isinstance(tape, LibraryConfig):
                     servers = await stack.enter_async_context(server.servers(site, tape))
                 await _Service(site, name, data, journal, servers, stack, tasks).run(tasks)
@@ -70,9 +70,12 @@ class _Service:
         self._name, self._stopping = name, False
         self._run, self._mounts = secrets.randbits(48), 0
         self._told: Tally | None = None  # to the present leader
-        tape = site.cluster.tape
+        self._library = site.cluster.services[name]
+        tape = site.cluster.tape_of(self._library)
         log_name = LIBRARY_LOG if isinstance(tape, LibraryConfig) else GATEWAY_LOG
-        events = stack.enter_context(contextlib.closing(EventLog(journal, log_name)))
+        events = stack.enter_context(
+            contextlib.closing(EventLog(journal, log_of(self._library, log_name)))
+        )
         courier, send = self._courier, self._send
         self._backend: Backend
         if isinstance(tape, LibraryConfig) and servers:
@@ -118,7 +121,7 @@ class _Service:
         if self._lookout.complaints != Complaints([]):
             self._link.send(self._lookout.complaints)
         hello = self._backend.hello()
-        hello.name = self._name
+        hello.name, hello.library = self._name, self._library
         return hello
 
     def _complain(self) -> None:

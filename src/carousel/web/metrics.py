@@ -45,8 +45,15 @@ _BUFFER = (
     ("oldest_claim_seconds", "oldest_claim_s", "Age of the oldest staged file"),
     ("release_lag_seconds", "release_lag_s", "Age of the oldest delete that has no answer"),
 )
+_LIBRARY = (
+    ("drives", "drives", "Its drives"),
+    ("drives_up", "drives_up", "Those that can be given work"),
+    ("to_read_bytes", "bytes_to_read", "What the sweep has yet to get from it"),
+    ("read_bytes_total", "read_bytes", "Read under this leader"),
+    ("mounts_total", "mounts", "Mounts under this leader"),
+)
 _TAPE = (
-    ("connected", "connected", "1 while the tape service is connected"),
+    ("connected", "connected", "1 while a tape service is connected"),
     ("to_read_bytes", "bytes_to_read", "Claimed, and not yet staged"),
     ("read_bytes_total", "read_bytes", "Bytes read since this leader's start"),
     ("read_files_total", "read_files", "Files read since this leader's start"),
@@ -118,6 +125,9 @@ def _site(status: Status) -> Iterator[Metric]:
     yield from _fields("buffer", _BUFFER, [status.buffer])
     yield from _fields("group", _GROUP, [it for it in status.groups if it.name], "group")
     yield from _fields("tape", _TAPE, [status.tape])
+    yield from _fields("library", _LIBRARY, status.tape.libraries, "library")
+    working = (((it.name,), not it.problem) for it in status.tape.libraries)
+    yield _family("library_up", "1 while files can be read there", ("library",), working)
     yield from _fields("pool", _POOL, status.pools, "pool")
     yield from _fields("storage", _STORAGE, status.storage, "node")
     nodes = (((node.name, node.state), 1) for node in status.storage)

@@ -128,7 +128,7 @@ def test_a_library_that_is_slower_than_its_timing_says_is_allowed_for():
     site = Site(tidy(2_000))
     visits = site.engine.scheduler.visits
     rate = 2 * visits.timing.drive_bytes_per_s
-    visits.timing = replace(visits.timing, drive_bytes_per_s=rate)
+    visits.timing = visits.libraries.main.timing = replace(visits.timing, drive_bytes_per_s=rate)
     site.submit("all", each(range(2_000)))
     assert np.abs(errors(site, 1_000)["all"]).max() < 0.1
 

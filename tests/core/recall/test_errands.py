@@ -132,6 +132,6 @@ def test_requests_with_several_inputs_that_would_overfill_the_buffer_take_turns(
 
 def test_a_request_goes_on_when_its_cartridge_has_rested_though_nothing_else_moves():
     site = Site(tidy(FILES, PER_CARTRIDGE), (BUFFER,))
-    site.engine.scheduler.visits.obstacles._rest_until(0, site.now + 5_000)
+    site.engine.scheduler.libraries.main.obstacles._rest_until(0, site.now + 5_000)
     site.submit("one", [[5]])
     site.until(lambda: "one" in site.ends, within_s=5_000 + 2 * VISIT_S)

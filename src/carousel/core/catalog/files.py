@@ -67,6 +67,7 @@ class Files:
         self.tranches = 0  # how many of those names are tranches'
         self.total_bytes = self.largest_bytes = 0
         self.replaced: tuple[Entries, ...] = ()  # by each move or correction, the oldest first
+        self.has_seconds = False  # some file has had a second copy
         self._planned_on = False
         self._prepared: tuple[FileBatch, Files] | None = None
 
@@ -100,6 +101,13 @@ class Files:
         """The cartridge and position of a file's second copy on tape."""
         cartridge = int(self._second_cartridge[file]) - 1
         return None if cartridge == NO_CARTRIDGE else (cartridge, int(self._second_position[file]))
+
+    def seconds(self, files: NDArray[Any]) -> tuple[NDArray[np.int32], NDArray[np.int64]]:
+        """Return the cartridges of the files' second copies, or NO_CARTRIDGE, and the positions."""
+        return self._second_cartridge[files] - np.int32(1), self._second_position[files]
+
+    def with_second_on(self, cartridge: int) -> NDArray[np.intp]:
+        return np.flatnonzero(self._second_cartridge == cartridge + 1)
 
     def prepare(self, batch: FileBatch) -> "Files":
         """The slow part of `add`, which a thread may do beforehand: nobody can see its effect.
@@ -179,6 +187,7 @@ class Files:
         self.cartridge[rows] = self._numbered(batch.first)
         self.position[rows] = batch.first.position
         if batch.second:
+            self.has_seconds = True
             self._second_cartridge[rows] = self._numbered(batch.second) + 1
             self._second_position[rows] = batch.second.position
         elif self._second_cartridge[rows].any():  # writing zeros over zeros would take memory

@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 from carousel.protocol.base import Row
 from carousel.protocol.commands import CampaignSpec, Destination, PersonRole, Redo, SetHook
 from carousel.protocol.people import Notice
+from carousel.protocol.tape import MAIN
 from carousel.protocol.worker import Exceeded, Result
 from carousel.units import duration
 
@@ -342,12 +343,13 @@ class DeletesWrittenOff(Record):
 
 
 class TapeRelieved(Record):
-    """From now on this tape service gets the reads, and the others stand by. Reads that were
+    """From now on this tape service gets its library's reads, and the others stand by. Those
     ordered before, whose copies are numbered below `floor`, may no longer begin.
     """
 
     service: str
-    floor: int
+    floor: int  # 0 as a further library is first heard of
+    library: str = MAIN
 
 
 class Absent(Record):

@@ -33,6 +33,7 @@ from carousel.core.catalog.steps import Ints
 from carousel.errors import NotFound
 from carousel.locality import prefetch
 from carousel.protocol.commands import SUPPLIER_SUFFIX, SUPPLY
+from carousel.protocol.tape import MAIN
 from carousel.protocol.worker import Result
 
 COMMITTED = int(TaskState.COMMITTED)
@@ -60,7 +61,7 @@ class SiteFacts(msgspec.Struct):
     in_fixed_order: list[int] = []  # campaigns
     split: dict[str, int] = {}  # as in the latest SplitChosen
     tape_service: str = ""  # the one on duty, unless that has always been the first
-    read_floor: int = 0  # of its latest relief
+    read_floor: int = 0  # of the latest relief in any library
     superseded_counted: bool = False
     put_last: dict[int, bytes] = {}  # as in the latest OrdersProven
     learned_bytes: int | None = None  # from a restore to SharesKnown: the last shares told so far
@@ -71,6 +72,7 @@ class SiteFacts(msgspec.Struct):
     learned_doubt_bytes: int = 0  # the largest of the shares that count, among restarted nodes'
     corrected_floor: int = 0  # of the latest FilesCorrected
     backup_files_edition: int = 0  # `files_edition` just before the latest restore
+    reliefs: dict[str, r.TapeRelieved] = {}  # the latest, by library
 
     @property
     def files_edition(self) -> int:
@@ -652,7 +654,10 @@ class Catalog:
         self.site.nodes[record.node].deletes_written_off_at = record.at
 
     def _tape_relieved(self, record: r.TapeRelieved) -> None:
-        self.site.tape_service, self.site.read_floor = record.service, record.floor
+        self.site.reliefs[record.library] = record
+        self.site.read_floor = record.floor or self.site.read_floor
+        if record.library == MAIN:
+            self.site.tape_service = record.service
 
     def _node_draining(self, record: r.NodeDraining) -> None:
         self.site.nodes[record.node].draining = record.draining

@@ -64,6 +64,7 @@ class Forecaster:
             pools=of.slots,
             visits=self.measures.visits(),
             tape_factor=self.measures.tape_factor,
+            fleet=self.measures.fleet(),
         )
         self._making = True
         return Job(partial(replay.ends, scene, rest), partial(self._keep, now, basis, asked))

@@ -11,12 +11,13 @@ from functools import partial
 import numpy as np
 
 from carousel.core.forecast.lengths import Tasks
-from carousel.core.forecast.scene import OpenVisit, Scene
+from carousel.core.forecast.scene import Fleet, OpenVisit, Scene
 from carousel.core.forecast.visit import Visit, slices
 from carousel.core.plan.allotments import Allotment
 from carousel.core.plan.demand import Flags, Floats, Ints, spans
 from carousel.core.plan.planner import LEAD, MINOR
 from carousel.core.recall.routes import LAST_ROUNDS, MAX_TRIES
+from carousel.protocol.tape import Timing
 from carousel.protocol.travel import travel_s
 
 ROUNDING = 1e-10
@@ -30,7 +31,9 @@ class Library:
     def __init__(self, scene: Scene, live: Flags) -> None:
         progress, plan = scene.progress, scene.progress.plan
         self._scene, self._plan, self._kind = scene, plan, plan.lot_kind
-        self._rate = scene.timing.drive_bytes_per_s
+        fleet = scene.fleet or Fleet(np.zeros_like(plan.rank), [scene.timing], [scene.drives])
+        self._fleet, libraries = fleet, range(len(fleet.drives))
+        self.library_of = [it for it in libraries for _ in range(fleet.drives[it])]  # by drive
         steps = len(live) - len(progress.campaigns)  # the last columns, which read no tape
         self.readers: Flags = np.pad(plan.kinds.readers, ((0, 0), (0, steps))) & live
         self._reads = self.readers.astype(np.float64)
@@ -52,19 +55,36 @@ class Library:
         # Sums of petabytes are not exact to the byte.
         self._dust: Floats = np.maximum(ROUNDING * (self.unread + self.coming), 1 / 2)
         self.visits: dict[int, Visit] = {}  # by drive
-        self._free = [(0.0, drive) for drive in range(scene.drives)]
+        self._free: list[tuple[float, int]] = []  # times and drives
         self._busy = {visit.cartridge for visit in scene.visits}
-        self._longest_bytes = float(progress.left_bytes().max(initial=0))
-        self._cartridges = [self._in_turn(column) for column in range(len(live) - steps)]
-        self._cartridges += [[] for _ in range(steps)]
-        self._tolls: dict[tuple[int, bool], float] = {}
+        self._longest_bytes = [float(progress.left_bytes().max(initial=0)) for _ in libraries]
+        turns = [self._in_turn(column) for column in range(len(live) - steps)] + [[]] * steps
+        self._cartridges = [  # by column and library
+            [[each for each in turn if self._library(each) == it] for it in libraries]
+            for turn in turns
+        ]
+        self._by_library = np.bincount(
+            fleet.library[plan.lot_cartridge], self._left, len(libraries)
+        )
+        self._tolls: dict[tuple[int, int, bool], float] = {}
         self._drags: dict[int, float] = {}
-        self._ending: set[int] = set()
-        self._queued = list(scene.visits)[::-1]
+        self._ending: set[tuple[int, int]] = set()
+        self._queued = [
+            [v for v in scene.visits[::-1] if self._library(v.cartridge) == it] for it in libraries
+        ]
         self._timed_visits: list[Visit] = []
-        self._most_timed = len(self._queued) + EXACT_ROUNDS * scene.drives
-        while self._queued and self._free[0][0] == 0:
-            self._go_on(0, heapq.heappop(self._free)[1], self._queued.pop())
+        self._most_timed = len(scene.visits) + EXACT_ROUNDS * scene.drives
+        for drive, library in enumerate(self.library_of):
+            if self._queued[library]:
+                self._go_on(0, drive, self._queued[library].pop())
+            else:
+                self.rest(drive, 0)
+
+    def _library(self, cartridge: int) -> int:
+        return self._fleet.library.item(cartridge) if self._scene.fleet else 0
+
+    def _timing(self, cartridge: int) -> Timing:
+        return self._fleet.timings[self._library(cartridge)]
 
     @property
     def unread_bytes(self) -> float:
@@ -80,7 +100,7 @@ class Library:
         return shared
 
     def wants(self, column: int) -> bool:
-        return bool(self._cartridges[column])
+        return any(self._cartridges[column])
 
     def feeding(self, after: float) -> Floats:
         """By column, in drives: the inflow from the visits that go on past that time."""
@@ -89,12 +109,15 @@ class Library:
 
     def free_cartridges(self, column: int) -> int:
         """How many drives could go to one for the campaign."""
-        found, drives = set(), self._scene.drives
-        for cartridge in self._cartridges[column][-drives - len(self._busy) :]:
-            lots = self._scene.progress.lots_on(cartridge)
-            if self._left[lots] @ self.readers[self._kind[lots], column] > 0:
-                found.add(cartridge)
-        return len(found - self._busy)
+        total = 0
+        for drives, cartridges in zip(self._fleet.drives, self._cartridges[column], strict=True):
+            found = set()
+            for cartridge in cartridges[-drives - len(self._busy) :]:
+                lots = self._scene.progress.lots_on(cartridge)
+                if self._left[lots] @ self.readers[self._kind[lots], column] > 0:
+                    found.add(cartridge)
+            total += len(found - self._busy)
+        return total
 
     def next_drive(self, before: float) -> tuple[float, int] | None:
         """A drive that falls free by then, and when. It must be given to `begin` or to `rest`."""
@@ -104,9 +127,9 @@ class Library:
                 self._arrived += visit.land(now)
                 self._busy.discard(visit.cartridge)
                 np.maximum(self._last_read_s, visit.last_reads_s(), out=self._last_read_s)
-            if not self._queued:
+            if not (queued := self._queued[self.library_of[drive]]):
                 return now, drive
-            self._go_on(now, drive, self._queued.pop())
+            self._go_on(now, drive, queued.pop())
         return None
 
     def rest(self, drive: int, until: float) -> None:
@@ -160,7 +183,7 @@ class Library:
         """Visit the campaign's next cartridge, if it has one, for the kinds that are `open_`.
         Unless that feeds it well enough, read only for the columns in `narrow`.
         """
-        cartridges, tries = self._turn_of(column), 0
+        cartridges, tries = self._turn_of(column, self.library_of[drive]), 0
         places: Iterable[int] = range(len(cartridges) - 1, -1, -1)
         if narrow is None and self._by_kind @ ~open_ >= 1:
             places = self._least_left_out(cartridges, column, open_)
@@ -198,7 +221,7 @@ class Library:
         self._free = [(visit.until if other == drive else at, other) for at, other in self._free]
         heapq.heapify(self._free)
         for column in np.flatnonzero(back).tolist():
-            self._cartridges[column].append(visit.cartridge)
+            self._cartridges[column][self._library(visit.cartridge)].append(visit.cartridge)
         return True
 
     def _least_left_out(self, cartridges: list[int], column: int, open_: Flags) -> list[int]:
@@ -233,7 +256,7 @@ class Library:
         """The bytes that it does not read in the tasks that its files lead, for each of its own."""
         if column not in self._drags and (starts := self._plan.starts):
             plan, first = self._plan, starts.triggers.first
-            cartridges = self._cartridges[column]
+            cartridges = [each for its in self._cartridges[column] for each in its]
             cartridges = cartridges[:: len(cartridges) // SAMPLED_CARTRIDGES + 1]
             files = np.concatenate([self._unread_on(cartridge) for cartridge in cartridges])
             files = files[self._read_by(files, column) & (first[files + 1] > first[files])]
@@ -270,7 +293,7 @@ class Library:
             if begun.files and len(visit.ordered):
                 begun.firm_until = begun.files[1].item(len(visit.ordered) - 1)
         else:
-            begun = self._even(now, *place, take, self._scene.timing.unmount_s)
+            begun = self._even(now, *place, take, self._timing(visit.cartridge).unmount_s)
         self._start(drive, begun)
 
     def _visit(
@@ -286,7 +309,9 @@ class Library:
             if np.array_equal(there > 0, take > 0):
                 self._on_tape[files[(take >= self._left[lots])[lot]]] = 0
                 visit = self._timed(now, cartridge, column, files, size * take[lot] / there[lot])
-        visit = visit or self._even(now, cartridge, column, take, self._toll_s(column, narrow))
+        visit = visit or self._even(
+            now, cartridge, column, take, self._toll_s(column, self.library_of[drive], narrow)
+        )
         self._book(cartridge, take)
         self._start(drive, visit)
 
@@ -301,10 +326,13 @@ class Library:
         mounted: bool = False,
     ) -> Visit:
         """A visit that reads so much of each of these files. If `mounted`, it is amid the first."""
-        plan, timing, factor = self._plan, self._scene.timing, self._scene.tape_factor
+        plan, timing, factor = self._plan, self._timing(cartridge), self._scene.tape_factor
         lots, position = self._scene.progress.lots_on(cartridge), plan.demand.position[files]
         heads, targets = np.r_[0, position + plan.demand.size[files]], np.r_[position, 0]
-        moves_s, reads_s = travel_s(timing, heads, targets, np.minimum), size / self._rate
+        moves_s, reads_s = (
+            travel_s(timing, heads, targets, np.minimum),
+            size / timing.drive_bytes_per_s,
+        )
         moves_s[0] = -reads_s[0] / 2 if mounted else moves_s[0] + timing.mount_s
         ends_s = now + factor * np.cumsum(moves_s[:-1] + reads_s)
         first_s = now + factor * max(float(moves_s[0]), 0)
@@ -317,8 +345,9 @@ class Library:
         return visit
 
     def _even(self, now: float, cartridge: int, column: int, take: Floats, toll_s: float) -> Visit:
-        factor, unmount_s = self._scene.tape_factor, self._scene.timing.unmount_s
-        until = now + factor * (toll_s + float(take.sum()) / self._rate)
+        timing = self._timing(cartridge)
+        factor, unmount_s = self._scene.tape_factor, timing.unmount_s
+        until = now + factor * (toll_s + float(take.sum()) / timing.drive_bytes_per_s)
         times = [now + factor * (toll_s - unmount_s) / 2, until - factor * unmount_s]
         return self._made(now, cartridge, column, times, np.array([0 * take, take]), until)
 
@@ -341,6 +370,7 @@ class Library:
         got: Floats = take @ self._reads[kind]
         self._left[lots] -= take
         self._by_kind[kind] -= take
+        self._by_library[self._library(cartridge)] -= take.sum()
         self.unread -= got
         self.coming += got
         return got
@@ -353,20 +383,26 @@ class Library:
         lots = lots[(self._left[lots] > 0) & self.readers[self._kind[lots], column]]
         kind, cartridge = self._kind[lots], plan.lot_cartridge[lots]
         minor = plan.kinds.role[kind] == MINOR
-        cartridge = cartridge[np.lexsort((plan.rank[cartridge], self._oldest[kind], minor))]
+        rank = (
+            plan.rank
+            if plan.demand.doubled is None
+            else plan.rank + len(plan.rank) * plan.demand.doubled[: len(plan.rank)]
+        )
+        cartridge = cartridge[np.lexsort((rank[cartridge], self._oldest[kind], minor))]
         firsts = np.sort(np.unique(cartridge, return_index=True)[1])
         in_turn: list[int] = cartridge[firsts[::-1]].tolist()
         return in_turn
 
-    def _turn_of(self, column: int) -> list[int]:
+    def _turn_of(self, column: int, library: int) -> list[int]:
         """The last rounds go longest first, so that the drives end together."""
-        cartridges, drives = self._cartridges[column], self._scene.drives
-        near = LAST_ROUNDS * drives * self._longest_bytes
-        if column not in self._ending and self._by_kind.sum() <= near:
+        cartridges, drives = self._cartridges[column][library], self._fleet.drives[library]
+        near = LAST_ROUNDS * drives * self._longest_bytes[library]
+        if (column, library) not in self._ending and self._by_library[library] <= near:
             left = np.bincount(self._plan.lot_cartridge, self._left, len(self._plan.rank))
-            self._longest_bytes = float(left.max())
-            if left.sum() <= LAST_ROUNDS * drives * self._longest_bytes:
-                self._ending.add(column)
+            left *= self._fleet.library[: len(left)] == library
+            self._longest_bytes[library] = float(left.max())
+            if left.sum() <= LAST_ROUNDS * drives * left.max():
+                self._ending.add((column, library))
                 lots = self._scene.progress.lots_of(column)
                 lots, oldest = lots[self._left[lots] > 0], np.full(len(left), len(self.unread))
                 np.minimum.at(
@@ -375,11 +411,11 @@ class Library:
                 cartridges.sort(key=lambda cartridge: (-oldest[cartridge], left[cartridge]))
         return cartridges
 
-    def _toll_s(self, column: int, narrow: bool) -> float:
+    def _toll_s(self, column: int, library: int, narrow: bool) -> float:
         """What one of the campaign's visits costs besides reading: the mount, and all moves."""
-        if (column, narrow) not in self._tolls:
-            plan, timing, moves_s = self._plan, self._scene.timing, []
-            cartridges = self._cartridges[column]
+        if (column, library, narrow) not in self._tolls:
+            plan, timing, moves_s = self._plan, self._fleet.timings[library], []
+            cartridges = self._cartridges[column][library]
             for cartridge in cartridges[:: len(cartridges) // SAMPLED_CARTRIDGES + 1]:
                 files = self._scene.progress.shelf(cartridge)
                 lot = plan.lot[files]
@@ -389,5 +425,5 @@ class Library:
                 heads, targets = np.r_[0, position + plan.demand.size[files]], np.r_[position, 0]
                 moves_s.append(float(travel_s(timing, heads, targets, np.minimum).sum()))
             mounts_s = timing.mount_s + timing.unmount_s
-            self._tolls[column, narrow] = mounts_s + sum(moves_s) / max(len(moves_s), 1)
-        return self._tolls[column, narrow]
+            self._tolls[column, library, narrow] = mounts_s + sum(moves_s) / max(len(moves_s), 1)
+        return self._tolls[column, library, narrow]

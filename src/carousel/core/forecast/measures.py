@@ -11,7 +11,7 @@ from carousel.core.catalog.claims import priority_for_slots
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.forecast import lengths
-from carousel.core.forecast.scene import OpenVisit, Work
+from carousel.core.forecast.scene import Fleet, OpenVisit, Work
 from carousel.core.parts import Parts
 from carousel.core.plan.demand import Floats
 from carousel.core.plan.progress import OWED, UNREAD
@@ -35,7 +35,8 @@ class Measures:
     def __init__(self, context: Context, parts: Parts) -> None:
         self._context, self._of = context, parts
         self._marks: dict[int, deque[tuple[float, int]]] = {}  # slot seconds and bytes, by campaign
-        self._tape_seen = (context.now, 0, 0, 0)  # when; drives at work; bytes read; mounts
+        # When; drives at work; bytes read in each library; mounts.
+        self._tape_seen = (context.now, 0, dict.fromkeys(parts.libraries, 0), 0)
         self._held_s = self._due_s = self._mounts = 0.0
 
     def observe(self) -> None:
@@ -47,6 +48,17 @@ class Measures:
             if times.done_bytes - marks[-1][1] > fraction * facts.input_bytes / MARKS:
                 marks.append((times.slot_s, times.done_bytes))
         self._observe_tape()
+
+    def fleet(self) -> Fleet | None:
+        """A library that is down counts as coming back now, and a limit as shared evenly."""
+        of = self._of
+        if not (of.libraries.several and of.timing):
+            return None
+        allowed = of.drives / sum([it.usable_drives for it in of.libraries]) if of.drives else 1
+        drives = [
+            max(round(allowed * (it.usable_drives or len(it.drives))), 1) for it in of.libraries
+        ]
+        return Fleet(of.libraries.numbers, [it.timing or of.timing for it in of.libraries], drives)
 
     @property
     def tape_factor(self) -> float:
@@ -100,7 +112,7 @@ class Measures:
                 place = visit.cartridge, route.campaign
                 head = None
                 if visit.more and visit.last_file >= 0 and not (route.narrow or route.for_debts):
-                    head = self._of.media.position(visit.last_file)
+                    head = self._of.media.position(visit.last_file, visit.cartridge)
                 found.append(OpenVisit(*place, files, ahead, visit.mounted, head))
         return found
 
@@ -177,12 +189,18 @@ class Measures:
 
     def _observe_tape(self) -> None:
         now, visits, course = self._context.now, self._of.visits, self._of.admission.course
-        then, drives, read_bytes, mounts = self._tape_seen
+        then, drives, earlier_bytes, mounts = self._tape_seen
+        read_bytes = {library: library.read_bytes for library in visits.libraries}
         working = min(sum([bool(visit.pending) for visit in visits.open.values()]), self._of.drives)
-        self._tape_seen = now, working, visits.read_bytes, visits.mounts
-        if course and visits.timing and visits.trusted and not visits.obstacles.outage:
+        self._tape_seen = now, working, read_bytes, visits.mounts
+        outage = any(it.obstacles.outage and visits.open_in[it] for it in visits.libraries)
+        if course and visits.trusted and not outage:
             keep = 1 - min((visits.mounts - mounts) / TAPE_MEMORY_VISITS, 1 / 2)
-            due_s = (visits.read_bytes - read_bytes) / visits.timing.drive_bytes_per_s
+            due_s = sum(
+                (read_bytes[it] - earlier_bytes[it]) / it.timing.drive_bytes_per_s
+                for it in visits.libraries
+                if it.timing
+            )
             due_s += (visits.mounts - mounts) * course.survey.toll_s
             self._held_s = keep * self._held_s + (now - then) * (drives + working) / 2
             self._due_s = keep * self._due_s + due_s

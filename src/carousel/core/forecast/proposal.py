@@ -13,12 +13,13 @@ from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.forecast import lengths, replay
 from carousel.core.forecast.measures import MAX_EXAMINED, Measures
-from carousel.core.forecast.scene import OpenVisit, Scene, Work
+from carousel.core.forecast.scene import Fleet, OpenVisit, Scene, Work
 from carousel.core.parts import Parts
 from carousel.core.plan.demand import Demand, Flags, Want
 from carousel.core.plan.planner import MINOR, Plan, least_buffer_bytes, make_plan
 from carousel.core.plan.progress import Progress
 from carousel.core.plan.proposals import refusal
+from carousel.core.plan.sources import Seconds, Sources, sourced
 from carousel.core.plan.survey import Survey
 from carousel.errors import BadInput, Conflict, Unavailable
 from carousel.protocol.commands import CampaignSpec
@@ -50,6 +51,12 @@ class Picture:
     visits: Sequence[OpenVisit] = ()
     tape_factor: float = 1
     steps: Mapping[int, Work] = field(default_factory=dict)  # they read no tape, but take slots
+    fleet: Fleet | None = None
+    sources: tuple[Sources, Seconds] | None = None  # if files may be in two libraries
+
+    def plan(self) -> Plan:
+        demand = replace(self.demand, wants=[want for want, _ in self.running.values()])
+        return make_plan(sourced(demand, [], *self.sources) if self.sources else demand)
 
     @property
     def next_number(self) -> int:
@@ -91,7 +98,7 @@ class Picture:
 
 def means(context: Context, of: Parts) -> tuple[Timing, tuple[int, ...], int]:
     """Return the library's timing, the nodes' shares and the number of drives."""
-    drives = of.drives or len(of.visits.drives)
+    drives = of.drives or of.visits.drive_count
     shares = [node.target_bytes for node in context.nodes if node.target_bytes]
     if of.timing is None or not drives or not shares:
         raise Unavailable(
@@ -135,6 +142,8 @@ def of_cluster(context: Context, of: Parts, measures: Measures) -> Picture:
         stalled=frozenset(stalled),
         visits=measures.visits(),
         tape_factor=measures.tape_factor,
+        fleet=measures.fleet(),
+        sources=(it, files.seconds) if (it := of.admission.requests.sources()) else None,
         steps={
             queue.id: measures.work(queue)
             for queue in of.queues.running.values()
@@ -156,13 +165,13 @@ def forecast(before: Picture, spec: CampaignSpec, tasks: TaskBatch) -> Forecast:
         shared_bytes[name] = int(size[shared].sum())
     waits_for = [name for name in before.running if name in before.stalled and shared_bytes[name]]
     others = [name for name in before.running if name not in before.stalled or name in waits_for]
-    plan = make_plan(replace(after.demand, wants=[want for want, _ in after.running.values()]))
+    plan = after.plan()
     old = _ends(after, plan, others)
     new = old if refused else _ends(after, plan, [*others, spec.name])
     end, wanted_bytes = new.get(spec.name), int(size[wanted].sum())
     inflow = before.demand.drives * before.timing.drive_bytes_per_s
     in_flight_bytes = before.demand.drives * wanted_bytes / np.count_nonzero(wanted)
-    places = np.flatnonzero(np.bincount(before.demand.cartridge[wanted])).tolist()
+    places = np.flatnonzero(np.bincount(plan.demand.cartridge[wanted])).tolist()
     real, tranches = count_places([before.demand.names[place] for place in places])
     return Forecast(
         name=spec.name,
@@ -228,8 +237,9 @@ def ends(picture: Picture, plan: Plan, names: list[str]) -> dict[int, replay.End
         drives=plan.demand.drives,
         room_bytes=sum(plan.demand.shares),
         pools=picture.slots,
-        visits=[_rerouted(visit, progress) for visit in picture.visits],
+        visits=[_rerouted(v, progress) for v in picture.visits if v.cartridge < len(plan.rank)],
         tape_factor=picture.tape_factor,
+        fleet=picture.fleet,
     )
     return replay.ends(scene).by_campaign
 
@@ -237,6 +247,11 @@ def ends(picture: Picture, plan: Plan, names: list[str]) -> dict[int, replay.End
 def _rerouted(visit: OpenVisit, progress: Progress) -> OpenVisit:
     """An open visit goes on with the files of a new plan."""
     plan = progress.plan
+    if plan.demand.doubled is not None:  # the new plan may have turned to other copies
+        ordered, ahead = (
+            it[plan.demand.cartridge[it] == visit.cartridge] for it in (visit.ordered, visit.ahead)
+        )
+        visit = replace(visit, ordered=ordered, ahead=ahead)
     if visit.head is None or not 0 <= visit.cartridge < len(plan.rank):
         return visit
     files = progress.shelf(visit.cartridge)

@@ -199,9 +199,11 @@ class _Replay:
         self._make_way(allotments, supplies(self._now), crowded, ahead_s)
         open_, roomy = self._open_kinds(crowded), self._roomy()
         self._cramped_s += step_s * ~roomy
-        in_vain = -math.inf  # when a drive last found nothing to do
+        in_vain: dict[int, float] = {}  # by library: when a drive last found nothing to do
         while free := library.next_drive(until):
-            supply = supplies(free[0]) if free[0] != in_vain else {}
+            supply = (
+                supplies(free[0]) if free[0] != in_vain.get(library.library_of[free[1]]) else {}
+            )
             self._effort += bool(supply) * (3 + len(supply) // 4)
             order = sorted(
                 supply, key=lambda c: rules.precedence(loads[c], allotments[c], supply[c])
@@ -210,7 +212,7 @@ class _Replay:
                 roomy[c] and self._visit(*free, c, allotments[c], supply[c], open_) for c in order
             ):
                 library.rest(free[1], until)
-                in_vain = free[0]
+                in_vain[library.library_of[free[1]]] = free[0]
 
     def _roomy(self) -> Flags:
         """Who may have a new visit. In a full buffer, only those that are within their reserves.

@@ -69,7 +69,7 @@ def of_cluster(
         catalog.files.position[files],
     )
     on_disk = np.flatnonzero(of.buffer.counted[files]).astype(np.int32)
-    names = catalog.files.names
+    names, sources = catalog.files.names, of.admission.requests.sources(behind_stops=True)
     picture = proposal.Picture(
         at=context.now,
         timing=timing,
@@ -80,6 +80,8 @@ def of_cluster(
         file_name=lambda place: names[files[place]],
         no_drives=not of.drives,
         tape_factor=forecaster.measures.tape_factor,
+        fleet=forecaster.measures.fleet(),
+        sources=(sources, lambda at: catalog.files.seconds(files[at])) if sources else None,
     )
     mounts = len(distinct(columns[1][~of.buffer.counted[files]]))
     # The lines take turns, so each may have as many stops before this one's last.

@@ -50,6 +50,15 @@ class OpenVisit:
 
 
 @dataclass(frozen=True, slots=True)
+class Fleet:
+    """The drives, library by library."""
+
+    library: Ints  # by cartridge
+    timings: Sequence[Timing]
+    drives: Sequence[int]
+
+
+@dataclass(frozen=True, slots=True)
 class Scene:
     progress: Progress  # a replay uses it up
     survey: Survey
@@ -60,3 +69,4 @@ class Scene:
     pools: Mapping[str, float]  # slots
     visits: Sequence[OpenVisit] = ()  # those in a drive first
     tape_factor: float = 1  # how many times longer than its timing says the library takes
+    fleet: Fleet | None = None  # with several libraries; `timing` is then the average drive's

@@ -11,7 +11,6 @@ from carousel.core.forecast import proposal
 from carousel.core.forecast.lengths import Lengths
 from carousel.core.forecast.proposal import Picture
 from carousel.core.forecast.scene import Work
-from carousel.core.plan.planner import make_plan
 from carousel.core.steps.selection import Selection
 from carousel.protocol.commands import CampaignSpec, Reading
 from carousel.protocol.forecast import Forecast, Neighbour
@@ -66,7 +65,7 @@ def forecast(before: Picture, spec: CampaignSpec, reading: Reading, supply: Supp
     others = {name: want.campaign for name, (want, _) in before.running.items()}
     stalled = [name for name in before.stalled if others[name] == supply.campaign]
     going = [name for name in others if name not in before.stalled or name in stalled]
-    plan = make_plan(replace(before.demand, wants=[want for want, _ in before.running.values()]))
+    plan = before.plan()
     old, new = (proposal.ends(picture, plan, going) for picture in (before, after))
     idle = supply.to_come and supply.campaign not in {*others.values(), *before.steps}
     return Forecast(

@@ -37,6 +37,7 @@ class LiveNode:
     domain: str = ""  # its failure domain, as `domains.draw` has it now
     granted_bytes: int = 0  # the share that it has confirmed, or a lower one sent since
     read_floor: int = 0  # likewise
+    spared: list[int] = field(default_factory=list)  # as in SetShare
     usable_bytes: int = 0  # what may be placed on it: 0 unless it is up, and not draining
     target_bytes: int = 0  # the share that it is heading for, whether or not it is here
     disk_bytes: float = math.inf  # what its disk has room to stage, if that is less than its share
@@ -80,3 +81,6 @@ class LiveNode:
     @property
     def writable(self) -> bool:
         return self.accepting and not self.output_full
+
+    def spare(self, copies: list[int]) -> None:
+        self.spared = copies

@@ -16,6 +16,7 @@ from enum import Enum, IntEnum, auto
 from carousel.core.durations import Durations
 from carousel.core.interface import Peer
 from carousel.protocol.storage import OUTPUT_COPIES, is_most
+from carousel.protocol.tape import MAIN
 
 
 class Kind(Enum):
@@ -87,7 +88,8 @@ class Presences:
     def __init__(self) -> None:
         self.of: dict[Kind, dict[str, Presence]] = {kind: {} for kind in Kind}
         self.at: dict[Peer, Presence] = {}
-        self._remount_s: float | None = None
+        self.on_duty: dict[str, Presence] = {}  # tape services, by library
+        self._remount_s: dict[str, float] = {}  # likewise
         self._hurried = True
         self.due_at = dict.fromkeys(Kind, math.inf)
         self._excused: Collection[str] = ()
@@ -106,9 +108,9 @@ class Presences:
         self._excused = names
         self.reconsider(Kind.STORAGE)
 
-    def price_a_mount(self, seconds: float) -> None:
+    def price_a_mount(self, seconds: float, library: str = MAIN) -> None:
         """Giving a peer up costs a mount and an unmount, so it is worth waiting as long for it."""
-        self._remount_s = seconds
+        self._remount_s[library] = seconds
         self.reconsider(Kind.STORAGE)
         self.reconsider(Kind.TAPE)
 
@@ -118,9 +120,10 @@ class Presences:
             self._hurried = hurried
             self.reconsider(Kind.STORAGE)
 
-    def put_on_duty(self, name: str) -> None:
+    def put_on_duty(self, library: str, name: str) -> None:
+        self.on_duty[library] = self.of[Kind.TAPE][name]
         for service in self.of[Kind.TAPE].values():
-            service.standby = service.name != name
+            service.standby = service not in self.on_duty.values()
         self.reconsider(Kind.TAPE)
 
     def await_restart(self, peer: Peer) -> None:
@@ -262,6 +265,7 @@ class Presences:
         ]
         unheard = {each for each in serving if not each.answers}
         leader_in_doubt = is_most(len(unheard), total := well + len(serving))
+        leader_in_doubt &= kind is not Kind.TAPE or len(unheard) == total  # each site fails alone
         sick |= {each for each in unheard if not leader_in_doubt or each.state is not UP}
         if kind is Kind.STORAGE:
             faulted, least = self._weigh_complaints(members), OUTPUT_COPIES
@@ -289,7 +293,7 @@ class Presences:
         return held
 
     def _weigh_complaints(self, nodes: list[Presence]) -> set[Presence]:
-        """The storage nodes that most of the workers complain of, or the tape service on duty."""
+        """The storage nodes that most of the workers complain of, or a tape service on duty."""
         answering = {node.name for node in nodes if node.answers}
         for caller in self._complainers:
             failing = len(caller.complaints & answering)
@@ -306,7 +310,8 @@ class Presences:
             members, well = self._members(kind)
             callers = well + sum(map(_is_witness, members))
             for node in nodes:
-                if is_most(sum(caller.kind is kind for caller in node.faulted_by), callers):
+                accusing = sum(caller.kind is kind for caller in node.faulted_by)
+                if is_most(accusing, 1 if kind is Kind.TAPE else callers):
                     faulted.add(node)
         return {node for node in faulted if node.answers}
 
@@ -337,7 +342,7 @@ class Presences:
 
     def _patience_s(self, presence: Presence, durations: Durations) -> float:
         """Until it is DOWN."""
-        remount_s = self._remount_s
+        remount_s = max(self._remount_s.values(), default=None)
         if presence.kind is Kind.WORKER:
             return math.inf
         if presence.kind is Kind.STORAGE and presence.heard:

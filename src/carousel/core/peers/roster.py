@@ -251,7 +251,8 @@ class Roster:
             context.record(r.ShareChanged(context.now, facts.id, share_bytes))
         # After the cap was lowered, the others may hold more than it leaves for them.
         left_bytes = max(facts.share_bytes + min(spare_bytes, 0), 0)
-        order = SetShare(min(left_bytes, due_bytes), context.catalog.site.read_floor, self._sharing)
+        floor = context.catalog.site.read_floor
+        order = SetShare(min(left_bytes, due_bytes), floor, self._sharing, node.spared)
         # Work may come, or the target rise again, before the node has answered.
         node.granted_bytes = min(node.granted_bytes, order.share_bytes)
         _set_usable(node)

@@ -1,4 +1,4 @@
-"""The tape services: one is on duty and gets every read, and the others stand by.
+"""The tape services: in each library one is on duty and gets every read, and the others stand by.
 
 Reads are soft state, so relief is no more than a restart of the service with an empty queue. One
 that goes on reading after it was relieved can only waste a drive: the nodes refuse its copies.
@@ -12,7 +12,7 @@ from carousel.core.catalog import records as r
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import DOWN, UP, Kind, Presence
-from carousel.protocol.tape import TakeBack, Tally, TapeHello, TapeReport
+from carousel.protocol.tape import MAIN, TakeBack, Tally, TapeHello, TapeReport
 
 TURN_FACTOR = 30  # after a turn of duty so many times `_least_fault_s`, any fault will do
 CALM_MOUNTS, LEAST_CALM_S = (
@@ -23,24 +23,56 @@ CALM_MOUNTS, LEAST_CALM_S = (
 
 class TapeServices:
     def __init__(self, context: Context) -> None:
-        self._context = context
-        self._standbys: dict[Peer, TapeHello] = {}  # what each would say in a hello now
+        libraries = dict.fromkeys(context.settings.tape_services.values())
+        self._presences = context.presences
+        self.crews = {library: Crew(context, library) for library in libraries}
         self.tallies: dict[str, Tally] = {}  # the latest of each service
+
+    def hello(self, peer: Peer, hello: TapeHello) -> bool:
+        """Whether it is on duty. One whose library the leader does not know never is."""
+        if crew := self.crews.get(hello.library):
+            return crew.hello(peer, hello)
+        self._presences.put_on_duty(MAIN, self.crews[MAIN].on_duty.name)
+        return False
+
+    def report(self, peer: Peer, report: TapeReport) -> bool:
+        """Whether it is no standby."""
+        return all(crew.report(peer, report) for crew in self.crews.values())
+
+    def tally(self, _: Peer, tally: Tally) -> None:
+        self.tallies[tally.service] = tally
+
+    def gone(self, peer: Peer) -> None:
+        for crew in self.crews.values():
+            crew.gone(peer)
+
+
+class Crew:
+    """The services of one library."""
+
+    def __init__(self, context: Context, library: str) -> None:
+        self._context, self._library = context, library
+        self._standbys: dict[Peer, TapeHello] = {}  # what each would say in a hello now
         self._relieved_at = -math.inf
         self._least_fault_s = 0.0  # for which one that is still connected is relieved
         self._calm_s: float = LEAST_CALM_S
         self._calm_since: float | None = None  # the one on duty and a standby have been up
-        names, recorded = context.settings.tape_services, context.catalog.site.tape_service
+        names = [name for name, its in context.settings.tape_services.items() if its == library]
+        relief = context.catalog.site.reliefs.get(library)
+        recorded = relief.service if relief else context.catalog.site.tape_service
         expected = [context.presences.expect(Kind.TAPE, name, context.now) for name in names]
         self.on_duty: Presence = expected[names.index(recorded) if recorded in names else 0]
-        context.presences.put_on_duty(self.on_duty.name)
+        context.presences.put_on_duty(library, self.on_duty.name)
 
     def hello(self, peer: Peer, hello: TapeHello) -> bool:
         """Whether it is on duty. If not, it gives up what it had queued."""
         context = self._context
-        context.presences.price_a_mount(mount_s := hello.timing.mount_s + hello.timing.unmount_s)
+        mount_s = hello.timing.mount_s + hello.timing.unmount_s
+        context.presences.price_a_mount(mount_s, self._library)
         self._calm_s = max(CALM_MOUNTS * mount_s, LEAST_CALM_S)
-        context.presences.put_on_duty(self.on_duty.name)
+        context.presences.put_on_duty(self._library, self.on_duty.name)
+        if self._library not in (MAIN, *context.catalog.site.reliefs):
+            context.record(r.TapeRelieved(context.now, self.on_duty.name, 0, self._library))
         if hello.name == self.on_duty.name:
             return True
         self._standbys[peer] = replace(hello, visits=[])
@@ -55,9 +87,6 @@ class TapeServices:
             if report.obstacles is not None:
                 hello.obstacles = report.obstacles
         return hello is None
-
-    def tally(self, _: Peer, tally: Tally) -> None:
-        self.tallies[tally.service] = tally
 
     def gone(self, peer: Peer) -> None:
         self._standbys.pop(peer, None)
@@ -74,8 +103,10 @@ class TapeServices:
                     return None
                 self._end_turn()
                 self.on_duty = relief
-                context.presences.put_on_duty(relief.name)
-                context.record(r.TapeRelieved(context.now, relief.name, context.next_id))
+                context.presences.put_on_duty(self._library, relief.name)
+                context.record(
+                    r.TapeRelieved(context.now, relief.name, context.next_id, self._library)
+                )
                 return peer, self._standbys.pop(peer)
         return None
 

@@ -49,6 +49,8 @@ class Demand:
     replaced: tuple[Entries, ...] = ()  # what the columns said before, the oldest first
     last: dict[int, bytes] = field(default_factory=dict)  # see OrdersProven
     names: Sequence[str] = ()  # of the cartridges
+    has_choice: bool = False  # some files could be read from another library instead
+    doubled: Flags | None = None  # by cartridge: all its files could
 
     @property
     def splits(self) -> list[tuple[int, ...]]:

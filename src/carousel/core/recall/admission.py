@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable, Sequence
+from functools import partial
 from itertools import chain
 from typing import NamedTuple
 
@@ -12,6 +13,7 @@ from carousel.core.buffer.store import ORDERED
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Floats, Ints
+from carousel.core.plan.fairness import Lane, Standing
 from carousel.core.plan.guard import Guard
 from carousel.core.plan.planner import PLAIN
 from carousel.core.plan.progress import Progress
@@ -20,9 +22,11 @@ from carousel.core.recall.bids import Bids
 from carousel.core.recall.budgets import Budgets
 from carousel.core.recall.course import Course
 from carousel.core.recall.failing import mount_cost_s
+from carousel.core.recall.libraries import Library
 from carousel.core.recall.media import Media
 from carousel.core.recall.orders import Lack, Orders
 from carousel.core.recall.outlook import Outlook
+from carousel.core.recall.remains import Remains
 from carousel.core.recall.requests import Requests
 from carousel.core.recall.retries import Retries
 from carousel.core.recall.routes import MAX_TRIES, Route
@@ -58,7 +62,14 @@ class Admission:
         self.outlook = Outlook(context, queues)
         self.requests = Requests(context, buffer, queues, media)
         self.budgets = Budgets(context, queues, buffer, self.outlook, self.requests)
-        self.turns = Turns(context, (visits, self.requests, self.budgets, self.outlook))
+        self._libraries, parts = (
+            media.libraries,
+            (visits, self.requests, self.budgets, self.outlook),
+        )
+        self.turns = {
+            it: Turns(context, parts, it, partial(self._reads_in, it)) for it in self._libraries
+        }
+        self.remains: Remains | None = None  # of the course, if there are several libraries
         self._scouts = Scouts(buffer, self.budgets)
         self.progress: Progress | None = None
         self.course: Course | None = None  # once the library has given its timing, too
@@ -74,29 +85,51 @@ class Admission:
         self._bound = False  # the open visits have their routes from this plan
         self._stuck: dict[int, Visit] = {}  # they have too little on order, and may get no more
         self._seen: object = None  # how things stood when those were last tried
-        self._review_due = self._recount_due = self._reshuffle_due = False
+        self._review_due = self._recount_due = False
+        self._reshuffle_due: set[Library] = set()
+        self._hellos = 0  # of tape services, when the visits were last bound
 
     @property
-    def closed(self) -> frozenset[int]:
+    def barred(self) -> frozenset[int]:
         """The cartridges that may not be mounted."""
         return frozenset(self._context.catalog.site.held_cartridges) | set(self._media.unreadable)
 
     @property
+    def closed(self) -> frozenset[int]:
+        """Those, and the others on which no plan counts."""
+        barred, out = self.barred, self._libraries.out
+        return barred | out if barred else out
+
+    @property
     def drives(self) -> int:
+        return self._limited(sum([library.usable_drives for library in self._libraries]))
+
+    def drives_in(self, library: Library) -> int:
+        return self._limited(library.usable_drives)
+
+    def _limited(self, drives: int) -> int:
         limit = self._context.catalog.site.drive_limit
-        return self._visits.drives_up if limit is None else min(limit, self._visits.drives_up)
+        return drives if limit is None else min(limit, drives)
+
+    def standing(self, lane: Lane) -> Standing:
+        """Return a lane's standing where it has had most."""
+        return max(turns.standing(lane) for turns in self.turns.values())
+
+    def _reads_in(self, library: Library, campaign: int) -> bool:
+        return not self.remains or self.remains.has(library, campaign)
 
     @property
     def quiet(self) -> bool:
         """Whether the buffer holds only what will not leave without further reads, or a node."""
-        errands = (visit.on_errand for visit in self._visits.open.values())
+        errands = (visit.on_errand or visit.library.out for visit in self._visits.open.values())
         return all(errands) and self._at_rest(frozenset())
 
     @property
     def drained(self) -> bool:
         """Likewise, of the files that a proof counts."""
         routes, apart = self._routes, self.apart
-        sweeping = (number for number, visit in self._visits.open.items() if not visit.on_errand)
+        visits = self._visits.open.values()
+        sweeping = (visit.id for visit in visits if not (visit.on_errand or visit.library.out))
         others = (v for v in sweeping if v not in routes or routes[v].campaign not in apart)
         return next(others, None) is None and self._at_rest(apart)
 
@@ -167,7 +200,7 @@ class Admission:
     def at_limit(self) -> bool:
         """Whether an operator's limit on the drives allows no further visit."""
         limit, visits = self._context.catalog.site.drive_limit, self._visits
-        return limit is not None and limit < len(visits.drives) and len(visits.open) >= self.drives
+        return limit is not None and limit < visits.drive_count and len(visits.open) >= self.drives
 
     @property
     def knows_the_buffer(self) -> bool:
@@ -202,7 +235,7 @@ class Admission:
 
     def worth(self, visit: Visit) -> tuple[float, int]:
         """Return what a visit is worth to the sweep, and then how far its head has to wind back."""
-        head = self._media.position(visit.last_file) if visit.last_file >= 0 else 0
+        head = self._head(visit)
         if not (self.progress and (route := self.route_of(visit))) or visit.on_errand:
             return 0, head
         allotment = self.outlook.allotments.get(route.campaign)
@@ -222,7 +255,7 @@ class Admission:
         """Give the visit to the first campaign that has use for it, from the head round again."""
         if visit.cartridge >= len(course.plan.rank):
             return False
-        bids, progress = self._bids(course), course.progress
+        bids, progress = self._bids(course, visit.library), course.progress
         lots = progress.lots_on(visit.cartridge)
         here = (progress.unread[lots] > 0) @ course.plan.kinds.readers[course.plan.lot_kind[lots]]
         for campaign in bids.order:
@@ -236,8 +269,10 @@ class Admission:
         return False
 
     def _place_of_head(self, course: Course, visit: Visit, route: Route) -> int:
-        head = self._media.position(visit.last_file) if visit.last_file >= 0 else 0
-        return int(np.searchsorted(course.plan.demand.position[route.shelf], head))
+        return int(np.searchsorted(course.plan.demand.position[route.shelf], self._head(visit)))
+
+    def _head(self, visit: Visit) -> int:
+        return self._media.position(visit.last_file, visit.cartridge) if visit.last_file >= 0 else 0
 
     def route_of(self, visit: Visit) -> Route | None:
         return self._routes.get(visit.id) if self._bound else None
@@ -281,7 +316,7 @@ class Admission:
 
     def enforce_limits(self) -> None:
         """End the visits that an operator's hold or limit forbids."""
-        closed, limit = self.closed, self._context.catalog.site.drive_limit
+        closed, limit = self.barred, self._context.catalog.site.drive_limit
         held = self._context.catalog.site.held_cartridges
         for number, visit in enumerate(list(self._visits.open.values())):
             barred = visit.cartridge in (held if visit.is_retry else closed)
@@ -306,6 +341,8 @@ class Admission:
             parts = buffer, self._queues, self.outlook, self.budgets
             self.course = Course(self.progress, visits.timing, parts, self._tangled)
             self._review_due = True
+            if self._libraries.several:
+                self.remains = Remains(self.progress, self._libraries)
         if not (course := self.course):
             return
         course.guard = self.guard
@@ -315,7 +352,8 @@ class Admission:
         if not visits.trusted:
             self._bound = False
             return
-        if not self._bound:
+        if not self._bound or self._hellos != visits.hellos:
+            self._hellos = visits.hellos
             self._bind(course)
         self._ready = True
 
@@ -413,7 +451,7 @@ class Admission:
             )
             course.review(max(self.drives, 1), recount=self._recount_due)
             self._review_due = self._recount_due = False
-            self._reshuffle_due = visits.changed = True
+            self._reshuffle_due, visits.changed = set(self._libraries), True
         idle = not visits.feeding and (self.lack is Lack.ROOM or bool(self.budgets.soft))
         if not (reviewed or idle or course.stale()):
             return
@@ -492,57 +530,77 @@ class Admission:
 
     def _open_visits(self, course: Course) -> None:
         """Keep a visit feeding for each drive. One that has all its reads needs a successor."""
-        visits, drives = self._visits, self.drives
+        visits, lacks = self._visits, set[Lack]()
         self.lack = Lack.NOTHING
         if len(self._routes) > 2 * len(visits.open):
             self._routes = {v: route for v, route in self._routes.items() if v in visits.open}
-        while self.orders.allowance and self._may_queue(drives):
-            if len(visits.feeding) < drives:
-                bids = self._bids(course)
-                if not (visits.obstacles.slowed and self._open_elsewhere(course, bids)):
-                    self.lack = self._open_visit(course, bids, bids.order)
-                if self.lack is not Lack.NOTHING:
-                    break
-            elif not self._replace_visit(course):
-                break
-            self._refresh(course)
+        if self.remains:
+            self.remains.count()
+        for library in self.remains.longest_first() if self.remains else self._libraries:
+            lacks.add(self._fill(course, library))
+        self.lack = next((it for it in (Lack.ROOM, Lack.FILES) if it in lacks), Lack.NOTHING)
         visits.changed = False
 
-    def _may_queue(self, drives: int) -> bool:
+    def _fill(self, course: Course, library: Library) -> Lack:
+        while self.orders.allowance and self._may_queue(library):
+            if len(self._visits.feeding_in[library]) < self.drives_in(library):
+                bids = self._bids(course, library)
+                if not (library.obstacles.slowed and self._open_elsewhere(course, bids, library)):
+                    lack = self._open_visit(course, bids, library, bids.order)
+                    if lack is not Lack.NOTHING:
+                        return lack
+            elif not self._replace_visit(course, library):
+                break
+            self._refresh(course)
+        return Lack.NOTHING
+
+    def _may_queue(self, library: Library) -> bool:
         """The library chooses the drives, so only the number of visits can keep it to a limit."""
         visits, limit = self._visits, self._context.catalog.site.drive_limit
-        if not visits.obstacles.may_visit:
+        waiting, drives = visits.open_in[library].values(), self.drives_in(library)
+        if not library.obstacles.may_visit:
             return False
-        if limit is not None and limit < len(visits.drives):
-            return len(visits.open) < drives
-        waiting = visits.open.values()
+        if limit is not None and limit < visits.drive_count:
+            return len(waiting) < drives and not self.at_limit
         return len(waiting) < 2 * drives or mount_rule.queue_is_short(
-            visits.timing, waiting, drives
+            library.timing, waiting, drives
         )
 
-    def _bids(self, course: Course) -> Bids:
-        parts = self._buffer, self.outlook, self.budgets
+    def _bids(self, course: Course, library: Library) -> Bids:
+        parts, turns = (self._buffer, self.outlook, self.budgets), self.turns[library]
         bids = Bids(course, parts, self._inflow(course, self._visits.feeding))
+        bids.order = [campaign for campaign in bids.order if self._reads_in(library, campaign)]
         if self._context.catalog.site.groups.by_name:
-            self.turns.refresh()
-            bids.sort(lambda c: self.turns.standing(self.requests.lane_of(self._queues.all[c]))[:4])
+            turns.refresh()
+            bids.sort(lambda c: turns.standing(self.requests.lane_of(self._queues.all[c]))[:4])
         return bids
 
-    def _open_elsewhere(self, course: Course, bids: Bids) -> bool:
+    def _open_elsewhere(self, course: Course, bids: Bids, library: Library) -> bool:
         """While every read fails, visits are spread over the sweep, to find what can be read."""
         left = np.flatnonzero(course.progress.left_bytes())
-        skipped = int(len(left) * (self._visits.obstacles.slow_visits * GOLDEN_RATIO % 1))
+        left = left[self._libraries.numbers[left] == library.number]
+        skipped = int(len(left) * (library.obstacles.slow_visits * GOLDEN_RATIO % 1))
         but = left[np.argsort(course.plan.rank[left])[:skipped]].tolist()
-        return bool(but) and self._open_visit(course, bids, bids.order, but) is Lack.NOTHING
+        return (
+            bool(but) and self._open_visit(course, bids, library, bids.order, but) is Lack.NOTHING
+        )
 
     def _open_visit(
-        self, course: Course, bids: Bids, campaigns: list[int], but: Iterable[int] = ()
+        self,
+        course: Course,
+        bids: Bids,
+        library: Library,
+        campaigns: list[int],
+        but: Iterable[int] = (),
     ) -> Lack:
         """Begin a visit for the first of these campaigns that has use for one, to any cartridge
-        `but` these.
+        of the library `but` these.
         """
-        lack, busy, starter = Lack.FILES, self._busy(course), course.starter
+        lack, busy, starter = Lack.FILES, self._busy(course, library), course.starter
         busy[list(but)] = True
+        drive_bytes = (
+            self.remains.bytes_in(library) / library.usable_drives if self.remains else None
+        )
         stuck = [n for n, v in self._stuck.items() if n in self._visits.feeding and not v.on_errand]
         cramped = {self._routes[number].campaign for number in stuck}  # what room comes is theirs
         able, blocked = list[int](), list[int]()  # campaigns with room; cartridges tried in vain
@@ -564,7 +622,7 @@ class Admission:
             if wanted and not roomy:
                 lack = Lack.ROOM
             able += [campaign] * (wanted and roomy)
-            bid = bids.bid(campaign, joined_bytes, fresh=wanted and roomy)
+            bid = bids.bid(campaign, joined_bytes, drive_bytes, fresh=wanted and roomy)
             for route in course.router.routes(bid, course.filters, busy):
                 found = self._begin(course, route)
                 if found is Lack.NOTHING or not self.orders.allowance:
@@ -613,38 +671,41 @@ class Admission:
             self._context.wake(self._context.now)
         return roomy
 
-    def _replace_visit(self, course: Course) -> bool:
+    def _replace_visit(self, course: Course, library: Library) -> bool:
         """End a visit early if its drive has better to do. Say whether one was."""
-        visits, reshuffle = self._visits, self._reshuffle_due
+        visits, reshuffle = self._visits, library in self._reshuffle_due
         routes = {
             number: self._routes[number]
-            for number, visit in visits.feeding.items()
+            for number, visit in visits.feeding_in[library].items()
             if visit.mounted and not visit.on_errand and not self._routes[number].for_debts
         }
         resting = [visits.feeding[number] for number, route in routes.items() if route.resting]
         if not (resting or reshuffle):
             return False
-        bids = self._bids(course)
-        if resting and self._open_visit(course, bids, bids.order) is Lack.NOTHING:
+        bids = self._bids(course, library)
+        if resting and self._open_visit(course, bids, library, bids.order) is Lack.NOTHING:
             visits.close(min(resting, key=lambda visit: len(visit.pending)))
             return True
         for campaign in filter(bids.hungry, bids.order if reshuffle else ()):
             victim = bids.victim(campaign, routes) if course.room_bytes(campaign) > 0 else None
-            if victim and self._open_visit(course, bids, [campaign]) is Lack.NOTHING:
+            if victim and self._open_visit(course, bids, library, [campaign]) is Lack.NOTHING:
                 visits.close(visits.feeding[victim])
                 return True
-        self._reshuffle_due = False
+        self._reshuffle_due.discard(library)
         return False
 
-    def _busy(self, course: Course) -> Flags:
+    def _busy(self, course: Course, only: Library | None = None) -> Flags:
         busy, visits = np.zeros(len(course.plan.rank), np.bool_), self._visits
         taken = {visit.cartridge for visit in visits.open.values()}
-        taken |= self.closed | visits.obstacles.resting.keys()
+        taken |= self.barred | self._libraries.resting
+        if self._libraries.several:
+            usable = self._libraries.holding(lambda it: it.usable_drives and only in (it, None))
+            busy = ~usable[: len(busy)]
         busy[[cartridge for cartridge in taken if 0 <= cartridge < len(busy)]] = True
         return busy
 
     def _begin(self, course: Course, route: Route) -> Lack:
-        visit = Visit(self._context.new_id(), route.cartridge, self._context.now)
+        visit = self._visits.new(route.cartridge)
         allowance = self.orders.allowance
         reads, lack = self.orders.admit(course, visit, route)
         if not reads:
@@ -669,10 +730,10 @@ class Admission:
             files = self._scouts.files(queue, course.progress, self.closed)
             cartridges = np.unique(course.plan.demand.cartridge[files])
             for cartridge in cartridges[~self._busy(course)[cartridges]].tolist():
-                if not self._may_queue(self.drives):
+                if not self._may_queue(self._libraries.of(cartridge)):
                     return
                 route = course.router.route(cartridge, queue.id, course.router.nothing, None)
-                visit = Visit(self._context.new_id(), cartridge, self._context.now)
+                visit = self._visits.new(cartridge)
                 its = route.shelf[np.isin(route.shelf, files)].tolist()
                 if reads := self.orders.admit_these(course, visit, its):
                     self._routes[visit.id], visit.more = route, False

@@ -77,7 +77,9 @@ class Bids:
         kinds, column = self._progress.plan.kinds, self._progress.column[campaign]
         return not self._progress.unread_by_kind @ (kinds.readers[:, column] & (kinds.role == LEAD))
 
-    def bid(self, campaign: int, room_bytes: float, *, fresh: bool) -> Bid:
+    def bid(
+        self, campaign: int, room_bytes: float, drive_bytes: float | None = None, *, fresh: bool
+    ) -> Bid:
         progress, budgets, allotments = self._progress, self._budgets, self._outlook.allotments
         allotment, column, own = (
             allotments[campaign],
@@ -99,6 +101,7 @@ class Bids:
             kin=own if allotment.express and free else kin,
             narrow=narrow,
             enough=allotment.enough,
+            drive_bytes=drive_bytes,
         )
 
     def victim(self, campaign: int, routes: dict[int, Route]) -> int | None:

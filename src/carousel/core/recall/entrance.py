@@ -44,6 +44,7 @@ class Entrance:
         self._unindexed: dict[int, TaskQueue] = {}
         self._unseated: dict[int, TaskQueue] = {}  # they are large, and no seat was free
         self._unbooked: dict[Line, dict[int, TaskQueue]] = {}  # requests that wait for room
+        self._unreachable: dict[int, TaskQueue] = {}  # those that wait for a library instead
         self._at_limit: set[Line] = set()  # of those lines: their requests hold all that they may
         self._seen: object = None  # how things stood when those were last tried
         self._seats = len(self._queues.seats)
@@ -56,6 +57,14 @@ class Entrance:
         else:
             self.turnstile.review(queue)
         self._context.wake(self._context.now)
+
+    def reach_again(self) -> None:
+        """A library may have come back."""
+        self._news |= self._unreachable
+        self._unreachable = {}
+
+    def lacks_a_library(self, queue: TaskQueue) -> bool:
+        return queue.id in self._unreachable and self.waits(queue)
 
     def regroup(self, queues: Iterable[TaskQueue]) -> None:
         """These campaigns may count otherwise towards a group's limit, or that has changed."""
@@ -83,7 +92,7 @@ class Entrance:
 
     def lacks_room(self, queue: TaskQueue) -> bool:
         """Whether it waits for a booking or for a seat, or for its group, which no plan changes."""
-        if self.turnstile.holds(queue):
+        if self.turnstile.holds(queue) or self.lacks_a_library(queue):
             return True
         unbooked = queue.id in self._unbooked.get(self._requests.line_of(queue), ())
         return self.waits(queue) and (unbooked or queue.id in self._unseated)
@@ -91,7 +100,8 @@ class Entrance:
     def is_crowded_out(self, queue: TaskQueue) -> bool:
         """Whether it waits for other campaigns to end. Any other wait may be over in a moment."""
         at_limit = self.turnstile.holds(queue) or self._requests.line_of(queue) in self._at_limit
-        return self.lacks_room(queue) and (at_limit or self.lacks_a_seat(queue))
+        lasting = at_limit or self.lacks_a_seat(queue) or self.lacks_a_library(queue)
+        return self.lacks_room(queue) and lasting
 
     def lacks_a_seat(self, queue: TaskQueue) -> bool:
         return queue.id in self._unseated
@@ -281,7 +291,7 @@ class Entrance:
             return
         self._seen = seen
         self._at_limit.clear()
-        for line in sorted(self._unbooked, key=lambda line: admission.turns.standing(line.lane)):
+        for line in sorted(self._unbooked, key=lambda line: admission.standing(line.lane)):
             waiting = self._unbooked[line]
             while waiting and self._is_settled(queue := next(iter(waiting.values())), line):
                 del waiting[queue.id]
@@ -297,6 +307,9 @@ class Entrance:
             return True
         want = self.want(queue, joining=True)
         files = distinct(want.tasks.inputs_of(np.flatnonzero(want.open)))
+        if requests.needs_a_library_that_is_out(lambda: files):
+            self._unreachable[queue.id] = queue
+            return True
         size_bytes, cost_bytes = (
             self._catalog.files.bytes_of(files),
             requests.booking.cost_bytes(files),

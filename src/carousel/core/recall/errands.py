@@ -16,9 +16,11 @@ from carousel.core.catalog.campaign import LAST_CLAIMING
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints
 from carousel.core.recall.admission import Admission
+from carousel.core.recall.libraries import Library
 from carousel.core.recall.orders import MAX_READS_AHEAD, short_order_bytes
 from carousel.core.recall.requests import toll_s
 from carousel.core.recall.stops import Due, Line
+from carousel.core.recall.turns import Turns
 from carousel.core.recall.visits import FEW_READS, Visit, Visits
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
@@ -73,11 +75,16 @@ class Errands:
 
     def stuck(self) -> list[TaskQueue]:
         """Return the first healthy request of each line that cannot go on."""
-        stops = {line: self._stops.first(line, lambda *_: False) for line in self.cramped}
+        stops = {
+            line: cartridge
+            for line in self.cramped
+            for library in self._visits.libraries
+            if (cartridge := self._stops.first(library, line, lambda *_: False)) is not None
+        }
         found = (
             self._stops.at(line, cartridge)
             for line, cartridge in (stops | dict(self.waiting)).items()
-            if not line.stalled and cartridge is not None
+            if not line.stalled
         )
         queues = (self._queues.requests.get(min(due, key=due.__getitem__)) for due in found if due)
         return list(filter(None, queues))
@@ -97,22 +104,24 @@ class Errands:
         self._follow_changes()
         for number in sorted(visits.hungry.keys() & self.by_visit.keys()):
             del visits.hungry[number]
-            self._feed(self.by_visit[number], visits.timing)
+            self._feed(self.by_visit[number])
         self._due = bool(self._stops.counts and (visits.changed or requests.changed or self._loose))
         requests.offered()
-        if self._due:
-            self._offer(visits.timing, first=True)
+        for library in visits.libraries if self._due else ():
+            self._offer(library, first=True)
         self._hand_back()
 
     def go_last(self) -> None:
         """Offer the drives that the sweep has left."""
         visits = self._visits
-        if self._due and visits.timing and len(visits.feeding) < self._sweep.drives:
-            self._offer(visits.timing, first=False)
+        for library in visits.libraries if self._due else ():
+            if len(visits.feeding_in[library]) < self._sweep.drives_in(library):
+                self._offer(library, first=False)
         self._hand_back()
         if self._moved:
             self._moved = False
-            self._turns.refresh()
+            for turns in self._turns.values():
+                turns.refresh()
 
     def _hand_back(self) -> None:
         for visit in self._loose.values():
@@ -140,28 +149,41 @@ class Errands:
             self.shut_by.clear()
             requests.offer_again(self._stops.unpark())
 
-    def _offer(self, timing: Timing, *, first: bool) -> None:
+    def _offer(self, library: Library, *, first: bool) -> None:
         """Begin errands in their lanes' order, for as long as one finds a drive."""
-        visits, turns = self._visits, self._turns
-        closed, self._closed = self._closed, self._sweep.closed | visits.obstacles.resting.keys()
+        visits, turns = self._visits, self._turns[library]
+        if not (timing := library.timing):
+            return
+        closed, self._closed = self._closed, self._sweep.barred | visits.libraries.resting
         self._stops.unpark(closed - self._closed)
-        while self._orders.allowance and self._allowance > 0 and visits.obstacles.may_visit:
+        while self._orders.allowance and self._allowance > 0 and library.obstacles.may_visit:
             before, self._open = self._open, {v.cartridge: v for v in visits.open.values()}
             self._stops.unpark(before.keys() - self._open.keys())
-            holders = [v for v in visits.open.values() if v.more or (v.pending and not v.withdrawn)]
-            movable = [v for v in holders if not v.on_errand or self._is_long(v, timing)]
-            surplus = 0 if _waits_anyway(timing) else len(holders) + 1 - self._sweep.drives
-            lines = [line for line in self._stops.lines if line not in self.cramped]
+            holders, drives = self._holders(library)
+            movable = [v for v in holders if not v.on_errand or self._is_long(v)]
+            surplus = 0 if _waits_anyway(timing) else len(holders) + 1 - drives
+            lines = [line for line in self._stops.lines(library) if line not in self.cramped]
             if not lines or (surplus > 0 and not movable):
                 return
             turns.refresh()
             lines.sort(key=lambda line: (line.stalled, turns.place_in_line(line.lane)))
-            movable = self._cheapest_first(movable) if surplus > 0 else []
-            if not any(self._try(line, movable, surplus, timing, first) for line in lines):
+            movable = self._cheapest_first(movable, turns) if surplus > 0 else []
+            if not any(self._try(library, line, movable, surplus, first) for line in lines):
                 return
-        if visits.obstacles.may_visit:
+        if library.obstacles.may_visit:
             self._requests.offer_again(True)
             self._context.wake(self._context.now)
+
+    def _holders(self, library: Library) -> tuple[list[Visit], int]:
+        """Return the visits with which an errand there competes, and for how many drives."""
+
+        def holding(visits: dict[int, Visit]) -> list[Visit]:
+            return [v for v in visits.values() if v.more or (v.pending and not v.withdrawn)]
+
+        here, drives = holding(self._visits.open_in[library]), self._sweep.drives_in(library)
+        if len(here) < drives and self._sweep.at_limit:  # which is on all libraries together
+            return holding(self._visits.open), self._sweep.drives
+        return here, drives
 
     def _is_shut(self, line: Line, cartridge: int) -> bool:
         if cartridge in self._closed or (line, cartridge) in self.waiting:
@@ -172,14 +194,15 @@ class Errands:
             return errand.line == line or not self._may_oust(line, visit)
         return visit.id not in self._visits.feeding
 
-    def _is_long(self, visit: Visit, timing: Timing) -> bool:
-        long_bytes = LONG_TOLLS * toll_s(timing) * timing.drive_bytes_per_s
+    def _is_long(self, visit: Visit) -> bool:
+        timing = visit.library.timing
+        long_bytes = LONG_TOLLS * toll_s(timing) * timing.drive_bytes_per_s if timing else 0
         return self.by_visit[visit.id].left_bytes >= long_bytes
 
-    def _cheapest_first(self, found: list[Visit]) -> list[Visit]:
+    def _cheapest_first(self, found: list[Visit], turns: Turns) -> list[Visit]:
         """Return these visits in the order in which they give way."""
-        visits, sweep, turns = self._visits, self._sweep, self._turns
-        on_drives = {drive.visit for _, drive in visits.drives.values()}
+        libraries, sweep = self._visits.libraries, self._sweep
+        on_drives = {drive.visit for it in libraries for _, drive in it.drives.values()}
         lanes = sorted({visit.lane for visit in found if visit.lane}, key=turns.standing)
         ranks = {lane: -rank for rank, lane in enumerate(lanes)} | {None: -len(lanes)}
 
@@ -198,25 +221,25 @@ class Errands:
         return sorted(found, key=cost)
 
     def _may_oust(self, line: Line, visit: Visit) -> bool:
-        errand, timing = self.by_visit.get(visit.id), self._visits.timing
+        errand, turns = self.by_visit.get(visit.id), self._turns[visit.library]
         if visit.id in self._loose or not (errand or visit.lane):
-            return not line.stalled and self._turns.sweeps_lead(line.lane) <= 0
-        if line.stalled or not timing:
+            return not line.stalled and turns.sweeps_lead(line.lane) <= 0
+        if line.stalled:
             return False
         if not errand:
-            return bool(visit.lane) and self._turns.lead(line.lane, visit.lane or line.lane) >= 0
-        if not self._is_long(visit, timing):
+            return bool(visit.lane) and turns.lead(line.lane, visit.lane or line.lane) >= 0
+        if not self._is_long(visit):
             return False
-        return errand.line.stalled or self._turns.lead(line.lane, errand.line.lane) > CLEAR_LEAD
+        return errand.line.stalled or turns.lead(line.lane, errand.line.lane) > CLEAR_LEAD
 
     def _try(
-        self, line: Line, movable: list[Visit], surplus: int, timing: Timing, first: bool
+        self, library: Library, line: Line, movable: list[Visit], surplus: int, first: bool
     ) -> bool:
         """Begin the line's next errand if it may have a drive, for which `surplus` of the visits
         must give way. Say whether anything has changed.
         """
-        cartridge = self._stops.first(line, self._is_shut)
-        if cartridge is None or not self._sweep.drives:
+        cartridge = self._stops.first(library, line, self._is_shut)
+        if cartridge is None or not self._sweep.drives_in(library):
             return False
         visit, ousted = self._open.get(cartridge), list[Visit]()
         if visit:
@@ -226,10 +249,10 @@ class Errands:
             ousted = list(islice((v for v in movable if self._may_oust(line, v)), surplus))
             if len(ousted) < surplus:
                 return False
-        elif first and (line.stalled or self._turns.sweeps_lead(line.lane) > 0):
+        elif first and (line.stalled or self._turns[library].sweeps_lead(line.lane) > 0):
             return False
         self._allowance -= 1
-        errand = Errand(visit or Visit(self._context.new_id(), cartridge, self._context.now), line)
+        errand = Errand(visit or self._visits.new(cartridge), line)
         self._load(errand)
         if not (errand.files and self._has_room(errand, errand.files[0])):
             self._put_back(errand)
@@ -240,7 +263,7 @@ class Errands:
         if not visit and self._sweep.at_limit:
             self._put_back(errand)
             return False
-        self._begin(errand, timing)
+        self._begin(errand)
         return True
 
     def _oust(self, visit: Visit) -> None:
@@ -248,14 +271,14 @@ class Errands:
             self._end(errand)
         self._loose.pop(visit.id, None)
 
-    def _begin(self, errand: Errand, timing: Timing) -> None:
+    def _begin(self, errand: Errand) -> None:
         visit, errand.began_at = errand.visit, self._context.now
         self._oust(visit)
         for copy in visit.pending.values():  # or its own reads would wait behind these
             self._visits.take_back(copy)
         visit.serve(errand.line.lane, on_errand=True)
         self.by_visit[visit.id], self._moved = errand, True
-        self._feed(errand, timing)
+        self._feed(errand)
 
     def _load(self, errand: Errand) -> None:
         """Take up the line's stop on the errand's cartridge, which may be a further one."""
@@ -303,8 +326,10 @@ class Errands:
         self.cramped.add(line)
         self._used_bytes = self._buffer.used_bytes
 
-    def _feed(self, errand: Errand, timing: Timing) -> None:
+    def _feed(self, errand: Errand) -> None:
         visit, reads = errand.visit, list[Read]()
+        if not (timing := visit.library.timing):
+            return
         lasted = self._context.now - errand.began_at > LONG_TOLLS * toll_s(timing)
         if lasted and errand.files and self._must_give_way(errand):
             self._end(errand)
@@ -334,7 +359,7 @@ class Errands:
 
     def _load_next(self, errand: Errand) -> bool:
         """Go on to another stop on the same cartridge, which saves its line a mount."""
-        cartridge, turns = errand.visit.cartridge, self._turns
+        cartridge, turns = errand.visit.cartridge, self._turns[errand.visit.library]
         lines = [
             line
             for line in self._stops.lines_at(cartridge)
@@ -353,10 +378,11 @@ class Errands:
         return True
 
     def _must_give_way(self, errand: Errand) -> bool:
-        self._turns.refresh()
+        turns = self._turns[errand.visit.library]
+        turns.refresh()
         if errand.line.stalled:
-            return self._turns.sweep_is_hungry
-        return self._turns.sweeps_lead(errand.line.lane) > CLEAR_LEAD
+            return turns.sweep_is_hungry
+        return turns.sweeps_lead(errand.line.lane) > CLEAR_LEAD
 
     def _order(self, errand: Errand, file: int, reads: list[Read]) -> bool:
         """Order the file's read, or pass over it. False if it finds no room."""

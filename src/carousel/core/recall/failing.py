@@ -97,16 +97,18 @@ class FailingFiles:
         place = next(iter(places.values()))
         return place, [file for file, its in places.items() if its == place]
 
-    def tried(self, cartridge: int, files: list[int], *, ordered: bool) -> None:
+    def tried(
+        self, cartridge: int, files: list[int], *, ordered: bool, counts: bool = True
+    ) -> None:
         """Send these to the back of the queue, unless their second copies come next. If they
-        could not be ordered, the try has failed.
+        could not be ordered, the try has failed, if it `counts`.
         """
         entry = self.entries[cartridge]
         entry.second_is_next = not entry.second_is_next and bool(self._files.second_copy(files[0]))
         for file in () if entry.second_is_next else files:
             entry.files[file] = entry.files.pop(file)
         entry.latest, entry.trying = frozenset(files if ordered else ()), ordered
-        self._schedule(cartridge, entry.tries + (not ordered))
+        self._schedule(cartridge, entry.tries + (counts and not ordered))
 
     def failed_again(self, file: int, why: str) -> None:
         entry = self.entries[cartridge := self._files.cartridge.item(file)]

@@ -10,9 +10,10 @@ import numpy as np
 from carousel.core.buffer.store import ORDERED, Copy
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
-from carousel.core.plan.demand import Ints, distinct
+from carousel.core.plan.demand import Flags, Ints, distinct
 from carousel.core.recall.failing import FailingFiles
 from carousel.core.recall.holding import Holding
+from carousel.core.recall.libraries import Libraries
 from carousel.core.recall.obstacles import trouble
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
@@ -27,10 +28,11 @@ MAX_CARTRIDGES_CHECKED = 8  # in one step: each takes a pass over the inventory
 
 
 class Media:
-    def __init__(self, context: Context, queues: TaskQueues) -> None:
+    def __init__(self, context: Context, queues: TaskQueues, libraries: Libraries) -> None:
+        self.libraries = libraries
         self._context, self._queues, self._files = context, queues, context.catalog.files
         self.failing, self._holding = FailingFiles(context), Holding(context, queues)
-        self.detours: dict[int, tuple[int, int]] = {}  # file: where its second copy is
+        self.detours: dict[int, tuple[int, int]] = {}  # file: the copy that has not failed
         self.unreadable: dict[int, str] = {}  # cartridges that only retries may mount: why
         self.rerouted = False  # since the planner last looked
         self.faults: dict[int, int] = {}  # by file: its failed reads, short of `MAX_MOUNTS`
@@ -43,18 +45,63 @@ class Media:
         self._awaiting: tuple[int, set[int]] = -1, set()  # campaigns, as of a version of `failing`
 
     def cartridge(self, file: int) -> int:
-        detour = self.detours.get(file)
-        return detour[0] if detour else int(self._files.cartridge[file])
+        """Return a cartridge from which the file may be read, in a library that is not out if it
+        has one.
+        """
+        if detour := self.detours.get(file):
+            return detour[0]
+        first, out = int(self._files.cartridge[file]), self.libraries.out
+        twin = self._twin(file) if first in out else None
+        return twin[0] if twin and twin[0] not in out else first
 
-    def position(self, file: int) -> int:
-        detour = self.detours.get(file)
-        return detour[1] if detour else int(self._files.position[file])
+    def may_read(self, file: int, cartridge: int) -> bool:
+        if detour := self.detours.get(file):
+            return cartridge == detour[0]
+        if cartridge == self._files.cartridge.item(file):
+            return True
+        return (twin := self._twin(file)) is not None and cartridge == twin[0]
+
+    def position(self, file: int, cartridge: int) -> int:
+        return int(self.positions(np.array([file]), cartridge)[0])
 
     def cartridges(self, files: Ints) -> Ints:
-        return self._places(files, self._files.cartridge[files], 0)
+        """Do as `cartridge` for many files."""
+        first, second = self.copies(files)
+        if self.libraries.out:
+            out = self.libraries.holding(lambda library: library.out)
+            return np.where(out[first] & (second >= 0) & ~out[second], second, first)
+        return first
 
-    def positions(self, files: Ints) -> Ints:
-        return self._places(files, self._files.position[files], 1)
+    def copies(self, files: Ints) -> tuple[Ints, Ints]:
+        """Return a cartridge for each file, and one in another library that will do too, or -1."""
+        first = self._places(files, self._files.cartridge[files], 0)
+        if not (self.libraries.several and self._files.has_seconds):
+            return first, np.broadcast_to(np.int32(-1), len(files))
+        second, numbers = self._files.seconds(files)[0], self.libraries.numbers
+        second[(numbers[first] == numbers[second]) | among(files, self.detours)] = -1
+        return first, second
+
+    def lie_on(self, files: Ints, cartridge: int) -> Flags:
+        first, second = self.copies(files)
+        return np.asarray((first == cartridge) | (second == cartridge))
+
+    def positions(self, files: Ints, cartridge: int) -> Ints:
+        positions = self._files.position[files]
+        if self.libraries.several:
+            second, second_position = self._files.seconds(files)
+            positions = np.where(second == cartridge, second_position, positions)
+        return self._places(files, positions, 1)
+
+    def _twin(self, file: int) -> tuple[int, int] | None:
+        """Return the place of the file's second copy, if that is in another library."""
+        second, of = self.libraries.several and self._files.second_copy(file), self.libraries.of
+        if second and of(second[0]) is not of(self._files.cartridge.item(file)):
+            return second
+        return None
+
+    def reroute_all(self) -> None:
+        """A library has gone out or come back."""
+        self.rerouted = True
 
     def _places(self, files: Ints, firsts: Ints, field: int) -> Ints:
         if self.detours:
@@ -82,10 +129,10 @@ class Media:
                 self.failing.failed_again(file, why)
                 files = [file]  # it was let through, or a new campaign has asked for it
                 if failure.cause == "cartridge":
-                    files += sorted(f for f in self._let_through if self.cartridge(f) == cartridge)
+                    files += sorted(f for f in self._let_through if self.may_read(f, cartridge))
                 self._spent.append((files, why))
             return None
-        if cartridge != self.cartridge(file):
+        if not self.may_read(file, cartridge):
             return None
         if failure.cause == "cartridge":
             self._cartridge_faults.setdefault(cartridge, set()).add(visit)
@@ -95,7 +142,7 @@ class Media:
             self.faults[file] = self.faults.get(file, 0) + 1
             if self.faults[file] >= MAX_MOUNTS:
                 del self.faults[file]
-                self._spent += [([file], why)] * len(self._reroute([file]))
+                self._spent += [([file], why)] * len(self._reroute([file], cartridge))
         return file, cartridge
 
     def worked(self, cartridge: int) -> None:
@@ -120,6 +167,8 @@ class Media:
             self.detours.pop(file, None)
             if (second := self._files.second_copy(file)) and second[0] == cartridge:
                 self.detours[file] = second
+            elif self._twin(file):
+                self.detours[file] = self._first_copy(file)
         self._open(cartridge)
         self._let_through.update(files)
         self.rerouted = self.failing.shrunk = True
@@ -188,7 +237,8 @@ class Media:
             pause = duration(max(entry.due_at - self._context.now, 0))
             wording = f"tape keeps failing to give {{files}}, and the next try is in {pause}"
             names = [self._files.names[file] for file in files[:MAX_NAMED].tolist()]
-            yield trouble("files", wording, names, len(files), entry.why)
+            library = self.libraries.of(self._files.cartridge.item(files[0])).name
+            yield trouble("files", wording, names, len(files), entry.why, library)
 
     def _hold_and_free(self, on_disk: Mapping[int, Copy]) -> None:
         failing, groups = self.failing, []
@@ -228,10 +278,13 @@ class Media:
         for cartridge in sorted(self._unchecked)[:MAX_CARTRIDGES_CHECKED]:
             self._unchecked.remove(cartridge)
             here = np.flatnonzero(self._files.cartridge == cartridge).tolist()
+            if self.libraries.several:
+                here += filter(self._twin, self._files.with_second_on(cartridge).tolist())
             files = [file for file in here if file not in self.detours]
             files += [file for file, place in self.detours.items() if place[0] == cartridge]
             why = f"cartridge {self._name(cartridge)} is unreadable: {self.unreadable[cartridge]}"
-            self._spent.append(([f for f in self._reroute(files) if self._files.claims_at[f]], why))
+            spent = self._reroute(files, cartridge)
+            self._spent.append(([file for file in spent if self._files.claims_at[file]], why))
         if self._unchecked:
             self._context.wake(self._context.now)
 
@@ -247,13 +300,18 @@ class Media:
         why = f"retired from the inventory: {self._files.names[claimed[0]]}{more}"
         return [([file for file in claimed if file not in on_disk], why)]
 
-    def _reroute(self, files: list[int]) -> list[int]:
-        """Turn to these files' second copies, and return those that have none to turn to."""
+    def _first_copy(self, file: int) -> tuple[int, int]:
+        return self._files.cartridge.item(file), self._files.position.item(file)
+
+    def _reroute(self, files: list[int], failed: int) -> list[int]:
+        """Turn from a cartridge to these files' other copies. Return those that have none left."""
         spent = []
         for file in files:
-            second = None if file in self.detours else self._files.second_copy(file)
-            if second and second[0] not in self.unreadable and second[0] != self.cartridge(file):
-                self.detours[file], self.rerouted = second, True
+            other = None if file in self.detours else self._files.second_copy(file)
+            if other and other[0] == failed:
+                other = self._first_copy(file)
+            if other and other[0] not in self.unreadable and other[0] != failed:
+                self.detours[file], self.rerouted = other, True
             else:
                 spent.append(file)
         return spent

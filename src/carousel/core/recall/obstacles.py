@@ -4,6 +4,7 @@ A cartridge rests after a failure, for longer each time, so that the drives go o
 every read fails, cartridges are mounted one at a time.
 """
 
+import math
 import shlex
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
@@ -11,7 +12,7 @@ from typing import NamedTuple
 from carousel.backoff import Backoff
 from carousel.core.context import Context
 from carousel.protocol.alarms import Alarm
-from carousel.protocol.tape import FAILURES_IN_A_ROW, MAX_NAMED, Obstacle, ReadFailure
+from carousel.protocol.tape import FAILURES_IN_A_ROW, MAIN, MAX_NAMED, Obstacle, ReadFailure
 from carousel.units import count
 
 FREE_SETBACKS = 4  # drives and nodes fail now and then; a file that fails more often is no accident
@@ -35,7 +36,9 @@ class _Setback(NamedTuple):
 
 
 class Obstacles:
-    def __init__(self, context: Context, rested: Callable[[], None]) -> None:
+    def __init__(self, context: Context, rested: Callable[[], None], library: str) -> None:
+        """`library` is the name for its alarms, if there are several."""
+        self._library, self.failed_at = library, -math.inf
         self._context, self._files, self._rested = context, context.catalog.files, rested
         self.reported: list[Obstacle] = []
         self.copies: set[int] = set()  # that the tape service is still trying to get
@@ -60,6 +63,10 @@ class Obstacles:
         return self._in_a_row >= FAILURES_IN_A_ROW
 
     @property
+    def troubled(self) -> bool:
+        return self.slowed or any(it.kind != "expiring" for it in self.reported)
+
+    @property
     def may_visit(self) -> bool:
         return not self.slowed or self._context.now >= self._next_visit_at
 
@@ -74,7 +81,7 @@ class Obstacles:
     ) -> None:
         """`faults` is how many failures count against the file so far."""
         if failure.of_the_file:
-            self._in_a_row += 1
+            self._in_a_row, self.failed_at = self._in_a_row + 1, self._context.now
             self._latest = file, failure.detail or failure.cause
             if failure.cause == "cartridge":
                 self.rest(cartridge, mount_s)
@@ -116,27 +123,35 @@ class Obstacles:
     def outage(self) -> Alarm | None:
         """Trouble with the whole site."""
         site_wide = (it for it in self.reported if not it.copies and it.kind != "expiring")
-        return next(map(_reported, site_wide), None)
+        return next(map(self._reported, site_wide), None)
 
     def alarms(self) -> Iterator[Alarm]:
-        yield from map(_reported, self.reported)
+        yield from map(self._reported, self.reported)
         file, detail = self._latest
         if self.slowed and self._files.claims[file] and not self.outage:
             wording = f"the last {self._in_a_row:,} reads have failed, so all reads are slowed"
-            yield trouble("failing", wording, [self._files.names[file]], 1, detail)
+            yield self._trouble("failing", wording, [self._files.names[file]], 1, detail)
         self.setbacks = {f: known for f, known in self.setbacks.items() if self._files.claims[f]}
         if files := [f for f, known in self.setbacks.items() if known.failures > FREE_SETBACKS]:
             wording = "the reads of {files} keep failing, and are tried ever less often"
             names = [self._files.names[file] for file in files[:MAX_NAMED]]
-            yield trouble("reads", wording, names, len(files), self.setbacks[files[0]].detail)
+            yield self._trouble("reads", wording, names, len(files), self.setbacks[files[0]].detail)
+
+    def _reported(self, it: Obstacle) -> Alarm:
+        return self._trouble(it.kind, _WORDING[it.kind], it.names, len(it.copies), it.detail)
+
+    def _trouble(self, kind: str, wording: str, names: list[str], total: int, why: str) -> Alarm:
+        if not (library := self._library):
+            return trouble(kind, wording, names, total, why)
+        wording = f"in library {library}, {wording}"
+        return trouble(f"{library} {kind}", wording, names, total, why, library)
 
 
-def _reported(it: Obstacle) -> Alarm:
-    return trouble(it.kind, _WORDING[it.kind], it.names, len(it.copies), it.detail)
-
-
-def trouble(subject: str, wording: str, names: list[str], total: int, detail: str) -> Alarm:
+def trouble(
+    subject: str, wording: str, names: list[str], total: int, detail: str, library: str = MAIN
+) -> Alarm:
     others = f" and {count(total - len(names), 'other file')}" * (total > len(names))
     message = f"{wording.format(files=', '.join(names) + others)}: {detail}"
-    commands = tuple(shlex.join(["carousel", "library", "check", name]) for name in names[:1])
+    check = ["carousel", "library", "check", *["--library", library] * (library != MAIN)]
+    commands = tuple(shlex.join([*check, name]) for name in names[:1])
     return Alarm("tape_trouble", subject, message, commands)

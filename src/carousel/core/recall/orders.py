@@ -63,7 +63,7 @@ class Orders:
 
     def _size_order(self, course: Course, visit: Visit, route: Route) -> None:
         self._start_bytes = self.start_bytes(course, route.campaign)
-        if timing := self._visits.timing:
+        if timing := visit.library.timing:
             mount_bytes = (timing.mount_s + timing.unmount_s) * timing.drive_bytes_per_s
             few_bytes = max(FEW_MOUNTS * mount_bytes, mount_rule.least_order_bytes(timing))
             self._few_bytes = min(few_bytes, self._start_bytes)
@@ -108,7 +108,7 @@ class Orders:
         reads, guard = list[Read](), course.guard
         for file in files[: self.allowance]:
             size = self._files.size.item(file)
-            if self._media.cartridge(file) != visit.cartridge or (
+            if not self._media.may_read(file, visit.cartridge) or (
                 guard and not guard.grant(file, size)
             ):
                 continue
@@ -210,7 +210,7 @@ class Orders:
         if not self._files.claims_at[file]:
             return True
         return doubtful and not (
-            self._queues.wanted(file) and self._media.cartridge(file) == route.cartridge
+            self._queues.wanted(file) and self._media.may_read(file, route.cartridge)
         )
 
     def order(

@@ -20,6 +20,7 @@ from carousel.core.plan.demand import Demand, Ints, Want
 from carousel.core.plan.guard import Guard, surplus
 from carousel.core.plan.planner import Plan
 from carousel.core.plan.proposals import Proposal, propose, refusal
+from carousel.core.plan.sources import sourced
 from carousel.core.plan.splits import Choice
 from carousel.core.recall.additions import Additions
 from carousel.core.recall.admission import Admission, Blockage
@@ -32,6 +33,7 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 from carousel.errors import CarouselError, Conflict
 from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.listing import among
 from carousel.units import size
 
 RETRY_FRACTION = 1 / 50
@@ -109,6 +111,7 @@ class Replanner:
         self._stale |= self._obstacles is not None and self._weighed != self._yielding()
         if course := admission.course:
             self._stale |= course.links_outdated or course.outgrown
+            self._stale |= bool(admission.remains and admission.remains.has_drifted())
         if not (self._stale or self._obstacles_shrank()):
             if admission.frozen and admission.drained and not self._blind:
                 # The bytes in use do not show a drain while other campaigns go on.
@@ -251,7 +254,7 @@ class Replanner:
         self._storage_known = True
 
     def _drives(self) -> int:
-        return max(len(self._visits.drives), 1)
+        return max(self._visits.drive_count, 1)
 
     def _count_obstacles(self) -> Obstacles:
         return Obstacles(
@@ -315,9 +318,7 @@ class Replanner:
         halted = self._blockage.halted if self._blockage else None
         unheard = copy_snapshot.unheard_bytes(self._context) * (self._copies_known and not lent)
         self._sick = sick = admission.halted() if unheard else frozenset()
-        work = partial(
-            propose, demand, joiners, full_shares, aside, yielding, halted, unheard, sick
-        )
+        terms, placed = (full_shares, aside, yielding, halted, unheard, sick), self._placer(joiners)
         additions = Additions(self._context, queues, [], waiting)
         sharing = Sharing(self._context, self._buffer, demand, joiners, self._gap_bytes())
         begun = _Begun(
@@ -329,9 +330,21 @@ class Replanner:
             yielding,
         )
         self._context.run(
-            lambda: sharing.choose(_indexed(work(), additions)),
+            lambda: sharing.choose(_indexed(propose(placed(demand), joiners, *terms), additions)),
             partial(self._proposed, partial(self._planned, begun, additions, sharing), sharing),
         )
+
+    def _placer(self, joiners: list[Want]) -> Callable[[Demand], Demand]:
+        """Return the work of choosing among the files' copies."""
+        if not (sources := self._admission.requests.sources()):
+            return lambda demand: demand
+        detoured = list(self._media.detours)
+
+        def seconds(files: Ints) -> tuple[Ints, Ints]:
+            cartridges, positions = self._catalog.files.seconds(files)
+            return np.where(among(files, detoured), -1, cartridges), positions
+
+        return lambda demand: sourced(demand, joiners, sources, seconds)
 
     def _unstaged(self) -> Ints:
         """Return the files that a proof must count, though they are neither staged nor on order."""

@@ -4,7 +4,7 @@ A *request* has claims and a queue like any campaign, and its tasks run whoever 
 is in no plan, so its coming and going cost only what it asks for.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +14,7 @@ from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.plan.demand import Ints, distinct
 from carousel.core.plan.fairness import Lane
+from carousel.core.plan.sources import Sources, choose
 from carousel.core.recall.booking import Booking
 from carousel.core.recall.media import Media
 from carousel.core.recall.stops import Due, Line, Stops
@@ -43,7 +44,7 @@ class Requests:
     def __init__(self, context: Context, buffer: Buffer, queues: TaskQueues, media: Media) -> None:
         self._context, self._files = context, context.catalog.files
         self._buffer, self._queues, self._media = buffer, queues, media
-        self.stops, self.booking = Stops(), Booking(self._files, buffer, queues)
+        self.stops, self.booking = Stops(media.libraries), Booking(self._files, buffer, queues)
         self._asked: dict[Line, float] = {}  # the room that lines have lacked in the buffer
         self._refused = False
         self.counts = 0  # of the accounts
@@ -117,7 +118,7 @@ class Requests:
         tasks = queue.campaign.tasks
         lacking = ~self._buffer.counted[tasks.inputs]
         if cartridge is not None:
-            lacking &= self._media.cartridges(tasks.inputs) == cartridge
+            lacking &= self._media.lie_on(tasks.inputs, cartridge)
         is_open = queue.campaign.state[tasks.tasks_at(lacking)] == TaskState.OPEN
         return np.asarray(tasks.inputs[lacking][is_open])
 
@@ -139,14 +140,14 @@ class Requests:
             files.append(its := self.unread(queue, cartridge))
             booked += [its] * (not queue.single)
         found = distinct(np.concatenate(files))
-        order = np.argsort(self._media.positions(found), kind="stable")
+        order = np.argsort(self._media.positions(found, cartridge), kind="stable")
         return due, found[order], np.concatenate(booked)
 
     def _add_stops(self, queue: TaskQueue, files: Ints) -> None:
         """A request's stops go by when it would end if it had one drive from its start."""
         if not len(files):
             return
-        cartridges, line = distinct(self._media.cartridges(files)), self.line_of(queue)
+        cartridges, line = distinct(self.choose(files)), self.line_of(queue)
         spans = queue.campaign.facts.spans
         due_at = spans[-1][0] if spans and spans[-1][1] is None else self._context.now
         if timing := self._timing:
@@ -154,6 +155,40 @@ class Requests:
             due_at += len(cartridges) * toll_s(timing)
         for cartridge in cartridges.tolist():
             self._add_stop(line, queue, cartridge, due_at)
+
+    def choose(self, files: Ints) -> Ints:
+        """Return the cartridges from which these files would all come soonest."""
+        first, second = self._media.copies(files)
+        if not (second.max() >= 0 and (sources := self.sources(behind_stops=True))):
+            return first
+        load_s = np.zeros(len(sources.drives))
+        return np.where(
+            choose(sources, first, second, self._files.size[files], load_s), second, first
+        )
+
+    def sources(self, *, behind_stops: bool = False) -> Sources | None:
+        """Return how the libraries stand, if any file may be in two."""
+        libraries, typical = self._media.libraries, self._media.libraries.typical_timing()
+        if not (libraries.several and self._files.has_seconds and typical):
+            return None
+        closed, rows = libraries.holding(lambda library: library.out), []
+        closed[[*self._context.catalog.site.held_cartridges, *self._media.unreadable]] = True
+        for library in libraries:
+            timing, drives = (
+                library.timing or typical,
+                library.drives_up or len(library.drives) or 1,
+            )
+            delay_s = timing.mount_rule.age_s if timing.mount_rule else 0
+            delay_s += behind_stops * self.stops.counts_in[library] * toll_s(timing) / drives
+            rows.append((timing.drive_bytes_per_s, toll_s(timing), drives, delay_s))
+        return Sources(libraries.numbers, closed, *np.array(rows, np.float64).T)
+
+    def needs_a_library_that_is_out(self, inputs: Callable[[], Ints]) -> bool:
+        if not (out := self._media.libraries.out):
+            return False
+        files = inputs()
+        cartridges = self._media.cartridges(files[~self._buffer.counted[files]])
+        return not out.isdisjoint(distinct(cartridges).tolist())
 
     def _add_stop(self, line: Line, queue: TaskQueue, cartridge: int, due_at: float) -> None:
         self.stops.add(line, cartridge, {queue.id: due_at})
@@ -223,7 +258,10 @@ class Requests:
             held_bytes = queue.pinned_bytes + queue.running_bytes
             if not queue.single:
                 held_bytes = (facts.input_bytes - facts.committed_input_bytes) * queue.distinct
-            stalled_bytes = held_bytes if line.stalled else min(queue.held_bytes, held_bytes)
+            stalled = line.stalled or (
+                not queue.single and self.needs_a_library_that_is_out(queue.campaign.claimed_inputs)
+            )
+            stalled_bytes = held_bytes if stalled else min(queue.held_bytes, held_bytes)
             self.charge(line._replace(stalled=True), int(stalled_bytes))
             self.charge(line._replace(stalled=False), int(held_bytes - stalled_bytes))
             self.stalled_bytes += stalled_bytes

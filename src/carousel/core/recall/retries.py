@@ -6,7 +6,7 @@ from carousel.core.context import Context
 from carousel.core.recall.course import Course
 from carousel.core.recall.media import Media
 from carousel.core.recall.orders import Orders
-from carousel.core.recall.visits import Visit, Visits
+from carousel.core.recall.visits import Visits
 
 DRIVES_PER_RETRY = 8
 
@@ -45,7 +45,10 @@ class Retries:
         place, files = self._failing.next_try(cartridge)
         if not files:
             return
-        visit = Visit(context.new_id(), place, context.now)
+        visit = self._visits.new(place)
+        if not visit.library.usable_drives:
+            self._failing.tried(cartridge, files, ordered=False, counts=False)
+            return
         visit.is_retry = True
         held = place in context.catalog.site.held_cartridges
         if reads := [] if held else self._orders.admit_failing(course, visit, files):

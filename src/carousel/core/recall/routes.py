@@ -43,6 +43,7 @@ class Bid:
     kin: Flags  # whose debts it pays when it has nothing else to do
     narrow: Flags | None  # whose files it reads, if it may leave out the rest
     enough: float  # drives: it leaves nothing out if whole cartridges can feed it so well
+    drive_bytes: float | None  # what each drive has left to read, in one of several libraries
 
 
 class Router:
@@ -177,6 +178,10 @@ class Router:
         tight = self.are_tight(cartridges)
         score = np.where(tight, self._spread[cartridges], plan.rank[cartridges] / self._count)
         rounds_bytes = float(progress.unread_by_kind.sum()) / (LAST_ROUNDS * self._drives)
+        if bid.drive_bytes is not None:
+            rounds_bytes = bid.drive_bytes / LAST_ROUNDS
+        if plan.demand.doubled is not None:  # last, so that another library can take them over
+            score[len(fronts) :] += plan.demand.doubled[cartridges[len(fronts) :]]
         filtered = not filters.new_visit[progress.unread_by_kind > 0].all()
         if filtered or rounds_bytes <= self._longest_bytes:
             passing = progress.unread * filters.new_visit[plan.lot_kind]

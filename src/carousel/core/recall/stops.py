@@ -9,6 +9,7 @@ from heapq import heappop, heappush
 from typing import NamedTuple
 
 from carousel.core.plan.fairness import Lane
+from carousel.core.recall.libraries import Libraries, Library
 
 Due = dict[int, float]  # by campaign: the time by which its stops are sorted
 
@@ -21,9 +22,12 @@ class Line(NamedTuple):
 
 
 class Stops:
-    def __init__(self) -> None:
+    def __init__(self, libraries: Libraries) -> None:
+        self._library_of = libraries.of
         self._at: dict[int, dict[Line, Due]] = {}  # by cartridge
-        self._heaps: dict[Line, list[tuple[float, int]]] = {}  # of times and cartridges
+        # Of times and cartridges.
+        self._heaps = {it: dict[Line, list[tuple[float, int]]]() for it in libraries}
+        self.counts_in = dict.fromkeys(libraries, 0)
         self._parked: dict[int, set[Line]] = {}  # by cartridge: out of the heaps while it is shut
         self.counts: dict[Line, int] = {}  # of stops
         self.loads: dict[Line, int] = {}  # of requests, each once for every stop that it is in
@@ -32,10 +36,15 @@ class Stops:
         here = self._at.setdefault(cartridge, {})
         if line not in here:
             self.counts[line] = self.counts.get(line, 0) + 1
+            self.counts_in[self._library_of(cartridge)] += 1
         known = here.setdefault(line, {})
         self.loads[line] = self.loads.get(line, 0) + len(due.keys() - known.keys())
         known.update(due)
-        heappush(self._heaps.setdefault(line, []), (min(due.values()), cartridge))
+        self._push(line, cartridge, due)
+
+    def _push(self, line: Line, cartridge: int, due: Due) -> None:
+        heaps = self._heaps[self._library_of(cartridge)]
+        heappush(heaps.setdefault(line, []), (min(due.values()), cartridge))
 
     def take(self, line: Line, cartridge: int) -> Due:
         """Remove the line's stop there, if it has one, and return its campaigns."""
@@ -46,10 +55,12 @@ class Stops:
         if not here:
             del self._at[cartridge]
         self.counts[line] -= 1
+        self.counts_in[self._library_of(cartridge)] -= 1
         self.loads[line] -= len(due)
         if not self.counts[line]:
             del self.counts[line], self.loads[line]
-            self._heaps.pop(line, None)
+            for heaps in self._heaps.values():
+                heaps.pop(line, None)
         return due
 
     def at(self, line: Line, cartridge: int) -> Due:
@@ -58,14 +69,15 @@ class Stops:
     def lines_at(self, cartridge: int) -> Iterable[Line]:
         return self._at.get(cartridge, ())
 
-    @property
-    def lines(self) -> Iterable[Line]:
+    def lines(self, library: Library) -> Iterable[Line]:
         """Those that may have a stop on a cartridge that is not shut."""
-        return self._heaps
+        return self._heaps[library]
 
-    def first(self, line: Line, is_shut: Callable[[Line, int], bool]) -> int | None:
+    def first(
+        self, library: Library, line: Line, is_shut: Callable[[Line, int], bool]
+    ) -> int | None:
         """Return the cartridge of the line's most urgent stop. Those that are shut are parked."""
-        heap = self._heaps.get(line, [])
+        heap = self._heaps[library].get(line, [])
         while heap:
             cartridge = heap[0][1]
             if line in self._at.get(cartridge, ()):
@@ -73,7 +85,7 @@ class Stops:
                     return cartridge
                 self._parked.setdefault(cartridge, set()).add(line)
             heappop(heap)
-        self._heaps.pop(line, None)
+        self._heaps[library].pop(line, None)
         return None
 
     def unpark(self, cartridges: Iterable[int] | None = None) -> bool:
@@ -82,5 +94,5 @@ class Stops:
         for cartridge in list(self._parked) if cartridges is None else cartridges:
             for line in sorted(self._parked.pop(cartridge, ())):
                 if due := self._at.get(cartridge, {}).get(line):
-                    heappush(self._heaps.setdefault(line, []), (min(due.values()), cartridge))
+                    self._push(line, cartridge, due)
         return len(self._parked) < before

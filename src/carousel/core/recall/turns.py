@@ -1,11 +1,13 @@
-"""Whose turn it is at the drives: who holds and wants how many, under the rule of `Fairness`."""
+"""Whose turn it is at a library's drives: who holds and wants how many, under `Fairness`."""
 
 from collections import Counter
+from collections.abc import Callable
 
 from carousel.core.context import Context
 from carousel.core.plan.fairness import Fairness, Lane, Standing
 from carousel.core.recall.budgets import Budgets
 from carousel.core.recall.failing import mount_cost_s
+from carousel.core.recall.libraries import Library
 from carousel.core.recall.outlook import Outlook
 from carousel.core.recall.requests import Requests
 from carousel.core.recall.stops import Line
@@ -17,8 +19,14 @@ LIGHT_FRACTION = 1 / 8  # of all drives over that day: lighter users of requests
 
 
 class Turns:
-    def __init__(self, context: Context, parts: tuple[Visits, Requests, Budgets, Outlook]) -> None:
-        self._context = context
+    def __init__(
+        self,
+        context: Context,
+        parts: tuple[Visits, Requests, Budgets, Outlook],
+        library: Library,
+        reads_there: Callable[[int], bool],
+    ) -> None:
+        self._context, self._library, self._reads_there = context, library, reads_there
         self._visits, self._requests, self._budgets, self._outlook = parts
         self._fairness = Fairness(context.now)
         self._light = 0.0
@@ -26,25 +34,26 @@ class Turns:
 
     def refresh(self) -> None:
         """Call this before a decision, and after any that has moved a drive."""
-        if not (timing := self._visits.timing):
+        if not (timing := self._library.timing):
             return
-        held = Counter(visit.lane for visit in self._visits.feeding.values() if visit.lane)
+        feeding = self._visits.feeding_in[self._library]
+        held = Counter(visit.lane for visit in feeding.values() if visit.lane)
         wanted: dict[Lane, float] = {}
         for campaign, account in self._budgets.accounts.items():
             allotment = self._outlook.allotments.get(campaign)
             able = not (account.queue.stalled or campaign in self._budgets.soft)
-            if allotment and account.unread and able:
+            if allotment and account.unread and able and self._reads_there(campaign):
                 lane = self._requests.lane_of(account.queue)
                 wanted[lane] = wanted.get(lane, 0) + allotment.appetite
         self._hungry = [lane for lane, drives in wanted.items() if drives > held[lane]]
-        for line in self._requests.stops.lines:
+        for line in self._requests.stops.lines(self._library):
             if not line.stalled:
                 wanted[line.lane] = self._requests.stops.counts.get(line, 0)
         for lane, drives in held.items():
             wanted[lane] = wanted.get(lane, 0) + drives * lane.of_requests
         mount_s, shares = mount_cost_s(timing), self._context.catalog.site.groups.shares
         self._fairness.set_pace(MEMORY_MOUNTS * mount_s, HORIZON_MOUNTS * mount_s)
-        self._light = LIGHT_FRACTION * MEMORY_MOUNTS * mount_s * len(self._visits.drives)
+        self._light = LIGHT_FRACTION * MEMORY_MOUNTS * mount_s * len(self._library.drives)
         self._fairness.update(self._context.now, held, wanted, shares)
 
     @property
@@ -67,7 +76,7 @@ class Turns:
 
     def _head_start(self, lane: Lane) -> float:
         """Return what a short queue may borrow from the sweep: shares are promised over a day."""
-        drives = len(self._visits.drives)
+        drives = len(self._library.drives)
         short = self._requests.stops.loads.get(Line(lane, False), 0) <= SHORT_ROUNDS * drives
         return short * drives * HEAD_START_MOUNTS / HORIZON_MOUNTS
 

@@ -3,9 +3,9 @@
 from collections.abc import Iterator
 
 from carousel.core.context import Context
-from carousel.core.views import peers, room
+from carousel.core.views import libraries, peers, room
 from carousel.core.views.observed import Observed
-from carousel.core.views.why import overdue, tape_obstacle, tape_outage
+from carousel.core.views.why import overdue
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import Status
 from carousel.units import duration
@@ -41,11 +41,15 @@ def alarms(context: Context, of: Observed, status: Status) -> list[Alarm]:
 
 
 def _of_nodes(context: Context, of: Observed, status: Status) -> Iterator[Alarm]:
-    outage = tape_outage(context, of)
-    waiting = outage and any(tape_obstacle(context, of, it) for it in of.queues.live.values())
-    yield from of.visits.obstacles.alarms()
-    if outage and (of.visits.peer is None or waiting) and not of.visits.obstacles.outage:
-        yield Alarm("tape_down", "", outage.message, tuple(outage.commands))
+    for library in of.libraries:
+        yield from library.obstacles.alarms()
+        outage = libraries.outage(context, of, library)
+        if not outage or library.obstacles.outage or (library.out and library.usable_drives):
+            continue
+        waiting = (library in libraries.outages(context, of, it) for it in of.queues.live.values())
+        if (library.peer is None and library.name in context.presences.on_duty) or any(waiting):
+            subject = library.name * (not library.alone)
+            yield Alarm("tape_down", subject, outage.message, tuple(outage.commands))
     awaited = {alarm.subject: alarm for alarm in _long_waits(context)}
     yield from awaited.values()
     pools = of.workforce.pools.values()

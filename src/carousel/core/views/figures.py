@@ -22,9 +22,11 @@ from carousel.core.peers import domains
 from carousel.core.peers.node import LiveNode
 from carousel.core.plan.demand import Ints, sums
 from carousel.core.plan.progress import Progress
+from carousel.core.recall.libraries import Library
 from carousel.core.tasks.attempts import NOT_STARTED, Pool, TaskQueue
 from carousel.core.views.alarms import alarms
 from carousel.core.views.groups import GroupFigures
+from carousel.core.views.libraries import outage
 from carousel.core.views.observed import Observed, Ranking
 from carousel.core.views.peers import tape_services
 from carousel.core.views.stalls import Stalls, committed
@@ -32,7 +34,7 @@ from carousel.core.views.unknowns import why_unknown
 from carousel.core.views.why import why
 from carousel.protocol import status as s
 from carousel.protocol.base import first_id
-from carousel.protocol.tape import Drive, is_tranche
+from carousel.protocol.tape import Drive, is_tranche, qualified
 from carousel.units import count, duration, moment, size
 
 RATE_MARKS = 32  # rates are taken over this many rounds: about eight run times
@@ -205,7 +207,11 @@ class Figures:
 
     def file_story(self, file: int) -> str:
         of, now = self._of, self._context.now
-        cartridge = of.media.cartridge(file)
+        cartridge, progress = of.media.cartridge(file), of.admission.progress
+        if (ordered := of.buffer.ordered.get(file)) in of.visits.visit_of:
+            cartridge = of.visits.visit_of[ordered].cartridge
+        elif progress and progress.has(file) and progress.plan.demand.has_choice:
+            cartridge = progress.plan.demand.cartridge.item(file)
         name = self._catalog.files.cartridge_names[cartridge]
         name = f"an unknown cartridge (tranche {name})" if is_tranche(name) else name
         if copy := of.buffer.by_file.get(file):
@@ -225,12 +231,13 @@ class Figures:
             entry = of.media.failing.entries[self._catalog.files.cartridge.item(file)]
             pause = duration(max(entry.due_at - now, 0))
             return f"on {name}, where it keeps failing; the next try is in {pause}: {entry.why}"
-        if cartridge in of.admission.closed:
+        if cartridge in of.libraries.out:
+            return f"on {name}, and waits for library {of.libraries.of(cartridge).name}"
+        if cartridge in of.admission.barred:
             held = cartridge in self._catalog.site.held_cartridges
             return f"on {name}, which is {'held' if held else 'unreadable'}"
         if of.queues.readers and not of.queues.wanted(file):
             return f"on {name}, and read only by held tasks, so it waits for a retry"
-        progress = of.admission.progress
         if progress and progress.has(file) and progress.state_at[file]:
             rank = progress.plan.rank
             before = rank < rank[progress.plan.demand.cartridge[file]]
@@ -459,10 +466,30 @@ class Figures:
         )
 
     def _drives(self) -> list[tuple[float, Drive]]:
-        """What a tape service said before it went is no longer known to be true."""
-        visits = self._of.visits
-        known = visits.drives.values() if visits.peer is not None else ()
-        return sorted(known, key=lambda pair: pair[1].drive)
+        return [pair for library in self._of.libraries for pair in _drives_of(library)]
+
+    def _libraries(self) -> list[s.LibraryStatus]:
+        of, left, rows = self._of, self._left_by_cartridge(), []
+        left = np.bincount(of.libraries.numbers[: len(left)], left, len(of.libraries))
+        for visit in of.visits.unsettled():
+            left[visit.library.number] += visit.pending_bytes
+        for library in of.libraries:
+            problem = outage(self._context, of, library)
+            row = s.LibraryStatus(
+                name=library.name,
+                problem=problem.message.removeprefix(f"in library {library.name}, ")
+                if problem
+                else "",
+                drives=len(library.drives),
+                drives_up=library.usable_drives * (library.peer is not None),
+                drive_bytes_per_s=library.timing.drive_bytes_per_s if library.timing else 0.0,
+                bytes_to_read=int(left[library.number]),
+                read_bytes=library.read_bytes,
+                read_files=library.read_files,
+                mounts=library.mounts,
+            )
+            rows.append(row)
+        return rows
 
     def _tape(self, left_bytes: int) -> s.TapeStatus:
         visits, names, site = (
@@ -471,7 +498,7 @@ class Figures:
             self._catalog.site,
         )
         drives = []
-        for at, drive in self._drives():
+        for library, (at, drive) in ((it, x) for it in visits.libraries for x in _drives_of(it)):
             visit = visits.open.get(drive.visit)
             files, read = (visit.read_files, visit.read_bytes) if visit else (0, 0)
             read, since = max(read, drive.bytes), at - drive.since_s
@@ -480,7 +507,8 @@ class Figures:
                 s.DriveStatus(
                     drive=drive.drive,
                     state="reading" if drive.state == "mounting" and files else drive.state,
-                    cartridge=drive.cartridge,
+                    cartridge=drive.cartridge and qualified(library.name, drive.cartridge),
+                    library=library.name,
                     since=since,
                     files=max(files, drive.files),
                     bytes=read,
@@ -489,7 +517,8 @@ class Figures:
             )
         closed = self._of.media.unreadable | site.held_cartridges
         return s.TapeStatus(
-            connected=visits.peer is not None,
+            connected=any(library.peer is not None for library in visits.libraries),
+            libraries=self._libraries(),
             services=tape_services(self._context),
             drives=drives,
             drive_limit=site.drive_limit,
@@ -562,6 +591,12 @@ class Figures:
             output_limit_bytes=node.output_limit_bytes,
             deletes_written_off_at=facts.deletes_written_off_at,
         )
+
+
+def _drives_of(library: Library) -> list[tuple[float, Drive]]:
+    """What a tape service said before it went is no longer known to be true."""
+    known = library.drives.values() if library.peer is not None else ()
+    return sorted(known, key=lambda pair: pair[1].drive)
 
 
 def _slots(pool: Pool) -> int:

@@ -38,6 +38,7 @@ def tape_services(context: Context) -> list[TapeServiceStatus]:
         TapeServiceStatus(
             name=each.name,
             state="away" if each.state is not UP else "standby" if each.standby else "on_duty",
+            library=context.settings.tape_services.get(each.name, ""),
         )
         for each in context.presences.of[Kind.TAPE].values()
     ]
@@ -64,7 +65,18 @@ def alarms(context: Context, workers: Iterable[Presence]) -> Iterator[Alarm]:
                 "make room there, or lower its buffer_bytes in cluster.toml"
             )
             yield Alarm("disk_too_small", node.facts.name, message, HELPS)
-    yield from _of_tape(context, list(of[Kind.TAPE].values()), before)
+    library_of = context.settings.tape_services
+    for library in context.presences.on_duty:
+        crew = [it for it in of[Kind.TAPE].values() if library_of.get(it.name) == library]
+        yield from _of_tape(context, crew, before)
+    for name in [
+        n for n, it in of[Kind.TAPE].items() if it.peer and n not in library_of and it.standby
+    ]:
+        message = (
+            f"the leader does not know the tape service {name}: give every coordinator the new "
+            "cluster.toml, and restart them in turn"
+        )
+        yield Alarm("node_out_of_reach", name, message, HELPS)
     workers, now, durations = list(workers), context.now, context.durations
     stuck = [w for w in workers if w.cut_off and w.complaining_since < before]
     if hung := [each for each in stuck if each.disk_hangs]:

@@ -12,8 +12,8 @@ from itertools import islice
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
-from carousel.core.interface import Peer
 from carousel.core.parts import Parts
+from carousel.core.recall.libraries import Library
 from carousel.core.tasks.attempts import NOT_STARTED, PATIENCE, Run, TaskQueue
 from carousel.protocol.status import Why
 
@@ -50,14 +50,9 @@ class Stalls:
         self._context, self._of = context, scheduler
         self._commits: dict[int, Pulse] = {}
         self._reads = Pulse(0, context.now)
-        self.tape_lost_at = context.now
         # These are by earlier leaders' clocks.
         self._steered_before = {n: _steered_at(c) for n, c in context.catalog.unfinished.items()}
         self._found_at_work: tuple[set[str], set[str]] | None = None  # since `observe`
-
-    def gone(self, peer: Peer) -> None:
-        if peer == self._of.visits.peer:
-            self.tape_lost_at = self._context.now
 
     def observe(self) -> None:
         """Call at each round, and before any question."""
@@ -152,11 +147,14 @@ class Stalls:
         )
 
     def _tape_patience_s(self) -> float:
-        least_s, visits = self._context.durations.stall_s, self._of.visits
-        if (timing := visits.timing) is None:
+        return max(map(self._patience_with_s, self._of.libraries))
+
+    def _patience_with_s(self, library: Library) -> float:
+        least_s, visits = self._context.durations.stall_s, self._of.visits.open_in[library]
+        if (timing := library.timing) is None:
             return least_s
         files = self._context.catalog.files
-        firsts = [next(iter(v.pending.values())).size for v in visits.open.values() if v.pending]
+        firsts = [next(iter(v.pending.values())).size for v in visits.values() if v.pending]
         cartridge_bytes = files.total_bytes / max(len(files.cartridge_names), 1)
         seek_s = timing.locate_s + cartridge_bytes / timing.locate_bytes_per_s
         read_s = max(firsts, default=0) / timing.drive_bytes_per_s

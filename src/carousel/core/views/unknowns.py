@@ -4,9 +4,9 @@ from carousel.core.context import Context
 from carousel.core.forecast.forecaster import Forecaster
 from carousel.core.tasks.attempts import NOT_STARTED, TaskQueue
 from carousel.core.tasks.runtimes import OVERDUE_FACTOR
+from carousel.core.views.libraries import part_outage
 from carousel.core.views.observed import Observed
 from carousel.core.views.stalls import committed
-from carousel.core.views.why import tape_obstacle
 from carousel.protocol.tape import is_tranche
 from carousel.units import duration
 
@@ -20,7 +20,7 @@ STUCK_FRACTION = (
 
 def why_unknown(context: Context, of: Observed, forecaster: Forecaster, queue: TaskQueue) -> str:
     """Nothing, if its end is known."""
-    if not queue.campaign.step and (obstacle := tape_obstacle(context, of, queue)):
+    if obstacle := part_outage(context, of, queue):
         return obstacle.message
     closed = of.admission.closed
     if needed := closed and closed & (of.admission.cartridges_left(queue) or set()):

@@ -3,6 +3,8 @@
 import shlex
 from typing import Literal
 
+from msgspec.structs import replace
+
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.outputs import deletion
@@ -10,15 +12,16 @@ from carousel.core.outputs.room import ways_to_tidy
 from carousel.core.peers import domains
 from carousel.core.peers.node import LiveNode
 from carousel.core.peers.shortage import shortage, ways_around
+from carousel.core.recall.libraries import Library
 from carousel.core.recall.orders import Lack
 from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
 from carousel.core.tasks.retries import outlasting_alarm
 from carousel.core.views import rivals, room, steps, waits
+from carousel.core.views.libraries import from_alarm, needed, part_outage, tape_obstacle
 from carousel.core.views.observed import Observed
 from carousel.core.views.peers import absence
 from carousel.core.views.rivals import MAX_RIVALS
 from carousel.core.views.stalls import MAX_RUNS_EXAMINED, committed, has_work
-from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import Why
 from carousel.protocol.tape import count_places
 from carousel.units import count, duration, size
@@ -88,6 +91,8 @@ def _by_phase(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     if facts.phase == Phase.QUEUED or only_waits:
         if stranded := room.stranded(context, of, queue):
             return stranded
+        if of.entrance.lacks_a_library(queue) and (outage := part_outage(context, of, queue)):
+            return outage
         if of.entrance.lacks_room(queue):
             return waits.for_entry(context, of, queue)
         message = room.waiting(of, queue)
@@ -217,39 +222,6 @@ def overdue(context: Context, of: Observed, queue: TaskQueue, hung: list[Run]) -
         shlex.join(["carousel", verb, name, tasks[0]]) for verb in ("story", "defer", "abandon")
     ]
     return Why(limit="task", message=message, blockers=tasks, commands=commands)
-
-
-def tape_outage(context: Context, of: Observed) -> Why | None:
-    """Why nothing at all can be read. A connection that has only just broken is no outage."""
-    visits = of.visits
-    if visits.peer is None:
-        away_s = context.now - of.figures.stalls.tape_lost_at
-        if away_s <= context.durations.tape_alarm_s:
-            return None
-        message = f"the tape service is not connected, and has not been for {duration(away_s)}"
-        command = "carousel tape"
-    elif alarm := visits.obstacles.outage:
-        return _from_alarm(alarm)
-    elif not visits.drives_up:
-        message, command = "every drive is down", "carousel status"
-    elif not of.drives:
-        message, command = "every drive is lent out", "carousel limit --lift"
-    else:
-        return None
-    return Why(limit="drives", message=message, commands=[command], blocked=True)
-
-
-def _from_alarm(alarm: Alarm) -> Why:
-    return Why(limit="drives", message=alarm.message, commands=list(alarm.commands), blocked=True)
-
-
-def tape_obstacle(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
-    """An outage, if the campaign still has files to read."""
-    outage = tape_outage(context, of)
-    if outage is None or queue.ready_tasks() + len(queue.runs) >= queue.open_tasks:
-        return None
-    unread = of.admission.cartridges_left(queue) != set()
-    return outage if unread or of.visits.reading else None
 
 
 def _silent_tape(context: Context, of: Observed, silent_s: float) -> Why:
@@ -383,13 +355,18 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
         if not staged and progress.plan.largest_bytes > max(of.buffer.shares, default=0):
             return room.too_small(context, of, queue)
         return Why(limit="none", message="all its files are staged, and its last tasks are running")
-    if of.visits.peer is None:
+    libraries = needed(of, queue)
+    if outage := part_outage(context, of, queue):
+        working = any(of.visits.awaits(it) for it in libraries if not it.out and it.usable_drives)
+        message = f"{outage.message}; the tasks that need no file from there go on"
+        return replace(outage, message=message, blocked=False) if working else outage
+    if all(library.peer is None for library in libraries):
         return Why(limit="drives", message="the tape service is not connected")
     if silent_s := of.visits.reading and of.figures.stalls.tape_silent_s():
         return _silent_tape(context, of, silent_s)
-    if not of.visits.open and cartridges <= of.visits.obstacles.resting.keys():
-        for alarm in of.visits.obstacles.alarms():
-            return _from_alarm(alarm)
+    if not of.visits.open and cartridges <= of.libraries.resting:
+        for alarm in (alarm for library in libraries for alarm in library.obstacles.alarms()):
+            return from_alarm(alarm)
     if cartridges and cartridges <= admission.closed:
         names = sorted(context.catalog.files.cartridge_names[c] for c in cartridges)[:MAX_BLOCKERS]
         return Why(
@@ -419,7 +396,7 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
             message += f"; {unused}"
         commands = room.ways_past_limit(context) + room.ways_to_absent_room(context)
         return Why(limit="buffer", message=message, blockers=names, commands=commands)
-    message, names = _whose_drives(of, queue)
+    message, names = _whose_drives(of, queue, libraries)
     if count_places(labels)[1]:
         message += ", and the site orders the reads whose cartridges are not known"
     elif (
@@ -441,8 +418,12 @@ def _outranked(queue: TaskQueue, others: list[TaskQueue]) -> str:
     return f"; its priority, {own}, is below that of {_names(above)}" if above else ""
 
 
-def _whose_drives(of: Observed, queue: TaskQueue) -> tuple[str, list[str]]:
-    drives, (part, others) = count(of.drives, "drive"), rivals.on_the_drives(of, queue)
+def _whose_drives(
+    of: Observed, queue: TaskQueue, libraries: list[Library]
+) -> tuple[str, list[str]]:
+    drives = count(min(sum([it.usable_drives for it in libraries]), of.drives), "drive")
+    drives += f" in {', '.join(it.name for it in libraries)}" * of.libraries.several
+    part, others = rivals.on_the_drives(of, queue)
     if not others:
         return f"it goes at the pace of {drives}", []
     message = f"it has {part:.0%} of the reading of {drives}, which also work for {_names(others)}"

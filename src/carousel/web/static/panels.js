@@ -180,7 +180,20 @@ function drivesNote({ tape }) {
 }
 
 function driveCards({ tape, at }, map) {
-  return tape.drives.map((drive) => {
+  if (tape.libraries.length < 2) return cardsOf(tape.drives, at, map);
+  return tape.libraries.flatMap(({ name, problem, bytes_to_read }) => [
+    el(
+      "div.library",
+      el("b", `${name} `),
+      el("span.quiet", `${size(bytes_to_read)} to read `),
+      problem ? pill(problem, "warn") : "",
+    ),
+    ...cardsOf(tape.drives.filter((drive) => drive.library === name), at, map),
+  ]);
+}
+
+function cardsOf(drives, at, map) {
+  return drives.map((drive) => {
     const left = map.to_read_bytes[map.names.indexOf(drive.cartridge)] ?? 0;
     const colour = driveColour(drive);
     return el(

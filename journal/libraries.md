@@ -1,0 +1,39 @@
+# Several libraries behind one buffer
+
+## The problem
+
+The leader knew one tape service, one timing and one number of drives. A laboratory has up to ten libraries, of unlike speeds, which go down one at a
+time and for days, and which hold some of the same files. Three things had to stay: every decision with one library, the stored formats, and the proof against gridlock.
+
+## The design
+
+The aim was the least change to the sweep. It already steers each free drive by a mask of cartridges, and it already plans around cartridges that an operator holds.
+
+| Question | Choice | What lost, on paper |
+| --- | --- | --- |
+| Where is a cartridge's library kept? | In its name, `east:HX0042`. No column, no migration, and equal labels at two sites cannot clash. The leader strips the prefix, so back ends know nothing of it. | A column in the inventory: every reader, index and listing would change. |
+| One sweep or one for each library? | One plan, one guard, one set of budgets. The loop that fills free drives runs once for each library, with the others masked, the one with most time left first. | A sweep for each: a task across two would need a proof across plans. |
+| What is a library that is down? | Closed cartridges. Their tasks are not started, and go last in the fixed order. Nothing new had to be proven. | Holding its tasks: millions of records for each outage. |
+| Who chooses a copy? | The plan, by rewriting its own columns of places. A request chooses where to put its stops. Either copy may be read at any time, so the two share no state. | A durable or shared choice for each file: a request that changed it would strand the sweep's lot. Both copies in the plan: every count would need two lots for a file. |
+| How? | For each pair of libraries, a cut in the list of cartridge pairs; pairs are evened out in turn. The list's order is fixed, so a new choice moves only the edge. | A linear programme: it knows nothing of whole cartridges, and its solutions jump. The referee uses one, for the bound. |
+| Wrong speeds, and outages to come? | Files with one copy are read first, and the choice is made again each time a library halves its part. | Measuring speeds: one more estimate to be wrong. |
+| Shares of the drives | One account for each library. | One for all: a group within its share of 200 drives could take all 8 of a small library. |
+
+## Reads that nobody has accounted for
+
+A new leader may order nothing until it knows every queued read, or the guard would count too little. With one library it waits for the hello. With several, a service may stay
+away for days, while it still reaches the storage nodes. So the leader records the floor that a relief sets, and the nodes refuse that service's copies.
+
+There is one floor, and it would have voided the other libraries' reads too, at a remount for each of their drives. A node cannot tell whose a copy is. So the order that carries
+the floor lists the copies that other libraries have on order there. That list is soft: losing it costs only those reads.
+
+## Wrong guesses
+
+- Files on order were left out of the choice, as if they were on disk. When their library then died, they came back at their old place, and waited for it with a good copy elsewhere.
+- A file that had been turned away from its failing second copy was put back there by the next plan, and struck out unread. That halved the library's part, which called for a new plan, for ever. Such a file now has
+  no choice, and only real reads count as drift.
+- "A finding against most of a kind is not believed" does not fit tape services. With two sites of three down, the leader would have doubted itself and relieved neither. It now does so only if it hears none.
+
+## With one library
+
+`bench/digests.py 200` gives the same 200 lines before and after, once the old tree's `SetShare` and `TapeRelieved` have the two new fields at their defaults.

@@ -1,0 +1,96 @@
+"""Decides when the work goes on without one of several libraries.
+
+A library is *out* once it has been down for a few mounts. Its reads are then taken back, and plans
+treat its cartridges as closed: no task that needs one is started, and files that have another copy
+are read from that. A library that answers and gives no file is out for a spell, and is then tried
+again. It keeps its reads meanwhile, since only those can show that it has mended.
+"""
+
+import math
+from dataclasses import dataclass
+
+from carousel.backoff import Backoff
+from carousel.core.catalog import records as r
+from carousel.core.context import Context
+from carousel.core.recall.failing import mount_cost_s
+from carousel.core.recall.libraries import Library
+from carousel.core.recall.visits import Visits
+
+PATIENT_MOUNTS = 4  # giving up a library's reads costs each of its drives about two
+SPELL_MOUNTS = Backoff(32, 800)  # at a real library, from an hour to a day
+
+
+@dataclass(slots=True)
+class _Watch:
+    since: float = math.inf  # it has been down, or has had trouble and given no file
+    spells: int = 0
+    spell_ends_at: float = 0
+    voiding: bool = False  # its reads are being written off
+
+
+class Outages:
+    def __init__(self, context: Context, visits: Visits) -> None:
+        self._context, self._visits, self._libraries = context, visits, visits.libraries
+        self._watches = {library: _Watch() for library in self._libraries if not library.alone}
+
+    def advance(self) -> bool:
+        """Say whether a library has gone out or come back."""
+        changed = False
+        for library, watch in self._watches.items():
+            if (out := self._is_out(library, watch)) != library.out:
+                self._libraries.set_out(library, out)
+                changed = True
+            if out and not library.usable_drives:
+                self._take_back(library, watch)
+            else:
+                watch.voiding = False
+        return changed
+
+    def _is_out(self, library: Library, watch: _Watch) -> bool:
+        context, now, down = self._context, self._context.now, not library.usable_drives
+        if not library.known and library.service_is_down:
+            watch.since = -math.inf
+            return True
+        if not down and library.last_file_at >= watch.since:
+            watch.since, watch.spells, watch.spell_ends_at = math.inf, 0, 0
+        if not (down or library.obstacles.troubled):
+            watch.since = math.inf
+            return False
+        if library.out and not down and now >= watch.spell_ends_at:
+            watch.since = math.inf
+        watch.since = min(watch.since, now)
+        mount_s = mount_cost_s(library.timing) if library.timing else 0
+        due_at = watch.since + max(PATIENT_MOUNTS * mount_s, context.durations.down_s)
+        if not down and library.timing and library.timing.mount_rule:
+            due_at += library.timing.mount_rule.age_s
+        if now < due_at:
+            context.wake(due_at)
+            return False
+        if not (down or library.out):
+            if library.obstacles.failed_at < watch.since and not self._visits.awaits(library):
+                watch.since = math.inf  # it has not been tried
+                return False
+            watch.spell_ends_at = now + mount_s * SPELL_MOUNTS.after(watch.spells)
+            watch.spells += 1
+        if not down:
+            context.wake(watch.spell_ends_at)
+        return True
+
+    def _take_back(self, library: Library, watch: _Watch) -> None:
+        visits, context = self._visits, self._context
+        for visit in list(visits.open_in[library].values()):
+            if not visit.withdrawn:
+                visits.withdraw(visit)
+        unsettled = not library.known or visits.awaits(library)
+        if library.service_is_down and unsettled and not watch.voiding:
+            watch.voiding = True
+            # Timers fire before the nodes are told their shares, with which the floor goes.
+            context.timers.set(context.now, self._void, library)
+
+    def _void(self, library: Library) -> None:
+        """A service that does not answer may still deliver, unless the nodes refuse its copies."""
+        context = self._context
+        presence = context.presences.on_duty.get(library.name)
+        service = presence.name if presence else ""
+        context.record(r.TapeRelieved(context.now, service, context.next_id, library.name))
+        self._visits.write_off(library)

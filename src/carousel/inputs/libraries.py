@@ -1,0 +1,51 @@
+"""Puts a listing's cartridges in their libraries. The inventory names them LIBRARY:LABEL."""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+import polars as pl
+
+from carousel.errors import NotFound
+from carousel.inputs.source import Source, shown
+from carousel.protocol.tape import MAIN, TRANCHE, qualified
+
+
+class Shelving(NamedTuple):
+    """What is known of a listing beside its own columns."""
+
+    known: Collection[str] = (MAIN,)  # the libraries that there are
+    library: str = MAIN  # of the rows that name none
+    second: bool = False  # it lists second copies
+
+
+def shelved(source: Source, cells: pl.DataFrame, shelving: Shelving) -> pl.DataFrame:
+    """Return the cells with each library's name before its cartridges' labels."""
+
+    def unknown(name: str) -> str:
+        return f"there is no library {shown(name)}, only {', '.join(shelving.known)}"
+
+    if shelving.library not in shelving.known:
+        raise NotFound(unknown(shelving.library))
+    if shelving.second:
+        cells = cells.with_columns(copy=pl.lit(2, pl.Int64))
+    if len(shelving.known) == 1:  # a site's listing may name its own robots
+        return cells
+    library, prefixes = pl.lit(shelving.library), {it: qualified(it, "") for it in shelving.known}
+    cells = cells.with_columns(
+        cartridge=pl.coalesce(pl.col("^cartridge$").cast(pl.String), pl.lit(TRANCHE))
+    )
+    for copy in (it for it in ("", "second_") if f"{it}cartridge" in cells.columns):
+        if f"{copy}library" in cells.columns:
+            library = pl.col(f"{copy}library").cast(pl.String).replace("", None).fill_null(library)
+        source.refuse(
+            cells.select("line", name=library),
+            ~pl.col("name").is_in(list(prefixes)),
+            lambda row: unknown(row["name"]),
+        )
+        label = pl.col(f"{copy}cartridge").cast(pl.String)
+        named = pl.any_horizontal(label.str.starts_with(it) for it in prefixes.values() if it)
+        prefix = (
+            pl.when(named | (label == "")).then(pl.lit("")).otherwise(library.replace(prefixes))
+        )
+        cells = cells.with_columns((prefix + label).alias(f"{copy}cartridge"))
+    return cells

@@ -1,0 +1,161 @@
+"""One of several libraries is down."""
+
+import pytest
+
+from carousel.protocol.commands import Limit
+from tests.support.scheduler import FILE_BYTES, Site, each, inventory
+
+COUNT = 100  # files in each library
+MAIN, EAST = range(COUNT), range(COUNT, 2 * COUNT)
+LONG_S = 50_000
+
+
+def two_libraries(doubled=False, **keys):
+    labels = [file // 20 for file in MAIN]
+    seconds = [None] * COUNT + [f"copy{label}" for label in labels] if doubled else None
+    table = inventory(labels + [f"east:T{label}" for label in labels], seconds=seconds)
+    return Site(table, others={"east": {}}, **keys)
+
+
+def east_of(site):
+    return next(tape for tape in site.nodes.tapes if tape.library == "east")
+
+
+def kill(site):
+    east_of(site).kill(site.now)
+    return lambda: (east_of(site).restart(site.now), site.dial())
+
+
+def kill_with_the_leader(site):
+    mend = kill(site)
+    site.fail_over()
+    return mend
+
+
+def stop_the_drives(site):
+    for drive in (0, 1):
+        east_of(site).drives.outage(drive, site.now, LONG_S)
+    return lambda: None
+
+
+def fail_every_read(site):
+    east_of(site).bad_files = set(EAST)
+    return east_of(site).bad_files.clear
+
+
+outages = pytest.mark.parametrize(
+    "strike", [kill, kill_with_the_leader, stop_the_drives, fail_every_read]
+)
+
+
+@outages
+def test_it_delays_only_its_own_files_and_keeps_no_room(strike):
+    site = two_libraries()
+    site.submit("there", each(EAST))
+    site.submit("here", each(MAIN))
+    site.wait(60)
+    mend = strike(site)
+    site.finish("here")
+    assert site.ends["here"] < 800
+    site.wait(200)
+    status = site.status()
+    assert strike is fail_every_read or site.engine.scheduler.buffer.used_bytes == 0
+    assert [bool(library.problem) for library in status.tape.libraries] == [False, True]
+    assert "library east" in site.status("there").why.message
+    assert any("library east" in alarm for alarm in status.alarms)
+    mend()
+    site.finish()
+    assert site.status("there").committed == COUNT
+    assert {site.reads[file] for file in MAIN} == {1}
+
+
+@outages
+def test_tasks_that_need_it_do_not_fill_the_buffer_half_read(strike):
+    site = two_libraries(shares=(12, 12, 12))
+    across = [[MAIN[n], EAST[n]] for n in range(60)]
+    within = [[n, n + 1] for n in range(60, COUNT, 2)]
+    site.submit("pairs", across + within)
+    site.wait(60)
+    mend = strike(site)
+    site.wait(5_000)
+    state = site.catalog.campaign("pairs").state
+    assert site.status("pairs").committed >= len(within) and len(set(state[60:])) == 1
+    assert site.used_bytes <= 24 * FILE_BYTES
+    mend()
+    site.finish()
+    assert site.status("pairs").committed == 80
+
+
+@outages
+def test_files_with_a_copy_elsewhere_are_read_from_that(strike):
+    site = two_libraries(doubled=True)
+    site.submit("all", each([*MAIN, *EAST]))
+    site.wait(60)
+    strike(site)
+    site.finish("all")
+    assert site.ends["all"] < 1_800
+
+
+def test_a_request_turns_to_the_other_copy():
+    site = two_libraries(doubled=True, shares=(200, 200, 200))
+    kill(site)
+    site.submit("few", each(EAST[::20]))
+    site.finish("few")
+    assert site.ends["few"] < 400
+
+
+def test_a_request_that_needs_it_books_no_room_and_holds_up_no_other():
+    site = two_libraries(shares=(200, 200, 200))
+    mend = kill(site)
+    site.wait(200)
+    site.submit("across", [[0, EAST[0]]])
+    site.submit("within", [[1, 2]])
+    site.finish("within")
+    assert not site.reads[0] and "library east" in site.status("across").why.message
+    mend()
+    site.finish()
+
+
+def test_the_relief_of_one_service_costs_the_other_libraries_no_read():
+    site = two_libraries(tapes=("tape", "tape2"))
+    site.submit("all", each([*MAIN, *EAST]))
+    site.wait(65)
+    kill(site)
+    site.finish()
+    assert site.catalog.site.reliefs["east"].service == "east-tape2"
+    assert sorted(name for name, _, _ in site.mounts if ":" not in name) == [
+        f"T{n}" for n in range(5)
+    ]
+
+
+def test_a_service_that_a_new_leader_never_hears_can_deliver_nothing():
+    site = two_libraries()
+    site.submit("all", each([*MAIN, *EAST]))
+    site.wait(5)
+    east = east_of(site)
+    east.alive = False  # it no longer dials, and reads on
+    site.fail_over()
+    site.wait(1_000)
+    assert set(site.reads) == set(MAIN)
+
+
+def test_no_other_library_is_asked_for_the_files_of_one_that_has_left_the_settings():
+    site = two_libraries()
+    kill(site)
+    site.nodes.tapes.pop()
+    site.fail_over()
+    site.submit("all", each([*MAIN, *EAST]))
+    site.wait(2_000)
+    assert set(site.reads) == set(MAIN)
+    assert "cluster.toml no longer has it" in site.status("all").why.message
+
+
+def test_a_limit_on_the_drives_counts_all_libraries_together():
+    site = two_libraries()
+    site.command(Limit(drives=3))
+    site.submit("all", each([*MAIN, *EAST]))
+    at_once = []
+    while site.catalog.campaign("all").unfinished:
+        site.wait(5)
+        at_once.append(sum(len(tape.drives.visits()) for tape in site.nodes.tapes))
+    assert max(at_once) == 3
