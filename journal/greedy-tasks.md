@@ -19,8 +19,7 @@ Nothing is stopped if the tasks' excess is smaller than the distance from the ma
 In the checker, with a limit of 1 GB and four tasks of 40 taking 600 MB at one stroke beside neighbours of 150 MB, a first version
 kept the pilot to 969 MB in one run, and lost it at 1,177 MB in the next, on an overloaded machine. It went through all pages at each close look, and rested afterwards.
 The shares are now kept until the set of processes changes, and there is no rest during growth. That was not enough (1,205 MB): the shepherd also read all of `/proc` before it killed.
-The worker now sends the `KILL` itself. Each of the four was stopped
-once and then committed, and no other task ran twice.
+The worker now sends the `KILL` itself, and the next run peaked at 955 MB, with all 40 committed.
 
 **Limit.** It samples, so a fast enough command wins. With a cgroup the kernel then usually kills the largest process, which also counts for `memory_growth`.
 It has not been tried under a real Slurm or HTCondor.
