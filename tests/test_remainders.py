@@ -2,9 +2,14 @@
 
 from dataclasses import replace
 
+import numpy as np
+
 from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.bulk import FileBatch
+from carousel.core.outputs import deletion
+from carousel.protocol.commands import DeleteOutputs, SetGroup
+from carousel.protocol.storage import ROW_BYTES
 from tests.support.expected_failures import known, need
 from tests.support.live_steps import RUNS, parent, start, writing
 from tests.support.productions import Works
@@ -40,6 +45,21 @@ def test_another_owners_paused_step_does_not_stop_a_production():
     site.wait(20_000)
     need(site.status("merge").committed)
     assert site.status("reco").committed == 200
+
+
+@known("outputs that only another group's step keeps count for the group that made them")
+def test_another_groups_paused_step_does_not_keep_a_production_at_its_limit():
+    site = Works(30, pools={"grid": (1, 2)})
+    site.command(SetGroup(name="production", output_bytes=20 * (1 + ROW_BYTES)))
+    site.head("reco", group="production")
+    site.step("peek", "reco")
+    site.tell("peek", "pause")
+    site.wait(5_000)
+    done = np.flatnonzero(site.catalog.campaign("reco").state == r.TaskState.COMMITTED)
+    need(15 <= len(done) < 30)
+    deletion.delete(site.engine.context, DeleteOutputs(campaign="reco"), [(0, done, done * 0)])
+    site.wait(5_000)
+    assert site.status("reco").committed == 30
 
 
 @known("ended campaigns are not sealed: journal/many-campaigns.md")

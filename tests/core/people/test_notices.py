@@ -29,10 +29,11 @@ def test_an_alarm_that_flickers_is_told_once(core):
     assert core.look(60) == ["alarm_cleared"]
 
 
-def test_a_new_leader_that_is_slow_to_find_old_trouble_tells_nothing(core):
-    core.look(10, DOWN)
+@pytest.mark.parametrize("alarm", [DOWN, Alarm("redo_unfinished", "reco", "")])
+def test_a_new_leader_that_is_slow_to_find_old_trouble_tells_nothing(core, alarm):
+    core.look(10, alarm)
     second = core.successor()
-    assert second.look(130) + second.look(300, DOWN) == []
+    assert second.look(130) + second.look(300, alarm) == []
     third = second.successor()
     assert third.look(REDISCOVERY_S + 1) == ["alarm_cleared"]
     assert len({notice.id for notice in third.queue}) == 2

@@ -30,7 +30,7 @@ CLEAR_AFTER_S = 10  # and one that is back sooner never left
 # A new leader finds most trouble anew, by timers that start with its term. Until the longest of
 # them has run, that it sees no such trouble says nothing.
 REDISCOVERY_S = 180
-_SEEN_AT_ONCE = ("outputs_lost", "redo_unfinished", "coordinator_missing")
+_SEEN_AT_ONCE = ("outputs_lost", "coordinator_missing")
 
 HookCommand = c.SetHook | c.RemoveHook | c.TestHook
 
