@@ -3,10 +3,12 @@
 import contextlib
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import msgspec
+import pyarrow as pa
 
 from carousel import files
 from carousel.client import Client
@@ -14,6 +16,7 @@ from carousel.errors import BadInput, NotFound, Unavailable
 from carousel.inputs import selection
 from carousel.protocol.api import Submission
 from carousel.protocol.commands import ChangeTasks
+from carousel.protocol.status import PAGE_CAMPAIGNS, CampaignQuery
 from carousel.rehearsal.faults import Faults
 from carousel.rehearsal.options import Options
 from carousel.rehearsal.script import Origin
@@ -25,6 +28,9 @@ from carousel.tape import conditions
 STEP_S = 0.02
 STATUS_EVERY_S = 0.25
 ORIGIN_NOTICE_S = 1.0  # for the worker processes and the library to learn the origin
+OWNERS = 32  # that may be submitting at once
+SMALL_TASKS = 1_000  # a campaign with fewer sends its table when it is submitted
+CROWD_ROWS = 20  # in each status, if the campaigns are too many to list anyway
 
 
 class Stuck(Exception):
@@ -45,28 +51,24 @@ class Play:
         self.status = cluster.wait_ready()
         self._asked_at = time.monotonic()  # for `status`
         self.origin = Origin.after(0, options.time_scale)
-        self.retried = 0
-
-    @property
-    def percent(self) -> float:
-        return 100 * sum(campaign.committed for campaign in self.status.campaigns) / self._tasks
+        self.retried, self.percent = 0, 0.0
+        self._accepted: dict[str, int] = {}  # each campaign's tasks
 
     def run(self, faults: Faults, show: Callable[["Play"], None]) -> None:
         """Returns when every task has committed, the buffer is empty and all is repaired."""
-        parts = self._stage.parts
-        uploaded = threading.Barrier(len(parts) + 1, action=self._set_origin)
-        with ThreadPoolExecutor(len(parts) + 1) as pool:
+        with (
+            Client(self._stage.site, patience_s=self._options.patience_s) as client,
+            ThreadPoolExecutor(OWNERS + 2) as pool,
+        ):
             try:
                 self._threads = [pool.submit(self._watch)]
                 self._await_workers()
-                self._threads += [pool.submit(self._own, part, uploaded) for part in parts]
-                while uploaded.n_waiting < len(parts):
-                    self._pause()
-                uploaded.wait()
+                tables = {part.spec.name: self._table(client, part) for part in self._stage.parts}
+                self._set_origin()
+                self._threads.append(pool.submit(self._own, client, pool, tables))
                 self._follow(faults, show)
             finally:
                 self._over.set()
-                uploaded.abort()
 
     def _pause(self) -> None:
         time.sleep(STEP_S)
@@ -95,38 +97,61 @@ class Play:
                 outage = conditions.Outage(list(range(drives - event.count, drives)), begin, end)
                 conditions.add(self._stage.cartridges(event.library), outage)
 
-    def _own(self, part: Part, uploaded: threading.Barrier) -> None:
+    def _table(self, client: Client, part: Part) -> tuple[pa.Table, str | None]:
         """An upload tells the scheduler nothing, so it is made ahead of the campaign's start."""
-        with Client(self._stage.site, patience_s=self._options.patience_s) as client:
-            table = self._scenario.folder / part.campaign.tasks
-            upload = client.upload(selection.from_task_table(table))
-            uploaded.wait()
-            if self._over.wait(self.origin.at(part.campaign.start_s) - time.monotonic()):
-                return
-            try:
+        table = selection.from_task_table(self._scenario.folder / part.campaign.tasks)
+        return table, client.upload(table) if len(part.files) >= SMALL_TASKS else None
+
+    def _own(
+        self,
+        client: Client,
+        pool: ThreadPoolExecutor,
+        tables: dict[str, tuple[pa.Table, str | None]],
+    ) -> None:
+        """Submit each campaign at its start."""
+        parts = deque(sorted(self._stage.parts, key=lambda part: part.campaign.start_s))
+        calls, wait_s = deque[Future[None]](), 0.0
+        while not self._over.wait(wait_s):
+            wait_s = STATUS_EVERY_S
+            if parts:
+                wait_s = min(self.origin.at(parts[0].campaign.start_s) - time.monotonic(), wait_s)
+            if wait_s <= 0:
+                part = parts.popleft()
+                calls.append(pool.submit(self._submit, client, part, *tables.pop(part.spec.name)))
+            while calls and calls[0].done():
+                calls.popleft().result()
+
+    def _submit(self, client: Client, part: Part, table: pa.Table, upload: str | None) -> None:
+        submitted = None
+        with contextlib.suppress(NotFound):  # the upload went with its leader, or has expired
+            if upload:
                 submitted = client.submit_upload(Submission(spec=part.spec, upload=upload))
-            except NotFound:  # the upload went with its leader, or has expired
-                submitted = client.submit((part.spec, selection.from_task_table(table))).submitted
-            if not submitted.accepted:
-                raise BadInput(submitted.outcome.message)
-            while not self._over.wait(STATUS_EVERY_S):
-                self._retry_held(client, part.spec.name)
+        submitted = submitted or client.submit((part.spec, table)).submitted
+        if not submitted.accepted:
+            raise BadInput(submitted.outcome.message)
+        self._accepted[part.spec.name] = len(part.files)
 
     def _retry_held(self, client: Client, name: str) -> None:
         """Once the release is good again, as an owner would. The summary counts these."""
         now_s = self.origin.scenario_s(time.monotonic())
-        held = any(c.held + c.unreadable for c in self.status.campaigns if c.name == name)
-        broken = (e.from_s <= now_s < e.to_s for e in self._scenario.events if e.campaign == name)
-        if held and not any(broken):
+        if not any(e.from_s <= now_s < e.to_s for e in self._scenario.events if e.campaign == name):
             self.retried += client.command(ChangeTasks(campaign=name, verb="retry")).tasks
 
     def _watch(self) -> None:
+        """A status lists the unfinished campaigns first. Those that it leaves out count as done."""
+        crowd = len(self._stage.parts) > PAGE_CAMPAIGNS
+        query = CampaignQuery(limit=CROWD_ROWS if crowd else PAGE_CAMPAIGNS)
         with Client(self._stage.site, patience_s=0) as client:
             while not self._over.wait(STATUS_EVERY_S):
-                asked_at = time.monotonic()
+                asked_at, accepted = time.monotonic(), self._accepted.copy()
                 with contextlib.suppress(Unavailable):
-                    self.status = client.status()
+                    self.status = client.status(query)
+                    committed = accepted | {c.name: c.committed for c in self.status.campaigns}
+                    self.percent = 100 * sum(committed.values()) / self._tasks
                     self._asked_at = asked_at
+                    for row in self.status.campaigns:
+                        if row.held or row.unreadable:
+                            self._retry_held(client, row.name)
 
     def _follow(self, faults: Faults, show: Callable[["Play"], None]) -> None:
         slowest = max((event.factor or 1 for event in self._scenario.events), default=1)
