@@ -23,8 +23,8 @@ Held inputs counted as backlog, whose limit is a third of the buffer. A campaign
 - **A stalled campaign goes whole.** Deferring only its tasks that share files would keep its staged third of the buffer, at the price of a record with millions of tasks.
 - **`may_step_aside` is the same rule with no time**, and its own test for being in the way is gone. That one suspended requests whose files nobody else wanted.
 
-A group at its `--outputs` can only be cured by running its tasks or by withdrawing its claims. So that limit, an operator's recorded decision, now includes the second.
-The default of three quarters is nobody's decision, and withdraws nothing.
+A group at its `--outputs` can only be cured by running its tasks or by withdrawing its claims. For a short while the limit itself counted as leave for the second.
+That hid a withdrawal of claims in a setting about something else. Such a campaign now counts as stalled, and yields by the same decision as any other.
 
 That limit could be passed by all the attempts that began before a campaign's first commit. Starting one attempt at a time until then would double a request's wait, and any guess at the size can be wrong.
 Results past the limit are voided instead. The refusal goes through the log, since a worker deletes what is refused, and a repeated offer must not win afterwards.

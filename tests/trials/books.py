@@ -60,7 +60,6 @@ class Books:
         self.destroyed_floors: Counter[str] = Counter()  # and below these, for good
         self.written_off: set[str] = set()
         self.absent_s: dict[str, float] = {}
-        self.quotas: dict[str, bool] = {}  # by group: whether its outputs have a limit
         self.groups: dict[str, str | None] = {}  # by owner
         self.owners: dict[int, str | None] = {}  # by campaign
         self.leave_s: dict[
@@ -75,8 +74,7 @@ class Books:
         """Return for how long the decisions in force let a campaign hold others up."""
         spec = self.accounts[campaign].declared.spec
         group = self.groups.get(self.owners.get(campaign)) or spec.group
-        by_quota = 0 if self.quotas.get(group) else None
-        decisions = self.leave_s.get(group), self.leave_s.get(""), by_quota
+        decisions = self.leave_s.get(group), self.leave_s.get("")
         return 0 if spec.may_step_aside else next((s for s in decisions if s is not None), None)
 
     def claimed(self, file: int) -> bool:
@@ -111,7 +109,6 @@ class Books:
                 self.leave_s[""] = record.seconds
             case r.GroupSet():
                 self.leave_s[record.name] = record.yield_after_s
-                self.quotas[record.name] = record.output_bytes is not None
             case r.TokenIssued():
                 self.groups[record.name] = record.group
             case r.OwnerChanged():

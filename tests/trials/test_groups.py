@@ -13,6 +13,7 @@ from tests.trials.production import ProductionTrial
 from tests.trials.trial import Trial
 
 GROUPS, OWNERS = ("red", "blue", "green"), ("ann", "bob", "cy", "dee")
+YIELD_AFTER_S = {"red": 0, "blue": 100}
 
 
 def with_groups(trial):
@@ -36,6 +37,7 @@ def with_groups(trial):
             share, most = rng.choice([None, 0.01, 0.3]), rng.choice([None, 0, 1, 2])
             room = rng.choice([None, 10 * ROW_BYTES])
             ask(c.SetGroup(name=name, share=share, campaigns=most, output_bytes=room), at_s)
+        ask(c.SetGroup(name=name, yield_after_s=YIELD_AFTER_S.get(name)), 0)
         ask(c.SetGroup(name=name, campaigns=2, unset=["output_bytes"]), site.span_s)
     for name in OWNERS:
         ask(c.IssueToken(name=name, role="owner", sha256=name, group=rng.choice(GROUPS)), 0)

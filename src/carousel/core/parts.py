@@ -43,7 +43,7 @@ class Parts:
         recall = buffer, queues, admission, self.replanner, self.errands
         holdups = Holdups(recall, self.workforce, self.dispatcher)
         self.preemption = Preemption(context, parts, self.entrance, holdups)
-        self.yielding = Yielding(context, (*parts, self.group_room), holdups, self.preemption)
+        self.yielding = Yielding(context, parts, holdups, self.preemption)
         self.giving_way = GivingWay(context, queues, self.workforce, self.dispatcher)
         self.production = Production(context, queues, self.giving_way.stop)
         # Until the workers are back, a task whose inputs an earlier leader staged may be running.

@@ -15,7 +15,6 @@ from carousel.core.campaigns.preemption import Preemption
 from carousel.core.catalog import records as r
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
-from carousel.core.outputs.group_room import GroupRoom
 from carousel.core.plan.demand import Floats, Ints
 from carousel.core.recall.admission import Admission
 from carousel.core.recall.failing import mount_cost_s
@@ -34,13 +33,13 @@ class Yielding:
     def __init__(
         self,
         context: Context,
-        parts: tuple[Buffer, TaskQueues, Visits, Admission, GroupRoom],
+        parts: tuple[Buffer, TaskQueues, Visits, Admission],
         holdups: Holdups,
         preemption: Preemption,
     ) -> None:
         self._context, self._catalog = context, context.catalog
         self._holdups, self._preemption = holdups, preemption
-        self._buffer, self._queues, self._visits, self._admission, self._group_room = parts
+        self._buffer, self._queues, self._visits, self._admission = parts
         self._held_up_s = dict(
             self._catalog.site.groups.held_up_s
         )  # this and the next are by campaign
@@ -58,7 +57,7 @@ class Yielding:
 
     def left_s(self, queue: TaskQueue) -> float | None:
         """Return for how much longer the campaign may hold others up, or None for no limit."""
-        patience_s = self._patience_s(queue)
+        patience_s = self._catalog.patience_s(queue.campaign)
         return patience_s and max(patience_s - self._held_up_s.get(queue.id, 0), 0)
 
     def alarms(self) -> Iterator[Alarm]:
@@ -80,7 +79,9 @@ class Yielding:
         self._count_time(now - self._looked_at)
         drives = self._admission.drives
         found = self._find() if drives else []
-        self._holders = {q.id: its for q in found if (its := self._patience_s(q)) is not None}
+        self._holders = {
+            q.id: its for q in found if (its := self._catalog.patience_s(q.campaign)) is not None
+        }
         self._idle_share = 1 - len(self._visits.open) / max(drives, 1)
         crowd = (len(self._queues.running) + len(self._admission.requests.barring)) // 100
         self._looked_at, self._look_at = now, now + crowd * context.durations.crowd_look_s
@@ -100,8 +101,7 @@ class Yielding:
         return [
             queue
             for queue in filter(None, map(self._queues.live.get, sorted(barring | idle)))
-            if queue.id in barring
-            or patience_s(group_of(queue.campaign), at_quota=self._at_quota(queue)) is not None
+            if queue.id in barring or patience_s(group_of(queue.campaign)) is not None
         ]
 
     def _fall_due(self) -> None:
@@ -113,14 +113,8 @@ class Yielding:
         return (
             site.groups.yield_after_s is not None
             or self._preemption.watches_any
-            or any((its.yield_after_s, its.output_bytes) != (None, None) for its in groups)
+            or any(its.yield_after_s is not None for its in groups)
         )
-
-    def _patience_s(self, queue: TaskQueue) -> float | None:
-        return self._catalog.patience_s(queue.campaign, at_quota=self._at_quota(queue))
-
-    def _at_quota(self, queue: TaskQueue) -> bool:
-        return self._group_room.quota_left(queue.campaign) <= 0
 
     def _is_news(self, record: r.Yielded) -> bool:
         since = max(record.at, self._context.started_at)

@@ -28,13 +28,10 @@ class Groups(msgspec.Struct):
         """The part of the site that each group has been promised, if any."""
         return {name: group.share for name, group in self.by_name.items() if group.share}
 
-    def patience_s(self, name: str, *, at_quota: bool = False) -> float | None:
-        """Return for how long operators let a group's campaigns hold others up, or None for no
-        limit. `at_quota` says that the group has used up its `output_bytes`.
-        """
+    def patience_s(self, name: str) -> float | None:
+        """Return for how long operators let a group's campaigns hold others up; None for ever."""
         its_s = self.by_name[name].yield_after_s if name in self.by_name else None
-        decisions = its_s, self.yield_after_s, 0 if at_quota else None
-        return next((seconds for seconds in decisions if seconds is not None), None)
+        return self.yield_after_s if its_s is None else its_s
 
     def require(self, name: str) -> None:
         if name not in self.by_name:

@@ -203,9 +203,9 @@ class Catalog:
         root = campaign.root.supplies or campaign.root
         return self.site.people.group_for(self.owner_of(root), root.spec.group)
 
-    def patience_s(self, campaign: Campaign, *, at_quota: bool = False) -> float | None:
+    def patience_s(self, campaign: Campaign) -> float | None:
         """Return for how long it may hold others up before it gives up claims; None for ever."""
-        by_operators = self.site.groups.patience_s(self.group_of(campaign), at_quota=at_quota)
+        by_operators = self.site.groups.patience_s(self.group_of(campaign))
         return 0 if campaign.spec.may_step_aside else by_operators
 
     def step_supplied_by(self, name: str) -> Campaign | None:

@@ -80,8 +80,6 @@ def _in_words(group: r.GroupSet) -> str:
         parts.append(f"up to {size(group.output_bytes)} of outputs")
     if group.yield_after_s is not None:
         parts.append(f"and gives up claims that hold others up for {duration(group.yield_after_s)}")
-    elif group.output_bytes is not None:
-        parts.append("and at that limit gives up claims that hold others up")
     return f"the group {group.name} has {', '.join(parts)}"
 
 

@@ -183,7 +183,7 @@ class Replanner:
             queue.id
             for queue in queues.swept.values()
             if ((queue.stalled or queue.stuck) and queue.open_tasks) or queue.held_bytes
-            if self._catalog.patience_s(queue.campaign, at_quota=queue.stuck) is not None
+            if self._catalog.patience_s(queue.campaign) is not None
         )
         return (
             found

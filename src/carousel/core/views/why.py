@@ -42,6 +42,8 @@ def why(context: Context, of: Observed, queue: TaskQueue) -> Why:
             left = duration(max(filter(None, lefts), default=0))
             found.message += f"; claims that hold it up for {left} more are given up"
             found.blocked = False
+        elif None in lefts and found.limit == "campaign":
+            found.message += "; `carousel limit --yield-after TIME` ends such waits unattended"
     return found
 
 
@@ -301,7 +303,10 @@ def _by_others(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     ]
     if not blockers:
         return None
-    if standing := [other for other in blockers if other.standing]:
+    may_store = of.dispatcher.outputs_allowed
+    if standing := [
+        other for other in blockers if other.standing or not (other.runs or may_store(other))
+    ]:
         message = f"its remaining files wait for {_names(standing)}, which cannot run"
         found = _blocked("campaign", message, standing)
         found.blocked = not of.visits.reading
