@@ -85,8 +85,10 @@ def test_later_listings_top_up_the_last_tranche(cluster):
 @pytest.mark.parametrize("place", ["position", "order"])
 def test_one_listing_may_know_all_some_or_nothing_of_a_place(cluster, place):
     lines = f"file,cartridge,{place},size", "/a,T,0,5", "/b,T,,5", "/c,,,5", "/d,T,5,5", "/a,T,,5"
+    lines += ("/b,,,5",)
     assert cluster.add(*lines) == (4, 0, 0)
     assert cluster["cartridge"] == ["T", "T", "unknown#1", "T"]
+    assert not any(cluster["second_cartridge"])
     assert [order == unplaced.GUESSED for order in cluster["order"]] == [False, True, True, False]
     assert cluster.add(*lines) == cluster.add(*lines, correct=True) == (0, 0, 0)
 

@@ -2,6 +2,7 @@
 
 import polars as pl
 
+from carousel.inputs import unplaced
 from carousel.inputs.lookup import repeated
 from carousel.inputs.source import Row, Source, shown
 from carousel.protocol.base import NO_CHECKSUM
@@ -33,7 +34,8 @@ def without_repeats(source: Source, copies: pl.DataFrame) -> pl.DataFrame:
     copies = copies.with_columns(
         copies[column].scatter(again["row"], filled[column]) for column in filled.columns
     )
-    spare = again.filter(~pl.struct("file", "cartridge").is_first_distinct())["row"]
+    repeat = ~pl.struct("file", "cartridge").is_first_distinct()
+    spare = again.filter(repeat | unplaced.says_nothing_new())["row"]
     return copies.filter(~pl.int_range(pl.len(), dtype=pl.UInt32).is_in(spare.implode()))
 
 

@@ -93,10 +93,20 @@ def _times(source: Source, rows: pl.DataFrame) -> pl.Series:
     return cells
 
 
+def _library(cartridge: pl.Expr) -> pl.Expr:
+    return cartridge.str.extract("^([^:]*):")
+
+
+def says_nothing_new() -> pl.Expr:
+    """Say whether a copy has no cartridge, while another of its file has one in that library."""
+    vague = in_tranche("cartridge")
+    return vague & ~vague.all().over("file", _library(pl.col("cartridge")))
+
+
 def covers(vague: str, other: str) -> pl.Expr:
     """Say whether a copy with no known position may be the other. Each is a prefix of columns."""
     one, two = pl.col(f"{vague}cartridge"), pl.col(f"{other}cartridge")
-    same_library = one.str.extract("^([^:]*):").eq_missing(two.str.extract("^([^:]*):"))
+    same_library = _library(one).eq_missing(_library(two))
     return two.is_not_null() & ((one == two) | (in_tranche(f"{vague}cartridge") & same_library))
 
 
@@ -111,12 +121,12 @@ def with_known_places(both: pl.DataFrame) -> pl.DataFrame:
     def take(copy: str, other: str, where: pl.Expr) -> list[pl.Expr]:
         return [pl.when(where).then(other + c).otherwise(copy + c).alias(copy + c) for c in PLACE]
 
-    alone = pl.col("position").is_null() & pl.col("second_cartridge").is_null()
+    sole = pl.col("second_cartridge").is_null() & pl.col("position").is_null()
     known = covers("", "old_") | covers("", "old_second_")
-    further = alone & in_tranche("cartridge") & ~known
+    further = sole & in_tranche("cartridge") & ~known
     both = both.with_columns(
         *take("second_", "", further & pl.col("old_second_cartridge").is_null()),
-        *take("", "old_", further | (alone & known)),
+        *take("", "old_", further | (sole & known)),
     )
     for copy in COPIES:
         for old in ("old_", "old_second_"):
