@@ -34,7 +34,9 @@ class Cluster:
     def scan(self, *rows, library="main"):
         found = pl.DataFrame(rows, ["file", "size", "adler32"], orient="row")
         table = inventory.of_scan(found.with_columns(modified=0, dataset=pl.lit("d")), library)
-        news, differing = comparison.sift(Archive.of(*self._changes), table)
+        news, differing = comparison.sift(
+            Archive.of(*self._changes), table, unplaced.Shape(self.sites)
+        )
         return self.offer(news), differing["file"].to_list()
 
     def retire(self, name):
@@ -143,3 +145,21 @@ def test_a_scan_adds_only_what_is_new(cluster):
     assert cluster.scan(*found) == ((1, 0, 0), ["/b", "/c"])
     assert cluster.scan(*found) == ((0, 0, 0), ["/b", "/c"])
     assert (cluster["dataset"], cluster["adler32"]) == ([*["old"] * 4, "d"], [10, 10, 10, 10, 7])
+
+
+def test_a_scan_of_another_library_finds_second_copies(cluster):
+    cluster.sites["east"] = cluster.sites["main"]
+    cluster.add("file,cartridge,order,size", "/a,robot:T,1,5")
+    assert cluster.scan(("/a", 5, -1)) == ((0, 0, 0), [])
+    found = ("/a", 5, 7), ("/b", 5, -1)
+    assert cluster.scan(*found, library="east") == ((1, 1, 0), [])
+    assert cluster.scan(*found, library="east") == ((0, 0, 0), [])
+    assert cluster.add("file,size", "/b,6", correct=True) == (0, 0, 1)
+    assert cluster["cartridge"] == ["robot:T", "east:unknown#1"]
+    assert cluster["second_cartridge"] == ["east:unknown#1", None]
+
+
+def test_a_scenario_must_know_every_place(tmp_path):
+    (path := tmp_path / "list.csv").write_text("file,cartridge,size\n/a,T,5\n")
+    with pytest.raises(BadInput, match="a scenario needs"):
+        inventory.read_with_places(path)

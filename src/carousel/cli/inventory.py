@@ -27,6 +27,9 @@ SPREAD = ("cartridges", "datasets")  # two rows may count the same one
 ListingArgument = Annotated[
     Path, typer.Argument(help="CSV, Parquet, CTA's JSON listing, or a folder of them.")
 ]
+LibraryOption = Annotated[
+    str, typer.Option(metavar="NAME", help="The library of the rows that name none.")
+]
 PathsOption = Annotated[
     Path | None, typer.Option(metavar="FILE", help="For CTA: the path of each disk id.")
 ]
@@ -41,9 +44,7 @@ def add(
             "--unchanged", help="Your word that known files with no checksum have the same content."
         ),
     ] = False,
-    library: Annotated[
-        str, typer.Option(metavar="NAME", help="The library of the rows that name none.")
-    ] = MAIN,
+    library: LibraryOption = MAIN,
     second_copies: Annotated[
         bool, typer.Option("--second-copies", help="Known files keep their first copies.")
     ] = False,
@@ -115,6 +116,7 @@ def _tell_of_differing(done: "Scanned", path: Path) -> None:
 def correct(
     inventory: ListingArgument,
     paths: PathsOption = None,
+    library: LibraryOption = MAIN,
     dry_run: DryRunOption = False,
     yes: YesOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
@@ -125,7 +127,8 @@ def correct(
     Their staged copies are dropped, and the unfinished tasks that read them start again.
     """
     with common.connect(cluster) as client:
-        _after_asking(partial(client.correct_inventory, inventory, paths), dry_run, yes, as_json)
+        call = partial(client.correct_inventory, inventory, paths, library=library)
+        _after_asking(call, dry_run, yes, as_json)
 
 
 def retire(

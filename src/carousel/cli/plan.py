@@ -13,7 +13,7 @@ from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, JsonOption
 from carousel.config import LibraryConfig
 from carousel.errors import BadInput
 from carousel.protocol.forecast import Forecast
-from carousel.protocol.tape import cartridges_text
+from carousel.protocol.tape import MAIN, cartridges_text
 from carousel.units import count, duration, parse_size, size
 
 OFFLINE = "With no cluster"
@@ -117,7 +117,7 @@ def _from_files(
     from carousel.tape.machine import timing_of
 
     read = [campaign.read(toml) for toml in campaigns]
-    table = comparison.placed(inventory.read(path), Shape({"main": library}))
+    table = comparison.placed(inventory.read(path), Shape({MAIN: library}))
     files, archive = FileBatch(table), Archive.of(table)
     shares = (buffer_bytes or int(files.size.sum()),)
     demand = Demand(

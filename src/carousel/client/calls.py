@@ -277,10 +277,11 @@ class AsyncClient:
         inventory: "Path | str | pa.Table",
         paths: Path | str | None = None,
         dry_run: bool = False,
+        library: str = MAIN,
     ) -> Outcome:
         """As `add_inventory`, but a file may have another content. Its tasks then start anew."""
         request = api.InventoryRequest(upload="", verb="correct", dry_run=dry_run)
-        return await self._explained(self._offer_inventory(inventory, paths, request))
+        return await self._explained(self._offer_inventory(inventory, paths, request, library))
 
     async def retire_files(self, names: Sequence[str], dry_run: bool = False) -> Outcome:
         """Take files out of the inventory, and abandon the unfinished tasks that read them."""

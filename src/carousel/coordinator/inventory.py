@@ -53,8 +53,8 @@ async def change(leading: LeaderContext, request: InventoryRequest, caller: Call
 
 
 def _shape(leading: LeaderContext) -> Shape:
-    tapes = {"main": leading.site.cluster.tape}
-    sites = {name: tape for name, tape in tapes.items() if isinstance(tape, GatewayConfig)}
+    tapes = leading.site.cluster.libraries.items()
+    sites = {name: tape if isinstance(tape, GatewayConfig) else None for name, tape in tapes}
     return Shape(sites, leading.catalog.files.total_bytes)
 
 

@@ -30,7 +30,7 @@ def compare_inventory(
     """Write each part of `inventory.Changes` that has any files. The outcome has no message yet."""
     offered, found = tables.read_upload(upload), InventoryOutcome(changed=False, message="")
     if request.verb == "scan":
-        offered, differing = comparison.sift(archive, offered)
+        offered, differing = comparison.sift(archive, offered, shape)
         found.differing_count, found.differing = len(differing), differing[:MAX_DIFFERING].rows()
     if request.verb == "retire":
         changes = comparison.retire(archive, offered)

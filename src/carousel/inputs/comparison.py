@@ -13,7 +13,7 @@ from carousel.inputs import inventory
 from carousel.inputs.archive import Archive, Ids
 from carousel.inputs.inventory import Changes
 from carousel.inputs.lookup import ABSENT
-from carousel.inputs.unplaced import COPIES, Guesser, Shape, covers
+from carousel.inputs.unplaced import COPIES, Guesser, Shape, in_same_library
 from carousel.protocol.base import NO_CHECKSUM
 
 _PLACES = ["size", *(copy + column for copy in COPIES for column in ("cartridge", "position"))]
@@ -34,7 +34,7 @@ def compare(
     return changes
 
 
-def sift(archive: Archive, found: pa.Table) -> tuple[pa.Table, pl.DataFrame]:
+def sift(archive: Archive, found: pa.Table, shape: Shape) -> tuple[pa.Table, pl.DataFrame]:
     """Return what a scan has found that may be added, and the known files that differ now.
 
     A known file keeps its entry, retired or not. It can only gain a copy in another library.
@@ -48,7 +48,9 @@ def sift(archive: Archive, found: pa.Table) -> tuple[pa.Table, pl.DataFrame]:
     summed = pl.min_horizontal("adler32", "old_adler32") != NO_CHECKSUM
     differs = pl.col("size") != pl.col("old_size")
     differs |= summed & (pl.col("adler32") != pl.col("old_adler32"))
-    copies = both.filter(~differs, ~covers("", "old_"), pl.col("old_second_cartridge").is_null())
+    copies = both.filter(
+        ~differs, ~in_same_library(shape.sites), pl.col("old_second_cartridge").is_null()
+    )
     bare = copies.with_columns(dataset=pl.lit(""), adler32=pl.lit(NO_CHECKSUM, pl.Int64))
     more = bare.select(found.column_names).to_arrow().cast(found.schema)
     news = pa.concat_tables([found.filter(ids == ABSENT), more])

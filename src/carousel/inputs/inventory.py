@@ -15,7 +15,7 @@ from carousel.inputs.lookup import ABSENT, repeated, rows_of
 from carousel.inputs.source import Row, Source, quoted, shown
 from carousel.inputs.tables import FILE_NAMES, Columns, read_table
 from carousel.protocol.base import NO_CHECKSUM
-from carousel.protocol.tape import TRANCHE
+from carousel.protocol.tape import TRANCHE, qualified
 
 MAX_FILES = 2**31 - 1  # a file's id is an int32
 
@@ -94,6 +94,16 @@ def read(path: Path, paths: Path | None = None, shelving: Shelving | None = None
     return _from_cells(path, source, cells)
 
 
+def read_with_places(path: Path) -> pa.Table:
+    """Read the inventory of a scenario, which stands for the tape itself."""
+    files = read(path)
+    if files["position"].null_count or files["second_position"].null_count:
+        raise BadInput(
+            f"{path}: a scenario needs every file's cartridge, and its position or order"
+        )
+    return files
+
+
 def read_without_places(path: Path) -> pa.Table:
     """Read a table as if it had no cartridges and no positions."""
     source, cells = _cells(path, None)
@@ -102,9 +112,9 @@ def read_without_places(path: Path) -> pa.Table:
 
 def of_scan(found: pl.DataFrame, library: str) -> pa.Table:
     """Make a listing of distinct files, each with its size, modified, adler32 and dataset."""
-    nowhere = {"cartridge": pl.lit(TRANCHE), "position": None, "second_cartridge": None}
-    order = unplaced.write_order(Source("the scan"), found)
-    return _to_arrow(found.with_columns(**nowhere, second_position=-1, order=order))
+    nowhere = {"position": None, "second_cartridge": None, "second_position": -1}
+    stem, order = qualified(library, TRANCHE), unplaced.write_order(Source("the scan"), found)
+    return _to_arrow(found.with_columns(**nowhere, cartridge=pl.lit(stem), order=order))
 
 
 def _from_cells(path: Path, source: Source, cells: pl.DataFrame) -> pa.Table:
@@ -400,7 +410,7 @@ def compare(
     new = offer.filter(ids == ABSENT)
     offer = offer.with_columns(ids).filter(ids != ABSENT)
     both = offer.hstack(held.select(pl.exclude("file").name.prefix("old_"))[offer["id"]])
-    both = unplaced.with_known_places(both.with_columns(values.look(both["old_dataset"])))
+    both = unplaced.with_known_places(both.with_columns(values.look(both["old_dataset"])), correct)
     stays = listed(known)
     other = ~stays[both["id"].to_numpy()]
     if correct:

@@ -32,7 +32,9 @@ def shelved(source: Source, cells: pl.DataFrame, shelving: Shelving) -> pl.DataF
         return cells
     library, prefixes = pl.lit(shelving.library), {it: qualified(it, "") for it in shelving.known}
     cells = cells.with_columns(
-        cartridge=pl.coalesce(pl.col("^cartridge$").cast(pl.String), pl.lit(TRANCHE))
+        cartridge=pl.coalesce(
+            pl.col("^cartridge$").cast(pl.String).replace("", None), pl.lit(TRANCHE)
+        )
     )
     for copy in (it for it in ("", "second_") if f"{it}cartridge" in cells.columns):
         if f"{copy}library" in cells.columns:

@@ -8,14 +8,14 @@ In a listing, such a copy has a null `position`, and its `order` says when it wa
 inventory, its `position` is the guess and its `order` is GUESSED.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import NamedTuple, Protocol
 
 import polars as pl
 
 from carousel.errors import BadInput
 from carousel.inputs.source import Source, shown
-from carousel.protocol.tape import TRANCHE, TRANCHE_NAME
+from carousel.protocol.tape import MAIN, TRANCHE, TRANCHE_NAME
 
 GUESSED = -1
 COPIES = ("", "second_")  # before the names of each copy's columns
@@ -42,12 +42,12 @@ class Tape(Protocol):
 class Shape(NamedTuple):
     """What decides the size of a tranche."""
 
-    sites: Mapping[str, Tape]  # the libraries that find a file by its name alone
+    sites: Mapping[str, Tape | None]  # by library; None if it cannot find a file by its name
     known_bytes: int = 0  # in the inventory so far
 
     def tranche_bytes(self, stem: str, new_bytes: int) -> int:
         """Return how much goes into each tranche whose name is `stem` and a number."""
-        tape = self.sites.get(stem.rpartition(":")[0] or "main")
+        tape = self.sites.get(stem.rpartition(":")[0] or MAIN)
         if tape is None:
             raise BadInput(
                 "some files have no cartridge, and the simulated library finds a file only by "
@@ -97,6 +97,12 @@ def _library(cartridge: pl.Expr) -> pl.Expr:
     return cartridge.str.extract("^([^:]*):")
 
 
+def in_same_library(libraries: Collection[str]) -> pl.Expr:
+    """Say whether an offered copy is in the library of its entry. A label too may have a colon."""
+    one, two = (_library(pl.col(name)) for name in ("cartridge", "old_cartridge"))
+    return one.eq_missing(pl.when(two.is_in(list(libraries)), two != MAIN).then(two))
+
+
 def says_nothing_new() -> pl.Expr:
     """Say whether a copy has no cartridge, while another of its file has one in that library."""
     vague = in_tranche("cartridge")
@@ -110,10 +116,11 @@ def covers(vague: str, other: str) -> pl.Expr:
     return two.is_not_null() & ((one == two) | (in_tranche(f"{vague}cartridge") & same_library))
 
 
-def with_known_places(both: pl.DataFrame) -> pl.DataFrame:
+def with_known_places(both: pl.DataFrame, correct: bool) -> pl.DataFrame:
     """Give each offered copy with no position the place that its entry, in `old_*`, has for it.
 
-    A file that is only said to be somewhere in another library has a second copy there.
+    A file that is only said to be somewhere in another library has a second copy there, unless
+    the listing is to `correct` it.
     """
     if not (both["position"].has_nulls() or both["second_position"].has_nulls()):
         return both
@@ -125,7 +132,7 @@ def with_known_places(both: pl.DataFrame) -> pl.DataFrame:
     known = covers("", "old_") | covers("", "old_second_")
     further = sole & in_tranche("cartridge") & ~known
     both = both.with_columns(
-        *take("second_", "", further & pl.col("old_second_cartridge").is_null()),
+        *take("second_", "", further & pl.col("old_second_cartridge").is_null() & (not correct)),
         *take("", "old_", further | (sole & known)),
     )
     for copy in COPIES:

@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from carousel.config import LibraryConfig, Site, Timers, shelf_of
+from carousel.errors import BadInput
 from carousel.inputs import inventory as inventories
 from carousel.net import ports
 from carousel.protocol.commands import CampaignSpec
@@ -67,7 +68,9 @@ class Stage:
 
 
 def prepare(scenario: Scenario, options: Options, folders: Folders) -> Stage:
-    true_files = inventories.read(scenario.inventory_path)
+    if options.hide_positions and scenario.others:
+        raise BadInput("--hide-positions takes a scenario with one library")
+    true_files = inventories.read_with_places(scenario.inventory_path)
     works = list(scenario.works(true_files))
     size_scale = _size_scale(true_files, options.file_bytes)
     library = scenario.library.config(options.time_scale, size_scale)

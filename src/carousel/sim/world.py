@@ -144,7 +144,7 @@ def _seldom_collecting() -> Iterator[None]:
 
 
 def _load(scenario: Scenario) -> tuple[FileBatch, list[tuple[Script, TaskBatch]]]:
-    table = inventory.read(scenario.inventory_path)
+    table = inventory.read_with_places(scenario.inventory_path)
     files, table = FileBatch(table), table.select(["file"])
     plays = []
     for number, (campaign, work) in enumerate(

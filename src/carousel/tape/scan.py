@@ -43,8 +43,7 @@ class Start(NamedTuple):
 def start_of(site: Site, url: str) -> Start:
     """Find the nearest library above a URL or a local folder."""
     wanted, found, known = _parts(url), [], []
-    tapes = {"main": site.cluster.tape}
-    for name, tape in tapes.items():
+    for name, tape in site.cluster.libraries.items():
         if isinstance(tape, LibraryConfig):
             continue
         for root in _roots(tape):
