@@ -39,3 +39,19 @@ The limit on campaigns is a turnstile before the entrance. It keeps nothing dura
 
 At first intermediate outputs counted too, and the steps that remove them were exempt. The first trial with steps and a tiny output area gridlocked: the parent was stopped before it had made
 enough for one task of its step. That rule would also have let the last step of a chain fill the area. Now only outputs that stay count, and only their campaigns wait.
+
+## What a model tester broke
+
+Each was shown on real processes.
+
+| what happened | cause | cure |
+| --- | --- | --- |
+| A campaign that ended with abandoned tasks kept its turn under `--campaigns` for good | The turnstile took "may yet read a file" for "under way", and abandoned tasks can be retried | It goes by `Campaign.ended`. A retry counts again at once, even past the limit |
+| `submit` took 60 s at that limit | It waited for a plan, as for room in the buffer | It is answered at once |
+| `--sample` was refused under `--max-priority` | The client asks for 1,000 | The leader lowers a sample's priority to the group's highest |
+| 200 one-task intermediate campaigns kept 13 MB under `--outputs 1MB`, which was the whole area, and stopped a production | Each is paced by itself, and may always make one output | A group's passing outputs are a second account under the rule of three quarters. Only campaigns with no output yet wait for it, and no step that frees room: stopping those could keep the outputs from ever going |
+| In the simulator, a group with 20% had 43% of the reads by priority, and 66% by splitting its campaign in eight | Free drives went by the shares, but a short or urgent campaign could end any visit early | It may end another owner's only with the lead that an errand needs. Both cases then give 25%, which is one drive of four |
+| An owner's 200 hooks left the operator none | One limit for all | The operators have their own. Owners still share theirs |
+
+**Open:** another group's paused step keeps a production's outputs, by the second promise, and they count against the production's limit. So it stops until the step
+is resumed or cancelled, and `why` names the step. Charging such outputs to the step's group would need a record of the owner's wish to delete them, and would only move the stop to a full area.

@@ -46,6 +46,17 @@ With 20,000 ended campaigns, the leader's memory fell from 455 to 261 MB, and it
 **Passes over outputs go by totals and by stretches.** Alarms summed each needy campaign's counts, which during the repair of a whole node is all of them: 0.14 s for each `status` at 20,000, and now 0.02. Small campaigns' columns are joined
 before they are compared, which took listing a node's outputs from 0.31 to 0.12 s. `status` lets the scan finish in turns, and no longer forces it in one.
 
+## Wrong answers that the bounds brought
+
+A model tester showed these on real processes. In each, something that had been left out of a bounded answer was taken to be unchanged or gone.
+
+| wrong answer | cure |
+| --- | --- |
+| `wait` on 211 campaigns exited with 0 while one was being redone, since settled rows were never asked for again | Its last poll asks about all |
+| Each of 57 listings of 1,100 running campaigns by progress lacked some, up to 27 | Past one page the client gets all matching names of one moment, and then their rows. Overlapping pages, which only guarded against few changes, are gone |
+| Past 100 alarms of a kind, a hook heard that one which had fallen off the list had cleared | The hooks' status keeps what a hook was told of, and all about a campaign that one names. An unbounded list would send a chat 10,000 notices |
+| Behind 3,000 unfinished campaigns, a new leader called `redo_unfinished` cleared after 10 s, before it had examined that campaign | It waits 3 minutes, as for other alarms that it has to find |
+
 ## What was missed
 
 [The figures](../docs/performance.md#many-campaigns) are short of two aims.

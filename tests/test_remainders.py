@@ -56,7 +56,7 @@ def test_another_groups_paused_step_does_not_keep_a_production_at_its_limit():
     site.tell("peek", "pause")
     site.wait(5_000)
     done = np.flatnonzero(site.catalog.campaign("reco").state == r.TaskState.COMMITTED)
-    need(15 <= len(done) < 30)
+    need(15 <= len(done) < 30 and "peek" in site.status("reco").why.message)
     deletion.delete(site.engine.context, DeleteOutputs(campaign="reco"), [(0, done, done * 0)])
     site.wait(5_000)
     assert site.status("reco").committed == 30

@@ -683,11 +683,18 @@ class Admission:
         if not (resting or reshuffle):
             return False
         bids = self._bids(course, library)
+        holders = {number: visits.feeding[number].lane for number in routes}
         if resting and self._open_visit(course, bids, library, bids.order) is Lack.NOTHING:
             visits.close(min(resting, key=lambda visit: len(visit.pending)))
             return True
         for campaign in filter(bids.hungry, bids.order if reshuffle else ()):
-            victim = bids.victim(campaign, routes) if course.room_bytes(campaign) > 0 else None
+            lane, turns = self.requests.lane_of(self._queues.all[campaign]), self.turns[library]
+            fair = {
+                number: route
+                for number, route in routes.items()
+                if turns.may_displace(lane, holders[number])
+            }
+            victim = bids.victim(campaign, fair) if course.room_bytes(campaign) > 0 else None
             if victim and self._open_visit(course, bids, library, [campaign]) is Lack.NOTHING:
                 visits.close(visits.feeding[victim])
                 return True

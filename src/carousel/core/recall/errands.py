@@ -20,15 +20,14 @@ from carousel.core.recall.libraries import Library
 from carousel.core.recall.orders import MAX_READS_AHEAD, short_order_bytes
 from carousel.core.recall.requests import toll_s
 from carousel.core.recall.stops import Due, Line
-from carousel.core.recall.turns import Turns
+from carousel.core.recall.turns import CLEAR_LEAD, Turns
 from carousel.core.recall.visits import FEW_READS, Visit, Visits
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.readers import WIDE_READERS
 from carousel.protocol.tape import Read, Timing
 
-# An errand is ended early only with so many tolls' worth left, for a lane that leads by so much.
-LONG_TOLLS, CLEAR_LEAD = 2, 2
+LONG_TOLLS = 2  # an errand is ended early only with so many tolls' worth left
 CLEAN_FRACTION = 1 / 8  # of the buffer: no file that a crowded campaign would keep may take this
 MAX_STOPS_PER_STEP = 256
 

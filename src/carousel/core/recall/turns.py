@@ -16,6 +16,7 @@ from carousel.core.recall.visits import Visits
 MEMORY_MOUNTS, HORIZON_MOUNTS = 800, 8  # at a real library, about a day and a quarter of an hour
 HEAD_START_MOUNTS, SHORT_ROUNDS = 32, 4  # of all drives, for a lane with so many requests for each
 LIGHT_FRACTION = 1 / 8  # of all drives over that day: lighter users of requests are served alike
+CLEAR_LEAD = 2  # drives: a lane must lead another by more, to end that one's visit early
 
 
 class Turns:
@@ -73,6 +74,10 @@ class Turns:
         if lane.of_requests != other.of_requests:
             start = self._head_start(lane) if lane.of_requests else -self._head_start(other)
         return self._fairness.lead(lane, other) + start
+
+    def may_displace(self, lane: Lane, holder: Lane | None) -> bool:
+        """Say whether the shares let `lane` end a visit of `holder` early."""
+        return not holder or lane[:2] == holder[:2] or self.lead(lane, holder) > CLEAR_LEAD
 
     def _head_start(self, lane: Lane) -> float:
         """Return what a short queue may borrow from the sweep: shares are promised over a day."""

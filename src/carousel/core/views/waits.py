@@ -53,6 +53,9 @@ def for_its_group(context: Context, of: Observed, queue: TaskQueue) -> Why:
     else:
         message += ", so that room is left for other groups"
     message += ": no further task starts until some are deleted or dropped"
+    readers = (step for root in of.group_room.largest(name) for step in root.readers)
+    if steps := [it.name for it in readers if not it.ended and catalog.group_of(it) != name]:
+        message += f". Some may be kept for other groups' steps: {', '.join(steps[:MAX_RIVALS])}"
     return Why(limit="outputs", message=message, commands=commands, blocked=not queue.runs)
 
 
