@@ -75,7 +75,7 @@ class Holdups:
         progress = course.progress
         left = progress.unread_by_kind + progress.owed_by_kind
         waiting = progress.flags({queue.id for queue in hungry} - budgets.soft)
-        if admission.lack is Lack.NOTHING:
+        if admission.lack is Lack.NOTHING and not admission.lacks_room:
             waiting &= progress.by_campaign(left * course.filters.new_visit) < 1
         blockers = course.filters.blockers((left > 0) & (course.plan.kinds.readers @ waiting))
         return [progress.campaigns[column] for column in np.flatnonzero(blockers)]

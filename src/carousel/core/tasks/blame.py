@@ -310,7 +310,8 @@ class Blame:
         if breaker.tripped and breaker.won >= breaker.trust_from:
             breaker.set(tripped=False, next_attempt=0)
         breaker.strike(Strike(run.attempt, run.host_serial, host.name, first))
-        if len(losses := queue.breaker.losses.setdefault(host.name, {})) < BAR_TASKS:
+        telling = first or host.name not in queue.breaker.proven  # a bad task fails on every host
+        if len(losses := queue.breaker.losses.setdefault(host.name, {})) < BAR_TASKS and telling:
             losses.setdefault(run.task, run.attempt)
         if queue.id in host.barred:
             self._forgive(queue, host)
@@ -323,7 +324,7 @@ class Blame:
         context, run_s = self._context, self._run_s(queue)
         if not host.breaker.tripped and host.name not in queue.breaker.doubted:
             host.bars.clear()
-        if queue.breaker.won > min(queue.breaker.losses[host.name].values()):
+        if queue.breaker.won > min(queue.breaker.losses[host.name].values(), default=math.inf):
             queue.breaker.doubted.add(host.name)
         runs = Backoff(PATIENCE_RUNS, MAX_BAR_RUNS).following(host.bars.get(queue.id, 0))
         host.breaker.set(tripped=True, next_attempt=context.next_id)
