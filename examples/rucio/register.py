@@ -13,7 +13,8 @@ from carousel.client import Client
 
 def replicas_of(entry, scope):
     """An output's id is never used again, and neither may a name in Rucio be."""
-    if any(file.adler32 is None for file in entry.files):
+    files = {file.name: file for file in entry.files}.values()  # one replica of each
+    if any(file.adler32 is None for file in files):
         raise SystemExit(f"the output of task {entry.task} was listed with no Adler-32")
     return [
         {
@@ -23,7 +24,7 @@ def replicas_of(entry, scope):
             "adler32": file.adler32,
             "pfn": file.url,
         }
-        for file in entry.files
+        for file in files
     ]
 
 
@@ -61,12 +62,14 @@ def main():
     parser.add_argument("campaign")
     parser.add_argument("rse")
     parser.add_argument("dataset", help="SCOPE:NAME of an open dataset")
+    parser.add_argument("--under", default="", metavar="URL", help="only the files at this route")
     parser.add_argument("--cluster", default="cluster")
     given, rucio = parser.parse_args(), Rucio()
     scope, dataset = given.dataset.split(":")
     with Client(given.cluster) as carousel, shelve.open(f"{given.campaign}.rucio") as known:
         while (page := carousel.deliveries(given.campaign, known.get("cursor", 0))).entries:
             for entry in page.entries:
+                entry.files = [file for file in entry.files if file.url.startswith(given.under)]
                 apply(rucio, entry, known, given.rse, scope, dataset)
             known["cursor"] = page.cursor
             known.sync()

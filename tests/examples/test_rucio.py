@@ -38,6 +38,7 @@ class Rucio:
 
 def deliver(carousel, name):
     there = {"url": f"{name}-results", "path": "{output_id}/{file}", "drop": True}
+    there["routes"] = [{"files": "*", "url": f"{name}-{it}"} for it in ("disk", "tape")]
     carousel("submit", carousel.campaign(name, COPY, RAW, destination=there), "--wait")
 
 
@@ -54,8 +55,10 @@ def test_each_event_is_read_once_from_a_cursor(carousel, tmp_path):
     carousel("wait", "read")
     assert sorted(read(cursor)[1]) == ["delivered", "superseded"]
     carousel("amend", "read", "--no-destination")
+    assert len(read(0)[1]) == FILES + 2
+    carousel("submit", carousel.campaign("kept", COPY, RAW))
     for path, cause in [("a.jsonl", "no destination"), ("a.csv", ".jsonl")]:
-        words = "outputs", "read", "--manifest", path, "--since", 0
+        words = "outputs", "kept", "--manifest", path, "--since", 0
         assert cause in carousel.run(*words, status=2).stderr
 
 
@@ -68,6 +71,7 @@ def test_rucio_comes_to_have_the_files_that_stand(carousel, tmp_path, monkeypatc
     monkeypatch.setitem(sys.modules, "rucio.client", SimpleNamespace(Client=lambda: rucio))
     monkeypatch.setitem(sys.modules, "rucio.common.exception", errors)
     words = ["reco", "SITE", "helix:reco", "--cluster", str(carousel.site.folder)]
+    words += ["--under", tape := (carousel.site.folder.parent / "reco-tape").as_uri()]
     monkeypatch.setattr(sys, "argv", ["register.py", *words])
     monkeypatch.chdir(tmp_path)
     deliver(carousel, "reco")
@@ -81,5 +85,6 @@ def test_rucio_comes_to_have_the_files_that_stand(carousel, tmp_path, monkeypatc
     register()
     assert rucio.dataset == rucio.replicas.keys() and len(rucio.dataset) == FILES
     for file in rucio.replicas.values():
+        assert file["pfn"].startswith(tape)
         data = Path(unquote(file["pfn"].removeprefix("file://"))).read_bytes()
         assert (file["bytes"], file["adler32"]) == (len(data), f"{zlib.adler32(data):08x}")

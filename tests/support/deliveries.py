@@ -1,5 +1,7 @@
 """The small site in virtual time, with a destination that answers at once."""
 
+from collections import defaultdict
+
 from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.records import TaskState
@@ -51,7 +53,7 @@ class Delivering(Works):
             )
         answer = m.OutputsDelivered(order.token, [], outage="no route" * self.down)
         for parcel in () if self.down else order.parcels:
-            self.place.deliver(parcel, answer)
+            self.place.deliver(order, parcel, answer)
         return answer
 
     def orders_of(self, kind: str) -> list:
@@ -62,10 +64,35 @@ class Delivering(Works):
         self.wait(100)
         return outcome
 
+    def page(self, since: int, name: str = "reco"):
+        """Read the manifests as a client does. Give the page, or else the error."""
+
+        def call(now, request):
+            root = self.catalog.campaign(name)
+            self.engine.at(now).outputs.deliveries.read(request, root, since, pages.append)
+
+        pages = []
+        answer = self._answer(self._ask(call))
+        return pages[0] if pages else answer
+
     def winners(self) -> set[int]:
         """The attempts whose outputs stand in the campaigns that deliver."""
         campaigns = [it for it in self.catalog.campaigns if it.destination]
         return {a for it in campaigns for a in it.attempt[it.state == TaskState.COMMITTED].tolist()}
+
+
+class Follower:
+    """Reads on from its cursor, and keeps what it has read as one long manifest."""
+
+    def __init__(self, site: Delivering, name: str = "reco") -> None:
+        self._site, self._name, self.cursor, self._read = site, name, 0, Place()
+
+    def standing(self) -> set[int]:
+        while isinstance(page := self._site.page(self.cursor, self._name), m.ManifestPage):
+            if not page.entries:
+                return self._read.standing()
+            self.cursor, self._read.manifests[""][page.cursor] = page.cursor, page.entries
+        raise page
 
 
 class Restorable(Delivering):
@@ -84,3 +111,31 @@ class Restorable(Delivering):
         self.catalog.apply(r.RestoredFromBackup(self.now, floor, True))
         self.restart()
         self.wait(100)
+
+
+class Moving(Restorable):
+    """Each URL is a place of its own."""
+
+    def __init__(self, **settings):
+        self.places, self.dead = defaultdict(Place), set()
+        super().__init__(**settings)
+
+    def carry_out(self, order):
+        self.place, self.down = self.places[order.url], order.url in self.dead
+        return super().carry_out(order)
+
+    def amend(self, name="reco", **change):
+        return self.command(c.Amend(campaign=name, destination=c.DestinationChange(**change)))
+
+
+def destroy_holders(site) -> int:
+    """Lose both copies of the first output, and give its attempt."""
+    campaign = site.catalog.campaign("reco")
+    names = [site.catalog.site.nodes[node].name for node in campaign.holders[0]]
+    for name in names:
+        site.nodes.storage[name].kill(site.now)
+    site.wait(20)
+    for name in names:
+        site.command(c.ChangeNode(node=name, verb="destroyed"))
+    site.wait(200)
+    return campaign.attempt_at[0]

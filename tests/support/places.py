@@ -4,38 +4,76 @@ An output is one file, whose content is the number of its attempt.
 """
 
 from collections import defaultdict
+from random import Random
 
 from msgspec.structs import replace
 
 from carousel.protocol import delivery as m
 from carousel.protocol import paths
+from carousel.protocol.commands import Destination
 from carousel.protocol.worker import OutputFile
 
 ONE_FILE = [OutputFile("out", 1)]
 STANDING = ("delivered", "reinstated")
 
 
+def _at(route: str, path: str) -> str:
+    return f"{route}|/{path}" if route else path
+
+
 class Place:
+    """Its `files` include those at its routes."""
+
     def __init__(self) -> None:
         self.files: dict[str, int] = {}
         self.manifests: defaultdict[str, dict[int, list[m.Entry]]] = defaultdict(dict)
         self.intents: defaultdict[str, dict[int, list[m.Entry]]] = defaultdict(dict)
         self.tombstones: set[str] = set()
+        self.waiting: set[str] = set()  # the paths of files that are to go to tape
+        self.taped: set[str] = set()
 
-    def deliver(self, parcel: m.Parcel, answer: m.OutputsDelivered) -> None:
+    def deliver(
+        self, order: m.DeliverOutputs, parcel: m.Parcel, answer: m.OutputsDelivered
+    ) -> None:
         attempt, parcel = parcel.key.attempt, replace(parcel, files=ONE_FILE)
+        tapes = {route.url: route.on_tape for route in order.routes} | {"": order.on_tape}
         written = filter(None, (parcel.templates[0], parcel.detour))
         for template in written if parcel.holders else parcel.templates:
             (path,) = paths.paths_of(parcel, template)
-            if parcel.holders:
-                self.files.setdefault(path, attempt)
-            if self.files.get(path) == attempt:
-                answer.arrived.append(m.Arrival(attempt, template))
+            copies = {_at(url, path): tapes[url] for url in paths.shares(["out"], order.routes)}
+            for copy in copies if parcel.holders else ():
+                self.files.setdefault(copy, attempt)
+            if all(self.files.get(copy) == attempt for copy in copies):
+                if waiting := {copy for copy, tape in copies.items() if tape} - self.taped:
+                    self.waiting |= waiting
+                    answer.archiving.append(attempt)
+                else:
+                    answer.arrived.append(m.Arrival(attempt, template))
                 return
         if parcel.holders:
             answer.refused.append(m.Refusal(attempt, "in the way"))
         else:
             answer.absent.append(attempt)
+
+    def archive(self, rng: Random, lossy: bool = True) -> None:
+        """Put some of the files that wait on tape, and lose others from the site's disk."""
+        for path in sorted(self.waiting):
+            if rng.random() < 0.5:
+                self.waiting.remove(path)
+                if lossy and rng.random() < 0.3:
+                    self.files.pop(path, None)
+                elif path in self.files:
+                    self.taped.add(path)
+
+    def safe(self, destination: Destination) -> set[int]:
+        """The attempts whose file is wherever this destination wants it, and on tape if it asks."""
+
+        def at(route: str) -> set[int]:
+            tape = (route or destination.url) in destination.tape_urls
+            here = (path for path in self.files if path.rpartition("|/")[0] == route)
+            return {self.files[path] for path in here if path in self.taped or not tape}
+
+        return set.intersection(*map(at, paths.shares(["out"], destination.routes)))
 
     def run_order(self, order: m.Order) -> m.OrderDone:
         """A reading gives one manifest at a time."""
@@ -52,12 +90,14 @@ class Place:
             folder = written if order.whole else self.intents[order.folder] | written
             answer.through = min((n for n in folder if n > order.after), default=0)
             answer.entries = folder.get(answer.through, [])
+            answer.numbers = [answer.through] * len(answer.entries)
             answer.intent = answer.through in folder.keys() - written.keys()
         elif isinstance(order, m.RemoveFiles):
             ids = {entry.output_id for entry in order.entries if not entry.files}  # see ONE_FILE
             self.files = {p: it for p, it in self.files.items() if ids.isdisjoint(p.split("/"))}
             for file in (file for entry in order.entries for file in entry.files):
-                self.files.pop(file.path.replace(file.name, ONE_FILE[0].name), None)
+                path = file.path.replace(file.name, ONE_FILE[0].name)
+                self.files.pop(_at(file.route, path), None)
         return answer
 
     def standing(self) -> set[int]:

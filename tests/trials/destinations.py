@@ -132,11 +132,13 @@ class Destinations:
         parcel: m.Parcel,
         answer: m.OutputsDelivered,
     ) -> None:
-        if parcel.key.attempt not in node.outputs:
+        if parcel.holders and parcel.key.attempt not in node.outputs:
             answer.absent.append(parcel.key.attempt)
             return
         refused = len(answer.refused)
-        self.places[order.url].deliver(parcel, answer)
+        self.places[order.url].archive(self._rng)
+        self.places[order.url].deliver(order, parcel, answer)
+        self._checker.seen["waits for tape"] += parcel.key.attempt in answer.archiving
         self._checker.seen["deliveries refused"] += len(answer.refused) - refused
 
     def durable(self, record: r.Record) -> None:
@@ -162,7 +164,7 @@ class Destinations:
             self._specs[record.campaign] = record.destination
         elif isinstance(record, r.OutputsFlagged) and record.flags & TaskFlag.DELIVERED:
             spec = self._specs[record.campaign]
-            there = self._there(spec.url) if spec else set()
+            there = self._there(spec) if spec else set()
             for task in r.unpack(record.tasks).tolist():
                 self._check_delivery(record.campaign, task, record.flags, there)
 
@@ -177,15 +179,15 @@ class Destinations:
             self._dropped.add(account.winners[task])
             self._checker.dispensable.add(account.winners[task])
 
-    def _there(self, url: str) -> set[int]:
+    def _there(self, spec: Destination) -> set[int]:
         """The attempts whose files are there, and stand by the manifests."""
-        place = self.places[url]
-        return place.standing().intersection(place.files.values())
+        place = self.places[spec.url]
+        return place.standing() & place.safe(spec)
 
     def lacking(self, number: int) -> list[int]:
         """The standing outputs that a node could send, and that the destination does not have."""
         account, checker = self._checker.books.accounts[number], self._checker
-        there = self._there(spec.url) if (spec := self._specs[number]) else set()
+        there = self._there(spec) if (spec := self._specs[number]) else set()
         return [
             task
             for task, attempt in account.winners.items()

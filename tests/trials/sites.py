@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol.base import NO_CHECKSUM
-from carousel.protocol.commands import CampaignSpec, Destination
+from carousel.protocol.commands import CampaignSpec, Destination, Route
 from carousel.protocol.tape import MAIN, qualified
 from carousel.sim.scenario import Campaign, Event, Library, Pool, Scenario, Work
 from carousel.sim.world import spec_of
@@ -204,6 +204,10 @@ def _declare(
             path=rng.choice([APART, IN_PLACE % head.name, OWN]),
             drop=rng.random() < 0.5,
         )
+        if "routed" in traits:
+            tape = Route(files=("o*",), url="davs://site/tape", until="on_tape")
+            disk = Route(files=(rng.choice(["out", "*.log"]),), url="/disk")
+            destination = replace(destination, path=OWN, routes=(tape, disk))
         spec = replace(spec, destination=destination)
     return Declaration(spec, head.start_s, inputs, work)
 

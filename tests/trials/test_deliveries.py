@@ -33,6 +33,15 @@ def test_far_more_outputs_than_the_window_holds_are_all_delivered(monkeypatch, f
     assert seen["files collected"] or "releases" not in faults
 
 
+@pytest.mark.parametrize(
+    "faults", [["node_restart", "node_cut", "rot"], ["releases", "failover"]], ids=str
+)
+def test_outputs_reach_all_their_routes_and_tape_before_they_count(faults):
+    trials = (Trial(seed, ["delivered", "routed"], TROUBLES + faults) for seed in range(10))
+    seen = sum((trial.run() for trial in trials), Counter())
+    assert seen["deliveries"] and seen["waits for tape"]
+
+
 def test_a_refused_output_that_is_then_lost_is_no_longer_said_to_wait_on_the_nodes(monkeypatch):
     def losing_what_is_refused(self, task, cause):
         note(self, task, cause)

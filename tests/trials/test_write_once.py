@@ -1,5 +1,6 @@
 """Seeded walks that mix steps, redos, `collect`, restores, outages and late requests."""
 
+import contextlib
 from collections import Counter
 from random import Random
 
@@ -8,8 +9,9 @@ import numpy as np
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.succession import unvouched
 from carousel.core.outputs.owed import flagged
+from carousel.errors import Unavailable
 from carousel.protocol import commands as c
-from tests.support.deliveries import OWN, URL, Restorable
+from tests.support.deliveries import OWN, URL, Follower, Moving, Restorable
 
 NAMES = ("reco", "skim")
 MOVES = 25
@@ -89,14 +91,79 @@ class Walk:
         self.seen["tombstones"] += len(site.place.tombstones)
 
 
-def test_what_counts_as_delivered_is_there_and_the_manifests_say_so():
+def walk_all(kind: type[Walk], seeds: range) -> Counter:
     seen = Counter()
-    for seed in range(20):
+    for seed in seeds:
         print("seed", seed)
-        walk = Walk(seed)
+        walk = kind(seed)
         for _ in range(MOVES):
             walk.move()
             walk.check()
         walk.end()
         seen += walk.seen
+    return seen
+
+
+def test_what_counts_as_delivered_is_there_and_the_manifests_say_so():
+    seen = walk_all(Walk, range(20))
     assert seen["redos"] and seen["restores"] and seen["tombstones"]
+
+
+class RoutedWalk(Walk):
+    """Its campaigns have routes to a tape site that loses files, and a client follows each. Their
+    destinations change, and a backup is then taken.
+    """
+
+    def __init__(self, seed: int) -> None:
+        self.rng = rng = Random(seed)
+        tape = c.Route(files=("out",), url="davs://site/tape", until="on_tape")
+        routes = (tape, c.Route(files=(rng.choice(["*", "*.log"]),), url="/disk"))
+        self.site = site = Moving(path=OWN, drop=rng.random() < 0.7, routes=routes, settle=False)
+        own = c.Destination(url="davs://site/skim", path=OWN, until="on_tape", drop=True)
+        site.step("skim", "reco", destination=own)
+        self.backups, self.seen = [site.back_up()], Counter()
+        self.followers = {name: Follower(site, name) for name in NAMES}
+
+    def move(self) -> None:
+        site, rng = self.site, self.rng
+        for place in site.places.values():
+            place.archive(rng)
+        if rng.random() < 0.1 and not self.seen["restores"]:
+            site.amend(url=rng.choice([URL, "s3://other"]))
+            self.backups, self.seen["moves"] = [site.back_up()], 1
+        site.dead = {url for url in site.places if rng.random() < 0.1}
+        super().move()
+        with contextlib.suppress(Unavailable):
+            self.followers[rng.choice(NAMES)].standing()
+
+    def delivered(self, name: str) -> set[int]:
+        return {
+            attempt
+            for it in self.site.catalog.campaign(name).family
+            for attempt in it.attempt[flagged(it, slice(None), TaskFlag.DELIVERED)].tolist()
+        } & self.site.winners()
+
+    def check(self) -> None:
+        for root in (it for it in map(self.site.catalog.campaign, NAMES) if not unvouched(it)):
+            safe = (place.safe(root.destination) for place in self.site.places.values())
+            assert self.delivered(root.name) <= set().union(*safe)
+
+    def end(self) -> None:
+        site = self.site
+        site.dead, site.holds = set(), lambda _: False
+        site.restart()
+        for _ in range(3):
+            for place in site.places.values():
+                place.taped |= place.files.keys()
+            site.wait(1_000)
+            self.resume()
+        site.wait(1_000)
+        self.check()
+        for name, follower in self.followers.items():
+            assert follower.standing() == self.delivered(name)
+            self.seen["deliveries"] += len(self.delivered(name))
+
+
+def test_routed_outputs_are_on_tape_and_a_follower_hears_of_just_those():
+    seen = walk_all(RoutedWalk, range(15))
+    assert seen["redos"] and seen["restores"] and seen["moves"] and seen["deliveries"]

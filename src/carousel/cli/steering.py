@@ -53,6 +53,22 @@ TASK_VERBS: dict[Literal["retry", "abandon", "defer"], str] = {
 }
 WITHDRAWING = ("suspend", "cancel", "abandon", "defer")
 
+UrlOption = Annotated[
+    str | None, typer.Option(metavar="URL", help="Deliver there, also what is still kept.")
+]
+PathOption = Annotated[
+    str | None, typer.Option(metavar="TEMPLATE", help="Of each file at the destination.")
+]
+DropOption = Annotated[
+    bool | None, typer.Option(help="Remove outputs from the nodes once delivered.")
+]
+RoutesOption = Annotated[
+    Path | None, typer.Option(metavar="FILE", help="Take the routes of this campaign file.")
+]
+NoRoutesOption = Annotated[
+    bool, typer.Option("--no-routes", help="Deliver all files to the destination itself.")
+]
+NoDestinationOption = Annotated[bool, typer.Option("--no-destination", help="Deliver no more.")]
 UntilOption = Annotated[commands.Until | None, typer.Option(help="When an output is delivered.")]
 
 
@@ -121,19 +137,13 @@ def amend(
     command: Argv = None,
     script: ScriptOption = None,
     priority: PriorityOption = None,
-    destination: Annotated[
-        str | None, typer.Option(metavar="URL", help="Deliver there, also what is still kept.")
-    ] = None,
-    destination_path: Annotated[
-        str | None, typer.Option(metavar="TEMPLATE", help="Of each file at the destination.")
-    ] = None,
-    drop: Annotated[
-        bool | None, typer.Option(help="Remove outputs from the nodes once delivered.")
-    ] = None,
+    destination: UrlOption = None,
+    destination_path: PathOption = None,
+    drop: DropOption = None,
     until: UntilOption = None,
-    no_destination: Annotated[
-        bool, typer.Option("--no-destination", help="Deliver no more.")
-    ] = False,
+    routes: RoutesOption = None,
+    no_routes: NoRoutesOption = False,
+    no_destination: NoDestinationOption = False,
     time_limit: settings.TimeLimit = None,
     cores: settings.Cores = None,
     memory: settings.Memory = None,
@@ -165,7 +175,7 @@ def amend(
     """
     delivery = commands.DestinationChange(
         url=_destination_url(destination), path=destination_path, drop=drop, until=until,
-        remove=no_destination,
+        routes=_routes(routes, no_routes), remove=no_destination,
     )  # fmt: skip
     running = settings.change(
         (time_limit, memory, scratch), (env, unset_env), (send_, unsend), pools,
@@ -185,6 +195,16 @@ def amend(
     if change == commands.Amend(campaign=campaign, dry_run=dry_run):
         raise BadInput("give --priority, a setting, or a new command after --")
     send(cluster, change, as_json, ask=bool(intermediate or discard_unread) and not yes)
+
+
+def _routes(file: Path | None, none: bool) -> tuple[commands.Route, ...] | None:
+    if not file:
+        return () if none else None
+    if none:
+        raise BadInput("give --routes or --no-routes, not both")
+    from carousel.inputs.campaign import read_routes
+
+    return read_routes(file)
 
 
 def _destination_url(text: str | None) -> str | None:

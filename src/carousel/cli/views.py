@@ -380,6 +380,8 @@ def linked(result: "Linked", folder: Path) -> str:
         text += f" Removed {count(result.removed, 'link')} to files that no longer stand."
     if result.undelivered:
         text += f" It lacks {count(result.undelivered, 'output')} still to deliver."
+    if result.remote:
+        text += f" It lacks {count(result.remote, 'file')} whose routes lead to no folder."
     if result.failed:
         text += "\n  ".join([f"\nFAILED: {result.failed:,} could not be linked.", *result.problems])
     return text

@@ -39,6 +39,7 @@ class Linked(msgspec.Struct, kw_only=True):
     files: int = 0
     removed: int = 0  # links to files that no longer stand
     undelivered: int = 0  # outputs, which have no links yet
+    remote: int = 0  # files with no link, since their routes lead to no folder
     failed: int = 0  # files that got no link, and outputs that no manifest lists
     problems: list[str] = []  # of the first few
 

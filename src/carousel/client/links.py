@@ -11,6 +11,7 @@ from carousel import files
 from carousel.client.answers import Linked
 from carousel.client.fetching import MAX_PROBLEMS, Layout, rows_of
 from carousel.errors import Conflict
+from carousel.protocol import destination
 from carousel.protocol.delivery import Entry
 from carousel.storage.export import manifests
 from carousel.storage.export.folder import Folder
@@ -29,7 +30,11 @@ def link(layout: Layout, books: Path, places: Sequence[Path], manifest_folder: s
             result.undelivered += 1
             continue
         for path, file in zip(layout.paths(row), row["files"], strict=True):
-            wanted[path] = [its[file["name"]] for its in deliveries]
+            targets = [its[file["name"]] for its in deliveries if file["name"] in its]
+            if targets or not deliveries:
+                wanted[path] = targets
+            else:
+                result.remote += 1
         if row["files"] and not deliveries:
             _fail(result, f"no manifest in reach lists the output of task {row['task']}")
     layout.folder.mkdir(parents=True, exist_ok=True)
@@ -58,8 +63,11 @@ class _Listed:
         for _, place, entries in found:
             self._gone.discard(place)
             for entry in entries:
-                its = {file.name: files.in_utf8(str(place / file.path)) for file in entry.files}
-                self._targets.update(its.values())
+                its = {}
+                for file in entry.files[::-1]:  # its first route wins
+                    if root := destination.folder_of(file.route) if file.route else place:
+                        its[file.name] = files.in_utf8(str(root / file.path))
+                        self._targets.add(its[file.name])
                 if entry.event == "delivered":
                     self.deliveries.setdefault(entry.attempt, []).append(its)
                 elif entry.event == "collected":

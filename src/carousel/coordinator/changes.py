@@ -210,6 +210,8 @@ async def command(leading: LeaderContext, command: Command, caller: Caller) -> O
     if change := isinstance(command, Amend) and command.destination:
         if change.url is not None:
             destination.check_url(change.url)
+        for route in change.routes or ():
+            destination.check_url(route.url)
         if change.path is not None:
             destination.check_template(change.path)
     if isinstance(command, ChangeCampaign) and command.verb == "close":

@@ -26,7 +26,8 @@ MAX_ALARMS_OF_A_KIND = 100
 MOST_COMPARED_NAMES = 500  # the latest, for a hint at a misspelt one
 # These are read off a campaign's row, or its deliveries.
 _OF_A_ROW = (
-    "campaign_stalled", "outputs_cramped", "redo_unfinished", "delivery_refused", "delivery_failing"
+    "campaign_stalled", "outputs_cramped", "redo_unfinished",
+    "delivery_refused", "delivery_failing", "delivery_not_archived",
 )  # fmt: skip
 
 

@@ -70,6 +70,7 @@ class Durations:
     longest_manifest_order_s: float = 640
     delivery_outage: Backoff = Backoff(0.1, 10)  # of a node whose order met an outage
     delivery_archive: Backoff = Backoff(1, 600)  # until a site is asked again what is on tape
+    unarchived_s: float = 2 * 86_400  # an output that waits so long for tape raises an alarm
     delivery_refusal: Backoff = Backoff(1, 60)  # until refused outputs are tried again
 
     # What operators are told.
@@ -89,5 +90,5 @@ class Durations:
 _FOLLOW_THE_PLAY = (
     "workers_back_s", "detour_s", "late_answer_s", "least_round_s", "idle_round_s", "least_run_s",
     "first_retry_s", "probe_pause_s", "refusal_pause_s", "shrink_check_s",
-    "repair_retry_s", "all_back_s", "due_round_s",
+    "repair_retry_s", "all_back_s", "due_round_s", "unarchived_s",
 )  # fmt: skip

@@ -27,6 +27,7 @@ from carousel.protocol.commands import (
     Destination,
     Name,
     Reading,
+    Route,
     Strict,
 )
 
@@ -151,16 +152,40 @@ def _read_spec(document: Document) -> CampaignSpec:
         cause = f"name {shown(name)} must be text: up to 64 letters, digits, '_', '.' and '-'"
         raise document.error(("name",), f"{cause}, starting with a letter or a digit") from error
     if "destination" in table:
-        table["destination"] = _section(document, "destination", Destination.__struct_fields__)
-        url = table["destination"].get("url")
-        if url == "":
-            raise document.error(("destination", "url"), "destination.url is empty")
-        for key, value in table["destination"].items():
-            _refuse_variable(document, ("destination", key), value)
-        if isinstance(url, str) and "://" not in url:
-            table["destination"]["url"] = str(_beside(document, url).resolve())
+        table["destination"] = _destination(document)
     spec = document.convert((), table, CampaignSpec, written)
     return replace(spec, send=[_to_send(document, name) for name in spec.send])
+
+
+def read_routes(path: Path) -> tuple[Route, ...]:
+    """Read only the `[[destination.routes]]` of a campaign's file."""
+    document = Document(path)
+    if not (routes := "destination" in document.data and _destination(document).get("routes")):
+        raise document.error((), "it has no [[destination.routes]]")
+    return document.convert(("destination",), {"url": "", "routes": routes}, Destination).routes
+
+
+def _destination(document: Document) -> dict[str, Any]:
+    """Give its `[destination]`, with absolute folders. A single pattern stands for a list."""
+    table = _section(document, "destination", Destination.__struct_fields__)
+    places: dict[Keys, dict[str, Any]] = {("destination",): table}
+    routes = table.get("routes", [])
+    if not (isinstance(routes, list) and all(isinstance(route, dict) for route in routes)):
+        raise document.error(("destination", "routes"), "begin each with [[destination.routes]]")
+    places |= {("destination", "routes", number): route for number, route in enumerate(routes)}
+    for keys, place in places.items():
+        if (url := place.get("url")) == "":
+            raise document.error(
+                (*keys, "url"),
+                "destination.url is empty" if place is table else "a route's url is empty",
+            )
+        for key, value in place.items():
+            _refuse_variable(document, (*keys, key), value)
+        if isinstance(url, str) and "://" not in url:
+            place["url"] = str(_beside(document, url).resolve())
+        if isinstance(place.get("files"), str):
+            place["files"] = [place["files"]]
+    return table
 
 
 def _to_send(document: Document, name: str) -> str:

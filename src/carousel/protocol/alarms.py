@@ -24,6 +24,7 @@ CampaignAlarmKind = Literal[
     "outputs_stranded",
     "delivery_failing",
     "delivery_refused",
+    "delivery_not_archived",
 ]
 AlarmKind = Literal[
     CampaignAlarmKind,

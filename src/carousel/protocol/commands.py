@@ -27,20 +27,47 @@ class Strict(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 Until = Literal["written", "on_tape"]
 
 
+class Route(Strict, frozen=True, kw_only=True):
+    """A further destination, for the files whose names match. They have the usual paths there."""
+
+    files: Annotated[
+        tuple[Annotated[str, Meta(min_length=1, max_length=255)], ...],
+        Meta(min_length=1, max_length=10),
+    ]
+    url: str
+    until: Until = "written"
+
+    def __str__(self) -> str:
+        return f"{' '.join(self.files)} to {self.url}" + ", until on tape" * (
+            self.until == "on_tape"
+        )
+
+
+Routes = Annotated[tuple[Route, ...], Meta(max_length=8)]
+
+
 class Destination(Strict, frozen=True, kw_only=True):
     url: str  # a folder, an object store or a grid server
     path: str = "{campaign}/{task}/{file}"
     drop: bool = False  # remove outputs from the storage nodes once delivered
     replace_superseded: bool = False  # only read, from stored catalogs; it has no effect
     until: Until = "written"  # when an output counts as delivered
+    routes: Routes = ()  # a file takes each that matches, or else goes to `url`
 
     @property
     def urls(self) -> list[str]:
-        return [self.url]
+        return [self.url, *(route.url for route in self.routes)]
+
+    @property
+    def tape_urls(self) -> list[str]:
+        """Give those at which its files must be on tape."""
+        places: list[Destination | Route] = [self, *self.routes]
+        return [it.url for it in places if it.until == "on_tape"]
 
     def __str__(self) -> str:
         stages = ", until on tape" * (self.until == "on_tape") + ", then dropped" * self.drop
-        return f"{self.url.rstrip('/')}/{self.path}{stages}"
+        routes = f" ({'; '.join(map(str, self.routes))})" * bool(self.routes)
+        return f"{self.url.rstrip('/')}/{self.path}{routes}{stages}"
 
 
 class DestinationChange(Strict, frozen=True, kw_only=True):
@@ -50,11 +77,12 @@ class DestinationChange(Strict, frozen=True, kw_only=True):
     path: str | None = None
     drop: bool | None = None
     until: Until | None = None
+    routes: Routes | None = None
     remove: bool = False  # deliver no more
 
     @property
     def moves_files(self) -> bool:
-        return (self.url, self.path) != (None, None)
+        return (self.url, self.path, self.routes) != (None, None, None)
 
 
 class Reading(Strict, frozen=True, kw_only=True):

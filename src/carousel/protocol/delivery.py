@@ -1,5 +1,6 @@
 """What the leader has storage nodes do at a destination. docs/storage.md describes manifests."""
 
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
@@ -18,11 +19,12 @@ class ListedFile(msgspec.Struct, gc=False):
     """One file of an output, as a manifest gives it."""
 
     name: str
-    path: str  # under the destination
+    path: str  # under its route, or else under the destination
     size: int
     sha256: str
     adler32: str | None = None  # None if no node had the output when it was listed
     url: str = ""  # the node that writes the manifest fills this in
+    route: str = ""  # the URL of the route that it took, if any
 
 
 class Entry(msgspec.Struct, gc=False):
@@ -61,6 +63,15 @@ class Parcel(Row):
     detour: str = ""  # the template to use if a forgotten output has its paths, or could take them
 
 
+class Target(Row):
+    """A place at which an order has work to do."""
+
+    url: str
+    mark: str
+    on_tape: bool
+    files: Sequence[str] = ()  # of a route: patterns of the names that take it
+
+
 class DeliverOutputs(Message):
     """Create the files of these outputs, and read them back."""
 
@@ -69,6 +80,7 @@ class DeliverOutputs(Message):
     mark: str  # that a folder must have
     parcels: list[Parcel]
     on_tape: bool = False  # an output arrives only once the site has archived it
+    routes: list[Target] = []
 
 
 class Arrival(Row):
@@ -76,7 +88,7 @@ class Arrival(Row):
 
     attempt: int
     template: str
-    adler32s: list[int] = []  # of its files, if the node has the output
+    adler32s: list[int] = []  # of its files; with no copy, they may be NO_CHECKSUM or absent
 
 
 class Refusal(Row):
@@ -141,6 +153,7 @@ class RemoveFiles(Message):
     url: str
     mark: str
     entries: list[Entry]
+    routes: list[Target] = []
 
 
 Order = DeliverOutputs | OpenDestination | WriteManifest | ReadManifests | RemoveFiles
@@ -156,3 +169,4 @@ class OrderDone(Message):
     entries: list[Entry] = []  # and these for ReadManifests
     through: int = 0  # the number of the last that was read; 0 if there was none
     intent: bool = False  # the entries are those of one intent, which has no manifest yet
+    numbers: list[int] = []  # of the manifest that each entry is from

@@ -6,7 +6,7 @@ from urllib.parse import unquote, urlsplit
 
 from carousel.errors import BadInput
 from carousel.protocol.commands import Destination
-from carousel.protocol.location import GRID_URL, check_until, is_folder, is_grid
+from carousel.protocol.location import GRID_URL, check_fit, is_folder, is_grid
 from carousel.protocol.paths import NOT_NAMES, PLACEHOLDER, PLACEHOLDERS, UNSAFE
 
 SCHEMES = ("s3", "gs", "az")
@@ -34,9 +34,10 @@ def check(destination: Destination) -> None:
     """Raise BadInput unless outputs could be delivered there."""
     if destination.replace_superseded:
         raise BadInput(NO_REPLACING)
-    check_url(destination.url)
+    for url in destination.urls:
+        check_url(url)
     check_template(destination.path)
-    check_until(destination)
+    check_fit(destination)
 
 
 def check_url(url: str) -> None:

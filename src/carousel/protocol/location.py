@@ -23,11 +23,15 @@ def is_grid(url: str) -> bool:
     return is_webdav(url) or is_xrootd(url)
 
 
-def check_until(destination: Destination) -> None:
-    """Raise BadInput if it waits for tape where nobody could tell what is on it."""
-    askable = is_webdav(destination.url) and "{output_id}" in destination.path
-    if destination.until == "on_tape" and not askable:
-        raise BadInput('until = "on_tape" needs a davs:// destination with {output_id} in its path')
+def check_fit(destination: Destination) -> None:
+    """Raise BadInput if its settings, each of which may be amended alone, do not go together."""
+    for url in destination.tape_urls:
+        if not (is_webdav(url) and "{output_id}" in destination.path):
+            raise BadInput(
+                'until = "on_tape" needs a davs:// destination with {output_id} in its path'
+            )
+    if len({place_of(route.url) for route in destination.routes}) < len(destination.routes):
+        raise BadInput("two routes lead to one place: give one of them all the patterns")
 
 
 def is_folder(url: str) -> bool:

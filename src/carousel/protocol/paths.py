@@ -2,10 +2,13 @@
 
 import re
 import struct
+from collections.abc import Sequence
+from fnmatch import fnmatchcase
 from hashlib import blake2b
 
 from carousel.errors import Conflict
-from carousel.protocol.delivery import MANIFESTS, Parcel
+from carousel.protocol.commands import Route
+from carousel.protocol.delivery import MANIFESTS, Parcel, Target
 
 PLACEHOLDERS = ("campaign", "task", "file", "attempt", "revision", "output_id")
 PLACEHOLDER = re.compile(r"\{([^{}]*)\}")
@@ -59,6 +62,20 @@ def _values(parcel: Parcel) -> dict[str, object]:
     values = {"campaign": parcel.campaign, "task": parcel.task, "revision": parcel.revision}
     values |= {"attempt": parcel.key.attempt, "output_id": parcel.output_id}
     return values | {"dataset": parcel.dataset or NO_DATASET}
+
+
+def shares(names: Sequence[str], routes: Sequence[Route | Target]) -> dict[str, list[int]]:
+    """Give the numbers of an output's files by the URL of each route that they take. Those that
+    take none are under "", for the destination itself.
+    """
+    if not (routes and names):
+        return {"": list(range(len(names)))}
+    found: dict[str, list[int]] = {}
+    for number, name in enumerate(names):
+        taken = [it.url for it in routes if any(fnmatchcase(name, each) for each in it.files)]
+        for url in taken or [""]:
+            found.setdefault(url, []).append(number)
+    return found
 
 
 def check_path(path: str) -> None:

@@ -1,24 +1,21 @@
 """Outputs that wait for tape, in virtual time."""
 
+from dataclasses import replace
+
 import pytest
 
 from carousel.core.catalog.records import TaskFlag
 from carousel.core.outputs.owed import flagged
 from carousel.errors import BadInput
 from carousel.protocol import commands as c
-from carousel.protocol import delivery as m
 from tests.support import deliveries
-from tests.support.deliveries import OWN, Delivering
+from tests.support.deliveries import OWN, Delivering, destroy_holders
 
 
 class Archiving(Delivering):
-    archives = False
-
-    def carry_out(self, order):
-        answer = super().carry_out(order)
-        if isinstance(order, m.DeliverOutputs) and order.on_tape and not self.archives:
-            answer.archiving, answer.arrived = [it.attempt for it in answer.arrived], []
-        return answer
+    def archive(self, spared: int = 0) -> None:
+        self.place.taped.update(list(self.place.files)[spared:])
+        self.wait(1_400)
 
     def asked(self) -> int:
         return sum(len(order.parcels) for order in self.orders_of("DeliverOutputs"))
@@ -42,8 +39,7 @@ def test_a_slow_site_is_asked_seldom_and_nothing_is_listed_meanwhile():
     site.wait(6_000)
     assert len(site.place.files) == 4 and not site.place.standing() and not site.dropped()
     assert 4 * 10 < site.asked() < 4 * 25
-    site.archives = True
-    site.wait(700)
+    site.archive()
     assert site.place.standing() == site.winners() and site.dropped() == 4
 
 
@@ -54,3 +50,25 @@ def test_an_amendment_holds_for_what_was_delivered_before():
     assert isinstance(site.amend(url="s3://results"), BadInput)
     site.amend(until="written")
     assert site.dropped() == 4
+
+
+def test_an_output_whose_copies_are_lost_while_it_waits_is_delivered_once_on_tape():
+    site = Archiving(settle=False, path=OWN, drop=True, until="on_tape")
+    site.wait(2_000)
+    destroy_holders(site)
+    assert not site.place.standing()
+    site.archive()
+    assert site.place.standing() == site.winners() and not site.engine.outputs.lost(0)
+
+
+def test_one_file_that_the_site_never_archives_raises_an_alarm():
+    site = Archiving(settle=False, path=OWN, until="on_tape")
+    context = site.engine.context
+    context.durations = replace(context.durations, unarchived_s=4_000)
+    site.wait(2_000)
+    site.archive(spared=1)
+    assert not site.engine.outputs.deliveries.alarms()
+    site.wait(3_500)
+    assert [it.kind for it in site.engine.outputs.deliveries.alarms()] == ["delivery_not_archived"]
+    site.archive()
+    assert not site.engine.outputs.deliveries.alarms()

@@ -1,29 +1,71 @@
 """A client's reading of the manifests, in virtual time."""
 
-from carousel.errors import Unavailable
-from tests.support.deliveries import OWN, Delivering
+import pytest
+
+from carousel.errors import Conflict, Unavailable
+from carousel.protocol import delivery as m
+from tests.support.deliveries import OWN, URL, Follower, Moving
+
+OTHER = "s3://other"
 
 
-def read(site, since):
-    """Give the page, or else the error."""
-
-    def call(now, request):
-        root = site.catalog.campaigns[0]
-        site.engine.at(now).outputs.deliveries.read(request, root, since, pages.append)
-
-    pages = []
-    answer = site._answer(site._ask(call))
-    return pages[0] if pages else answer
+def redo(site, task=0, name="fix"):
+    site.redo("reco", [task], name)
+    site.wait(300)
 
 
 def test_pages_cover_all_and_only_news_needs_the_destination():
-    site, cursor, tasks = Delivering(path=OWN), 0, []
-    site.down = True
-    failure = read(site, cursor)
-    assert isinstance(failure, Unavailable) and "no route" in str(failure)
-    site.down = False
-    while (page := read(site, cursor)).entries:
-        cursor, tasks = page.cursor, tasks + [entry.task_id for entry in page.entries]
-    assert sorted(tasks) == [0, 1, 2, 3]
-    site.down = True
-    assert read(site, cursor).cursor == cursor
+    follower = Follower(site := Moving(path=OWN))
+    site.dead = {URL}
+    with pytest.raises(Unavailable, match="no route"):
+        follower.standing()
+    site.dead = set()
+    assert follower.standing() == site.winners()
+    site.dead = {URL}
+    assert follower.standing() == site.winners()
+
+
+def test_the_cursor_runs_through_every_destination_that_the_campaign_has_had():
+    site = Moving(path=OWN, drop=True)
+    for task, url in enumerate([OTHER, URL, OTHER]):
+        site.amend(url=url)
+        redo(site, task, f"fix-{task}")
+    assert Follower(site).standing() == site.winners()
+
+
+def test_a_destination_that_is_gone_is_skipped_only_on_purpose():
+    site = Moving(path=OWN)
+    site.amend(url=OTHER)
+    site.wait(300)
+    (numbers,) = site.places.pop(URL).manifests.values()
+    with pytest.raises(Unavailable, match=f"the cursor {max(numbers)} skips"):
+        (follower := Follower(site)).standing()
+    follower.cursor = max(numbers)
+    assert follower.standing() == site.winners()
+
+
+def test_the_cursor_does_not_pass_a_manifest_that_is_on_its_way_to_another_place():
+    follower = Follower(site := Moving(path=OWN))
+    redo(site)
+    site.holds = lambda it: isinstance(it, m.WriteManifest) and it.url == OTHER and not it.intent
+    site.amend("fix", url=OTHER)
+    site.wait(3)
+    held = site.orders_of("WriteManifest")[-1]
+    site.redo("reco", [1], "again")
+    site.wait(3)
+    follower.standing()
+    assert follower.cursor < held.number < site.orders_of("WriteManifest")[-1].number
+
+
+@pytest.mark.parametrize(
+    "urls", [[OTHER], pytest.param([OTHER, URL], marks=pytest.mark.xfail(strict=True))], ids=len
+)
+def test_a_cursor_that_has_passed_a_forgotten_destination_is_refused(urls):
+    follower, saved = Follower(site := Moving(path=OWN, drop=True)), site.back_up()
+    for task, url in enumerate(urls):
+        site.amend(url=url)
+        redo(site, task, f"fix-{task}")
+    follower.standing()
+    site.restore(saved)
+    with pytest.raises(Conflict, match="begin again with 0"):
+        follower.standing()

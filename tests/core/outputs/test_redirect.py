@@ -6,7 +6,7 @@ import pytest
 from carousel.core.catalog import records as r
 from carousel.core.outputs.listings import OF_THE_PLACE
 from carousel.protocol import commands as c
-from tests.support.deliveries import OWN, URL, Restorable
+from tests.support.deliveries import OWN, URL, Restorable, destroy_holders
 from tests.support.places import Place
 
 LACKING = ("outputs_lost", "outputs_not_found", "outputs_stranded")
@@ -15,19 +15,6 @@ LACKING = ("outputs_lost", "outputs_not_found", "outputs_stranded")
 def amend(site, **change):
     site.command(c.Amend(campaign="reco", destination=c.DestinationChange(**change)))
     site.wait(200)
-
-
-def destroy_holders(site) -> int:
-    """Lose both copies of the first output, and give its attempt."""
-    campaign = site.catalog.campaign("reco")
-    names = [site.catalog.site.nodes[node].name for node in campaign.holders[0]]
-    for name in names:
-        site.nodes.storage[name].kill(site.now)
-    site.wait(20)
-    for name in names:
-        site.command(c.ChangeNode(node=name, verb="destroyed"))
-    site.wait(200)
-    return campaign.attempt_at[0]
 
 
 @pytest.mark.parametrize("change", [{"drop": True}, {"path": OWN}, {"url": f"{URL}/"}], ids=str)
@@ -130,7 +117,7 @@ def test_only_an_old_releases_outputs_are_looked_for_at_an_earlier_place(old):
         as_before_manifests(site)
     amend(site, url="s3://other")
     site.place, site.orders = Place(), []
-    site.place.deliver = lambda parcel, answer: answer.elsewhere.append(parcel.key.attempt)
+    site.place.deliver = lambda _, parcel, answer: answer.elsewhere.append(parcel.key.attempt)
     resume(site, site.back_up())
     sought = [
         list(it.elsewhere) for sent in site.orders_of("DeliverOutputs") for it in sent.parcels

@@ -59,6 +59,10 @@ def _folder_marked(campaign: Campaign, record: r.FolderMarked) -> None:
     campaign.facts.folder_mark = record.mark
 
 
+def _route_marked(root: Campaign, record: r.RouteMarked) -> None:
+    root.facts.earlier_marks[record.place] = record.mark
+
+
 def _manifested(root: Campaign, record: r.Manifested) -> None:
     root.facts.manifests[record.place] = record.number
 
@@ -92,6 +96,7 @@ APPLIERS: dict[type, Callable[[Campaign, Any], None]] = {
     r.DeliveriesUndone: _deliveries_undone,
     r.DropsUndone: _drops_undone,
     r.FolderMarked: _folder_marked,
+    r.RouteMarked: _route_marked,
     r.FolderNamed: lambda *_: None,
     r.Manifested: _manifested,
     r.ManifestsRead: _manifests_read,

@@ -428,6 +428,14 @@ class FolderMarked(Record):
     mark: str
 
 
+class RouteMarked(Record):
+    """The family's route to this place leads to the folder that has this mark."""
+
+    campaign: int  # its root
+    place: str
+    mark: str
+
+
 class FolderNamed(Record):
     """Only read, from stored logs. It has no effect."""
 
@@ -686,6 +694,7 @@ AnyRecord = (
     | Committed | Failed | NodeJoined | ShareChanged | WrittenOff | NodeDraining | OutputsMoved
     | OutputsFlagged | Limited | CartridgeHeld | HostDrained | Noted | RestoredFromBackup | Blamed
     | FilesCorrected | DestinationChanged | DeliveriesUndone | FolderMarked | FolderNamed
+    | RouteMarked
     | TasksListed | TasksAdded | Closed | RevisionWithdrawn | OutputsDeleted
     | TasksFormed | TasksRepeated | Growing | StepRedone | Reconfigured
     | TokenIssued | TokenRevoked | OwnerChanged | Signed | HookSet | HookRemoved | NoticesQueued

@@ -24,6 +24,7 @@ class Archiving:
         self._states: NDArray[np.uint8] = np.zeros(0, np.uint8)  # by task, once any has waited
         self._resting = self._rounds = 0
         self._since = 0.0  # when the first of those that rest was heard of
+        self._watched: tuple[int, float] | None = None  # one task that waits, and since when
 
     def add(self, task: int) -> None:
         """Note that the site has just said that this output is not on tape."""
@@ -34,6 +35,16 @@ class Archiving:
             context.timers.set(context.now + pause_s, self._end_rest)
         self._all()[task] = _RESTING
         self._resting += 1
+
+    def overdue(self) -> tuple[int, float] | None:
+        """Give a task that has waited too long, if there is one, and for how long at least."""
+        if not (self._watched and self._waits(task := self._watched[0])):
+            return None
+        waited_s = self._context.now - self._watched[1]
+        return (task, waited_s) if waited_s >= self._context.durations.unarchived_s else None
+
+    def _waits(self, task: int) -> bool:
+        return bool(owed(self._campaign, slice(task, task + 1))[0])
 
     def due(self, tasks: Tasks) -> Tasks:
         """Leave out those that it is too early to ask about."""
@@ -53,6 +64,12 @@ class Archiving:
         if (until := self._since + self._resting / ASKED_PER_S) > self._context.now:
             self._context.timers.set(until, self._end_rest)
             return
-        self._states[self._states == _RESTING] = _DUE
+        resting = self._states == _RESTING
+        if not (self._watched and self._waits(self._watched[0])):
+            self._watched = (
+                int(resting.argmax()),
+                self._since,
+            )  # one that is stuck becomes the first
+        self._states[resting] = _DUE
         self._resting, self._rounds = 0, self._rounds + 1
         self._sweep()

@@ -12,7 +12,6 @@ from functools import partial
 from itertools import compress
 
 import numpy as np
-from msgspec.structs import replace
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
@@ -96,8 +95,15 @@ class Clerk:
         if self._tombstones:
             if self.runner.free:
                 outlet, some = self._outlet, self._tombstones[:REMOVED_AT_ONCE]
-                order = partial(RemoveFiles, url=outlet.url, mark=outlet.mark, entries=some)
-                self.runner.send(order, lambda _: self._removed(some))
+                order = (
+                    outlet.url,
+                    outlet.mark,
+                    some,
+                    outlet.routes(self._campaign.destinations[-1]),
+                )
+                self.runner.send(
+                    lambda token: RemoveFiles(token, *order), lambda _: self._removed(some)
+                )
         elif self._pass is not None:
             if self.runner.free:
                 where = self._outlet.url, self._outlet.mark, self._campaign.root.manifest_folder
@@ -143,7 +149,7 @@ class Clerk:
         rows = np.array([it.task_id for it in own], np.int64)
         due = flagged(campaign, rows, TaskFlag.DOOMED) & untold(campaign, rows)
         if moved := parcels.moved(self._context.catalog, campaign, list(compress(own, due))):
-            self._busy, tombstones = True, [replace(it, event="collected") for it in moved]
+            self._busy, tombstones = True, [parcels.tombstone(campaign, it) for it in moved]
             self._outlet.post(Posting(tombstones, self._holds, self._posted_for_the_pass))
 
     def _posted_for_the_pass(self, tombstones: list[Entry]) -> None:
@@ -162,7 +168,8 @@ class Clerk:
                 return parcels.entry("reinstated", parcel)
             return parcels.entry("delivered", parcel, [self._template])  # before manifests
         if flags & TaskFlag.DOOMED:
-            return parcels.entry("collected", parcel, parcels.removable(campaign, task))
+            ways = parcels.removable(campaign, task), (), parcels.routings(campaign)
+            return parcels.tombstone(campaign, parcels.entry("delivered", parcel, *ways))
         return parcels.entry("superseded", parcel)
 
     def _holds(self, entry: Entry) -> bool:

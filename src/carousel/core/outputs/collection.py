@@ -14,6 +14,7 @@ from carousel.core.outputs.needs import Tasks
 from carousel.core.outputs.owed import Mask, elsewhere, flagged
 from carousel.errors import Conflict
 from carousel.protocol.commands import Collect
+from carousel.protocol.location import place_of
 from carousel.units import count
 
 
@@ -45,8 +46,12 @@ def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r
             partly += int(np.count_nonzero(flagged(member, rows[going], TaskFlag.AT_PLAIN_PATH)))
     words = f"{campaign.name} has no superseded output to collect"
     if total:
-        urls = ", ".join(dict.fromkeys(member.destinations[-1].url for member in members))
+        present = {place_of(url): url for it in members for url in it.destinations[-1].urls}
+        urls = ", ".join(present.values())
         words = f"{count(total, 'superseded output')} of {campaign.name} will leave {urls} for good"
+        ever = {route.url for it in members for routes in parcels.routings(it) for route in routes}
+        if left := sorted(url for url in ever if place_of(url) not in present):
+            words += f"; their files stay at {', '.join(left)}, to which it has no route now"
     kept = {
         "of them also have files at an earlier path with no {output_id}, which stay": partly,
         "stay until their successors are delivered, unless you add --unreplaced": waiting,

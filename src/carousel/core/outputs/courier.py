@@ -181,7 +181,10 @@ class Courier:
             else:
                 parcels.seek_everywhere(self.campaign, parcel)
         on_tape = self.destination.until == "on_tape"
-        return DeliverOutputs(token, self.destination.url, self.outlet.mark, packed, on_tape)
+        routes = self.outlet.routes(self.destination)
+        return DeliverOutputs(
+            token, self.destination.url, self.outlet.mark, packed, on_tape, routes
+        )
 
     def release(self, task: int) -> None:
         self._in_hand.discard(task)
@@ -189,7 +192,9 @@ class Courier:
     def answered(self, node: LiveNode, order: DeliverOutputs, answer: OutputsDelivered) -> None:
         sent = {parcel.key.attempt: parcel for parcel in order.parcels}
         entries = [
-            parcels.entry("delivered", sent[it.attempt], [it.template], it.adler32s)
+            parcels.entry(
+                "delivered", sent[it.attempt], [it.template], it.adler32s, [self.destination.routes]
+            )
             for it in answer.arrived
             if sent[it.attempt].key.task not in self._arrived
         ]
@@ -264,11 +269,11 @@ class Courier:
 
     def _to_seek(self, page: slice) -> Tasks:
         """Find the owed outputs with no copy that may be at the destination all the same: since
-        before a restore, or since before its settings were changed.
+        before a restore, since before its settings were changed, or on their way to tape.
         """
         campaign, tasks = self.campaign, self._needs.needy(self.campaign, page, Need.MISSING)
         once = flagged(campaign, tasks, TaskFlag.LISTED | TaskFlag.ONCE_DELIVERED)
-        tasks = tasks[self._restored(tasks) | once]
+        tasks = tasks[self._restored(tasks) | once | bool(self.destination.tape_urls)]
         tasks = tasks[owed(campaign, tasks) & ~flagged(campaign, tasks, TaskFlag.DOOMED)]
         return tasks[~np.isin(tasks, list(self._not_there))] if len(tasks) else tasks
 
@@ -303,8 +308,11 @@ class Courier:
         """Find the owed outputs that some node could deliver or look for, and settle the rest."""
         campaign, nodes = self.campaign, range(len(self._context.nodes))
         lost = self._to_seek(page)
-        if (listed := flagged(campaign, lost, TaskFlag.LISTED)).any():
-            restored = self._restored(lost)
+        restored = self._restored(lost)
+        listed = flagged(campaign, lost, TaskFlag.LISTED)
+        if self.destination.tape_urls:  # it may have been listed before tape was asked for
+            listed &= restored
+        if listed.any():
             self._record(lost[listed & restored])  # a manifest has said so since the backup
             self._settle(lost[listed & ~restored], TaskFlag.DELIVERED)  # not read back: no drop
         found = np.flatnonzero(owed(campaign, page)) + page.start

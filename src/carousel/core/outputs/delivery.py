@@ -26,6 +26,7 @@ from carousel.core.peers.node import LiveNode
 from carousel.errors import BadInput
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.delivery import ManifestPage, OrderDone, OutputsDelivered
+from carousel.protocol.location import place_of
 from carousel.protocol.status import CampaignStatus, Why
 from carousel.units import count, duration
 
@@ -60,15 +61,18 @@ class Deliveries:
             self._clerks.pop(number).close()
             self._stir(former)
         if destination := campaign.destination:
-            if (key := (campaign.root.id, campaign.place)) not in self._outlets:
-                where = campaign.root, destination.url, self._unknown_mounts
-                self._outlets[key] = Outlet(context, listeners, *where, self._stir)
-            outlet = self._outlets[key]
+            outlet = self._outlet(campaign.root, destination.url)
             courier = Courier(context, listeners, self._needs, campaign, outlet, self._stir)
             clerk = Clerk(context, listeners, campaign, outlet, self._stir)
             self._couriers[number], self._clerks[number] = courier, clerk
             outlet.users += [courier.stir, clerk.look_again]
             self._stir(outlet)
+
+    def _outlet(self, root: Campaign, url: str) -> Outlet:
+        if (key := (root.id, place_of(url))) not in self._outlets:
+            where = root, url, self._unknown_mounts
+            self._outlets[key] = Outlet(self._context, self._listeners, *where, self._stir)
+        return self._outlets[key]
 
     def _stir(self, part: _Part) -> None:
         self._stirred[part] = None
@@ -119,13 +123,15 @@ class Deliveries:
     def read(
         self, request: int, root: Campaign, since: int, take: Callable[[ManifestPage], None]
     ) -> None:
-        """Hand over a page of the manifests at its destination, and then answer the request."""
-        if not (courier := self._couriers.get(root.id)):
+        """Hand over a page of the family's manifests, and then answer the request."""
+        urls = [there.url for member in root.family for there in member.destinations]
+        if not urls:
             refusal = BadInput(f"{root.name} has no destination, and so no manifests there")
             self._context.ready.replies.append((request, refusal))
             return
+        outlets = [self._outlet(root, url) for url in urls]
         reading = Reading(
-            self._context, self._listeners, courier.outlet, request, since, take, self._stir
+            self._context, self._listeners, root, outlets, request, since, take, self._stir
         )
         self._readings = [*(it for it in self._readings if not it.ended), reading]
         self._stir(reading)
@@ -199,7 +205,7 @@ class Deliveries:
         left, held = self._left(courier) if status.ended else ("", False)
         trouble = "; ".join(alarm.message for alarm in alarms)
         cures = list(dict.fromkeys(command for alarm in alarms for command in alarm.commands))
-        url = courier.destination.url
+        url = " and ".join(courier.destination.urls)
         if left:
             why = Why(
                 limit="delivery" if alarms else "none",
@@ -210,7 +216,7 @@ class Deliveries:
             status.keep_open("held" if held else "delivering", why)
         elif courier.campaign.root in self._context.backed_up and status.why.limit in _MILD:
             message = f"its outputs fill their part of the output area until {url} has them"
-            message += " on tape" * (courier.destination.until == "on_tape")
+            message += " on tape" * bool(courier.destination.tape_urls)
             message += f"; {trouble}" * bool(alarms)
             status.why = Why(limit="outputs", message=message, commands=cures)
         elif alarms and status.why.limit == "outputs" and courier.destination.drop:
@@ -232,7 +238,8 @@ class Deliveries:
             untold = self._clerks[campaign.id].left()
             left = f"{count(untold, 'output')} still to list as superseded at {url}, or to collect"
             return left * bool(untold), False
-        left = f"{count(sendable, 'output')} still to deliver to {url}"
+        urls = " and ".join(courier.destination.urls)
+        left = f"{count(sendable, 'output')} still to deliver to {urls}"
         if archiving := courier.archiving.count():
             left += f", of which {archiving:,} wait there for the site to put them on tape"
         if stranded:
@@ -267,6 +274,13 @@ class Deliveries:
             message = f"deliveries of {name} to {url} fail, and are being tried again ({outage})"
             ways_out = f"{amend} --destination URL", f"{amend} --no-destination"
             alarms.append(Alarm("delivery_failing", name, message, ways_out))
+        if overdue := courier.archiving.overdue():
+            message = (
+                f"{' or '.join(courier.destination.tape_urls)} has had the output of task "
+                f"{courier.campaign.tasks.names[overdue[0]]} of {name} for {duration(overdue[1])}, "
+                "and has not put it on tape. Ask the site whether it archives that folder"
+            )
+            alarms.append(Alarm("delivery_not_archived", name, message))
         return alarms
 
     def _outage(self, courier: Courier) -> str:

@@ -20,6 +20,7 @@ from carousel.core.context import Context
 from carousel.core.outputs import recap
 from carousel.core.outputs.order_runner import Listeners, OrderRunner
 from carousel.protocol import delivery as m
+from carousel.protocol.commands import Destination
 from carousel.protocol.location import is_folder, place_of
 
 MANIFEST_FILES = 10_000  # a manifest ends with the posting that passes this
@@ -86,9 +87,23 @@ class Outlet:
     def unread(self) -> bool:
         return any(map(manifests_unread, self._members()))
 
+    @property
+    def writing(self) -> int:
+        """Give the number of the manifest that is on its way, or 0."""
+        behind = self._number > self.root.facts.manifests.get(self.place, 0)
+        return self._number if behind and self._postings else 0
+
+    def routes(self, destination: Destination) -> list[m.Target]:
+        marks = self.root.facts.earlier_marks
+        return [
+            m.Target(it.url, marks.get(place_of(it.url), ""), it.until == "on_tape", it.files)
+            for it in destination.routes
+        ]
+
     def get_ready(self) -> bool:
         """Tell whether nodes may deliver here. If not, that is seen to."""
-        if not (ready := self._opened and not self.unread) and not self._wanted:
+        ready = self._opened and not (self.unread or self._unmarked_route())
+        if not (ready or self._wanted):
             self._wanted = True
             self._stir()
         return ready
@@ -121,6 +136,25 @@ class Outlet:
             folder, after = self.root.manifest_folder, self._read_through
             order = partial(m.ReadManifests, url=self.url, mark=self.mark)
             self.runner.send(partial(order, folder=folder, after=after), self._read)
+        elif self._wanted and (url := self._unmarked_route()):
+            mounts, vague = self._context.catalog.site.mounts, place_of(url) in self._unknown_mounts
+            opening = url, "", True, mounts, not vague
+            self.runner.send(
+                lambda token: m.OpenDestination(token, *opening), partial(self._mark_route, url)
+            )
+
+    def _unmarked_route(self) -> str:
+        """Give the URL of a route to a folder whose mark has yet to be learned, if there is one."""
+        urls = (route.url for it in self._members() for route in it.destinations[-1].routes)
+        marks = self.root.facts.earlier_marks
+        return next((url for url in urls if is_folder(url) and place_of(url) not in marks), "")
+
+    def _mark_route(self, url: str, answer: m.OrderDone) -> None:
+        context = self._context
+        context.record(r.RouteMarked(context.now, self.root.id, place_of(url), answer.mark))
+        if answer.mount and answer.mount not in context.catalog.site.mounts:
+            context.record(r.MountSeen(context.now, self.root.id, answer.mount))
+        self._stir_users()
 
     def _opening(self, token: int) -> m.OpenDestination:
         catalog, mark = self._context.catalog, self.mark

@@ -49,7 +49,7 @@ def not_found(campaign: Campaign) -> NDArray[np.int32]:
 
 def has_one_path(campaign: Campaign) -> bool:
     """Tell whether all that it has delivered went to its present place, under one template."""
-    ways = {(place_of(there.url), there.path) for there in campaign.destinations}
+    ways = {(place_of(there.url), there.path, there.routes) for there in campaign.destinations}
     return len(ways) == 1 and None not in campaign.facts.later_destinations
 
 

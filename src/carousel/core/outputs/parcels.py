@@ -1,8 +1,10 @@
 """Gives each output its paths at a destination, and describes it for nodes and manifests."""
 
 from collections.abc import Sequence
+from itertools import product
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from carousel.core.catalog.campaign import NO_NODE, Campaign
@@ -11,6 +13,8 @@ from carousel.core.catalog.steps import NONE
 from carousel.core.interface import Commit
 from carousel.core.outputs.needs import Tasks
 from carousel.protocol import paths
+from carousel.protocol.base import NO_CHECKSUM
+from carousel.protocol.commands import Routes
 from carousel.protocol.delivery import Entry, Event, ListedFile, Parcel
 from carousel.protocol.location import place_of
 from carousel.protocol.storage import OutputKey
@@ -139,18 +143,40 @@ def holders(catalog: Catalog, campaign: Campaign, task: int) -> list[str]:
     return [nodes[node].name for node in found if node != NO_NODE]
 
 
+def routings(campaign: Campaign) -> list[Routes]:
+    """Give each set of routes that the campaign has had."""
+    return list(dict.fromkeys(there.routes for there in campaign.destinations))
+
+
+def tombstone(campaign: Campaign, listed: Entry) -> Entry:
+    """Make the tombstone of a delivery. Files stay at a route that the campaign has left."""
+    routes = {place_of(it.url): it.url for it in campaign.destinations[-1].routes}
+    routes |= {campaign.place: ""}
+    found = ((routes.get(place_of(it.route)) if it.route else "", it) for it in listed.files)
+    files = {(url, it.path): replace(it, route=url) for url, it in found if url is not None}
+    return replace(listed, event="collected", files=list(files.values()))
+
+
 def entry(
-    event: Event, parcel: Parcel, templates: Sequence[str] = (), adler32s: Sequence[int] = ()
+    event: Event,
+    parcel: Parcel,
+    templates: Sequence[str] = (),
+    adler32s: Sequence[int] = (),
+    routed: Sequence[Routes] = ((),),
 ) -> Entry:
-    """Make a line of a manifest. It lists the output's files under each of the templates."""
-    sums: list[str | None] = [f"{adler32:08x}" for adler32 in adler32s]
-    sums = sums or [None] * len(parcel.files)
-    files = [
-        ListedFile(file.name, path, file.size, file.sha256.hex(), adler32)
-        for template in templates
-        for file, path, adler32 in zip(
-            parcel.files, paths.paths_of(parcel, template), sums, strict=True
+    """Make a line of a manifest. It lists the output's files under each of the templates, wherever
+    each set of routes takes them.
+    """
+    sums = {n: f"{adler32:08x}" for n, adler32 in enumerate(adler32s) if adler32 != NO_CHECKSUM}
+    its, files = parcel.files, list[ListedFile]()
+    for template, routes in product(templates, routed):
+        found = paths.paths_of(parcel, template)
+        files += (
+            ListedFile(
+                its[n].name, found[n], its[n].size, its[n].sha256.hex(), sums.get(n), "", url
+            )
+            for url, share in paths.shares([file.name for file in its], routes).items()
+            for n in share
         )
-    ]
     key, names = parcel.key, (parcel.output_id, parcel.campaign, parcel.task)
     return Entry(event, *names, key.task, key.attempt, parcel.revision, files)

@@ -1,14 +1,20 @@
-"""Has a storage node read a campaign's manifests for a client, who then needs no credentials."""
+"""Has storage nodes read a campaign's manifests for a client, who then needs no credentials.
 
-from collections.abc import Callable
+One series of numbers runs through the manifests of all places that a campaign and its redos have
+delivered to. So one cursor serves for all, if it never passes a manifest that has yet to be read.
+"""
+
+from collections.abc import Callable, Iterable
 from functools import partial
+from operator import itemgetter
 
+from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
 from carousel.core.outputs.order_runner import Listeners, OrderRunner
 from carousel.core.outputs.outlet import Outlet
-from carousel.errors import Unavailable
+from carousel.errors import CarouselError, Conflict, Unavailable
 from carousel.protocol.commands import Outcome
-from carousel.protocol.delivery import ManifestPage, OrderDone, ReadManifests
+from carousel.protocol.delivery import Entry, ManifestPage, OrderDone, ReadManifests
 
 TRIES = 3
 
@@ -20,36 +26,78 @@ class Reading:
         self,
         context: Context,
         listeners: Listeners,
-        outlet: Outlet,
+        root: Campaign,
+        outlets: Iterable[Outlet],
         request: int,
         since: int,
         take: Callable[[ManifestPage], None],
         stir: Callable[["Reading"], None],
     ) -> None:
-        self._context, self._outlet, self._request = context, outlet, request
+        self._context, self._root, self._request = context, root, request
         self._since, self._take = since, take
         self.runner = OrderRunner(context, listeners, partial(stir, self), request)
         self._tries, self.ended = 0, False
+        # A listing may miss a manifest that comes meanwhile, so only those there now count.
+        self._lasts = lasts = {it: root.facts.manifests.get(it.place, 0) for it in outlets}
+        self._through = min([max(lasts.values()), *(it.writing - 1 for it in lasts if it.writing)])
+        self._to_read = [it for it in lasts if since < min(lasts[it], self._through)]
+        self._found: list[tuple[int, Entry]] = []  # each with the number of its manifest
+        restored = 0 < since < context.catalog.site.restored_floor
+        self._in_doubt = restored and since not in lasts.values()  # until its manifest is found
+        self._to_search = [it for it in lasts if since < lasts[it]]
+        if unread := next((it for it in lasts if it.unread), None):
+            self._answer(Unavailable(f"after the restore, {unread.url} has yet to be read"))
 
     def advance(self) -> None:
         if self.ended or not self.runner.free:
             return
-        outlet, since = self._outlet, self._since
-        if since >= outlet.root.facts.manifests.get(outlet.place, 0) and not outlet.unread:
-            self._read(OrderDone(0))
-        elif self._tries == TRIES:
-            cause = self.runner.outage or "no storage node answers"
-            self._answer(Unavailable(f"the manifests at {outlet.url} cannot be read ({cause})"))
+        if self._in_doubt and self._to_search:
+            self._ask(self._to_search[-1], self._since - 1, self._searched)
+        elif self._in_doubt:
+            self._answer(
+                Conflict(
+                    f"the cursor {self._since} comes from manifests that a restore has forgotten: "
+                    "discard what you have read, and begin again with 0"
+                )
+            )
+        elif self._to_read:
+            self._ask(self._to_read[-1], self._since, self._read)
         else:
-            self._tries += 1
-            order = partial(ReadManifests, url=outlet.url, mark=outlet.mark, after=since)
-            folder = outlet.root.manifest_folder
-            self.runner.send(partial(order, folder=folder, whole=True), self._read)
+            found = sorted(self._found, key=itemgetter(0))
+            found = [(number, entry) for number, entry in found if number <= self._through]
+            cursor = found[-1][0] if found else self._since
+            self._take(ManifestPage(cursor, [entry for _, entry in found]))
+            self._answer(Outcome(changed=False, message=""))
+
+    def _ask(self, outlet: Outlet, after: int, then: Callable[[OrderDone], None]) -> None:
+        if self._tries == TRIES:
+            self._fail(outlet, self.runner.outage or "no storage node answers")
+            return
+        self._tries += 1
+        where = outlet.url, outlet.mark, self._root.manifest_folder
+        self.runner.send(lambda token: ReadManifests(token, *where, after, whole=True), then)
+
+    def _searched(self, answer: OrderDone) -> None:
+        self._to_search.pop()
+        self._tries, self._in_doubt = 0, self._since not in answer.numbers[:1]
 
     def _read(self, answer: OrderDone) -> None:
-        self._take(ManifestPage(answer.through or self._since, answer.entries))
-        self._answer(Outcome(changed=False, message=""))
+        self._tries, last = 0, self._lasts[outlet := self._to_read.pop()]
+        found = [it for it in zip(answer.numbers, answer.entries, strict=True) if it[0] <= last]
+        if not found:
+            self._fail(outlet, f"number {last} is missing")
+        elif answer.through < last:
+            self._through = min(self._through, answer.through)
+        self._found += found
 
-    def _answer(self, answer: Outcome | Unavailable) -> None:
+    def _fail(self, outlet: Outlet, cause: str) -> None:
+        self._answer(
+            Unavailable(
+                f"the manifests at {outlet.url} cannot be read ({cause}). If they are gone for "
+                f"good, the cursor {self._lasts[outlet]} skips all up to their last"
+            )
+        )
+
+    def _answer(self, answer: Outcome | CarouselError) -> None:
         self.ended = True
         self._context.ready.replies.append((self._request, answer))

@@ -13,7 +13,7 @@ from carousel.core.outputs.needs import Tasks
 from carousel.core.outputs.owed import SETTLED, elsewhere, flagged, owed
 from carousel.errors import BadInput, Conflict
 from carousel.protocol.commands import Destination, DestinationChange
-from carousel.protocol.location import check_until, place_of
+from carousel.protocol.location import check_fit, place_of
 from carousel.units import count
 
 DELIVERED, ONCE_DELIVERED = np.uint8(r.TaskFlag.DELIVERED), r.TaskFlag.ONCE_DELIVERED
@@ -47,7 +47,7 @@ def change_destination(
         if new == member.destination:
             continue
         if new:
-            check_until(new)
+            check_fit(new)
         waiting += len(due := np.flatnonzero(owed(member, slice(None))))
         if new is None and len(due):
             records.append(r.OutputsFlagged(now, member.id, r.pack(due), r.TaskFlag.KEPT))
@@ -142,7 +142,7 @@ def _settled(member: Campaign) -> NDArray[np.uint16]:
 
 def _asks_more(old: Destination | None, new: Destination) -> bool:
     """An output is read back again before it is dropped."""
-    if old is None or (old.url, old.path) != (new.url, new.path):
+    if old is None or (old.url, old.path, old.routes) != (new.url, new.path, new.routes):
         return True
     return new.drop > old.drop or (old.until, new.until) == ("written", "on_tape")
 
@@ -154,8 +154,9 @@ def redo_warning(parent: Campaign, delivered: int) -> str:
     were = f". {delivered:,} of the superseded outputs had been delivered"
     if not (destination := parent.destination):
         return f"{were}, and their files stay there"
+    urls = ", ".join(destination.urls)
     until = f" until `carousel collect {parent.root.name}`" * ("{output_id}" in destination.path)
     return (
-        f"{were} to {destination.url}. Their files stay there{until}, beside the new ones, and "
+        f"{were} to {urls}. Their files stay there{until}, beside the new ones, and "
         "the manifests there say which stand"
     )

@@ -2,25 +2,24 @@
 
 import asyncio
 import contextlib
-import dataclasses
 import logging
 import os
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 from functools import partial
 from io import FileIO
+from itertools import accumulate
 from pathlib import Path
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 
 from msgspec.structs import replace
 
-from carousel import streams
 from carousel.config import Site
 from carousel.errors import CarouselError, Conflict, Corrupt, NotFound, Unavailable
 from carousel.protocol import delivery as m
 from carousel.protocol import destination, paths
+from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.location import is_grid
 from carousel.protocol.worker import OutputFile
 from carousel.storage.export import manifests, mounts
@@ -30,6 +29,7 @@ from carousel.storage.export.drafts import Drafts
 from carousel.storage.export.endpoints import Endpoints
 from carousel.storage.export.folder import Folder
 from carousel.storage.export.grid import GridFolder
+from carousel.storage.export.job import Job, has_all
 from carousel.storage.export.place import Draft, PathClosed, Place, Unguarded, Write
 from carousel.storage.export.store import Store
 from carousel.storage.output_index import Output
@@ -37,28 +37,41 @@ from carousel.storage.outputs import Outputs
 
 log = logging.getLogger(__name__)
 
+T = TypeVar("T")
+
 PARCELS_AT_ONCE = 4  # of one order
 TIDY_EVERY_S = 10
 
 
-@dataclass(frozen=True, slots=True)
-class _Job:
-    order: m.Order
-    place: Place
-    wanted: Callable[[], bool]
+class _Work:
+    """One order, with its threads, and its job at each place. The route "" is the destination."""
 
-    @property
-    def tape(self) -> GridFolder | None:
-        """Give the place, if outputs arrive only once it has them on tape."""
-        if not (isinstance(self.order, m.DeliverOutputs) and self.order.on_tape):
-            return None
-        if not isinstance(self.place, GridFolder):
-            raise Unavailable("only a WebDAV destination can say what is on tape")
-        return self.place
+    def __init__(
+        self, order: m.Order, opener: Callable[[str], Place], wanted: Callable[[], bool]
+    ) -> None:
+        on_tape = isinstance(order, m.DeliverOutputs) and order.on_tape
+        self.routes = order.routes if isinstance(order, m.DeliverOutputs | m.RemoveFiles) else []
+        self.targets = {"": m.Target(order.url, order.mark, on_tape)}
+        self.targets |= {route.url: route for route in self.routes}
+        self.jobs: dict[str, Job] = {}  # by route
+        self.threads = ThreadPoolExecutor(PARCELS_AT_ONCE, "export")
+        self._opener, self._wanted = opener, wanted
 
-    def check_wanted(self) -> None:
-        if not self.wanted():
-            raise Unavailable("the order has lapsed")
+    async def at(self, route: str, call: Callable[[Job], T]) -> T:
+        """Make the call in a thread. An error gets a note of its route."""
+
+        def opening() -> T:
+            if route not in self.jobs:
+                target = self.targets[route]
+                self.jobs[route] = Job(target, self._opener(target.url), self._wanted)
+            return call(self.jobs[route])
+
+        try:
+            return await asyncio.get_running_loop().run_in_executor(self.threads, opening)
+        except Exception as error:
+            if route:
+                error.add_note(f"at the route {route}, ")
+            raise
 
 
 class Exporter:
@@ -82,29 +95,29 @@ class Exporter:
 
         It stops once `wanted` is false, since a later leader gives the work anew.
         """
-        threads = ThreadPoolExecutor(PARCELS_AT_ONCE, "export")
-        run = partial(asyncio.get_running_loop().run_in_executor, threads)
+        work = _Work(order, self._open, lambda: wanted() and not self._stopping.is_set())
         delivery = m.OutputsDelivered(order.token, [])
         answer = delivery if isinstance(order, m.DeliverOutputs) else m.OrderDone(order.token)
         try:
-            place = await run(self._open, order.url)
-            job = _Job(order, place, lambda: wanted() and not self._stopping.is_set())
             if isinstance(order, m.DeliverOutputs):
-                await run(place.check, order.mark)
-                await self._deliver_all(job, order.parcels[::-1], delivery, threads)
+                await work.at("", Job.check)
+                await self._deliver_all(work, order.parcels[::-1], delivery)
+            elif isinstance(order, m.RemoveFiles):
+                for route in {file.route for entry in order.entries for file in entry.files}:
+                    await work.at(route, partial(Job.remove, tombstones=order.entries, route=route))
             else:
                 with self._working_on(Drafts.name(order.url, order.token)):
-                    answer = await run(self._run_order, job)
+                    answer = await work.at("", partial(self._run_order, order))
         except Exception as error:  # the stores' libraries raise all kinds
             answer.outage, delivery.refused = _cause(error), []
         finally:
-            threads.shutdown(wait=False)
-        if answer.outage:
-            self._probed.pop(order.url, None)  # the next probe says what is wrong
+            work.threads.shutdown(wait=False)
+        for target in work.targets.values() if answer.outage else ():
+            self._probed.pop(target.url, None)  # the next probe says what is wrong
         return answer
 
-    def _run_order(self, job: _Job) -> m.OrderDone:
-        order, place = job.order, job.place
+    def _run_order(self, order: m.Order, job: Job) -> m.OrderDone:
+        place = job.place
         answer = m.OrderDone(order.token, mark=order.mark)
         if isinstance(order, m.OpenDestination) and isinstance(place, Folder):
             answer.mark = order.mark or place.mark(order.first, order.mounts, order.may_be_empty)
@@ -120,34 +133,28 @@ class Exporter:
             case m.ReadManifests():
                 manifests.read_page(place, order, answer)
                 place.prove(order.mark)
-            case m.RemoveFiles():
-                _remove(job, order.entries)
         place.check(answer.mark)
         return answer
 
     async def _deliver_all(
-        self,
-        job: _Job,
-        parcels: list[m.Parcel],
-        answer: m.OutputsDelivered,
-        threads: ThreadPoolExecutor,
+        self, work: _Work, parcels: list[m.Parcel], answer: m.OutputsDelivered
     ) -> None:
         denials: list[str] = []  # of one folder or prefix, maybe, and to this node alone
         closed: set[str] = set()  # earlier destinations that have failed
-        run = partial(asyncio.get_running_loop().run_in_executor, threads)
+        run = partial(asyncio.get_running_loop().run_in_executor, work.threads)
 
-        async def work() -> None:
+        async def carry() -> None:
             while parcels and not answer.outage:
                 attempt = (parcel := parcels.pop()).key.attempt
                 try:
-                    answer.arrived.append(await self._deliver(job, parcel, threads))
+                    answer.arrived.append(await self._deliver(work, parcel))
                 except NotOnTapeYet:
                     answer.archiving.append(attempt)
                 except (NotFound, Corrupt):
                     found = await run(self._is_elsewhere, parcel, closed)
                     (answer.elsewhere if found else answer.absent).append(attempt)
                 except Conflict as error:
-                    answer.refused.append(m.Refusal(attempt, str(error)))
+                    answer.refused.append(m.Refusal(attempt, _cause(error)))
                 except UnicodeEncodeError as error:
                     cause = (
                         f"{error.object!r} cannot be named in this node's locale: use a UTF-8 one"
@@ -160,17 +167,20 @@ class Exporter:
                     answer.outage = _cause(error)
                     answer.failed.append(attempt)
 
-        await asyncio.gather(*(work() for _ in range(PARCELS_AT_ONCE)))
+        await asyncio.gather(*(carry() for _ in range(PARCELS_AT_ONCE)))
         answer.outage = answer.outage or min(denials, default="")
         if answer.refused:  # a store's maintenance page looks like a file at every path
-            self._probed.pop(job.order.url, None)
-            await run(lambda: self._open(job.order.url).check(job.order.mark))
+            for route in list(work.jobs):
+                self._probed.pop(work.jobs.pop(route).target.url, None)
+                await work.at(route, Job.check)
 
     def _is_elsewhere(self, parcel: m.Parcel, closed: set[str]) -> bool:
         """Look for it at earlier destinations. They may be gone for good, which is no outage."""
         for url, templates in parcel.elsewhere.items():
             try:
-                if url not in closed and _find(self._open(url), parcel, templates):
+                if url not in closed and any(
+                    map(partial(has_all, self._open(url), parcel), templates)
+                ):
                     return True
             except Exception as error:
                 log.warning("cannot read an earlier destination", extra={"cause": _cause(error)})
@@ -204,17 +214,47 @@ class Exporter:
         finally:
             self._under_way.pop(name).set()
 
-    async def _deliver(self, job: _Job, parcel: m.Parcel, threads: ThreadPoolExecutor) -> m.Arrival:
-        name = Drafts.name(job.order.url, parcel.key.attempt)
+    async def _deliver(self, work: _Work, parcel: m.Parcel) -> m.Arrival:
+        """Send the output to its usual paths, or else by its detour."""
+        if parcel.detour and parcel.holders:
+            with contextlib.suppress(Conflict, Unguarded):
+                return await self._deliver_shares(work, parcel)
+            parcel = replace(parcel, templates=[parcel.detour], detour="")
+        return await self._deliver_shares(work, parcel)
+
+    async def _deliver_shares(self, work: _Work, parcel: m.Parcel) -> m.Arrival:
+        """Have each place's share of the files there, under one template."""
+        shares = paths.shares([file.name for file in parcel.files], work.routes)
+        sums, final = [NO_CHECKSUM] * len(parcel.files), True
+        for route in sorted(shares, key=lambda route: not work.targets[route].on_tape):
+            try:
+                arrival = await self._deliver_share(work, route, parcel, shares[route], final)
+            except NotOnTapeYet:
+                final = False
+                continue
+            parcel = replace(parcel, templates=[arrival.template])
+            for file, adler32 in zip(shares[route], arrival.adler32s, strict=False):
+                sums[file] = adler32
+        if not final:
+            raise NotOnTapeYet("a site has yet to archive it")
+        known = any(adler32 != NO_CHECKSUM for adler32 in sums)
+        return m.Arrival(parcel.key.attempt, parcel.templates[0], sums * known)
+
+    async def _deliver_share(
+        self, work: _Work, route: str, parcel: m.Parcel, share: list[int], final: bool
+    ) -> m.Arrival:
+        name = Drafts.name(work.targets[route].url, parcel.key.attempt)
         while name in self._under_way:  # for an earlier order
             await self._under_way[name].wait()
+        starts = list(accumulate((file.size for file in parcel.files), initial=0))
+        parcel = replace(parcel, files=[parcel.files[file] for file in share])
         with self._working_on(name):
-            loop = asyncio.get_running_loop()
             if not parcel.holders:
-                return await loop.run_in_executor(threads, _seek, job, parcel)
+                return await work.at(route, partial(Job.seek, parcel=parcel))
             output = await self._outputs.get(parcel.key)
+            send = partial(self._send, parcel, output, [starts[file] for file in share], final)
             try:
-                return await loop.run_in_executor(threads, self._place, job, parcel, output, name)
+                return await work.at(route, send)
             except Corrupt as error:
                 await self._outputs.verify(parcel.key)  # which removes a bad copy, and raises
                 raise Unavailable(str(error)) from None
@@ -238,52 +278,44 @@ class Exporter:
             place.discard(note.draft)
         self._drafts.forget(name)
 
-    def _place(self, job: _Job, parcel: m.Parcel, output: Output, name: str) -> m.Arrival:
-        """Send the output to its usual paths, or else by its detour."""
-        if parcel.detour:
-            with contextlib.suppress(Conflict, Unguarded):
-                return self._send(job, parcel, output, name)
-            parcel = replace(parcel, templates=[parcel.detour], detour="")
-        return self._send(job, parcel, output, name)
-
-    def _send(self, job: _Job, parcel: m.Parcel, output: Output, name: str) -> m.Arrival:
+    def _send(
+        self, parcel: m.Parcel, output: Output, starts: list[int], final: bool, job: Job
+    ) -> m.Arrival:
         """A file that is right stays even if a later one is refused: another output with the same
         name and content may have been delivered on the strength of it.
         """
-        place, template = job.place, parcel.templates[0]
-        place.check(job.order.mark)
-        self._tidy(name, place)
+        name, template = Drafts.name(job.target.url, output.attempt), parcel.templates[0]
+        job.check()
+        self._tidy(name, job.place)
         files = list(zip(paths.paths_of(parcel, template), parcel.files, strict=True))
         _refuse_twins(files)
         contested = paths.may_clash(parcel, template) or bool(parcel.detour)
-        writes, start = [], 0
-        for path, file in files:
+        writes = []
+        for (path, file), start in zip(files, starts, strict=True):
             paths.check_path(path)
             write = Write(
                 Draft(path, output.attempt, self._node),
                 file.size,
                 file.sha256,
                 partial(self._pieces, job, output, start, start + file.size),
-                partial(self._drafts.note, job.order.url),
+                partial(self._drafts.note, job.target.url),
                 parcel.holders,
                 contested,
                 job.check_wanted,
                 parcel.output_id not in path,
             )
             writes.append(write)
-            start += file.size
         try:
-            tape = job.tape
-            sums = tape.add_to_tape(writes) if tape else [_send_file(place, it) for it in writes]
+            sums = job.send(writes, final)
         except NotOnTapeYet:
             self._drafts.forget(name)
             raise
-        place.check(job.order.mark)
+        job.check()
         self._drafts.forget(name)
         return m.Arrival(output.attempt, template, sums)
 
     def _pieces(
-        self, job: _Job, output: Output, start: int, end: int, piece_bytes: int
+        self, job: Job, output: Output, start: int, end: int, piece_bytes: int
     ) -> Iterator[bytes]:
         for piece in self._read(output, start, end, piece_bytes):
             job.check_wanted()
@@ -302,62 +334,6 @@ class Exporter:
             raise Corrupt(f"the output of attempt {output.attempt}: {error.strerror}") from None
 
 
-def _send_file(place: Place, write: Write) -> int:
-    """Have the file at its path, and give its Adler-32."""
-    sums: list[int] = []
-
-    def summed(piece_bytes: int) -> Iterator[bytes]:
-        checksum = streams.Adler32()
-        for piece in write.pieces(piece_bytes):
-            checksum.update(piece)
-            yield piece
-        sums.append(checksum.value)
-
-    refusal: CarouselError = Conflict(f"{write.draft.path} is there already, with other content")
-    try:
-        if place.add(dataclasses.replace(write, pieces=summed)):
-            return sums[-1]
-    except Unguarded as error:  # it may be there since before the path was contested
-        refusal = error
-    if place.sha256(write.draft.path) != write.sha256:
-        raise refusal
-    return write.adler32()
-
-
-def _seek(job: _Job, parcel: m.Parcel) -> m.Arrival:
-    """No node has this output, but it may have been delivered without the catalog knowing."""
-    for _ in range(2):  # the second time, the destination has just shown that it works
-        if template := _find(job.place, parcel, parcel.templates):
-            if tape := job.tape:
-                sizes = [file.size for file in parcel.files]
-                tape.require_tape(paths.paths_of(parcel, template), sizes)
-            job.place.check(job.order.mark)
-            return m.Arrival(parcel.key.attempt, template)
-        job.place.prove(job.order.mark)
-    raise NotFound(f"the destination lacks the output of attempt {parcel.key.attempt}")
-
-
-def _find(place: Place, parcel: m.Parcel, templates: list[str]) -> str | None:
-    """Give the first template under which the place has all of the output's files."""
-    for template in templates:
-        files = zip(paths.paths_of(parcel, template), parcel.files, strict=True)
-        if all(place.sha256(path) == file.sha256 for path, file in files):
-            return template
-    return None
-
-
-def _remove(job: _Job, tombstones: list[m.Entry]) -> None:
-    for entry in tombstones:
-        for path in (file.path for file in entry.files):
-            if not entry.output_id or entry.output_id not in path:
-                raise Conflict(f"{path} lacks its output's id, and is never removed")
-            job.check_wanted()
-            with contextlib.suppress(Conflict, UnicodeEncodeError):  # it cannot have been written
-                paths.check_path(path)
-                job.place.remove(path, entry.output_id)
-    job.place.prove(job.order.mark)
-
-
 def _refuse_twins(files: list[tuple[str, OutputFile]]) -> None:
     firsts: dict[str, OutputFile] = {}
     for path, file in files:
@@ -367,7 +343,8 @@ def _refuse_twins(files: list[tuple[str, OutputFile]]) -> None:
 
 def _cause(error: Exception) -> str:
     foreseen = isinstance(error, CarouselError | OSError)
-    return (str(error) if foreseen else "") or repr(error)
+    cause = (str(error) if foreseen else "") or repr(error)
+    return "".join(getattr(error, "__notes__", ())) + cause
 
 
 def _store(url: str) -> Store:

@@ -177,9 +177,16 @@ class GridFolder:
         _require_tape(found, [write.size for write in writes])
         return list(map(self._confirm, writes))
 
-    def require_tape(self, paths: list[str], sizes: list[int]) -> None:
-        """Raise NotOnTapeYet unless the site has archived all these files."""
-        _require_tape(self._locate(paths), sizes)
+    def find_on_tape(self, paths: list[str], sizes: list[int]) -> list[int] | None:
+        """Give the site's Adler-32s once all these files are on tape, or None if it lacks one."""
+        found = self._locate(paths)
+        if any(it.locality in (None, "LOST") for it in found):
+            return None
+        _require_tape(found, sizes)
+        shown = [self._server.facts(self._whole(path), True) for path in paths]
+        if any(facts and facts.size != size for facts, size in zip(shown, sizes, strict=True)):
+            return None
+        return [facts.adler32 if facts else NO_CHECKSUM for facts in shown]
 
     def _locate(self, paths: list[str]) -> list[Whereabouts]:
         return self._server.locate(list(map(self._whole, paths)))

@@ -31,9 +31,9 @@ def write(
     check_wanted: Callable[[], None],
 ) -> None:
     """Create the order's manifest or intent. Its name has its checksum, and so is its own."""
-    base = destination.base_url(order.url)
     for file in (file for entry in order.entries for file in entry.files):
-        file.url = base + (file.path if is_xrootd(order.url) else quote(file.path))
+        url = file.route or order.url
+        file.url = destination.base_url(url) + (file.path if is_xrootd(url) else quote(file.path))
     data = _encoder.encode_lines(order.entries)
     sha256 = hashlib.sha256(data).digest()
     stem = f"{MANIFESTS}/{order.folder}/{order.number:019}-{sha256.hex()[:16]}"
@@ -67,6 +67,7 @@ def read_page(place: Place, order: ReadManifests, answer: OrderDone) -> None:
             entries = [replace(entry, files=entry.files[:1]) for entry in entries]
         answer.through, answer.intent = int(name[1]), intent
         answer.entries += entries
+        answer.numbers += [answer.through] * len(entries)
         weight += sum(len(entry.files) or 1 for entry in entries)
         if intent or weight >= READ_FILES:
             break

@@ -1,0 +1,105 @@
+"""The part of an order that is done at one place: the destination, or one of its routes."""
+
+import contextlib
+import dataclasses
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from carousel import streams
+from carousel.errors import CarouselError, Conflict, NotFound, Unavailable
+from carousel.protocol import delivery as m
+from carousel.protocol import paths
+from carousel.storage.export.grid import GridFolder
+from carousel.storage.export.place import Place, Unguarded, Write
+
+
+@dataclass(frozen=True, slots=True)
+class Job:
+    """Its calls block."""
+
+    target: m.Target
+    place: Place
+    wanted: Callable[[], bool]
+
+    @property
+    def _tape(self) -> GridFolder | None:
+        """Give the place, if outputs arrive only once it has them on tape."""
+        if not self.target.on_tape:
+            return None
+        if not isinstance(self.place, GridFolder):
+            raise Unavailable("only a WebDAV destination can say what is on tape")
+        return self.place
+
+    def check(self) -> None:
+        self.place.check(self.target.mark)
+
+    def check_wanted(self) -> None:
+        if not self.wanted():
+            raise Unavailable("the order has lapsed")
+
+    def send(self, writes: list[Write], final: bool) -> list[int]:
+        """Have the files at their paths, and give their Adler-32s. If this is not `final`, another
+        place has yet to archive the output, and files that are there are not read each time.
+        """
+        if tape := self._tape:
+            return tape.add_to_tape(writes)
+        if final:
+            return list(map(self._send_file, writes))
+        for write in writes:
+            self.place.add(write)
+        return []
+
+    def _send_file(self, write: Write) -> int:
+        sums: list[int] = []
+
+        def summed(piece_bytes: int) -> Iterator[bytes]:
+            checksum = streams.Adler32()
+            for piece in write.pieces(piece_bytes):
+                checksum.update(piece)
+                yield piece
+            sums.append(checksum.value)
+
+        path = write.draft.path
+        refusal: CarouselError = Conflict(f"{path} is there already, with other content")
+        try:
+            if self.place.add(dataclasses.replace(write, pieces=summed)):
+                return sums[-1]
+        except Unguarded as error:  # it may be there since before the path was contested
+            refusal = error
+        if self.place.sha256(path) != write.sha256:
+            raise refusal
+        return write.adler32()
+
+    def seek(self, parcel: m.Parcel) -> m.Arrival:
+        """No node has this output, but it may have been delivered without the catalog knowing."""
+        attempt, sizes = parcel.key.attempt, [file.size for file in parcel.files]
+        for _ in range(2):  # the second time, the destination has just shown that it works
+            for template in parcel.templates:
+                if (tape := self._tape) and "{output_id}" in template:
+                    sums = tape.find_on_tape(paths.paths_of(parcel, template), sizes)
+                else:
+                    sums = [] if not tape and has_all(self.place, parcel, template) else None
+                if sums is not None:
+                    self.check()
+                    return m.Arrival(attempt, template, sums)
+            self.place.prove(self.target.mark)
+        raise NotFound(f"the destination lacks the output of attempt {attempt}")
+
+    def remove(self, tombstones: list[m.Entry], route: str) -> None:
+        self.check()
+        for entry in tombstones:
+            for path in (file.path for file in entry.files if file.route == route):
+                if not entry.output_id or entry.output_id not in path:
+                    raise Conflict(f"{path} lacks its output's id, and is never removed")
+                self.check_wanted()
+                with contextlib.suppress(Conflict, UnicodeEncodeError):  # it was never written
+                    paths.check_path(path)
+                    self.place.remove(path, entry.output_id)
+        self.place.prove(self.target.mark)
+        self.check()
+
+
+def has_all(place: Place, parcel: m.Parcel, template: str) -> bool:
+    """Tell whether the place has each of the parcel's files under this template."""
+    files = zip(paths.paths_of(parcel, template), parcel.files, strict=True)
+    return all(place.sha256(path) == file.sha256 for path, file in files)
