@@ -6,11 +6,13 @@ from datetime import timedelta
 
 import pytest
 from aiohttp import web
+from msgspec.structs import replace
 
-from carousel.config import Site
+from carousel.config import Endpoint, Site
 from carousel.coordinator import certificates
-from carousel.net import http
-from carousel.site import authority, credentials
+from carousel.net import http, security
+from carousel.site import authority, credentials, init
+from carousel.storage.export.identity import warnings_route
 from tests.support.logs import needs_etcd, rig
 from tests.support.sites import make_site, running, until
 
@@ -83,3 +85,18 @@ async def test_an_overlap_names_the_old_tokens_and_the_server_that_was_left_out(
             "certificate_expiring",
             "token_expiring",
         ]
+
+
+async def test_the_certificate_of_a_destination_is_watched_too(tmp_path):
+    site, other = make_site(tmp_path / "cluster"), make_site(tmp_path / "other")
+    issue(other, other.storage("s1"), 13)
+    own = security.node_files(other, "s1")
+    keys = {"certificate_file": str(own.certificate), "key_file": str(own.key)}
+    endpoint = Endpoint(url="davs://127.0.0.1:1/data", **keys)
+    init.save(site.folder, replace(site.cluster, endpoint=[endpoint]))
+    app, node, watch = web.Application(), site.storage("s1"), certificates.Certificates(site, "c1")
+    app.add_routes([warnings_route(site)])
+    async with http.serve(app, site, node), running(watch.watch(lambda: {"s1": site.url(node)})):
+        assert "tls.pem expires at" in (await until(lambda: said(watch)))["[[endpoint]]"]
+        issue(other, other.storage("s1"), 15)
+        await until(lambda: not said(watch))

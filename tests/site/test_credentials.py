@@ -41,12 +41,12 @@ COORDINATOR = {
     r"GET /v1/(uploads/x|consensus/backup)": OPERATORS,
     r"POST /v1/(uploads|sent|inventory|campaigns|plan|commands|audit)": OPERATORS,
     r"POST /through/v1/x": OPERATORS,
-    r"OPTIONS /v1/(status|history|cartridges)": ANYONE,  # a browser's preflight
+    r"OPTIONS /v1/(status|history|cartridges|campaigns/x/failures)": ANYONE,  # a preflight
     r"(POST|PUT|GET) /v1/consensus/(standing|invite|reach|hold|echo|rival|epoch|blobs/x)": NODES,
 }
 STORAGE = {
     r"GET /v1/transfers": {"operator", "worker", "node"},
-    r"POST /v1/witness": NODES,
+    r"POST /v1/(witness|credentials/warnings)": NODES,
 }
 
 

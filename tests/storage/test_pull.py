@@ -110,7 +110,7 @@ async def test_a_server_that_is_not_trusted_is_not_read_from(rig):
         tape_server.servers(rig.site, LibraryConfig()) as one,
         tape_server.servers(rig.site, LibraryConfig()) as other,
     ):
-        for trust in (other.trust, wire.trust(b"")):
+        for trust in (other.trust(), wire.trust(b"")):
             with pytest.raises(SourceBroke, match="certificate"):
                 await rig.tape.pull(read_of(1, DATA), Source(f"{one.urls[0]}/T/f", {}, trust))
 

@@ -56,7 +56,7 @@ def served(site):
 
     app = http.application(site, lambda r: list(ROLES) if "/v1/" in r.path else http.PUBLIC)
     app.add_routes([web.get("/v1/{view:.*}", answer)])
-    page.add_to(app, {})
+    page.add_to(app, dict)
     loop, runner = asyncio.new_event_loop(), web.AppRunner(app)
     loop.run_until_complete(runner.setup())
     loop.run_until_complete(web.TCPSite(runner, "127.0.0.1", 0).start())

@@ -16,6 +16,7 @@ from carousel.config import LibraryConfig, Listener
 from carousel.net.ports import free_port
 from carousel.protocol.storage import Address, Directory
 from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello, TapeReport
+from carousel.site import credentials
 from carousel.storage import pipe
 from carousel.tape import conditions, courier, library, server
 from carousel.tape.cartridge import CHUNK_BYTES, Shelf
@@ -245,13 +246,17 @@ async def test_a_drive_that_is_held_up_by_a_silent_node_goes_on_once_the_read_is
 
 
 @pytest.mark.parametrize("tls", [False, True])
-async def test_listed_servers_send_the_files_and_one_that_is_down_costs_no_read(tmp_path, tls):
+async def test_listed_servers_send_the_files_and_one_that_is_down_costs_no_read(
+    tmp_path, tls, monkeypatch
+):
+    monkeypatch.setattr("carousel.net.renewal.LOOK_S", 0)
     listed = [Listener(name=name, port=free_port()) for name in ("down", "up")]
     config = msgspec.structs.replace(CONFIG, server=listed)
     site = make_site(tmp_path / "cluster", tape=config, tls=tls)
     files = archive(site.folder / "tape", [LARGE], scale=SCALE)
     async with rigged(site, files) as rig, rig.tape():
         assert await rig.outcomes(rig.recall(1, "T0")) == ["drive"]
+        credentials.renew(site, "all")  # the server then knows none of the service's first secrets
         async with running(server.run(site, "up")):
             await rig.check_bytes([read for n in range(3) for read in rig.recall(n + 2, f"T{n}")])
 

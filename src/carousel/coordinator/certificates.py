@@ -5,6 +5,7 @@ It asks the servers themselves, since a renewed file does nothing until its serv
 
 import asyncio
 import functools
+import itertools
 import ssl
 import time
 from collections.abc import Callable, Iterator
@@ -16,13 +17,15 @@ from cryptography import x509
 
 from carousel import units
 from carousel.config import Site
+from carousel.consensus.peers import Peers, poll
 from carousel.errors import BadInput
 from carousel.net import authorities, renewal, security
 from carousel.net.security import TlsFiles
 from carousel.protocol.alarms import Alarm
+from carousel.waits import first
 
 WARNING_S = 14 * 86_400
-LOOK_EVERY_S = 600
+LOOK_EVERY_S = 60
 # A server is looked at sooner if it has not answered, or has an alarm that a renewal would clear.
 LOOK_AGAIN_S = 10
 HANDSHAKE_S = 5
@@ -46,9 +49,29 @@ class Certificates:
         self._roles = renewal.Roles(site)
         self._shown: dict[Server, Shown] = {}
         self._alarms: list[Alarm] = []
+        self._warnings: dict[str, list[str]] = {}  # of each storage node's own credentials
 
-    async def watch(self, storage_urls: Callable[[], dict[str, str]]) -> NoReturn:
+    async def watch(self, storage_urls: Callable[[], dict[str, str]]) -> None:
         """`storage_urls` gives the storage nodes in use, which cluster.toml need not all name."""
+        await first(self._watch_servers(storage_urls), self._watch_endpoints(storage_urls))
+
+    async def _watch_endpoints(self, storage_urls: Callable[[], dict[str, str]]) -> None:
+        async with Peers(self._site) as peers:
+
+            async def ask(url: str) -> list[str]:
+                return await peers.call(url + renewal.WARNINGS_PATH, None, list[str], HANDSHAKE_S)
+
+            for turn in itertools.count():
+                urls, known = storage_urls(), self._warnings
+                are_due = turn % round(LOOK_EVERY_S / LOOK_AGAIN_S) == 0
+                said, _ = await poll(
+                    (it for n, it in urls.items() if are_due or known.get(n) != []), ask
+                )
+                known = known | {name: said[url] for name, url in urls.items() if url in said}
+                self._warnings = {name: known[name] for name in urls if name in known}
+                await asyncio.sleep(LOOK_AGAIN_S)
+
+    async def _watch_servers(self, storage_urls: Callable[[], dict[str, str]]) -> NoReturn:
         while True:
             servers = [*self._servers(storage_urls())]
             self._shown = {one: self._shown[one] for one in servers if one in self._shown}
@@ -60,6 +83,9 @@ class Certificates:
 
     def alarms(self) -> Iterator[Alarm]:
         yield from self._alarms
+        if nodes := [name for name, warnings in self._warnings.items() if warnings]:
+            message = f"for deliveries from {', '.join(nodes)}, {self._warnings[nodes[0]][0]}"
+            yield Alarm("certificate_expiring", "[[endpoint]]", message)
         soon = time.time() + WARNING_S
         if ends := {role: at for role, at in self._roles.overlaps().items() if at < soon}:
             message = (

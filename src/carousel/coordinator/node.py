@@ -203,7 +203,7 @@ async def _serve(site: Site, name: str, data: Path) -> None:
         app.middlewares.insert(0, coordinator.vouch)
         app.on_response_prepare.append(calls.end_plain_connection)
         app.add_routes([*api.Api(coordinator).routes(), *coordinator.log.routes()])
-        page.add_to(app, {node.name: site.url(node) for node in site.cluster.coordinator})
+        page.add_to(app, site.coordinator_urls)
         async with (
             RelayProcesses(site, name, coordinator.worker_links) as relays,
             http.serve(app, site, site.coordinator(name), divert=relays.take),

@@ -18,6 +18,7 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
+WARNINGS_PATH = "/v1/credentials/warnings"  # at a storage node
 LOOK_S = 1  # between two looks at the files
 
 

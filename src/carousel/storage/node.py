@@ -28,7 +28,7 @@ from carousel.protocol.worker import Input
 from carousel.storage import port_demux, probe, salvage, scrub, server
 from carousel.storage.buffer import Buffer
 from carousel.storage.client import StorageClient
-from carousel.storage.export import Exporter
+from carousel.storage.export import Exporter, identity
 from carousel.storage.last_share import LastShare
 from carousel.storage.output_index import Layout
 from carousel.storage.outputs import UNREADABLE_S, Damaged, Outputs
@@ -117,6 +117,7 @@ class StorageNode:
             self._site, server.roles_for, lambda _, token: self._readers.identify(token)
         )
         app.add_routes([*plane.routes(), *witness.routes(self._site, self._data)])
+        app.add_routes([identity.warnings_route(self._site)])
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(waits.in_thread, self._last_share.close)
             stack.push_async_callback(self._client.close)

@@ -35,7 +35,7 @@ async def _bytes_within(seconds: float, connection: socket.socket) -> None:
         await accept_queue.readable(connection)
 
 
-def _tls_of(site: Site, name: str) -> Tls | None:
+def tls_of(site: Site, name: str) -> Tls | None:
     if not security.server_ssl(site, name):  # which names what is wrong with the files
         return None
     identity = security.node_files(site, name)
@@ -49,7 +49,7 @@ class _Usher:
         descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._most_streams = min(MAX_STREAMS, descriptors // DESCRIPTORS_A_STREAM)
         self._starts = asyncio.Semaphore(STARTS_A_TURN)
-        self._tls = renewal.certificate(site, listener.name, partial(_tls_of, site, listener.name))
+        self._tls = renewal.certificate(site, listener.name, partial(tls_of, site, listener.name))
 
     async def take_stream(self, connection: socket.socket) -> bool:
         await _bytes_within(FIRST_BYTE_S, connection)

@@ -6,13 +6,14 @@ of drives or time. One runs inside the tape service, unless `[[tape.server]]` li
 
 import asyncio
 import contextlib
-import hmac
 import ipaddress
+import secrets
 import socket
 import tempfile
 import threading
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from datetime import UTC, datetime
+from functools import partial
 from http.client import HTTPException, parse_headers
 from pathlib import Path
 from typing import NamedTuple
@@ -25,9 +26,9 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from carousel import files
 from carousel.config import LibraryConfig, Listener, Site
 from carousel.errors import BadInput, CarouselError, NotFound, Unavailable
-from carousel.net import accept_queue, security
+from carousel.net import accept_queue, renewal, security
 from carousel.net.line import Line, Tls
-from carousel.storage import wire
+from carousel.storage import port_demux, wire
 from carousel.storage.client import Source
 from carousel.tape import recipe
 from carousel.tape.cartridge import CHUNK_BYTES, Extent, Shelf
@@ -41,13 +42,15 @@ DAMAGE_HEADER = "Carousel-Damage"  # a fault that the library injects
 
 class Servers(NamedTuple):
     urls: list[str]
-    token: str
-    trust: wire.Trust
+    token: Callable[[], str]
+    trust: Callable[[], wire.Trust]
 
     def source(self, url: str, label: str, name: str, how: str | None) -> Source:
         path = f"/{quote(label, safe='')}/{quote(name, safe='')}"
-        headers = {"Authorization": f"Bearer {self.token}"} | ({DAMAGE_HEADER: how} if how else {})
-        return Source(url + path, headers, self.trust)
+        headers = {"Authorization": f"Bearer {self.token()}"} | (
+            {DAMAGE_HEADER: how} if how else {}
+        )
+        return Source(url + path, headers, self.trust())
 
 
 async def run(site: Site, name: str) -> None:
@@ -55,25 +58,28 @@ async def run(site: Site, name: str) -> None:
     listed = {it.name: (tape, it) for tape in site.cluster.simulated for it in tape.server or []}
     if name not in listed:
         raise NotFound(f"cluster.toml has no tape service and no [[tape.server]] named {name!r}")
-    files, (config, listener) = security.node_files(site, name), listed[name]
-    security.server_ssl(site, name)  # says what is wrong with the files
-    tls = Tls.server(files.certificate, files.key) if site.cluster.tls else None
-    async with _serving(site, config, listener.listen or listener.host, listener.port, tls):
+    (config, listener), roles = listed[name], renewal.Roles(site)
+    tls = renewal.certificate(site, name, partial(port_demux.tls_of, site, name))
+    server = _Server(Shelf(site.folder / config.path), lambda it: roles.of(it) == "node", tls)
+    async with _serving(server, listener.listen or listener.host, listener.port):
         await asyncio.Future()
 
 
 @contextlib.asynccontextmanager
 async def servers(site: Site, config: LibraryConfig) -> AsyncIterator[Servers]:
-    token = security.token(site, "node")
     if config.server:
-        authority = security.authority_files(site, security.AUTHORITY).certificate.read_bytes()
-        yield Servers([site.url(server) for server in config.server], token, wire.trust(authority))
+        path = security.authority_files(site, security.AUTHORITY).certificate
+        trust = renewal.Current([path], lambda: wire.trust(path.read_bytes()))
+        yield Servers(list(map(site.url, config.server)), renewal.token(site, "node"), trust)
         return
-    host = await asyncio.to_thread(_own_address, site)
+    host, token = await asyncio.to_thread(_own_address, site), secrets.token_hex()
     tls, certificate = _new_identity(host) if site.cluster.tls else (None, b"")
-    async with _serving(site, config, host, 0, tls) as port:
+    digest, own_trust = security.digest(token), wire.trust(certificate)
+    shelf = Shelf(site.folder / config.path)
+    server = _Server(shelf, lambda it: security.digest(it) == digest, lambda: tls)
+    async with _serving(server, host, 0) as port:
         url = site.url(Listener(name="tape", host=host, port=port))
-        yield Servers([url], token, wire.trust(certificate))
+        yield Servers([url], lambda: token, lambda: own_trust)
 
 
 def _own_address(site: Site) -> str:
@@ -103,10 +109,7 @@ def _new_identity(host: str) -> tuple[Tls, bytes]:
 
 
 @contextlib.asynccontextmanager
-async def _serving(
-    site: Site, config: LibraryConfig, host: str, port: int, tls: Tls | None
-) -> AsyncIterator[int]:
-    server = _Server(Shelf(site.folder / config.path), security.token(site, "node"), tls)
+async def _serving(server: "_Server", host: str, port: int) -> AsyncIterator[int]:
     try:
         door = accept_queue.listen(host, port)
     except OSError as error:
@@ -119,14 +122,15 @@ async def _serving(
 
 
 class _Server:
-    def __init__(self, shelf: Shelf, token: str, tls: Tls | None) -> None:
-        self._shelf, self._tls = shelf, tls
-        self._expected = f"Bearer {token}".encode()
+    def __init__(
+        self, shelf: Shelf, accepts: Callable[[str], bool], tls: Callable[[], Tls | None]
+    ) -> None:
+        self._shelf, self._accepts, self._tls = shelf, accepts, tls
         self._lines: dict[Line, threading.Thread] = {}
 
     async def admit(self, connection: socket.socket) -> None:
         if len(self._lines) < MAX_CONNECTIONS:
-            line = Line.accept(connection.dup(), self._tls)
+            line = Line.accept(connection.dup(), self._tls())
             thread = self._lines[line] = threading.Thread(
                 target=self._serve, args=[line], daemon=True
             )
@@ -144,8 +148,7 @@ class _Server:
         ):
             while words := requests.readline(MAX_LINE_BYTES).decode("latin-1").split():
                 headers = parse_headers(requests)
-                offered = headers.get("Authorization", "").encode(errors="replace")
-                if not hmac.compare_digest(offered, self._expected):
+                if not self._accepts(headers.get("Authorization", "").removeprefix("Bearer ")):
                     line.sendall(_head("401 Unauthorized", 0))
                     break
                 if not self._answer(line, words, headers.get(DAMAGE_HEADER)):

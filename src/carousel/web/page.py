@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from importlib.resources import files
 from pathlib import PurePosixPath
 
@@ -40,17 +40,19 @@ def reads(request: web.Request) -> bool:
     return resource is not None and resource.canonical in _READS
 
 
-def add_to(app: web.Application, coordinators: Mapping[str, str]) -> None:
-    """`coordinators` has the URL of each, by name."""
+def add_to(app: web.Application, coordinators: Callable[[], Mapping[str, str]]) -> None:
+    """`coordinators` gives the present URL of each, by name."""
     texts = {path: asset(name) for path, name in _FILES.items()}
-    texts["/static/live.js"] += f"\nstart({json.dumps(coordinators)});\n"
-    # A policy cannot name an IPv6 address, only its port.
-    others = " ".join(re.sub(r"\[.*]", "*", url) for url in coordinators.values())
-    headers = _HEADERS | {"Content-Security-Policy": _POLICY.format(others=others)}
 
     async def serve(request: web.Request) -> web.Response:
+        text, urls = texts[request.path], coordinators()
+        if request.path == "/static/live.js":
+            text += f"\nstart({json.dumps(urls)});\n"
+        # A policy cannot name an IPv6 address, only its port.
+        others = " ".join(re.sub(r"\[.*]", "*", url) for url in urls.values())
+        headers = _HEADERS | {"Content-Security-Policy": _POLICY.format(others=others)}
         kind = _TYPES[PurePosixPath(_FILES[request.path]).suffix]
-        return web.Response(text=texts[request.path], content_type=kind, headers=headers)
+        return web.Response(text=text, content_type=kind, headers=headers)
 
     async def preflight(request: web.Request) -> web.Response:
         return web.Response(status=204, headers=_PREFLIGHT)

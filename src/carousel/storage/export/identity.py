@@ -4,13 +4,18 @@ import asyncio
 import ssl
 import threading
 from collections.abc import Coroutine
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import Any, TypeVar
 
+from aiohttp import web
 from msgspec.structs import asdict
 
-from carousel.config import DoorConfig, Endpoint
+from carousel.config import DoorConfig, Endpoint, Site
+from carousel.consensus.calls import procedure
+from carousel.errors import CarouselError
+from carousel.net.renewal import WARNINGS_PATH
 from carousel.storage.access.credentials import Credentials
 
 T = TypeVar("T")
@@ -38,8 +43,24 @@ class Identity:
     def environment(self) -> dict[str, str]:
         return _wait_for(self._credentials.environment())
 
+    def warning(self) -> str | None:
+        return self._credentials.warning()
+
     def refused(self) -> None:
         _loop().call_soon_threadsafe(self._credentials.refused)
+
+
+def warnings_route(site: Site) -> web.RouteDef:
+    """It tells a coordinator which endpoints' certificates on this machine are near their end."""
+
+    def warnings() -> list[str]:
+        found = []
+        for endpoint in Site(site.folder).cluster.endpoint or ():
+            with suppress(CarouselError):  # a delivery reports that
+                found.append(Identity(endpoint, site.folder).warning())
+        return list(filter(None, found))
+
+    return procedure(WARNINGS_PATH, type(None), lambda _: asyncio.to_thread(warnings))
 
 
 @cache
