@@ -1,8 +1,13 @@
 """How to reach the coordinators over plain HTTP, from an operator's folder."""
 
+import functools
 import ssl
 import tomllib
+import urllib.request
 from pathlib import Path
+
+from carousel.config import Site
+from carousel.net import security
 
 # The largest page. All campaigns of a run must fit on it.
 STATUS = "/v1/status?limit=500"
@@ -19,10 +24,18 @@ def urls(cluster: Path) -> dict[str, str]:
 
 
 def tls(cluster: Path) -> ssl.SSLContext | None:
-    if not config(cluster)["tls"]:
-        return None
-    return ssl.create_default_context(cafile=cluster / "secrets/ca.pem")
+    return _trusting((cluster / "secrets/ca.pem").read_text()) if config(cluster)["tls"] else None
+
+
+@functools.cache
+def _trusting(authorities: str) -> ssl.SSLContext:
+    return ssl.create_default_context(cadata=authorities)
+
+
+def opener(cluster: Path) -> urllib.request.OpenerDirector:
+    https = urllib.request.HTTPSHandler(context=tls(cluster))
+    return urllib.request.build_opener(urllib.request.ProxyHandler({}), https)
 
 
 def headers(cluster: Path) -> dict[str, str]:
-    return {"Authorization": f"Bearer {(cluster / 'secrets/operator.token').read_text().strip()}"}
+    return {"Authorization": f"Bearer {security.token(Site(cluster), 'operator')}"}

@@ -10,7 +10,7 @@ SLACK_S = 0.1
 # `coordinator` is a fault of a minority of them; `majority` a time with surely no majority.
 FAULTS = [
     "coordinator", "majority", "storage", "worker", "tape", "backup", "cartridge", "outputs",
-    "campaign", "network", "service",
+    "campaign", "network", "service", "upkeep",
 ]  # fmt: skip
 DISK_LOST = ("wipe", "rollback", "corrupt")
 # How the names of a production's campaigns begin. A redo changes their winners and their counts.

@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from checker import archive, herd, lineage, payload, times, yields
+from checker import archive, herd, lineage, payload, times, unattended, yields
 from checker.history import DISK_LOST, FAULTS, RETRIES, SLACK_S, Copy, Fault, History, Span, gaps
 
 REMOVAL_S = 300
@@ -256,16 +256,20 @@ def waiting(h: History, start: float, end: float) -> Iterator[list[int]]:
 
 
 def resumes(h: History) -> Found:
-    """With a storage node away too, a new leader may order no reads: only staged work counts."""
+    """With a storage node away too, a new leader may order no reads: only staged work counts.
+
+    Upkeep has no such excuse.
+    """
 
     def needless(start: float, end: float) -> bool:
         away = {f.node for f in h.during(start, end, "storage") if not f.how.startswith("days-")}
         staged = {c.file for c in h.copies if c.node not in away and c.came < start < c.missed}
         return not away or sum(map(staged.issuperset, waiting(h, start, end))) > FREE_TASKS
 
-    for fault in h.during(0, math.inf, "coordinator"):
+    for fault in h.during(0, math.inf, "coordinator", "upkeep"):
         for start, end in silences(h, fault):
-            if any(itertools.starmap(needless, stretches(start, end, RESUME_S))):
+            spans = stretches(start, end, RESUME_S)
+            if any(fault.fault == "upkeep" or needless(*span) for span in spans):
                 yield f"no commit for {end - start:.1f} s in {fault}"
 
 
@@ -556,7 +560,7 @@ CHECKS = [
     removal, tapes, resumes, goes_on, no_repeats, no_rereads, stops_without_majority, catches_up,
     books, losses_are_told, restores, spares_retries, holds_only_the_unreadable, waits_for_room,
     delays_only_the_linked, outlives_a_rack, streams, herd.herd_returns, times.in_time,
-    yields.yields_by_decision, spares_the_sound, *lineage.CHECKS,
+    yields.yields_by_decision, spares_the_sound, *lineage.CHECKS, *unattended.CHECKS,
 ]  # fmt: skip
 
 

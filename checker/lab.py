@@ -47,6 +47,7 @@ class Lab:
         self.recorder, self.network, self.cluster = recorder, network, folder / "cluster"
         self.machines = {machine.name: machine for machine in machines}
         self.files, self.record, self._stack = files, record, ExitStack()
+        self.program = CAROUSEL  # of the release that the cluster runs
         self._services: dict[str, services.Service] = {}
 
     @contextmanager
@@ -131,7 +132,7 @@ class Lab:
 
     def _add_inventory(self) -> None:
         for listing in sorted(self.cluster.glob("*.csv")):
-            self.client.add_inventory(listing)
+            self.carousel("inventory", "add", listing)
 
     def _serve(self, name: str, service: services.Service) -> None:
         service.start()
@@ -154,6 +155,7 @@ class Lab:
             self.mend()
 
     def _install(self, machine: Machine) -> None:
+        machine.program = self.program
         machine.install(self.cluster)
         self._stack.callback(machine.halt)
         self.machines[machine.name] = machine
@@ -166,7 +168,7 @@ class Lab:
         self.mend()
 
     def carousel(self, *words: object) -> None:
-        call(CAROUSEL, *words, "--cluster", self.cluster)
+        call(self.program, *words, "--cluster", self.cluster)
 
     def attempt(self, schedule: Callable[["Lab"], None]) -> bool:
         """A cluster that does not recover ends the schedule, and the record is still judged."""
@@ -192,11 +194,11 @@ class Lab:
         )
         return self.machines[roles.get(who, who)]
 
-    def _look(self) -> repair.View:
+    def look(self) -> repair.View:
         return repair.look(self.cluster, access.urls(self.cluster).keys() - self.machines.keys())
 
     def whole(self) -> bool:
-        return not self._look().pending(len(self.of("worker")))
+        return not self.look().pending(len(self.of("worker")))
 
     def until_whole(self, what: str) -> None:
         self.on(CLIENTS, lambda: until(self.whole, what))
@@ -205,7 +207,7 @@ class Lab:
         """Starts what has stopped, as systemd would, and waits for repairs and new commits."""
         for machine in self.of():
             machine.start()
-        self.on(CLIENTS, lambda: repair.wait(self._look, len(self.of("worker"))).leader)
+        self.on(CLIENTS, lambda: repair.wait(self.look, len(self.of("worker"))).leader)
 
     @contextmanager
     def stopped(self, machine: Machine, how: str) -> Held:
@@ -247,15 +249,18 @@ class Lab:
             yield
 
     @contextmanager
-    def moved(self, coordinator: Machine) -> Held:
-        """Its machine is gone for good, and another takes its name at a new address."""
+    def moved(self, coordinator: Machine, told: Sequence[str] = ()) -> Held:
+        """Its machine is gone for good, and another takes its name at a new address.
+
+        `told` has the kinds of machine that get the new cluster.toml, if not all do.
+        """
         coordinator.stop()
         coordinator.replace_disk(None)
         coordinator.address = coordinator.address.replace("127.0.0.", "127.0.1.")
         self.carousel("replace-coordinator", coordinator.name, "--host", coordinator.address)
         shutil.rmtree(coordinator.cluster)
         self.carousel("bundle", coordinator.name, "--to", coordinator.cluster)
-        for machine in self.of():
+        for machine in self.of(*told):
             shutil.copy(self.cluster / "cluster.toml", machine.cluster)
         yield
 
@@ -330,6 +335,12 @@ class Lab:
                 with machine.signalled(signal.SIGSTOP, node=True, etcd=True):
                     machine.save("old")
                 self.mend()
+
+    def back_up(self, then_s: float = OUTAGE_S) -> None:
+        path = self.cluster / "catalog.tar"
+        with noted(self.recorder, "backup", "catalog", "take"):
+            self.on(self.machines["c1"], lambda: self.carousel("backup", path))
+        time.sleep(then_s)
 
     def outage(self, how: str) -> None:
         with noted(self.recorder, "majority", "all", how):

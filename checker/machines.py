@@ -61,6 +61,8 @@ class Machine:
         self.cluster, self.disk = self.home / "cluster", self.home / "disk"
         self.data = self.disk / "data"
         self._image = self.home / "disk.img"
+        self.program = CAROUSEL
+        self.has_exited = False  # a process of it has ended without being stopped
         self._node: subprocess.Popen | None = None
         self._watcher: subprocess.Popen | None = None
         self._pilots: list[subprocess.Popen] = []
@@ -70,7 +72,7 @@ class Machine:
         call("mkfs.ext4", "-q", "-m0", self._image, DISK_BYTES // 1024)
         self._mount()
         part = "worker" if self.kind == "worker" else self.name
-        call(CAROUSEL, "bundle", part, "--to", self.cluster, "--cluster", origin)
+        call(self.program, "bundle", part, "--to", self.cluster, "--cluster", origin)
         if self.kind == "coordinator":
             shutil.move(self.cluster / "data" / self.name, self.data)
         elif self.kind == "tape" and (origin / "tape").exists():
@@ -107,6 +109,8 @@ class Machine:
             watch = ["--record", self._record, "watch", self.name, self.data / "buffer"]
             self._watcher = self._spawn([sys.executable, "-m", "checker", *watch], "watch.log", {})
             time.sleep(WATCHER_START_S)
+        ours = filter(None, [self._node, *self._pilots])
+        self.has_exited |= any(process.poll() is not None for process in ours)
         if self.running:
             return
         self.data.mkdir(exist_ok=True)
@@ -114,7 +118,7 @@ class Machine:
             words = ["--name", self.name, "--slots", SLOTS, "--scratch", self.data, "--pool", POOL]
         else:
             words = ["--data", self.data, self.name]
-        command = [CAROUSEL, self.kind, *words, "--cluster", self.cluster]
+        command = [self.program, self.kind, *words, "--cluster", self.cluster]
         self._node = self._spawn(command, "node.log", env)
 
     def start_pilot(self, name: str, options: list[str], env: dict[str, str]) -> subprocess.Popen:
@@ -141,6 +145,7 @@ class Machine:
         if self._node:
             self._node.send_signal(how)
             self._node.wait()
+            self._node = None
 
     def halt(self) -> None:
         self.stop()

@@ -8,7 +8,7 @@ import time
 from collections.abc import Sequence
 from contextlib import ExitStack
 
-from checker import archive, partial, restored, scenes, services
+from checker import archive, partial, restored, scenes, services, upgrade, weeks
 from checker.lab import OUTAGE_S, SHORT_S, Lab, both_ways, scaled
 from checker.local import LAST_SAMPLE_S, checker, noted, until
 from checker.machines import CLIENTS, POOL, Machine
@@ -208,7 +208,7 @@ def upkeep(lab: Lab) -> None:
     # A drained disk holds nothing that is needed, so it does not count as a second loss.
     with lab.struck(drained, lab.find("s1"), how="wipe"):
         lab.carousel("node", "drain", drained.name, "--undo")
-    back_up(lab)
+    lab.back_up()
 
 
 def rosters(lab: Lab) -> None:
@@ -354,7 +354,7 @@ def backup(lab: Lab) -> None:
         return any(c.reads and c.committed and not c.ended for c in lab.client.status().campaigns)
 
     until(reading, "a step to be under way")
-    back_up(lab)
+    lab.back_up()
 
 
 def gateway(lab: Lab) -> None:
@@ -386,7 +386,7 @@ def everything(lab: Lab) -> None:
         lab.strike_service(service, "kill")
     stale_majority(lab, "old")
     blackout(lab, "power-all", never_back=[])
-    back_up(lab)
+    lab.back_up()
 
 
 def troubles(lab: Lab) -> None:
@@ -439,12 +439,6 @@ def lose_two_disks(lab: Lab) -> None:
         machine.replace_disk(None)
         machine.start()
     scenes.losses(lab)
-
-
-def back_up(lab: Lab) -> None:
-    with noted(lab.recorder, "backup", "catalog", "take"):
-        lab.on(lab.machines["c1"], lambda: lab.carousel("backup", lab.cluster / "catalog.tar"))
-    time.sleep(OUTAGE_S)
 
 
 def restore(lab: Lab) -> None:
@@ -505,7 +499,7 @@ PARTS = (
             pilots,
         )
     }
-    | {"partial": partial.run}
+    | {"partial": partial.run, "weeks": weeks.run, "upgrade": upgrade.afterwards}
     | dict.fromkeys(DIALECTS, gateway)
 )
 STALLING = {
@@ -516,6 +510,8 @@ SITES = {
     **{dialect: {"dialect": dialect} for dialect in DIALECTS},
     "productions": {"store": True},
     "backup": {"store": True},
+    "upgrade": {"store": True},
+    "weeks": {"options": [weeks.RACKS], "store": True},
     "partial": {"options": [partial.CAP], "drive_bytes_per_s": partial.DRIVE_BYTES_PER_S},
     # 200 kB/s on the wall clock. The reads ordered ahead, an eighth of the room, then last 15 s.
     "drives": {"options": [f"--cap={scaled(100)}"], "drive_bytes_per_s": 500},
@@ -534,6 +530,8 @@ EPILOGUES = {
     "troubles": lose_two_disks,
     "upkeep": restore,
     "backup": restore,
+    "upgrade": restore,
+    "weeks": restore,
     "everything": restore,
 }
 
@@ -548,7 +546,7 @@ FAR = [
 def names(part: str) -> list[str]:
     """Of the part's machines."""
     coordinators = 5 if part in ("five", "everything") else 3
-    others = partial.NAMES if part == "partial" else OTHERS
+    others = {"partial": partial.NAMES, "weeks": weeks.NAMES}.get(part, OTHERS)
     return [f"c{number + 1}" for number in range(coordinators)] + others
 
 
@@ -557,10 +555,12 @@ def files(part: str) -> int:
 
 
 def run(lab: Lab, part: str, seed: int, faults: list[str]) -> None:
-    """`faults` are for the part `partial`, in place of those that the seed would draw."""
+    """`faults` stand for those that the seed would draw. For `upgrade`, it is the old program."""
     schedule, site = PARTS[part], SITES.get(part, {})
-    if part == "partial":
-        schedule = functools.partial(partial.run, seed=seed, chosen=faults)
+    if part in ("partial", "weeks"):
+        schedule = functools.partial(schedule, seed=seed, chosen=faults)
+    if part == "upgrade":
+        (lab.program,) = faults
     produce = []
     if site.get("store"):
         shared = [lab.cluster.parent / "delivered"] if lab.one_disk else []
@@ -578,6 +578,8 @@ def run(lab: Lab, part: str, seed: int, faults: list[str]) -> None:
             clients.callback((lab.record / "stop").touch)
 
         lab.on(lab.keeper, read_tapes)
+        if part == "upgrade":
+            clients.enter_context(upgrade.run(lab, seed, produce[1:]))
         lab.on(CLIENTS, begin_load)
         played = lab.attempt(Lab.mend) and lab.attempt(schedule)
         lab.on(CLIENTS, clients.close)

@@ -29,15 +29,20 @@ def winners(manifest: pa.Table) -> dict[str, dict]:
 class Poller:
     def __init__(self, recorder: Recorder, session: aiohttp.ClientSession, cluster: Path) -> None:
         self._recorder, self._session, self._cluster = recorder, session, cluster
-        self._urls = urls(cluster)
+        self._read_folder()
         self._states: dict[str, str] = {}
         self._winners: dict[str, dict] = {}
 
+    def _read_folder(self) -> None:
+        """A coordinator may have been given a new address, or the secrets renewed."""
+        self._urls = urls(self._cluster)
+        self._secrets = {"ssl": tls(self._cluster) or False, "headers": headers(self._cluster)}
+
     async def _get(self, node: str, path: str, timeout_s: float) -> tuple[dict, bytes | None]:
         call = {"node": node, "asked": self._recorder.now()}
-        timeout = aiohttp.ClientTimeout(total=timeout_s)
+        options = {"timeout": aiohttp.ClientTimeout(total=timeout_s), **self._secrets}
         try:
-            async with self._session.get(self._urls[node] + path, timeout=timeout) as response:
+            async with self._session.get(self._urls[node] + path, **options) as response:
                 body = await response.read()
                 if response.status == 200:
                     return call, body
@@ -93,8 +98,7 @@ class Poller:
             for name in names + ([ended[turn % len(ended)]] if ended else []):
                 await self._manifest(next(nodes), name)
             await asyncio.sleep(MANIFEST_GAP_S)
-            # A coordinator may have been given a new address.
-            self._urls = urls(self._cluster)
+            self._read_folder()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -107,8 +111,5 @@ class Poller:
 
 
 async def run(recorder: Recorder, cluster: Path) -> None:
-    async with aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=tls(cluster) or False, limit=0),
-        headers=headers(cluster),
-    ) as session:
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
         await Poller(recorder, session, cluster).run()

@@ -102,6 +102,7 @@ class Productions:
         self._recorder, self._client, self._load = recorder, client, load
         self._record, self._urls = record, urls
         self._numbers, self._known = itertools.count(), {}
+        self.paths = PATHS
         self._plans: list[dict] = []
         for release in ("good", "bad"):
             (path := Path(self._release(release))).parent.mkdir(parents=True, exist_ok=True)
@@ -136,7 +137,7 @@ class Productions:
             "destinations": {
                 name: {
                     "url": f"{draw.choice(self._urls)}/{name}",
-                    "path": draw.choice(PATHS),
+                    "path": draw.choice(self.paths),
                     "drop": draw.random() < 0.5,
                 }
                 for name in delivered
@@ -250,12 +251,14 @@ class Productions:
     def run(self, seed: int, files: int) -> None:
         """One production after another, until the load ends."""
         while not self._load.ending.is_set():
-            number = next(self._numbers)
-            draw = random.Random(f"{seed} production {number}")
-            plan = self._plan(draw, number, files)
-            self._recorder.add("production", **plan)
-            self._plans.append(plan)
-            self._produce(draw, number, plan)
+            self.produce(seed, files, next(self._numbers))
+
+    def produce(self, seed: int, files: int, number: int) -> None:
+        draw = random.Random(f"{seed} production {number}")
+        plan = self._plan(draw, number, files)
+        self._recorder.add("production", **plan)
+        self._plans.append(plan)
+        self._produce(draw, number, plan)
 
     def close_books(self) -> None:
         for plan in self._plans:

@@ -66,9 +66,7 @@ class View:
 def look(cluster: Path, absent: Collection[str] = ()) -> View:
     """`absent` names the coordinators that are meant to be off."""
     urls, headers = access.urls(cluster), access.headers(cluster)
-    direct = urllib.request.build_opener(
-        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=access.tls(cluster))
-    )
+    direct = access.opener(cluster)
 
     def get(name: str, path: str) -> dict:
         request = urllib.request.Request(urls[name] + path, headers=headers)

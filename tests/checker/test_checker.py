@@ -23,6 +23,8 @@ OF_SCENES = {
     "delays_only_the_linked",
     "streams",
     "spares_retries",
+    "nothing_exits",
+    "refuses_clearly",
     "yields_by_decision",
 }
 TWO_DAYS_S = 2 * 86_400
