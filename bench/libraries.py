@@ -6,11 +6,15 @@ have a second copy in another. So the libraries end together only if copies are 
 """
 
 import argparse
+import sys
 from pathlib import Path
 
 import numpy as np
 import polars as pl
-import workloads
+
+sys.path.insert(0, str(Path(__file__).parent.parent))
+
+from bench import workloads
 
 LOCATES = {"locate_s": 3, "locate_bytes_per_s": 70_000_000_000}
 LIBRARIES = {

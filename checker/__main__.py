@@ -58,7 +58,8 @@ def parse() -> argparse.Namespace:
     strike.add_argument("how", help="README.md lists them")
     strike.add_argument("seconds", type=float)
     command("judge", "check the record against the promises")
-    command("local", "all of it on this machine, with a few faults", folder=Path)
+    local = command("local", "all of it on this machine, with a few faults", folder=Path)
+    local.add_argument("--libraries", action="store_true", help="three, which are lost in turn")
     command("hoard", "a failover and a restart with so many staged files", folder=Path, files=int)
     lab = command("lab", "as root under unshare: some faults", folder=Path, part=str, seed=int)
     lab.add_argument("faults", nargs="*", help="for `partial`: these, such as storage:hang@30")
@@ -180,7 +181,7 @@ def main() -> int:
         case "local":
             from checker import local
 
-            local.run(recorder, args.record, args.folder.resolve())
+            local.run(recorder, args.record, args.folder.resolve(), args.libraries)
             return report(args.record)
         case "hoard":
             from checker import hoard

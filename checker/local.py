@@ -20,6 +20,8 @@ FILES = 150
 PILOTS = 200
 COORDINATORS = ["c1", "c2", "c3"]
 STORAGE = ["s1", "s2", "s3"]
+LIBRARIES = {"main": "tape", "east": "east", "west": "west"}  # with their services
+TIME_SCALE = 2_000
 PATIENCE_S = 120
 NO_MAJORITY_S = 4
 # A watcher's last sample must come after the last removal.
@@ -71,12 +73,12 @@ class Site:
         os.close(handle)
 
 
-def strike(site: Site, client: Client) -> None:
+def strike(site: Site, client: Client, libraries: bool) -> None:
     def committed() -> int:
         return sum(campaign.committed for campaign in client.status().campaigns)
 
-    def progress() -> None:
-        goal = committed() + 30
+    def progress(commits: int = 30) -> None:
+        goal = committed() + commits
         until(lambda: committed() >= goal, "more commits")
 
     def herd_is_linked() -> bool:
@@ -84,13 +86,23 @@ def strike(site: Site, client: Client) -> None:
 
     progress()
     until(herd_is_linked, "the herd")
+    for service in ("tape", "east") if libraries else ():
+        with noted(site.recorder, "tape", service, "kill"):
+            site.kill(service)
+            progress(2 * FILES)
+            site.carousel("up")
     leader = next(c.name for c in client.status().coordinators if c.role == "leader")
+    if libraries:
+        site.recorder.add("begin", fault="tape", node="west", how="kill")
+        site.kill("west")
     with noted(site.recorder, "coordinator", leader, "wipe"):
         site.kill(leader)
         shutil.rmtree(site.cluster / "data" / leader)
         progress()
         until(herd_is_linked, "the herd's return")
         site.carousel("up")
+    if libraries:
+        site.recorder.add("end", node="west")
     with noted(site.recorder, "storage", "s1", "wipe"):
         site.kill("s1")
         shutil.rmtree(site.cluster / "data" / "s1")
@@ -105,19 +117,44 @@ def strike(site: Site, client: Client) -> None:
     until(herd_is_linked, "the herd's return")
 
 
-def run(recorder: Recorder, record: Path, folder: Path) -> None:
+def mirror(site: Site, folder: Path) -> list[list[object]]:
+    """Put each third of the files in two of three libraries, and return what to add."""
+    names, listings, third = list(LIBRARIES), [], FILES // len(LIBRARIES)
+    with (site.cluster / "cluster.toml").open("a") as config:
+        for drives, name in enumerate(names[1:], 2):
+            config.write(f'\n[library.{name}]\nkind = "library"\ndrives = {drives}\n')
+            config.write(f"time_scale = {TIME_SCALE}\n")
+    for part in range(len(names)):
+        raw = archive.write(folder / f"part{part}", third, first=part * third)
+        for copy in (0, 1):
+            name, listing = names[(part + copy) % len(names)], folder / f"{part}.{copy}.csv"
+            site.carousel("library", "ingest", raw, "--library", name, "--inventory", listing)
+            listings.append([listing, *["--second-copies"] * copy])
+    return listings
+
+
+def fingerprint(site: Site) -> dict[str, str]:
+    prints = ((shelf.name, archive.fingerprint(shelf)) for shelf in site.cluster.glob("tape*"))
+    return {f"{shelf}/{name}": sha for shelf, its in prints for name, sha in its.items()}
+
+
+def run(recorder: Recorder, record: Path, folder: Path, libraries: bool = False) -> None:
     site = Site(recorder, folder)
-    raw = archive.write(folder, FILES)
     port = f"--port={ports.claim_block().start}"
     site.carousel(
-        "init", port, "--coordinators=3", "--cap=1500kB", "--time-scale=2000", "--slots=24"
+        "init", port, "--coordinators=3", "--cap=1500kB", f"--time-scale={TIME_SCALE}", "--slots=24"
     )
-    site.carousel("library", "ingest", raw)
-    recorder.add("tapes", sha256=archive.fingerprint(site.cluster / "tape"))
+    if libraries:
+        listings = mirror(site, folder)
+    else:
+        site.carousel("library", "ingest", archive.write(folder, FILES))
+        listings = [[site.cluster / f"{archive.DATASET}.csv"]]
+    recorder.add("tapes", sha256=fingerprint(site))
     with ExitStack() as stack:
         stack.callback(site.carousel, "down")
         site.carousel("up")
-        site.carousel("inventory", "add", site.cluster / f"{archive.DATASET}.csv")
+        for listing in listings:
+            site.carousel("inventory", "add", *listing)
         for node in STORAGE:
             stack.enter_context(
                 checker(record, "watch", node, site.cluster / "data" / node / "buffer")
@@ -126,8 +163,8 @@ def run(recorder: Recorder, record: Path, folder: Path) -> None:
         stack.enter_context(checker(record, "herd", site.cluster, PILOTS))
         produce = ["--produce", folder / "delivered"]
         load = stack.enter_context(checker(record, "load", site.cluster, FILES, 1, *produce))
-        strike(site, stack.enter_context(Client(site.cluster, patience_s=PATIENCE_S)))
+        strike(site, stack.enter_context(Client(site.cluster, patience_s=PATIENCE_S)), libraries)
         (record / "stop").touch()
         load.wait()
         time.sleep(LAST_SAMPLE_S)
-    recorder.add("tapes", sha256=archive.fingerprint(site.cluster / "tape"))
+    recorder.add("tapes", sha256=fingerprint(site))

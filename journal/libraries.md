@@ -32,6 +32,8 @@ the floor lists the copies that other libraries have on order there. That list i
 - Files on order were left out of the choice, as if they were on disk. When their library then died, they came back at their old place, and waited for it with a good copy elsewhere.
 - A file that had been turned away from its failing second copy was put back there by the next plan, and struck out unread. That halved the library's part, which called for a new plan, for ever. Such a file now has
   no choice, and only real reads count as drift.
+- A service that answers was trusted to hand its reads back. The real gateway does not while its site is away, since it cannot cancel them there: 24 files kept their room. What is not back after
+  four more mounts is now voided too. The simulator could not show this.
 - "A finding against most of a kind is not believed" does not fit tape services. With two sites of three down, the leader would have doubted itself and relieved neither. It now does so only if it hears none.
 
 ## With one library

@@ -13,7 +13,7 @@ from carousel import eventlog
 from carousel.errors import BadInput
 from carousel.rehearsal.options import Fault, Options
 from carousel.rehearsal.run import rehearse
-from tests.support.rehearsals import TIME_SCALE, judge, write_scenario
+from tests.support.rehearsals import TIME_SCALE, judge, with_east, write_scenario
 
 EVENTS = """
 [[event]]
@@ -70,6 +70,15 @@ def play(tmp_path, monkeypatch):
         return rehearse(scenario, chosen, lambda _: None), judge(scenario, trace)
 
     return run
+
+
+def test_several_libraries_are_played_with_a_service_and_the_leader_killed(tmp_path):
+    scenario, trace = with_east(write_scenario(tmp_path / "scenario")), tmp_path / "trace"
+    faults = tuple(map(Fault.parse, ["50:kill:east:3", "50:kill:leader:1"]))
+    options = Options(time_scale=TIME_SCALE, trace=trace, faults=faults, worker_processes=2)
+    assert rehearse(scenario, options, lambda _: None).violations == {}
+    assert judge(scenario, trace)["violations"] == {}
+    assert set(pl.read_parquet(trace / "reads.parquet")["drive"]) == set(range(6))
 
 
 def test_the_command_plays_every_kind_of_event(tmp_path):

@@ -41,6 +41,21 @@ name = "pairs"
 tasks = "pairs.parquet"
 start_s = 500
 """
+EAST = """
+[libraries.east]
+drives = 2
+drive_bytes_per_s = 600_000_000
+mount_s = 40
+unmount_s = 30
+locate_s = 5
+locate_bytes_per_s = 50_000_000_000
+[[event]]
+kind = "drives_down"
+library = "east"
+count = 2
+from_s = 1_000
+to_s = 1_600
+"""
 
 
 def write_scenario(folder: Path, more: str = "", files: int = 600) -> Path:
@@ -60,6 +75,20 @@ def write_scenario(folder: Path, more: str = "", files: int = 600) -> Path:
         folder / "pairs.parquet"
     )
     (folder / "scenario.toml").write_text(SITE + more)
+    return folder
+
+
+def with_east(folder: Path) -> Path:
+    """Move a third of a scenario's cartridges to a second library, and copy another third there."""
+    rows, label = pl.read_parquet(folder / "inventory.parquet"), pl.col("cartridge")
+    third = label.str.strip_prefix("T").cast(int) % 3
+    rows.with_columns(
+        cartridge=pl.when(third == 0).then("east:" + label).otherwise(label),
+        second_cartridge=pl.when(third == 1).then("east:" + label),
+        second_position=pl.when(third == 1).then(50 * FILE_BYTES - pl.col("position")),
+    ).write_parquet(folder / "inventory.parquet")
+    with (folder / "scenario.toml").open("a") as file:
+        file.write(EAST)
     return folder
 
 

@@ -24,7 +24,7 @@ from carousel.core.recall.course import Course
 from carousel.core.recall.failing import mount_cost_s
 from carousel.core.recall.libraries import Library
 from carousel.core.recall.media import Media
-from carousel.core.recall.orders import Lack, Orders
+from carousel.core.recall.orders import AHEAD_FRACTION, Lack, Orders
 from carousel.core.recall.outlook import Outlook
 from carousel.core.recall.remains import Remains
 from carousel.core.recall.requests import Requests
@@ -560,6 +560,10 @@ class Admission:
         waiting, drives = visits.open_in[library].values(), self.drives_in(library)
         if not library.obstacles.may_visit:
             return False
+        if library.out:  # its overdue reads give up their drives, and keep their room
+            held_bytes = sum([v.pending_bytes for v in visits.unsettled() if v.library is library])
+            if held_bytes > AHEAD_FRACTION * self._buffer.room_bytes / len(self._libraries):
+                return False
         if limit is not None and limit < visits.drive_count:
             return len(waiting) < drives and not self.at_limit
         return len(waiting) < 2 * drives or mount_rule.queue_is_short(

@@ -25,7 +25,7 @@ class _Watch:
     since: float = math.inf  # it has been down, or has had trouble and given no file
     spells: int = 0
     spell_ends_at: float = 0
-    voiding: bool = False  # its reads are being written off
+    void_at: float | None = None  # when to write off the reads that it has not handed back
 
 
 class Outages:
@@ -43,7 +43,7 @@ class Outages:
             if out and not library.usable_drives:
                 self._take_back(library, watch)
             else:
-                watch.voiding = False
+                watch.void_at = None
         return changed
 
     def _is_out(self, library: Library, watch: _Watch) -> bool:
@@ -81,11 +81,24 @@ class Outages:
         for visit in list(visits.open_in[library].values()):
             if not visit.withdrawn:
                 visits.withdraw(visit)
-        unsettled = not library.known or visits.awaits(library)
-        if library.service_is_down and unsettled and not watch.voiding:
-            watch.voiding = True
+        if watch.void_at is None:
+            watch.void_at = context.now + self._winding_down_s(library)
+        if library.known and not visits.awaits(library):
+            return
+        if context.now < watch.void_at:
+            context.wake(watch.void_at)
+        else:
+            watch.void_at = math.inf
             # Timers fire before the nodes are told their shares, with which the floor goes.
             context.timers.set(context.now, self._void, library)
+
+    def _winding_down_s(self, library: Library) -> float:
+        """Return how long its drives may need for the reads that they have begun."""
+        if library.service_is_down or not (timing := library.timing):
+            return 0
+        largest_bytes = max((copy.size for copy in self._visits.on_order(library)), default=0)
+        read_s = PATIENT_MOUNTS * mount_cost_s(timing) + largest_bytes / timing.drive_bytes_per_s
+        return max(read_s, self._context.durations.down_s)
 
     def _void(self, library: Library) -> None:
         """A service that does not answer may still deliver, unless the nodes refuse its copies."""

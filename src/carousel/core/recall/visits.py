@@ -296,6 +296,11 @@ class Visits:
                     self._send(library.peer, TakeBack(library.take_back))
                 library.take_back = []
 
+    def on_order(self, library: Library) -> Iterator[Copy]:
+        return chain.from_iterable(
+            v.pending.values() for v in self.unsettled() if v.library is library
+        )
+
     def awaits(self, library: Library) -> bool:
         """Whether the library has visits that are open, or reads that are not accounted for."""
         draining = (visit.library is library for visit in self._draining.values())
