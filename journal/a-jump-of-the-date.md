@@ -62,7 +62,7 @@ The second half of the table has `cf1b330`, which serves them by errands. No run
 | `stalls` 28 | 10,817 | kept its first scene, and the lab crashed in the second |
 | `pause` 34 | | **no verdict**: about 7 tasks a second still committed when the scene's 400 s ran out |
 
-`overload` pins the nodes to two cores, which other work shared. For `pause`, the suspect was that the sweep orders less ahead while there are requests. That was wrong: on the same seed and cores, 0.3.0 overran the scene too. After 400 s its healthy campaign had 1,091 commits, against 936 now, when small campaigns run beside it. It is [the known crawl](bugs/crawl-beside-stalled-campaign.md).
+`overload` pins the nodes to two cores, which other work shared. On cores of their own, in turns, both releases break `in_time` there: over four overloads each, 0.3.0's slowest statuses took 6.8 to 15.8 s and submits 12 to 25 s, and now they take 7.1 to 11.1 s and 12 to 18 s. For `pause`, the suspect was that the sweep orders less ahead while there are requests. That was wrong: on the same seed and cores, 0.3.0 overran the scene too. After 400 s its healthy campaign had 1,091 commits, against 936 now, when small campaigns run beside it. It is [the known crawl](bugs/crawl-beside-stalled-campaign.md).
 `stalls` 24 was stopped unjudged when the scheduler changed.
 
 What they found:
