@@ -60,11 +60,21 @@ def test_no_package_imports_from_a_later_layer():
     assert upwards == []
 
 
-def test_the_coordinator_and_consensus_have_no_import_cycle():
+def test_the_coordinator_consensus_simulator_and_checker_have_no_import_cycle():
     """Imports under TYPE_CHECKING, and those inside functions, count too."""
-    trees = modules("src/carousel/coordinator", "src/carousel/consensus")
+    trees = modules("checker", *(f"src/carousel/{x}" for x in ("coordinator", "consensus", "sim")))
     graph = {path: {*map(source_of, imported(tree))} - {path} for path, tree in trees.items()}
     TopologicalSorter(graph).prepare()
+
+
+def test_no_test_file_imports_another():
+    found = [
+        f"{path.relative_to(ROOT)} imports {name}"
+        for path, tree in modules("tests", "bench", "checker").items()
+        for name in imported(tree)
+        if (source := source_of(name)) and source.name.startswith("test_")
+    ]
+    assert found == []
 
 
 def test_no_invariant_rests_on_assert():

@@ -20,8 +20,8 @@ from carousel.core.validate import validate
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol.commands import CampaignSpec, ChangeCampaign, ChangeTasks, IssueToken
 from carousel.sim.nodes import Nodes
+from carousel.sim.observer import Observer
 from carousel.sim.scenario import Library, Pool, Scenario, Work
-from carousel.sim.wire import Observer
 from carousel.sim.workers import Script
 from carousel.sim.world import feed
 

@@ -20,11 +20,11 @@ def imported(tree: ast.Module) -> set[str]:
     for node in ast.walk(tree):
         if isinstance(node, ast.Import):
             names.update(alias.name for alias in node.names)
-        elif isinstance(node, ast.ImportFrom):
+        elif isinstance(node, ast.ImportFrom) and node.module:
             names.update([node.module, *(f"{node.module}.{alias.name}" for alias in node.names)])
     return names
 
 
 def source_of(name: str) -> Path | None:
-    base = SOURCE / name.replace(".", os.sep)
+    base = (SOURCE if name.startswith("carousel") else ROOT) / name.replace(".", os.sep)
     return next((p for p in (base.with_suffix(".py"), base / "__init__.py") if p.exists()), None)

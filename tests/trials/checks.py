@@ -13,8 +13,9 @@ from carousel.protocol.listing import staged_in, unpack
 from carousel.protocol.storage import Copy, Delete, Directory, Removed, Staged, StorageHello
 from carousel.protocol.worker import Assign
 from carousel.sim.clock import Clock
+from carousel.sim.observer import Observer
 from carousel.sim.storage import StorageNode
-from carousel.sim.wire import Fate, Node, Observer, Reason
+from carousel.sim.wire import Fate, Node, Reason
 from carousel.sim.workers import OUTPUT_COPIES, Run
 from tests.trials.books import CLAIMING, Account, Books
 from tests.trials.fences import Fences

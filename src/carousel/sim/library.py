@@ -15,22 +15,33 @@ from carousel.protocol.tape import (
 )
 from carousel.sim.scenario import Scenario
 from carousel.sim.storage import StorageNode
-from carousel.sim.wire import Node, Observer, Wire
+from carousel.sim.wire import Node, Wire
 from carousel.tape.drives import Drives
+
+
+class TapeObserver:
+    """Is told what the drives really do. This one keeps nothing."""
+
+    def mounted(self, drive: int, cartridge: str, start_s: float, end_s: float) -> None:
+        """A mount is over."""
+
+    def read(self, drive: int, read: Read, start_s: float, end_s: float, aborted: bool) -> None:
+        """A read is over."""
 
 
 class TapeService(Node):
     def __init__(
         self,
         wire: Wire,
-        observer: Observer,
+        observer: TapeObserver,
         scenario: Scenario,
         files: FileBatch,
         storage: Mapping[str, StorageNode],
         name: str,
         library: str,
     ) -> None:
-        super().__init__(wire, observer)
+        super().__init__(wire)
+        self._observer = observer
         self.name, self._scenario, self._storage = name, scenario, storage
         self.library, self._first_drive = library, scenario.drives.index(library)
         self._positions, self._seconds = files.first.position.data, files.second

@@ -7,9 +7,10 @@ from carousel.core.interface import Peer, Settings
 from carousel.protocol.base import Message
 from carousel.protocol.tape import MAIN, TAPE
 from carousel.sim.library import TapeService
+from carousel.sim.observer import Observer
 from carousel.sim.scenario import Pool, Scenario
 from carousel.sim.storage import StorageNode
-from carousel.sim.wire import Node, Observer, Wire
+from carousel.sim.wire import Node, Wire
 from carousel.sim.workers import OUTPUT_COPIES, Farm, Worker
 
 MAX_WORKERS_PER_POOL = 50

@@ -14,10 +14,11 @@ from carousel.core.catalog.bulk import FileBatch
 from carousel.protocol.storage import Copy
 from carousel.protocol.tape import Read
 from carousel.protocol.travel import travel_s
+from carousel.sim.observer import Observer
 from carousel.sim.scenario import Scenario
 from carousel.sim.storage import StorageNode
 from carousel.sim.trace import TraceWriter
-from carousel.sim.wire import FATES, Fate, Observer, Reason
+from carousel.sim.wire import FATES, Fate, Reason
 from carousel.sim.workers import Run, Script
 
 Mount = tuple[int, str, float, float]  # drive, cartridge, start and end

@@ -29,9 +29,28 @@ from carousel.protocol.storage import (
 )
 from carousel.protocol.tape import Read
 from carousel.protocol.worker import Receipt
-from carousel.sim.wire import Node, Observer, Reason, Wire
+from carousel.sim.wire import Node, Reason, Wire
 
 OUTPUT_LIMIT_BYTES = 2**60  # scenarios say nothing of outputs, so only a fault fills the area
+
+
+class StorageObserver:
+    """Is told what the storage nodes really do. This one keeps nothing."""
+
+    def admitted(self, node: "StorageNode", copy: Copy, now: float) -> None:
+        """A copy counts against the cap from now on."""
+
+    def overflowed(self, node: "StorageNode", copy: int) -> None:
+        """A node has refused a copy because its share is full."""
+
+    def deleted(self, copy: Copy, reason: Reason, whole: bool) -> None:
+        """A node is about to unlink a copy on a leader's order."""
+
+    def collected(self, node: "StorageNode", attempt: int) -> None:
+        """A node is about to remove an output on a leader's order."""
+
+    def removed(self, copy: Copy, now: float, reason: Reason) -> None:
+        """A copy is gone from its disk."""
 
 
 class StorageNode(Node):
@@ -42,13 +61,14 @@ class StorageNode(Node):
     def __init__(
         self,
         wire: Wire,
-        observer: Observer,
+        observer: StorageObserver,
         name: str,
         most_bytes: int,
         neighbours: Mapping[str, "StorageNode"],
         keeps_outputs: bool,
     ) -> None:
-        super().__init__(wire, observer)
+        super().__init__(wire)
+        self._observer = observer
         self.name, self.most_bytes, self._neighbours = name, most_bytes, neighbours
         self.receipt = Receipt(name, 1)
         self.rack = ""

@@ -1,55 +1,15 @@
-"""Connections between the modelled nodes and the leader, and the watcher of what really happens."""
+"""Connections between the modelled nodes and the leader."""
 
 from abc import ABC, abstractmethod
-from typing import TYPE_CHECKING, Literal
+from typing import Literal
 
 from carousel.core.interface import Peer
 from carousel.protocol.base import Message
-from carousel.protocol.storage import Copy
-from carousel.protocol.tape import Read
 from carousel.protocol.worker import Report
-
-if TYPE_CHECKING:
-    from carousel.sim.storage import StorageNode
-    from carousel.sim.workers import Run
 
 Reason = Literal["released", "lost"]
 Fate = Literal["committed", "failed", "lost", "duplicate"]
 FATES: tuple[Fate, ...] = ("committed", "failed", "lost", "duplicate")
-
-
-class Observer:
-    """Told the facts by the nodes and the log, never by the scheduler. This one keeps nothing."""
-
-    def mounted(self, drive: int, cartridge: str, start_s: float, end_s: float) -> None:
-        """A mount is over."""
-
-    def read(self, drive: int, read: Read, start_s: float, end_s: float, aborted: bool) -> None:
-        """A read is over."""
-
-    def admitted(self, node: "StorageNode", copy: Copy, now: float) -> None:
-        """A copy counts against the cap from now on."""
-
-    def overflowed(self, node: "StorageNode", copy: int) -> None:
-        """A node has refused a copy because its share is full."""
-
-    def deleted(self, copy: Copy, reason: Reason, whole: bool) -> None:
-        """A node is about to unlink a copy on a leader's order."""
-
-    def collected(self, node: "StorageNode", attempt: int) -> None:
-        """A node is about to remove an output on a leader's order."""
-
-    def removed(self, copy: Copy, now: float, reason: Reason) -> None:
-        """A copy is gone from its disk."""
-
-    def started(self, run: "Run") -> None:
-        """An attempt has taken a slot."""
-
-    def settled(self, run: "Run", fate: Fate, now: float) -> None:
-        """An attempt is over, and its worker knows what came of it."""
-
-    def activity(self, campaign: str, active: bool, now: float) -> None:
-        """The log says that a campaign's claims have begun or ended."""
 
 
 class Wire:
@@ -76,10 +36,10 @@ class Wire:
 class Node(ABC):
     """A process that dials the leader. Like a real one, it says nothing while unconnected."""
 
-    def __init__(self, wire: Wire, observer: Observer) -> None:
+    def __init__(self, wire: Wire) -> None:
         self.peer: Peer = 0
         self.alive = True
-        self._wire, self._observer = wire, observer
+        self._wire = wire
 
     @abstractmethod
     def greet(self, now: float) -> None:

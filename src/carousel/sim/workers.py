@@ -29,7 +29,7 @@ from carousel.protocol.worker import (
 from carousel.sim.calendar import Calendar
 from carousel.sim.scenario import Event, Work
 from carousel.sim.storage import StorageNode
-from carousel.sim.wire import Node, Observer, Wire
+from carousel.sim.wire import Fate, Node, Wire
 
 OUTPUT_COPIES = 2
 _OUTPUT = [OutputFile("output", 1)]
@@ -62,6 +62,16 @@ class Run(msgspec.Struct, eq=False):
     start_s: float
     end_s: float
     failing: bool
+
+
+class WorkerObserver:
+    """Is told what the workers really do. This one keeps nothing."""
+
+    def started(self, run: Run) -> None:
+        """An attempt has taken a slot."""
+
+    def settled(self, run: Run, fate: Fate, now: float) -> None:
+        """An attempt is over, and its worker knows what came of it."""
 
 
 def _expect(runs: list[Run]) -> None:
@@ -99,9 +109,10 @@ class Farm:
 
 class Worker(Node):
     def __init__(
-        self, wire: Wire, observer: Observer, farm: Farm, pool: str, host: str, slots: int
+        self, wire: Wire, observer: WorkerObserver, farm: Farm, pool: str, host: str, slots: int
     ) -> None:
-        super().__init__(wire, observer)
+        super().__init__(wire)
+        self._observer = observer
         self.pool, self.host, self.slots, self._farm = pool, host, slots, farm
         self._slowdowns = [
             (e.from_s, e.to_s, e.factor) for e in farm.events if e.factor and e.pool == pool
