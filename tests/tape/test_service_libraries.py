@@ -55,8 +55,7 @@ def test_a_catalog_that_is_restored_while_a_library_is_down_reads_the_other_copi
         local.kill("tape"), local.stop("c1")
         carousel("restore", "catalog.tar", "--name", "c1", "--yes")
         local.start("c1")
-        with Client(tmp_path / "cluster") as client:
-            client.status()  # waits for the coordinator
+        local.wait_ready()
         carousel("submit", carousel.campaign("all", GZIP, {"datasets": ["raw"]}))
         carousel("wait", "all", "--timeout", "60s")
         carousel("outputs", "all", "--fetch", "out")
