@@ -1,5 +1,7 @@
 """The live page says what `status` does."""
 
+import re
+
 import pytest
 from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
@@ -7,6 +9,7 @@ from selenium.webdriver.common.by import By
 from carousel.protocol.alarms import Alarm
 from tests.support import views
 from tests.support.pages import open_page, served, share, shows, text
+from tests.support.scheduler import Site, each, inventory
 
 __all__ = ["served"]
 
@@ -149,3 +152,14 @@ def test_a_pill_can_be_read(browser, served, tone):
     ink, page = ([byte / 255 for byte in bytes.fromhex(code[1:])] for code in codes)
     tint = [0.13 * one + 0.87 * other for one, other in zip(ink, page, strict=True)]
     assert luminance(tint) / luminance(ink) >= 4.5
+
+
+def test_drives_stand_under_their_libraries_and_one_that_is_down_says_why(browser, served):
+    site = Site(inventory([0] * 30 + ["east:T0"] * 30), others={"east": {}, "west": {}})
+    site.submit("all", each(range(60)))
+    site.nodes.tapes[2].kill(site.now)
+    site.wait(100)
+    served.status.tape = site.status().tape
+    open_page(browser, served)
+    main, east, west = re.split("^(?:east|west) ", text(browser, "drives"), flags=re.MULTILINE)
+    assert "\nT0" in main and "east:T0" in east and "not connected" in west

@@ -148,6 +148,42 @@ def test_no_other_library_is_asked_for_the_files_of_one_that_has_left_the_settin
     site.wait(2_000)
     assert set(site.reads) == set(MAIN)
     assert "cluster.toml no longer has it" in site.status("all").why.message
+    floor = site.catalog.site.read_floor
+    site.fail_over()
+    site.wait(100)
+    assert site.catalog.site.read_floor == floor
+
+
+def test_a_service_that_keeps_dying_before_its_first_file_counts_as_down():
+    site = two_libraries(doubled=True)
+    site.submit("all", each(EAST))
+    while site.catalog.campaign("all").unfinished and site.now < 3_000:
+        mend = kill(site)
+        site.wait(100)
+        mend()
+        site.wait(5)
+    assert site.status("all").committed == COUNT
+
+
+def test_a_file_that_was_turned_to_it_turns_back():
+    site = two_libraries(doubled=True, shares=(200, 200, 200))
+    site.nodes.tape.drives.outage(0, 0, 50), site.nodes.tape.drives.outage(1, 0, 50)
+    east_of(site).bad_files = {EAST[0]}
+    site.submit("one", [[EAST[0]]])
+    site.until(lambda: site.engine.scheduler.media.detours)
+    site.nodes.tape.kill(site.now)
+    east_of(site).bad_files.clear()
+    site.finish("one")
+
+
+def test_a_request_takes_a_drive_only_in_its_own_library():
+    site = two_libraries(shares=(40, 40, 40))
+    site.submit("all", each([*MAIN, *EAST[:80]]))
+    site.wait(60)
+    site.submit("one", [[EAST[-1]]])
+    site.finish()
+    assert site.ends["one"] < 200
+    assert len([name for name, _, _ in site.mounts if ":" not in name]) == 5
 
 
 def test_a_limit_on_the_drives_counts_all_libraries_together():

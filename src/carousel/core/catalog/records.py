@@ -347,7 +347,7 @@ class TapeRelieved(Record):
     ordered before, whose copies are numbered below `floor`, may no longer begin.
     """
 
-    service: str
+    service: str  # empty if the library has left the settings
     floor: int  # 0 as a further library is first heard of
     library: str = MAIN
 

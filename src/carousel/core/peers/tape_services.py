@@ -71,7 +71,8 @@ class Crew:
         context.presences.price_a_mount(mount_s, self._library)
         self._calm_s = max(CALM_MOUNTS * mount_s, LEAST_CALM_S)
         context.presences.put_on_duty(self._library, self.on_duty.name)
-        if self._library not in (MAIN, *context.catalog.site.reliefs):
+        relief = context.catalog.site.reliefs.get(self._library)
+        if self._library != MAIN and not (relief and relief.service):
             context.record(r.TapeRelieved(context.now, self.on_duty.name, 0, self._library))
         if hello.name == self.on_duty.name:
             return True

@@ -28,7 +28,10 @@ class Library:
         self.timing: Timing | None = None
         self.drives: dict[int, tuple[float, Drive]] = {}  # with when it was described
         self.drives_up = 0
-        self.known = False  # every read that an earlier leader ordered here is accounted for
+        # Every read that an earlier leader ordered here is accounted for. So it is if they were
+        # voided as the library left the settings.
+        relief = context.catalog.site.reliefs.get(name)
+        self.known = bool(relief and not relief.service and name not in context.presences.on_duty)
         self.trusted = False  # and so is every read of an earlier connection
         self.unasked: list[LiveNode] = []  # suspect as those were accounted for
         self.out = False  # plans are made without it: see `outages.py`
@@ -91,9 +94,12 @@ class Libraries:
             self._numbers, self._out = np.r_[self._numbers, found].astype(np.int32), None
         return self._numbers
 
-    def holding(self, chosen: Callable[[Library], object]) -> Flags:
-        """Return which cartridges are in the chosen libraries."""
-        return np.array([bool(chosen(library)) for library in self._all])[self.numbers]
+    def holding(
+        self, chosen: Callable[[Library], object], cartridges: Ints | slice = slice(None)
+    ) -> Flags:
+        """Return which of the cartridges are in the chosen libraries."""
+        flags = np.array([bool(chosen(library)) for library in self._all])
+        return np.asarray(flags[self.numbers[cartridges]])
 
     @property
     def out(self) -> frozenset[int]:

@@ -4,6 +4,7 @@ are held, and it is tried again at growing intervals until it comes.
 
 from collections import OrderedDict
 from collections.abc import Iterable, Iterator, Mapping
+from functools import partial
 
 import numpy as np
 
@@ -68,8 +69,8 @@ class Media:
         """Do as `cartridge` for many files."""
         first, second = self.copies(files)
         if self.libraries.out:
-            out = self.libraries.holding(lambda library: library.out)
-            return np.where(out[first] & (second >= 0) & ~out[second], second, first)
+            out = partial(self.libraries.holding, lambda library: library.out)
+            return np.where(out(first) & (second >= 0) & ~out(second), second, first)
         return first
 
     def copies(self, files: Ints) -> tuple[Ints, Ints]:
@@ -100,7 +101,9 @@ class Media:
         return None
 
     def reroute_all(self) -> None:
-        """A library has gone out or come back."""
+        """A library has gone out or come back. A file that was turned to it turns back."""
+        out = self.libraries.out
+        self.detours = {file: place for file, place in self.detours.items() if place[0] not in out}
         self.rerouted = True
 
     def _places(self, files: Ints, firsts: Ints, field: int) -> Ints:

@@ -23,6 +23,8 @@ SPELL_MOUNTS = Backoff(32, 800)  # at a real library, from an hour to a day
 @dataclass(slots=True)
 class _Watch:
     since: float = math.inf  # it has been down, or has had trouble and given no file
+    earlier_s: float = 0  # of shorter outages, since its last file
+    back_at: float = -math.inf  # from the latest of those
     spells: int = 0
     spell_ends_at: float = 0
     void_at: float | None = None  # when to write off the reads that it has not handed back
@@ -54,13 +56,17 @@ class Outages:
         if not down and library.last_file_at >= watch.since:
             watch.since, watch.spells, watch.spell_ends_at = math.inf, 0, 0
         if not (down or library.obstacles.troubled):
+            if watch.since < math.inf:
+                watch.earlier_s, watch.back_at = 0 if library.out else now - watch.since, now
             watch.since = math.inf
             return False
         if library.out and not down and now >= watch.spell_ends_at:
             watch.since = math.inf
-        watch.since = min(watch.since, now)
         mount_s = mount_cost_s(library.timing) if library.timing else 0
-        due_at = watch.since + max(PATIENT_MOUNTS * mount_s, context.durations.down_s)
+        patience_s = max(PATIENT_MOUNTS * mount_s, context.durations.down_s)
+        relapse = down and watch.back_at > max(library.last_file_at, now - patience_s)
+        watch.since = min(watch.since, now - relapse * watch.earlier_s)
+        due_at = watch.since + patience_s
         if not down and library.timing and library.timing.mount_rule:
             due_at += library.timing.mount_rule.age_s
         if now < due_at:
@@ -94,11 +100,16 @@ class Outages:
 
     def _winding_down_s(self, library: Library) -> float:
         """Return how long its drives may need for the reads that they have begun."""
+        context = self._context
+        if (
+            library.name not in context.presences.on_duty
+        ):  # until the others have listed their reads
+            return context.started_at + context.durations.down_s - context.now
         if library.service_is_down or not (timing := library.timing):
             return 0
         largest_bytes = max((copy.size for copy in self._visits.on_order(library)), default=0)
         read_s = PATIENT_MOUNTS * mount_cost_s(timing) + largest_bytes / timing.drive_bytes_per_s
-        return max(read_s, self._context.durations.down_s)
+        return max(read_s, context.durations.down_s)
 
     def _void(self, library: Library) -> None:
         """A service that does not answer may still deliver, unless the nodes refuse its copies."""

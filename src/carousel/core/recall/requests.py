@@ -21,6 +21,7 @@ from carousel.core.recall.stops import Due, Line, Stops
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.readers import WIDE_READERS
+from carousel.protocol.listing import among
 from carousel.protocol.tape import Timing
 
 POOL_FRACTION = 1 / 2  # of the buffer: for all requests, while the sweep has a campaign
@@ -159,20 +160,28 @@ class Requests:
     def choose(self, files: Ints) -> Ints:
         """Return the cartridges from which these files would all come soonest."""
         first, second = self._media.copies(files)
-        if not (second.max() >= 0 and (sources := self.sources(behind_stops=True))):
+        if second.max() < 0:
             return first
-        load_s = np.zeros(len(sources.drives))
-        return np.where(
-            choose(sources, first, second, self._files.size[files], load_s), second, first
-        )
+        cartridges = distinct(np.r_[first, second[second >= 0]])
+        if not (sources := self.sources(cartridges, behind_stops=True)):
+            return first
+        one, other = cartridges.searchsorted(first), cartridges.searchsorted(second, "right") - 1
+        size, load_s = self._files.size[files], np.zeros(len(sources.drives))
+        return np.where(choose(sources, one, other, size, load_s), second, first)
 
-    def sources(self, *, behind_stops: bool = False) -> Sources | None:
-        """Return how the libraries stand, if any file may be in two."""
+    def sources(
+        self, cartridges: Ints | None = None, *, behind_stops: bool = False
+    ) -> Sources | None:
+        """Return how the libraries stand, and these cartridges or all, if any file is in two."""
         libraries, typical = self._media.libraries, self._media.libraries.typical_timing()
         if not (libraries.several and self._files.has_seconds and typical):
             return None
-        closed, rows = libraries.holding(lambda library: library.out), []
-        closed[[*self._context.catalog.site.held_cartridges, *self._media.unreadable]] = True
+        cartridges = np.arange(len(libraries.numbers)) if cartridges is None else cartridges
+        barred = [*self._context.catalog.site.held_cartridges, *self._media.unreadable]
+        closed, rows = among(cartridges, barred), []
+        closed |= libraries.holding(
+            lambda it: it.out or (behind_stops and not it.usable_drives), cartridges
+        )
         for library in libraries:
             timing, drives = (
                 library.timing or typical,
@@ -181,7 +190,7 @@ class Requests:
             delay_s = timing.mount_rule.age_s if timing.mount_rule else 0
             delay_s += behind_stops * self.stops.counts_in[library] * toll_s(timing) / drives
             rows.append((timing.drive_bytes_per_s, toll_s(timing), drives, delay_s))
-        return Sources(libraries.numbers, closed, *np.array(rows, np.float64).T)
+        return Sources(libraries.numbers[cartridges], closed, *np.array(rows, np.float64).T)
 
     def needs_a_library_that_is_out(self, inputs: Callable[[], Ints]) -> bool:
         if not (out := self._media.libraries.out):
