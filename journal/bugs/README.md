@@ -13,7 +13,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [lift-offered-for-task-above-the-cap](lift-offered-for-task-above-the-cap.md) | `limit --lift` was offered for a task that the whole cap could not hold |
 | [lone-needs-more-than-16-mb](lone-needs-more-than-16-mb.md) | A single coordinator needed more free room than it said |
 | [lowered-cap-stops-all-work](lowered-cap-stops-all-work.md) | A cap that is lowered below what half-read tasks hold stops all work |
-| [namesake-holds-its-paths](namesake-holds-its-paths.md) | A campaign that a restore forgot whole holds the plain paths of its namesake |
 | [one-input-waits-behind-wide-tasks](one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
 | [paused-step-paces-anothers-campaign](paused-step-paces-anothers-campaign.md) | Another owner's paused step paces a campaign that is later made intermediate, or given `drop` |
 | [r03-old-disk-copies-deleted](r03-old-disk-copies-deleted.md) | Claimed copies that an old disk brings back are deleted |
@@ -261,6 +260,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [moved-on-called-lost](moved-on-called-lost.md) | Files that were moved on are called lost, though the forgotten redo replaced nothing. Cured by [writing each path once](../write-once.md) |
 | [name-becomes-option-in-script](name-becomes-option-in-script.md) | In a script, a name that begins with `-` was taken as an option |
 | [named-operator-gets-backup](named-operator-gets-backup.md) | A named operator could download the backup |
+| [namesake-holds-its-paths](namesake-holds-its-paths.md) | A campaign that a restore forgot whole holds the plain paths of its namesake |
 | [nested-prefixes-overwrite](nested-prefixes-overwrite.md) | Two campaigns that reached one object through nested prefixes overwrote each other |
 | [nested-subshells-kill-keeper](nested-subshells-kill-keeper.md) | 600 nested subshells that failed in a stage killed the keeper |
 | [new-checksum-spares-staged-copy](new-checksum-spares-staged-copy.md) | A staged copy was served on after its entry had gained a checksum that it did not have |

@@ -33,7 +33,7 @@ Elsewhere, outputs with free paths or equal bytes keep their plain ones. The man
 also lead to the detour and not to a hold. An output that turns aside at its second file leaves its first at the plain path too, unlisted.
 
 **Seen.** With time stamps as outputs, at MinIO, `wait` exits with 0 where it gave 3. With the proxy, all six files keep their bytes, at rclone under `redone/` and at MinIO at their plain paths.
-[One case is left](namesake-holds-its-paths.md).
+[A campaign that is forgotten whole](namesake-holds-its-paths.md) needed more.
 
 **Tests.** `tests/core/outputs/test_recap_in_steps.py`, whose tests of the hold and its two ways out are gone, and `tests/storage/export/test_export_after_restore.py`.
 The random walks now draw plain paths too, and 220 seeds hold.

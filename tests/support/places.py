@@ -30,6 +30,7 @@ class Place:
         self.intents: defaultdict[str, dict[int, list[m.Entry]]] = defaultdict(dict)
         self.tombstones: set[str] = set()
         self.waiting: set[str] = set()  # the paths of files that are to go to tape
+        self.firsts: dict[str, str] = {}  # by campaign's name, the folder that claimed it
         self.taped: set[str] = set()
 
     def deliver(
@@ -78,7 +79,10 @@ class Place:
     def run_order(self, order: m.Order) -> m.OrderDone:
         """A reading gives one manifest at a time."""
         answer = m.OrderDone(order.token)
-        if isinstance(order, m.WriteManifest) and order.intent:
+        if isinstance(order, m.OpenDestination):
+            first = self.firsts.setdefault(order.folder.partition("/")[0], order.folder)
+            answer.namesake = first != order.folder
+        elif isinstance(order, m.WriteManifest) and order.intent:
             self.intents[order.folder][order.number] = order.entries
         elif isinstance(order, m.WriteManifest):
             self.intents[order.folder].pop(order.number, None)

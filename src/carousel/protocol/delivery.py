@@ -120,6 +120,7 @@ class OpenDestination(Message):
     first: bool  # nothing has been delivered yet, so a missing folder is made
     mounts: list[str] = []  # where destinations have been mounted; none is made in a bare one
     may_be_empty: bool = True  # False if others have delivered there, to an unknown mount
+    folder: str = ""  # of the family's manifests, which claims its campaign's name here
 
 
 class WriteManifest(Message):
@@ -164,8 +165,9 @@ class OrderDone(Message):
 
     token: int
     outage: str = ""
-    mark: str = ""  # these two are for OpenDestination
+    mark: str = ""  # these three are for OpenDestination
     mount: str = ""
+    namesake: bool = False  # another campaign claimed the name first
     entries: list[Entry] = []  # and these for ReadManifests
     through: int = 0  # the number of the last that was read; 0 if there was none
     intent: bool = False  # the entries are those of one intent, which has no manifest yet

@@ -71,7 +71,7 @@ def test_after_a_restore_only_what_the_destination_lacks_too_is_lost(carousel):
     copy = client.campaign("copy")
     assert (copy.delivered, copy.outputs_lost) == (FILES - 1, 1)
     (folder / "f000.dat").write_bytes(carousel.contents["f000.dat"])
-    assert "1 lost output will be looked for" in carousel("retry", "copy")
+    assert "1 output with no copy will be looked for" in carousel("retry", "copy")
     carousel("wait", "copy")
 
 

@@ -6,7 +6,6 @@ import pytest
 from carousel.core.outputs.delivery import OWN_PATHS
 from carousel.protocol import commands as c
 from tests.support.deliveries import OWN, URL, Restorable
-from tests.support.expected_failures import known
 
 
 def formed_anew(**destination) -> tuple[Restorable, dict[str, int]]:
@@ -48,7 +47,6 @@ def test_an_output_that_went_aside_can_be_collected():
     assert set(site.place.files.values()) == site.winners() | set(forgotten.values())
 
 
-@known("journal/bugs/namesake-holds-its-paths.md")
 def test_a_forgotten_step_that_is_submitted_again_ends_by_itself():
     site = Restorable(path=OWN)
     saved = site.back_up()
@@ -57,3 +55,5 @@ def test_a_forgotten_step_that_is_submitted_again_ends_by_itself():
         site.step("step", "reco", destination=c.Destination(url=URL))
         site.settle()
     assert site.status("step").ending == "complete"
+    sent = [it for order in site.orders_of("DeliverOutputs") for it in order.parcels]
+    assert [bool(it.detour) for it in sent if it.campaign == "step"] == [False] * 4 + [True] * 4

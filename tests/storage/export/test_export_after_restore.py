@@ -1,5 +1,8 @@
 """Where a node looks for an output after a restore, and where it writes one."""
 
+from functools import partial
+
+from carousel.protocol import delivery as m
 from tests.support import exports, s3_servers
 from tests.support.exports import deliver, packed, parcel, tree
 
@@ -49,3 +52,13 @@ async def test_each_new_file_goes_aside_where_a_late_write_could_replace_it(
         old.detour = ASIDE
         answer = await deliver(rig, "s3://results", old, await with_a_detour(rig, 2, {"b": b"2"}))
     assert templates(answer) == {1: PLAIN, 2: ASIDE}
+
+
+async def test_a_node_tells_of_an_earlier_campaign_with_the_same_name(rig, bucket):
+    async def namesake(folder):
+        order = partial(m.OpenDestination, url="s3://results", mark="", first=False, folder=folder)
+        return (await rig.ask(order)).namesake
+
+    async with bucket.up():
+        found = [await namesake(it) for it in ("reco/1", "reco/1", "reco/2", "skim/2")]
+    assert found == [False, False, True, False]

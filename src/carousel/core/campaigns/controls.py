@@ -78,7 +78,9 @@ class Controls:
                 outcome.message = f"{outcome.message}; {again}" if outcome.changed else again
                 outcome.changed = True
             if tasks is None and (lost := self._deliveries.seek_again(campaign)):
-                again = f"{count(lost, 'lost output')} will be looked for at the destination again"
+                again = (
+                    f"{count(lost, 'output')} with no copy will be looked for at the destination"
+                )
                 outcome.message = f"{outcome.message}; {again}" if outcome.changed else again
                 outcome.changed = True
             self._retry(request, campaign, change, outcome)

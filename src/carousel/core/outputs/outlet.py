@@ -158,12 +158,13 @@ class Outlet:
 
     def _opening(self, token: int) -> m.OpenDestination:
         catalog, mark = self._context.catalog, self.mark
+        order = partial(m.OpenDestination, token, self.url, mark, folder=self.root.manifest_folder)
         if mark or not is_folder(self.url):
-            return m.OpenDestination(token, self.url, mark, False)
+            return order(False)
         used = any(it.delivered and not it.destination_untried for it in self._kin())
         first = not (used or self._earlier_marks())
         vague = self.place in self._unknown_mounts
-        return m.OpenDestination(token, self.url, mark, first, catalog.site.mounts, not vague)
+        return order(first, catalog.site.mounts, not vague)
 
     def _open(self, answer: m.OrderDone) -> None:
         context, site = self._context, self._context.catalog.site
@@ -171,6 +172,9 @@ class Outlet:
         self._unknown_mounts.discard(self.place)
         if answer.mount and not (answer.mount in site.mounts and self.root.facts.mount_known):
             context.record(r.MountSeen(context.now, self.root.id, answer.mount))
+        if answer.namesake and site.restored_floor and self.root.facts.manifests_read is None:
+            # A restore may have forgotten that campaign, so this one counts as restored.
+            context.record(r.ManifestsRead(context.now, self.root.id, self.place, 0, True))
         self._stir_users()
 
     def _read(self, answer: m.OrderDone) -> None:

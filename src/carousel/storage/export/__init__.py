@@ -123,17 +123,19 @@ class Exporter:
             answer.mark = order.mark or place.mark(order.first, order.mounts, order.may_be_empty)
             answer.mount = str(mounts.mount_of(place.root))
         place.check(answer.mark)
+        writer = self._node, partial(self._drafts.note, order.url), job.check_wanted
         match order:
-            case m.OpenDestination() if isinstance(place, GridFolder):
-                place.require_manifests()
+            case m.OpenDestination():
+                if isinstance(place, GridFolder):
+                    place.require_manifests()
+                answer.namesake = bool(order.folder) and not manifests.claim(place, order, *writer)
             case m.WriteManifest():
-                note = partial(self._drafts.note, order.url)
-                manifests.write(place, order, self._node, note, job.check_wanted)
-                self._drafts.forget(Drafts.name(order.url, order.token))
+                manifests.write(place, order, *writer)
             case m.ReadManifests():
                 manifests.read_page(place, order, answer)
                 place.prove(order.mark)
         place.check(answer.mark)
+        self._drafts.forget(Drafts.name(order.url, order.token))
         return answer
 
     async def _deliver_all(

@@ -14,7 +14,14 @@ from msgspec.structs import replace
 
 from carousel.errors import Corrupt, Unavailable
 from carousel.protocol import destination
-from carousel.protocol.delivery import MANIFESTS, Entry, OrderDone, ReadManifests, WriteManifest
+from carousel.protocol.delivery import (
+    MANIFESTS,
+    Entry,
+    OpenDestination,
+    OrderDone,
+    ReadManifests,
+    WriteManifest,
+)
 from carousel.protocol.location import is_xrootd
 from carousel.storage.export.place import Draft, Place, Write
 
@@ -38,16 +45,34 @@ def write(
     sha256 = hashlib.sha256(data).digest()
     stem = f"{MANIFESTS}/{order.folder}/{order.number:019}-{sha256.hex()[:16]}"
     path = f"{stem}.intent" if order.intent else f"{stem}.jsonl"
-
-    def pieces(piece_bytes: int) -> Iterator[bytes]:
-        return (data[at : at + piece_bytes] for at in range(0, len(data), piece_bytes))
-
-    draft = Draft(path, order.token, node)
-    new = Write(draft, len(data), sha256, pieces, note, [], False, check_wanted)
+    new = _small_write(Draft(path, order.token, node), data, note, check_wanted)
     if not (place.add(new) or place.sha256(path) == sha256):
         raise Unavailable(f"{path} is there already, with other content")
     if not order.intent:
         place.remove(f"{stem}.intent", stem)
+
+
+def claim(
+    place: Place,
+    order: OpenDestination,
+    node: str,
+    note: Callable[[Draft], None],
+    check_wanted: Callable[[], None],
+) -> bool:
+    """Note that the campaign delivers here, and tell whether it is the first of its name."""
+    path, ours = f"{MANIFESTS}/{order.folder.partition('/')[0]}/.first", order.folder.encode()
+    new = _small_write(Draft(path, order.token, node), ours, note, check_wanted)
+    return place.add(new) or place.read(path) == ours
+
+
+def _small_write(
+    draft: Draft, data: bytes, note: Callable[[Draft], None], check_wanted: Callable[[], None]
+) -> Write:
+    def pieces(piece_bytes: int) -> Iterator[bytes]:
+        return (data[at : at + piece_bytes] for at in range(0, len(data), piece_bytes))
+
+    sha256 = hashlib.sha256(data).digest()
+    return Write(draft, len(data), sha256, pieces, note, [], False, check_wanted)
 
 
 def read(place: Place, folder: str) -> Iterator[tuple[int, list[Entry]]]:
