@@ -1,5 +1,7 @@
 """What hooks are told, in virtual time; and what a restore does to tokens."""
 
+from contextlib import suppress
+
 import pytest
 
 from carousel.core.catalog import records as r
@@ -7,6 +9,7 @@ from carousel.core.people.notices import MAX_HOOKS, MAX_QUEUED, REDISCOVERY_S
 from carousel.errors import TooLarge
 from carousel.protocol import commands as c
 from carousel.protocol.alarms import Alarm
+from tests.support.expected_failures import known
 from tests.support.watched import Watched
 
 DOWN = Alarm("tape_down", "", "the tape service is away")
@@ -56,7 +59,10 @@ def test_a_hook_that_fell_far_behind_still_hears_of_every_end(core):
     assert heard == list(ended)
 
 
-def test_owners_hooks_leave_the_operators_theirs(core):
+@pytest.mark.parametrize(
+    "other", ["operator", pytest.param("owner", marks=known("the owners share one limit"))]
+)
+def test_an_owners_hooks_leave_others_theirs(core, other):
     def add(name, maker):
         for record in core.engine.notices.change(c.SetHook(name=name, url="http://h"), maker)[1]:
             core.catalog.apply(record)
@@ -64,7 +70,8 @@ def test_owners_hooks_leave_the_operators_theirs(core):
     with pytest.raises(TooLarge):
         for number in range(MAX_HOOKS + 1):
             add(f"h{number}", "owner")
-    add("pager", "operator")
+    with suppress(TooLarge):
+        add("pager", other)
     assert "pager" in core.catalog.site.hooks.by_name
 
 
