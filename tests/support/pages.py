@@ -42,6 +42,7 @@ def served(site):
         cartridges=views.cartridge_map(),
         history=views.history(status.campaigns),
         failures=[],
+        found=None,  # the status for a request with a query, if it differs
         asked=[],  # the query of each request for the status
         token=security.token(site, "viewer"),
     )
@@ -52,6 +53,7 @@ def served(site):
         view = request.path.rpartition("/")[2]
         if view == "status":
             state.asked.append(dict(request.query))
+            view = "found" if request.query and state.found else view
         return web.Response(body=msgspec.json.encode(getattr(state, view)))
 
     app = http.application(site, lambda r: list(ROLES) if "/v1/" in r.path else http.PUBLIC)

@@ -1,6 +1,7 @@
 """One campaign is found among thousands, with its group and its failures."""
 
 import pytest
+from msgspec.structs import replace
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import Select
 
@@ -51,8 +52,28 @@ def test_a_new_choice_begins_at_the_first_page_and_keeps_the_leaders_order(brows
     Select(browser.find_element(By.ID, "state")).select_by_visible_text("held")
     click(browser, "ana")
     shows(browser, "chosen-group", "ana")
-    assert crowded.asked[-1] == {"search": "a&b", "sort": "oldest", "state": "held", "group": "ana"}
+    *_, latest = filter(None, crowded.asked)
+    assert latest == {"search": "a&b", "sort": "oldest", "state": "held", "group": "ana"}
     assert text(browser, "campaigns").startswith("small")
+
+
+def test_a_search_changes_the_list_and_nothing_else(browser, served):
+    late, other = views.campaign("late", 1_000, attention="warning"), views.campaign("other", 10)
+    served.status.campaigns, served.status.campaign_counts = [late, other], {"running": 2}
+    served.found = replace(served.status, campaigns=[other], campaigns_matching=1)
+    open_page(browser, served)
+    before = [text(browser, it) for it in ("verdict", "tiles", "progress")]
+    assert before[0] == "1 campaign to look at"
+    browser.find_element(By.ID, "search").send_keys("o")
+    shows(browser, "campaigns-note", "1 listed")
+    assert text(browser, "campaigns").startswith("other")
+    assert [text(browser, it) for it in ("verdict", "tiles", "progress")] == before
+
+
+def test_a_phone_types_a_search_as_it_is_given(browser, served):
+    """Letter case matters in a name."""
+    open_page(browser, served)
+    assert browser.find_element(By.ID, "search").get_property("autocapitalize") == "none"
 
 
 def test_a_campaigns_failures_are_shown_by_cause_with_a_log(browser, served):

@@ -14,7 +14,7 @@ const isChosen = (query) => Object.values(query).some(Boolean);
 
 function statusPath(query) {
   const given = Object.entries(query).filter(([, value]) => value);
-  return given.length ? `status?${new URLSearchParams(given)}` : "status";
+  return `status?${new URLSearchParams(given)}`;
 }
 
 // A button whose click sets these fields of the view's query, or opens a campaign.

@@ -20,7 +20,8 @@ const view = {
   old: false,
   allAlarms: false,
   query: EVERYTHING, // which campaigns to list
-  answered: EVERYTHING, // the query of `status`
+  found: null, // the status with the chosen campaigns, if there is a choice. Only the list uses it
+  answered: EVERYTHING, // the query of `found`
   opened: null, // the campaign whose failures are shown
 };
 const elsewhere = new Map(); // the other coordinators' URLs, by name
@@ -45,12 +46,13 @@ async function get(source, path, token) {
 
 async function fetchFrom(source, token) {
   const answered = view.query;
-  const [status, map, history] = await Promise.all([
-    get(source, statusPath(answered), token),
+  const [status, found, map, history] = await Promise.all([
+    get(source, "status", token),
+    isChosen(answered) ? get(source, statusPath(answered), token) : null,
     mapIsStale(view) ? get(source, "cartridges", token).then(dated) : view.map,
     historyIsStale(view) ? get(source, "history", token) : view.history,
   ]);
-  return { status, map, history, source, answered };
+  return { status, found, map, history, source, answered };
 }
 
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -84,14 +86,15 @@ function historyIsStale({ status, history }) {
 }
 
 function draw() {
-  const { status, map, history, answered } = view;
+  const { status, found, map, history, answered } = view;
   if (!status) return;
-  const isWhole = !isChosen(answered) && allCampaigns(status) <= status.campaigns.length;
+  const isWhole = allCampaigns(status) <= status.campaigns.length;
   const campaigns = shownCampaigns(status, isWhole ? MOST_ENDED_CAMPAIGNS : Infinity);
-  const rows = answered.sort ? status.campaigns : mostUrgentFirst(campaigns);
+  const listed = found ? shownCampaigns(found, Infinity) : campaigns;
+  const rows = answered.sort ? found.campaigns : mostUrgentFirst(listed);
   const needed = neededRate(status);
   view.colours = assignColours(
-    campaigns.map((campaign) => campaign.name),
+    [...new Set([...campaigns, ...listed].map((campaign) => campaign.name))],
     view.colours,
   );
   const parts = {
@@ -103,10 +106,10 @@ function draw() {
     "drives-note": drivesNote(status),
     drives: driveCards(status, map),
     "throughput-note": needed ? `${needed.name} needs ${speed(needed.rate)} from now on` : "",
-    "campaigns-note": campaignsNote(status, campaigns),
+    "campaigns-note": campaignsNote(found ?? status, listed),
     campaigns: campaignRows(rows, view.colours, status.at, isChosen(answered)),
     "chosen-group": answered.group && action("button", `group ${answered.group} ×`, { group: "" }),
-    pager: pager(status, answered),
+    pager: pager(found ?? status, answered),
     groups: groupRows(status),
     epoch: `epoch ${status.epoch}`,
     coordinators: coordinatorRows(status),
@@ -186,7 +189,7 @@ async function poll() {
   draw();
   const { offset } = view.answered;
   if (view.query !== view.answered) poll();
-  else if (offset && offset >= view.status.campaigns_matching) choose({}); // that page has gone
+  else if (offset && offset >= view.found.campaigns_matching) choose({}); // that page has gone
 }
 
 function choose(changes) {
