@@ -62,6 +62,7 @@ class Books:
         self.absent_s: dict[str, float] = {}
         self.groups: dict[str, str | None] = {}  # by owner
         self.owners: dict[int, str | None] = {}  # by campaign
+        self.declared_at: dict[int, float] = {}  # likewise
         self.leave_s: dict[
             str, float | None
         ] = {}  # to hold others up: by group, and "" for the site
@@ -114,6 +115,7 @@ class Books:
             case r.OwnerChanged():
                 self.owners[record.campaign] = record.owner
             case r.Declared():
+                self.declared_at[len(self.accounts)] = record.at
                 declared = self.declarations[record.blob]
                 self.accounts.append(Account(declared, [], growing=record.patterns is not None))
                 self.accounts[-1].take_in(declared)

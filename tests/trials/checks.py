@@ -243,7 +243,8 @@ class Checker(Observer):
     def _check_leave(self, record: r.PhaseChanged | r.TasksChanged) -> None:
         declared = self.books.accounts[record.campaign].declared
         patience_s = self.books.patience_s(record.campaign)
-        allowed = patience_s is not None and record.at >= patience_s
+        age_s = record.at - self.books.declared_at[record.campaign]
+        allowed = patience_s is not None and max(age_s, 0) >= patience_s
         require(allowed, "stood aside without leave", declared.spec.name)
         self.seen["yields of held tasks" if isinstance(record, r.TasksChanged) else "yields"] += 1
 

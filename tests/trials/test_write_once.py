@@ -79,8 +79,14 @@ class Walk:
         site.wait(2_000)
         self.resume()
         site.wait(2_000)
-        for order in site.orders_of("WriteManifest"):
+        self.check_manifests()
+        for order in site.orders_of("WriteManifest"):  # any may still land late
             site.carry_out(order)
+        self.check_manifests()
+        self.seen["tombstones"] += len(site.place.tombstones)
+
+    def check_manifests(self) -> None:
+        site = self.site
         self.check()
         delivered = {
             attempt
@@ -88,7 +94,6 @@ class Walk:
             for attempt in member.attempt[flagged(member, slice(None), TaskFlag.DELIVERED)]
         }
         assert site.place.standing() == site.winners() & delivered
-        self.seen["tombstones"] += len(site.place.tombstones)
 
 
 def walk_all(kind: type[Walk], seeds: range) -> Counter:
