@@ -98,3 +98,20 @@ def test_a_task_that_runs_out_of_time_gets_more(carousel):
         "submit", carousel.campaign("grows", script("sleep 1; echo ok"), ALL, **keys), "--wait"
     )
     assert carousel.client.campaign("grows").failures == 4
+
+
+def test_the_failures_of_a_redo_are_listed_and_sorted_as_its_campaigns(carousel):
+    def failing(pattern):
+        return script(f"case $1 in {pattern}) exit 3;; esac; echo ok")
+
+    for name, pattern in (("kin-other", "*f00[01]*"), ("kin-root", "*f000*")):
+        file = carousel.campaign(name, failing(pattern), ALL, final_exit_codes=3)
+        carousel("submit", file, "--wait", status=3)
+    carousel("redo", "kin-root", "--revision=1", "--name=fix", "-y", "--", *failing("*f00[012]*"))
+    eventually(lambda: (row := carousel.client.campaign("kin-root")).held == 3 and not row.open)
+    groups = {group.by: group for group in carousel.client.failures("kin-root")}
+    assert groups["cause"].count == carousel.client.campaign("kin-root").failures >= 3
+    assert groups["host"].count == groups["cause"].count
+    for order in ("failures", "progress"):
+        table = carousel("status", "--search", "kin-", "--sort", order)
+        assert table.index("kin-root") < table.index("kin-other")

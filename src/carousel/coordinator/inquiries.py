@@ -67,6 +67,26 @@ def _signed(leading: LeaderContext, moments: list[Moment]) -> list[Moment]:
 
 
 async def failures(leading: LeaderContext, campaign: Campaign) -> list[FailureGroup]:
+    """Group a campaign's failures. As in its row of `status`, those of its redos count too."""
+    members = list(deletion.scope(campaign))
+    merged: dict[tuple[FailureKind, str], FailureGroup] = {}
+    for group in sorted((g for it in members for g in _own_failures(it)), key=lambda g: g.at):
+        if earlier := merged.get((group.by, group.key)):
+            group.count += earlier.count
+        merged[group.by, group.key] = group
+    groups = sorted(merged.values(), key=lambda g: (FAILURE_KINDS.index(g.by), -g.count))
+    if hosts := [g for g in groups if g.by == "host" and g.key not in ("", OTHERS)]:
+        await leading.leader.confirm()
+        pages, ids = leading.ledger.pages(members), [member.id for member in members]
+        commits, failed = await leading.offload.run(pages.rows, _by_host, pages, ids)
+        for group in hosts:  # one that was among the others for a while has lost its earlier count
+            group.count = max(group.count, failed.get(group.key, 0))
+            group.committed = commits.get(group.key, 0)
+            group.failure_rate = group.count / (group.count + group.committed)
+    return groups
+
+
+def _own_failures(campaign: Campaign) -> list[FailureGroup]:
     groups = [
         FailureGroup(
             by=kind,
@@ -79,9 +99,7 @@ async def failures(leading: LeaderContext, campaign: Campaign) -> list[FailureGr
             log_tail=group.latest.log_tail,
         )
         for kind in FAILURE_KINDS
-        for key, group in sorted(
-            campaign.facts.failure_groups.get(kind, {}).items(), key=lambda item: -item[1].count
-        )
+        for key, group in campaign.facts.failure_groups.get(kind, {}).items()
     ]
     facts = campaign.facts
     # Earlier releases held some tasks with no failure, and kept the reason only in the history.
@@ -91,14 +109,6 @@ async def failures(leading: LeaderContext, campaign: Campaign) -> list[FailureGr
         groups.insert(0, _holds(campaign, TaskState.HELD, "cause", reason))
     if facts.counts[TaskState.UNREADABLE] and "input" not in facts.failure_groups:
         groups.insert(0, _holds(campaign, TaskState.UNREADABLE, "input", facts.unreadable))
-    if hosts := [g for g in groups if g.by == "host" and g.key not in ("", OTHERS)]:
-        await leading.leader.confirm()
-        pages = leading.ledger.pages([campaign])
-        commits, failed = await leading.offload.run(pages.rows, _by_host, pages, campaign.id)
-        for group in hosts:  # one that was among the others for a while has lost its earlier count
-            group.count = max(group.count, failed.get(group.key, 0))
-            group.committed = commits.get(group.key, 0)
-            group.failure_rate = group.count / (group.count + group.committed)
     return groups
 
 
@@ -111,10 +121,11 @@ def _holds(campaign: Campaign, state: TaskState, by: FailureKind, why: str) -> F
     )
 
 
-def _by_host(pages: Pages, campaign: int) -> list[dict[str, int]]:
+def _by_host(pages: Pages, campaigns: list[int]) -> list[dict[str, int]]:
     """How many commits, and how many failures."""
     both = pages.commits(), pages.failures()
-    counts = (rows.filter(campaign=campaign).group_by("worker").len() for rows in both)
+    theirs = pl.col("campaign").is_in(campaigns)
+    counts = (rows.filter(theirs).group_by("worker").len() for rows in both)
     return [dict(each.collect(engine="streaming").iter_rows()) for each in counts]
 
 

@@ -17,6 +17,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.succession import forgotten_redo
+from carousel.core.outputs.deletion import scope
 from carousel.core.views.figures import PHASES
 from carousel.protocol.status import ENDED, CampaignQuery, CampaignState, CampaignStatus
 
@@ -135,14 +136,16 @@ def _key(catalog: Catalog, sort: str) -> Callable[[int], Any] | None:
     campaigns = catalog.campaigns
 
     def progress(number: int) -> float:
-        done = campaigns[number].facts.counts[TaskState.COMMITTED :]
-        return sum(done) / max(campaigns[number].tasks.count, 1)
+        campaign = campaigns[number]
+        redos = (it for it in scope(campaign)[1:] if not it.ended)
+        done = sum(campaign.facts.counts[TaskState.COMMITTED :])
+        return (done - sum(it.unfinished for it in redos)) / max(campaign.tasks.count, 1)
 
     keys: dict[str, Callable[[int], Any]] = {
         "name": lambda number: campaigns[number].name,
         "size": lambda number: -campaigns[number].facts.input_bytes,
         "priority": lambda number: -campaigns[number].facts.priority,
         "progress": progress,
-        "failures": lambda number: -campaigns[number].facts.failures,
+        "failures": lambda number: -sum(it.facts.failures for it in scope(campaigns[number])),
     }
     return keys.get(sort)
