@@ -472,6 +472,10 @@ class Replanner:
             queue = self._queues.all[want.campaign]
             if queue.id in joiners and self.entrance.waits(queue):
                 self.entrance.let_in(queue, want)
+        ranks = {want.campaign: _seniority(self._queues.all[want.campaign]) for want in wants}
+        first = min(map(ranks.pop, joiners))
+        if any(first < rank and not self._queues.all[c].times.samples for c, rank in ranks.items()):
+            self.replan()  # one with a single input a task came in first only since it needs no plan
 
 
 def _indexed(proposal: Proposal, additions: Additions) -> Proposal:
@@ -484,5 +488,8 @@ def _could_start(queue: TaskQueue) -> bool:
 
 
 def _seniority(queue: TaskQueue) -> tuple[float, int]:
+    """A campaign ranks by its submission, or by its return if it has been without claims."""
     facts = queue.campaign.facts
+    if len(facts.spans) == facts.settled:
+        return facts.declared.at, queue.id
     return facts.spans[-1][0] if facts.settled else np.inf, queue.id
