@@ -164,7 +164,8 @@ class History:
         return faults
 
     def _yields(self, final: dict) -> Iterator[Yield]:
-        history = final.get("history", [])
+        rows = [row for row in self.rows["history"] if row["campaign"] == final["campaign"]]
+        history = sorted({(at, what) for x in (*rows, final) for at, what in x.get("history", ())})
         for place, (at, what) in enumerate(history):
             if what == "aside":
                 tasks, ends = 0, (start for start, _ in final["active"] if start > at)

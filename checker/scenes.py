@@ -149,7 +149,15 @@ def begin_holdup(lab: Lab, how: str, files: range) -> None:
 @by_the_client
 def end_holdup(lab: Lab, how: str) -> None:
     """The others end with nobody's help, and a campaign that is resumed gets its claims back."""
-    until(lambda: bool(lab.campaign(f"beside-{how}").finished_at), "a yield", STILL_WITHIN_S)
+
+    def freed() -> bool:
+        """A campaign keeps only the end of its history, so that is recorded as it grows."""
+        ended = bool(lab.campaign(f"beside-{how}").finished_at)
+        history = [(moment.at, moment.what) for moment in lab.client.detail(how).history]
+        lab.recorder.add("history", campaign=how, history=history)
+        return ended
+
+    until(freed, "the others to be freed", STILL_WITHIN_S, pause_s=2)
     lab.owner.steer(how, "resume" if how == "paused" else "cancel")
     until(lambda: bool(lab.campaign(how).finished_at), "its return", STILL_WITHIN_S)
     lab.recorder.add("end", node=how)

@@ -38,14 +38,16 @@ def parse_size(text: str, bare: bool = True) -> int:
     return int(_parse(text, _BYTES, bare, 'a size with a unit, such as "500 MB" or "2 GiB"'))
 
 
-def parse_duration(text: str) -> float:
-    """In seconds, as is a bare number."""
+def parse_duration(text: str, *, bare: bool = True) -> float:
+    """In seconds, as is a number with no unit if that may be `bare`."""
     if clock := _CLOCK.fullmatch(text):
         days, hours, minutes, seconds = (int(part or 0) for part in clock.groups())
         return float(((days * 24 + hours) * 60 + minutes) * 60 + seconds)
     parts = _NEXT_PART.split(text.lower())
     try:
-        return float(sum(_parse(part, _SECONDS, len(parts) == 1, "a time") for part in parts))
+        return float(
+            sum(_parse(part, _SECONDS, bare and len(parts) == 1, "a time") for part in parts)
+        )
     except BadInput:
         wanted = 'a time with a unit, such as "90 s" or "1h30m", or as HOURS:MINUTES:SECONDS'
         raise BadInput(f"{text!r} is not {wanted}") from None

@@ -41,7 +41,7 @@ def group_set(
         "max_priority": (max_priority, _whole_number),
         "campaigns": (campaigns, _whole_number),
         "output_bytes": (outputs, partial(parse_size, bare=False)),
-        "yield_after_s": (yield_after, parse_duration),
+        "yield_after_s": (yield_after, partial(parse_duration, bare=False)),
     }
     unset = [key for key, (text, _) in texts.items() if text == "none"]
     given: dict[str, Any] = {

@@ -296,7 +296,7 @@ def limit(
     buffer_bytes = None if buffer is None else units.parse_size(buffer)
     after: float | Literal["none"] | None = None
     if yield_after is not None:
-        after = "none" if yield_after == "none" else units.parse_duration(yield_after)
+        after = "none" if yield_after == "none" else units.parse_duration(yield_after, bare=False)
     command = commands.Limit(
         drives=drives, buffer_bytes=buffer_bytes, lift=lift, yield_after_s=after, dry_run=dry_run
     )

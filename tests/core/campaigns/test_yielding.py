@@ -2,8 +2,8 @@
 
 import pytest
 
-from carousel.protocol.commands import Limit, SetGroup
-from tests.support.scheduler import FILE_BYTES, FOR_GOOD, Site, each, groups, tidy
+from carousel.protocol.commands import HoldCartridge, Limit, SetGroup
+from tests.support.scheduler import FILE_BYTES, FOR_GOOD, Site, each, groups, inventory, tidy
 from tests.support.tight_sites import COLUMNS, ROWS
 
 TWO_POOLS = {"grid": (2, 4), "partner": (2, 4)}
@@ -162,6 +162,47 @@ def test_of_those_that_have_the_room_only_as_many_yield_as_must():
     site.submit("wide", groups(range(100, 180), 40))
     site.finish("wide")
     assert [site.status(name).state for name in ("large", "small")] == ["aside", "paused"]
+
+
+def test_half_read_tasks_that_wait_for_a_held_cartridge_yield():
+    site = Site(tidy(200, 10), (20,), 1, pools={"grid": (1, 4)})
+    site.command(Limit(yield_after_s=AFTER_S))
+    site.submit("joined", [[*range(first, first + 12), 199 - first] for first in (0, 12)])
+    site.until(lambda: site.used_bytes >= 9 * FILE_BYTES)
+    for cartridge in ("T18", "T19"):
+        site.command(HoldCartridge(cartridge=cartridge))
+    site.submit("wide", groups(range(100, 160), 12))
+    site.finish("wide")
+    assert site.catalog.campaign("joined").facts.spans[0][1]
+    for cartridge in ("T18", "T19"):
+        site.command(HoldCartridge(cartridge=cartridge, held=False))
+    site.finish()
+
+
+def test_a_campaign_stays_aside_for_a_while_even_if_the_buffer_fills_at_once():
+    site = Site(inventory([0] * 3_000, [1] * 3_000), (0.02, 0.02), pools=TWO_POOLS)
+    site.command(Limit(yield_after_s=0))
+    site.submit("slow", each(range(3_000)), seconds=3, max_running=1)
+    site.submit("healthy", each(range(3_000)), seconds=1)
+    site.until(lambda: not site.catalog.campaign("slow").active)
+    site.wait(20)
+    assert site.status("slow").state == "aside"
+
+
+def test_a_campaign_that_stands_aside_keeps_its_groups_turn():
+    site = Site(tidy(600))
+    site.command(SetGroup(name="guests", campaigns=1, yield_after_s=0))
+    site.join("ann", "guests")
+    site.submit_as("ann", "first", each(range(600)))
+    site.tell("first", "pause")
+    site.submit_as("ann", "second", each(range(600)))
+    site.submit("host", each(range(600)))
+    site.until(lambda: not site.catalog.campaign("first").active)
+    site.fail_over()
+    site.wait(100)
+    site.tell("first", "resume")
+    site.wait(100)
+    assert [site.status(name).state for name in ("first", "second")] == ["running", "queued"]
 
 
 def test_a_paused_campaign_yields_to_one_that_it_keeps_queued():

@@ -246,3 +246,11 @@ def test_striped_cartridges_larger_than_the_buffer_are_read_side_by_side():
     site.finish()
     assert len(site.mounts) <= 12
     assert site.ends["all"] < 1.05 * 1_600 * READ_S / 4
+
+
+def test_a_campaign_is_not_senior_for_having_needed_no_plan():
+    site = Site(tidy(400), planning_s=5)
+    site.offer("reco", groups(range(400), 2))
+    site.submit("skim", each(range(100)))
+    site.wait(60)
+    assert site.engine.scheduler.admission.progress.campaigns == [0, 1]

@@ -43,6 +43,17 @@ class Holdups:
 
     def is_halted(self, queue: TaskQueue) -> bool:
         """Return whether the campaign commits nothing, and so frees nothing."""
+        return self._cannot_run(queue) or self._waits_for_a_cartridge(queue)
+
+    def _waits_for_a_cartridge(self, queue: TaskQueue) -> bool:
+        """Return whether its half-read tasks stand still, and it needs a closed cartridge."""
+        admission, account = self._admission, self._admission.budgets.accounts.get(queue.id)
+        if queue.single or queue.at_work or not account or account.fed or not account.charge:
+            return False
+        closed = admission.closed
+        return bool(closed) and not closed.isdisjoint(admission.cartridges_left(queue) or ())
+
+    def _cannot_run(self, queue: TaskQueue) -> bool:
         if queue.stalled or queue.stuck or not queue.open_tasks:
             return True
         return not queue.runs and (queue.allowance == 0 or not self.may_store(queue))
@@ -65,7 +76,9 @@ class Holdups:
             rivals = sum([bool(it.pools & queue.pools) for it in self._queues.swept.values()])
             if 2 * queue.load * rivals >= queue.slots:  # it has half its part of a full pool
                 return False
-        return queue.live and not self.is_halted(queue) and self._admission.can_read_more(queue.id)
+        return (
+            queue.live and not self._cannot_run(queue) and self._admission.can_read_more(queue.id)
+        )
 
     def _keeping_files_from(self, hungry: list[TaskQueue]) -> list[int]:
         """A campaign is not held up while it has other files to keep the drives busy with."""

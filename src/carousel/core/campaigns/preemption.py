@@ -130,7 +130,7 @@ class Preemption:
             self._entrance.sweep_again(queue)
 
     def fill_s(self) -> float:
-        """Return how long the drives take to fill the buffer."""
+        """Return how long the drives take to fill the buffer, but at least a stall's time."""
         timing = self._visits.timing
         rate = timing.drive_bytes_per_s * max(self._admission.drives, 1) if timing else 1
-        return sum(self._buffer.shares) / rate
+        return max(sum(self._buffer.shares) / rate, self._context.durations.stall_s)

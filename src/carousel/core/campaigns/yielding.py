@@ -60,12 +60,18 @@ class Yielding:
         patience_s = self._catalog.patience_s(queue.campaign)
         return patience_s and max(patience_s - self._held_up_s.get(queue.id, 0), 0)
 
+    def is_timed(self, queue: TaskQueue) -> bool:
+        """Return whether the campaign's time is running."""
+        return queue.id in self._holders
+
     def alarms(self) -> Iterator[Alarm]:
         for number, record in self._told.items():
             campaign = self._catalog.campaigns[number]
             if self._is_news(record) and not campaign.spec.may_step_aside:
                 name = campaign.name
-                message = f"{name} {record.in_words()}"
+                standing = campaign.facts.yielded
+                words = standing.in_words() if standing else "held other campaigns up, and yielded"
+                message = f"{name} {words}"
                 yield Alarm("campaign_yielded", name, message, (f"carousel why {name}",))
 
     def review(self) -> None:
@@ -82,7 +88,8 @@ class Yielding:
         self._holders = {
             q.id: its for q in found if (its := self._catalog.patience_s(q.campaign)) is not None
         }
-        self._idle_share = 1 - len(self._visits.open) / max(drives, 1)
+        fed = sum([bool(visit.pending) for visit in self._visits.open.values()])
+        self._idle_share = max(1 - fed / max(drives, 1), 0)
         crowd = (len(self._queues.running) + len(self._admission.requests.barring)) // 100
         self._looked_at, self._look_at = now, now + crowd * context.durations.crowd_look_s
         due = [queue for queue in found if self.left_s(queue) == 0 and now >= self._settled_at]
@@ -184,8 +191,7 @@ class Yielding:
 
     def _stand_aside(self, due: list[TaskQueue]) -> bool:
         """Suspend the campaigns that pin the larger half. Say whether there were any."""
-        holdups, least_s = self._holdups, self._context.durations.stall_s
-        most_s = IDLE_FRACTION * max(self._preemption.fill_s(), least_s)
+        holdups, most_s = self._holdups, IDLE_FRACTION * self._preemption.fill_s()
         due = [q for q in due if holdups.is_halted(q) or self._waste_s.get(q.id, 0) > most_s]
         for place in _larger_half(np.array([holdups.idle_bytes(queue) + 1 for queue in due])):
             self._record(due[place], whole=True)

@@ -54,6 +54,7 @@ class Account:
     unread: float  # owed files included
     charge: float
     starved: bool  # it could run, and has nothing under way: its window always allows one task
+    fed: bool = False  # a visit reads for it
     soft_limit: float = 0
     fullness: float = 0  # its backlog, in parts of what keeps its slots busy
     window: float = 0
@@ -237,8 +238,8 @@ class Budgets:
                 if campaign in self.stalled:  # its debts are not being paid
                     charge -= owed_bytes
                 starved = not (queue.runs or queue.ready or owed_bytes or drives or queue.stalled)
-                account = Account(queue, unread_bytes + owed_bytes, max(charge, 0), starved)
-                self.accounts[campaign] = account
+                left_bytes, charge = unread_bytes + owed_bytes, max(charge, 0)
+                self.accounts[campaign] = Account(queue, left_bytes, charge, starved, drives > 0)
 
     def _limit_backlogs(self) -> tuple[set[int], set[int], set[int]]:
         accounts, soft, hard, laden = self.accounts.values(), set(), set(), set()

@@ -475,7 +475,7 @@ class Replanner:
         ranks = {want.campaign: _seniority(self._queues.all[want.campaign]) for want in wants}
         first = min(map(ranks.pop, joiners))
         if any(first < rank and not self._queues.all[c].times.samples for c, rank in ranks.items()):
-            self.replan()  # one with a single input a task came in first only since it needs no plan
+            self.replan()  # a junior has come in first only because it needed no plan
 
 
 def _indexed(proposal: Proposal, additions: Additions) -> Proposal:

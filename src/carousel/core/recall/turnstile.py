@@ -31,16 +31,16 @@ class Turnstile:
     def review(self, queue: TaskQueue) -> None:
         """Call this when a campaign may have changed its phase or group, ended, or begun again."""
         phase = queue.campaign.facts.phase
-        counts = not queue.campaign.ended and phase in (Phase.QUEUED, Phase.ACTIVE)
+        counts = not queue.campaign.ended and phase in (Phase.QUEUED, Phase.ACTIVE, Phase.ASIDE)
         member = self._member(queue) if counts else None
         before = self._inside.get(queue.id) or self._outside.get(queue.id)
         if member:
             self._unsettled[member[0]] = None
-        if member == before and not (phase == Phase.ACTIVE and self.holds(queue)):
+        if member == before and not (phase != Phase.QUEUED and self.holds(queue)):
             return
         if before:
             self._leave(queue, before)
-        if member and phase == Phase.ACTIVE:
+        if member and phase != Phase.QUEUED:
             self._enter(queue, member)
         elif member:
             self._outside[queue.id] = group, owner = member

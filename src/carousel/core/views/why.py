@@ -37,8 +37,9 @@ def why(context: Context, of: Observed, queue: TaskQueue) -> Why:
         found.message += f"; it {yielded.in_words()}"
     if found.limit in ("campaign", "buffer"):
         numbers = (context.catalog.campaign_ids.get(name, -1) for name in found.blockers)
-        lefts = [of.yielding.left_s(it) for it in filter(None, map(of.queues.live.get, numbers))]
-        if lefts and None not in lefts and (found.limit == "campaign" or not queue.runs):
+        blockers = list(filter(None, map(of.queues.live.get, numbers)))
+        lefts = [of.yielding.left_s(blocker) for blocker in blockers]
+        if blockers and all(map(of.yielding.is_timed, blockers)):
             left = duration(max(filter(None, lefts), default=0))
             found.message += f"; claims that hold it up for {left} more are given up"
             found.blocked = False
