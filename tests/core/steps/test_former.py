@@ -1,8 +1,10 @@
 """A step's task waits for all its inputs while they may yet come."""
 
 import numpy as np
+import pytest
 
 from tests.support.productions import Works
+from tests.support.scheduler import tidy
 from tests.support.step_scenes import ends_whole
 
 
@@ -35,3 +37,18 @@ def test_what_a_cancelled_redo_has_left_is_waited_for():
     assert site.status("merge").unreadable == 1
     site.redo("reco", np.flatnonzero(site.catalog.campaign("fix").state == 0).tolist(), "again")
     ends_whole(site)
+
+
+@pytest.mark.parametrize("skim", [{}, {"files_per_task": 2}, {"files": ["out"]}])
+def test_a_dataset_passes_all_steps_while_another_has_not_passed_the_first(skim):
+    table = tidy(6).append_column("dataset", [["early"] * 5 + ["late"]])
+    site = Works(table=table)
+    site.makes["reco"] = lambda task: ["other" if task == 4 else "out"]
+    site.head("reco", seconds=[30, 30, 30, 30, 50, 130], estimate_s=130)
+    site.step("skim", "reco", skim)
+    site.step("thin", "skim")
+    site.step("merge", "thin", {"files_per_task": 100})
+    site.until(lambda: site.status("merge").committed)
+    assert site.status("reco").committed == 5
+    site.settle()
+    assert site.status("merge").tasks == 2

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 import numpy as np
+from numpy.typing import NDArray
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign, Step
@@ -21,6 +22,7 @@ from carousel.core.steps.selection import Selection, size_of
 MAX_OPEN_TASKS = 100_000  # no more are formed ahead of the workers
 SCAN_KEYS = 1 << 17
 FIRST_LOOK_KEYS = 64
+MAX_UNSORTED_KEYS = 1 << 14
 GATHERED, PASSED = 1, 2  # an output is in a group; it has no file for this step
 
 
@@ -62,6 +64,8 @@ class Former:
         self._awaited: dict[str, int] = {}  # by dataset: a place in its keys, all before it settled
         self._stirred: dict[str, None] = {}  # datasets that may be complete
         self._formed: list[tuple[list[int], int, int]] = []  # keys, pieces and size of each task
+        self._above: Former | None = None  # the parent's, if that is a step too
+        self._below: list[Former] = []
         self.newly_passed: list[int] = []
         self.passed = 0
 
@@ -78,6 +82,14 @@ class Former:
     def _full(self) -> bool:
         return self._step.keys - self._step.dissolved >= self._selection.most_tasks
 
+    def follow(self, above: "Former") -> None:
+        self._above = above
+        above._below.append(self)
+
+    @property
+    def _parent_grows(self) -> bool:
+        return bool(self._step.parent.facts.growing or self._step.parent.waiting)
+
     def passed_among(self, keys: Ints) -> Ints:
         return np.asarray(self._seen.reach(self._versions.count)[keys] == PASSED)
 
@@ -90,7 +102,12 @@ class Former:
     def parent_changed(self) -> None:
         """Some of its tasks were given up, or taken up again."""
         self._awaited.clear()
+        self._stir()
+
+    def _stir(self) -> None:
         self._stirred = dict.fromkeys(self._groups)
+        for former in self._below:
+            former._stir()
 
     def superseded(self, keys: Ints) -> None:
         seen = self._seen.reach(self._versions.count)
@@ -144,8 +161,8 @@ class Former:
         if last and not any(redo.left_undone for redo in parent.family[1:]):
             for name in list(self._groups):
                 self._close(name)
-        elif self._groups and (last or not (parent.facts.growing or parent.waiting)):
-            self._close_complete()
+        elif self._groups and (last or self._above or not self._parent_grows):
+            self._close_complete(last)
         self._record()
         if self._full or (last and not self._groups):
             context.record(r.Growing(context.now, campaign.id, False))
@@ -207,6 +224,8 @@ class Former:
             else:
                 seen[key] = GATHERED
                 self._add(name, key, files, size_bytes)
+        for former in self._below if self.newly_passed else ():
+            former._stir()
 
     def _add(self, name: str, key: int, files: int, size_bytes: int) -> None:
         selection, group = self._selection, self._groups.get(name)
@@ -224,30 +243,44 @@ class Former:
         group = self._groups.pop(name)
         self._formed.append((sorted(group.keys), 1, group.size_bytes))
 
-    def _close_complete(self) -> None:
+    def _close_complete(self, last: bool) -> None:
         """A dataset's last task need not wait for the end of the parent."""
-        count = self._versions.count
-        if self._datasets is None or len(self._datasets.keys) != count:
-            if not self.indexing:
-                self.indexing, versions = True, self._versions
-                names = self._names
-                self._context.run(
-                    lambda: _Datasets(
-                        names, versions.first_files(np.arange(count, dtype=np.int32))
-                    ),
-                    partial(self._indexed, self._names),
-                )
-            return
         stirred, self._stirred = self._stirred, {}
-        for name in filter(partial(self._complete, self._datasets), stirred):
-            self._close(name)
+        for name in stirred:
+            if (
+                name in self._groups
+                and (last or self._parent_has_all(name))
+                and self._has_seen(name)
+            ):
+                self._close(name)
+
+    def _parent_has_all(self, name: str) -> bool:
+        """Whether the parent will get no further task of this dataset."""
+        above = self._above
+        if not (self._parent_grows and above):
+            return not self._parent_grows
+        return name not in above._groups and above._parent_has_all(name) and above._has_seen(name)
+
+    def _index(self) -> _Datasets | None:
+        """Give the parent's keys by dataset, but for a few of the newest, or have them sorted."""
+        count = self._versions.count
+        if self._datasets and count - len(self._datasets.keys) <= MAX_UNSORTED_KEYS:
+            return self._datasets
+        if not self.indexing:
+            self.indexing, versions, names = True, self._versions, self._names
+            self._context.run(
+                lambda: _Datasets(names, versions.first_files(np.arange(count, dtype=np.int32))),
+                partial(self._indexed, self._names),
+            )
+        return None
 
     def _indexed(self, names: Datasets, datasets: _Datasets) -> None:
         self._datasets, self.indexing = datasets if names is self._names else None, False
         self.parent_changed()
 
-    def _complete(self, datasets: _Datasets, name: str) -> bool:
-        if name not in self._groups:
+    def _has_seen(self, name: str) -> bool:
+        """Whether no output of this dataset is still to come from the parent's present tasks."""
+        if not (datasets := self._index()):
             return False
         start, end = datasets.spans.get(name, (0, 0))
         at, look = self._awaited.get(name, start), FIRST_LOOK_KEYS
@@ -255,14 +288,19 @@ class Former:
         if name in self._awaited and at < end and not seen[datasets.keys[at]]:
             return False
         while at < end:
-            keys = datasets.keys[at : min(at + look, end)]
-            due = (seen[keys] == 0) & (self._step.first_readers(keys) == NONE)
-            due &= ~self._versions.given_up(keys)
-            if due.any():
+            if (due := self._due(datasets.keys[at : min(at + look, end)])).any():
                 self._awaited[name] = at + int(due.argmax())
                 return False
             at, look = at + look, min(4 * look, SCAN_KEYS)
-        return True
+        self._awaited[name] = end
+        newest = np.arange(len(datasets.keys), self._versions.count, dtype=np.int32)
+        files = self._versions.first_files(newest[self._due(newest)])
+        return name not in self._names.take(files.tolist())
+
+    def _due(self, keys: Ints) -> NDArray[np.bool_]:
+        unseen = self._seen.reach(self._versions.count)[keys] == 0
+        unread = unseen & (self._step.first_readers(keys) == NONE)
+        return np.asarray(unread & ~self._versions.given_up(keys))
 
     def _record(self) -> None:
         formed, self._formed = self._formed, []

@@ -171,6 +171,8 @@ class Production:
         if campaign.step and (reading := campaign.spec.outputs_of):
             reader = Reader(self._context, self._queues, campaign, campaign.step, reading)
             self.readers[campaign.id] = self._busy[campaign.id] = reader
+            if above := self.readers.get(campaign.step.parent.id):
+                reader.former.follow(above.former)
             self._review_turnover(campaign.step.parent)
         self._review_turnover(campaign.root)
 
