@@ -21,5 +21,8 @@ kept the pilot to 969 MB in one run, and lost it at 1,177 MB in the next, on an 
 The shares are now kept until the set of processes changes, and there is no rest during growth. That was not enough (1,205 MB): the shepherd also read all of `/proc` before it killed.
 The worker now sends the `KILL` itself, and the next run peaked at 955 MB, with all 40 committed.
 
+A model tester then had a task of 560 MB stopped for using 1.11 GB. Between `vfork` and its exec, a child shows all its parent's pages, even as its proportional size.
+Such a child is now left out, and sizes are read together with their shares.
+
 **Limit.** It samples, so a fast enough command wins. With a cgroup the kernel then usually kills the largest process, which also counts for `memory_growth`.
 It has not been tried under a real Slurm or HTCondor.

@@ -1,11 +1,13 @@
 """A worker stops the greediest task before its own memory runs out."""
 
+import os
+import subprocess
 import sys
 
 import pytest
 
 from carousel.protocol.worker import Resources
-from carousel.worker import machine, memory
+from carousel.worker import machine, memory, proc
 from carousel.worker.job import Job
 from tests.support.payloads import attempt, payload
 from tests.support.sites import until
@@ -67,3 +69,16 @@ def test_who_is_stopped(declared, used, growth, stopped):
 def test_a_cgroups_cached_files_are_not_counted(tmp_path, text):
     (tmp_path / "memory.stat").write_text(text)
     assert machine.group_bytes(tmp_path) == 7
+
+
+async def test_a_child_that_has_yet_to_start_its_program_does_not_double_its_parent(tmp_path):
+    os.mkfifo(gate := tmp_path / "gate")
+    waits = f"[(os.POSIX_SPAWN_OPEN, 0, {str(gate)!r}, 0, 0)]"
+    code = "import os; x = b'x' * 10**8\n"
+    code += f"os.posix_spawn('/bin/true', ['t'], {{}}, file_actions={waits})"
+    with subprocess.Popen(["timeout", "60", sys.executable, "-c", code]) as root:
+        await until(lambda: len(proc.family_of(root.pid)) == 3)
+        (gauge := memory.Gauge(None)).look()
+        use = await gauge.look_closely([root.pid])
+        gate.write_text("")
+    assert 10**8 < use.by_root[root.pid] < 1.5 * 10**8

@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import os
 import signal
-import sys
 import time
 from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
@@ -21,6 +20,7 @@ from carousel.worker.job import Job, NoResult
 FULL_FRACTION = 0.95  # of the limit
 FASTEST_BYTES_PER_S = 1e10  # at which commands are taken to fill memory
 LOOKS_AHEAD = 2  # a growth is expected to go on for so many times as long as it was seen
+FORKED_WITHOUT_EXEC = 0x40  # among a process's flags
 LEAST_GAP_S, MOST_GAP_S = 0.01, 2.0
 REST_FACTOR = 20  # between two looks, times the CPU that the last one took
 
@@ -116,7 +116,7 @@ class Gauge:
             self._read_sizes()
         if self._sizes.keys() != self._shared.keys() or time.monotonic() > self._shared_until:
             began = time.monotonic()
-            self._shared = await asyncio.to_thread(lambda: {x: _shared(x) for x in self._sizes})
+            await asyncio.to_thread(self._read_shares)
             self._shared_until = began + max(REST_FACTOR * (time.monotonic() - began), MOST_GAP_S)
         by_root = {root: self._total(proc.family_of(root)[1:]) for root in roots}
         total_bytes = machine.group_bytes(self._group) if self._group else self._total(self._sizes)
@@ -129,19 +129,38 @@ class Gauge:
         self._sizes = {}
         for pid in proc.family_of(os.getpid()):
             with contextlib.suppress(OSError):
-                self._sizes[pid] = _sum_of(proc.read(pid, "status"), b"RssAnon:", b"RssShmem:")
+                self._sizes[pid] = _resident_bytes(pid)
+
+    def _read_shares(self) -> None:
+        """Read the sizes again with them. Parents come first, so an exec meanwhile adds nothing."""
+        pids, self._sizes, self._shared = self._sizes, {}, {}
+        for pid in pids:
+            with contextlib.suppress(OSError, IndexError):
+                if _may_be_vforked(pid):
+                    continue
+                own_bytes = 0  # a process with privileges does not tell, nor does Linux before 5.3
+                with contextlib.suppress(PermissionError):
+                    own_bytes = _sum_of(proc.read(pid, "smaps_rollup"), b"Pss_Anon:", b"Pss_Shmem:")
+                self._sizes[pid] = size_bytes = _resident_bytes(pid)
+                self._shared[pid] = max(size_bytes - own_bytes, 0) if own_bytes else 0
 
 
-def _shared(pid: int) -> int:
-    """A process with privileges does not tell, nor does Linux before 5.3."""
-    try:
-        pages, status = proc.read(pid, "smaps_rollup"), proc.read(pid, "status")
-    except PermissionError:
-        return 0
-    except OSError:  # it has ended, so nothing of its last size is its own
-        return sys.maxsize
-    own_bytes = _sum_of(pages, b"Pss_Anon:", b"Pss_Shmem:")
-    return max(_sum_of(status, b"RssAnon:", b"RssShmem:") - own_bytes, 0) if own_bytes else 0
+def _resident_bytes(pid: int) -> int:
+    return _sum_of(proc.read(pid, "status"), b"RssAnon:", b"RssShmem:")
+
+
+def _may_be_vforked(pid: int) -> bool:
+    """Until its exec such a child shows all its parent's pages as its own, and the parent waits."""
+
+    def stat(pid: int, file: str) -> list[bytes]:
+        return proc.read(pid, file).rpartition(b")")[2].split()
+
+    if not int((own := stat(pid, "stat"))[6]) & FORKED_WITHOUT_EXEC:
+        return False
+    threads = os.listdir(f"/proc/{(parent := int(own[1]))}/task")
+    return any(stat(parent, f"task/{thread}/stat")[0] != b"S" for thread in threads) and (
+        abs(_resident_bytes(pid) - _resident_bytes(parent)) <= _resident_bytes(pid) // 100
+    )
 
 
 def _sum_of(text: bytes, *keys: bytes) -> int:
