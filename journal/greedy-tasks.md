@@ -14,7 +14,7 @@ The sum is the cgroup's own count if the limit is a cgroup's, and otherwise that
 a forked page once for each process, so it only decides when to look closer: before a task is stopped, `smaps_rollup` gives the proportional sizes.
 The next look comes when 10 GB/s could have filled what is left, and while nothing grows, looks take at most a twentieth of a core. Growth since the last look counts twice more.
 
-Nothing is stopped if the tasks' excess is smaller than the distance from the mark. Otherwise a task that is 1 MB over would pay for neighbours that fill their own `memory`.
+Nothing is stopped if the tasks' excess is smaller than the distance from the mark, or past it than 1% of the limit. Otherwise a task that is 1 MB over would pay for neighbours that fill their own `memory`.
 
 In the checker, with a limit of 1 GB and four tasks of 40 taking 600 MB at one stroke beside neighbours of 150 MB, a first version
 kept the pilot to 969 MB in one run, and lost it at 1,177 MB in the next, on an overloaded machine. It went through all pages at each close look, and rested afterwards.

@@ -20,6 +20,7 @@ BUSY_LIMITS_S = {"RESUME_S": 15, "GO_ON_S": 20}
 OF_SCENES = {
     "holds_only_the_unreadable",
     "waits_for_room",
+    "spares_the_sound",
     "delays_only_the_linked",
     "streams",
     "spares_retries",

@@ -214,3 +214,15 @@ def test_callers_are_processes_that_have_just_heard_something():
     line = '0 0 127.0.0.1:40001 127.0.0.12:7406 users:(("python",pid={},fd=5)) lastsnd:9000 {}\n'
     sockets = [(71, "lastrcv:40"), (71, "lastrcv:80"), (72, "lastrcv:9000"), (73, "")]
     assert scenes.callers("".join(line.format(*socket) for socket in sockets)) == 2
+
+
+@pytest.mark.parametrize(
+    ("busy_s", "left", "killed", "broken"),
+    [(10, {}, 0, 0), (4, {}, 0, 1), (10, {"t1": "held"}, 0, 1), (10, {}, 1, 1)],
+)
+def test_an_idle_sound_host_a_held_task_and_a_killed_pilot_are_found(busy_s, left, killed, broken):
+    rows = scene("pilots", "failing", {"a": {"t1": [1]}}, {"a": left}, {}, sound_slots=1)
+    rows[-1]["killed"] = killed
+    for at in (10, 20, 30):
+        rows += [run(at), {"kind": "ended", "at": at + busy_s, "nonce": at, "failed": False}]
+    assert len(list(judge.spares_the_sound(History(rows)))) == broken

@@ -51,6 +51,7 @@ async def test_only_the_greedy_task_is_stopped_and_shared_pages_count_once(pilot
         ([500, 500], [501, 490], 0, None),  # its excess is not the trouble
         ([500, 400], [501, 300], 200, None),  # nor here, where the other grows within its rights
         ([0, 0, 0], [100, 800, 60], 0, (1, "failed")),
+        ([980], [2_000], 0, (0, "failed")),
         ([0], [960], 0, (0, "failed")),
         ([0, 0], [480, 490], 0, (1, "failed")),
         ([900, 0], [890, 100], 0, (1, "returned")),

@@ -18,6 +18,7 @@ from carousel.worker import machine, proc
 from carousel.worker.job import Job, NoResult
 
 FULL_FRACTION = 0.95  # of the limit
+TELLING_FRACTION = 0.01  # of the limit: once memory is full, such an excess is enough
 FASTEST_BYTES_PER_S = 1e10  # at which commands are taken to fill memory
 LOOKS_AHEAD = 2  # a growth is expected to go on for so many times as long as it was seen
 FORKED_WITHOUT_EXEC = 0x40  # among a process's flags
@@ -77,7 +78,8 @@ def greediest(
     over = {root: max(use.by_root[root] - (declared[root] or part_bytes), 0) for root in running}
     if use.total + growth_bytes <= full_bytes:
         return None
-    if round(sum(over.values())) < max(int(abs(use.total - full_bytes)), 1):
+    past_bytes = min(use.total - full_bytes, TELLING_FRACTION * limit_bytes)
+    if round(sum(over.values())) < max(int(abs(past_bytes)), 1):
         return None  # the excess is too small to be the trouble
     job = running[root := max(over, key=over.__getitem__)]
     used_bytes, name = use.by_root[root], job.payload.name
