@@ -1,12 +1,13 @@
-"""A failover, a storage node's restart and a cancel, while very many files are staged.
+"""A failover, a storage node's restart, a restore and a cancel, while very many files are staged.
 
 A watcher could not sample so many, so this has a cluster of its own, and looks at the folders only
 between the faults. The files are put straight on the nodes' disks, as an earlier run would have
 left them, and no drive may read. A paused campaign claims them all, and another runs on a few,
-which a third keeps through the cancel.
+which a third keeps through the cancel. A production on those is redone through the faults.
 """
 
 import os
+import shutil
 import time
 import zlib
 from collections.abc import Iterator
@@ -15,10 +16,10 @@ from pathlib import Path
 
 from carousel.client import Client
 from carousel.net import ports
-from carousel.protocol.commands import ChangeCampaign, Limit
+from carousel.protocol.commands import ChangeCampaign, Limit, Redo
 from carousel.protocol.status import Status
 from checker.judge import RESUME_S
-from checker.local import PATIENCE_S, STORAGE, Site, until
+from checker.local import COORDINATORS, PATIENCE_S, STORAGE, Site, until
 from checker.record import Recorder
 
 CONTENT = b"hoarded\n"
@@ -50,6 +51,47 @@ def declare(client: Client, folder: Path, files: int) -> None:
         client.command(ChangeCampaign(campaign=name, verb="pause"))
 
 
+def produce(client: Client, folder: Path) -> None:
+    """Submit a campaign with a bad release and a step that delivers, and redo it half-way."""
+    (folder / "make.toml").write_text(
+        'name = "make"\nscript = "echo bad > {output}/out"\ninputs.tasks = "kept.csv"\n'
+        "intermediate = true\npriority = 1\n"
+    )
+    (folder / "merge.toml").write_text(
+        'name = "merge"\nscript = "cat {inputs} > {output}/out"\ninputs.outputs_of = "make"\n'
+        f'inputs.files_per_task = 4\npriority = 1\ndestination.url = "{folder / "delivered"}"\n'
+        'destination.path = "{output_id}/{file}"\n'
+    )
+    for name in ("make", "merge"):
+        client.submit(folder / f"{name}.toml")
+    until(lambda: any(folder.glob("delivered/*/out")), "the first delivery")
+    good = ["sh", "-c", 'sleep 0.1; cat "$0"', "{input}", ">", "out"]
+    client.command(Redo(campaign="make", name="fix", revision=1, command=good))
+
+
+def leader_of(status: Status) -> str:
+    return next(one.name for one in status.coordinators if one.role == "leader")
+
+
+def restore(site: Site, leader: str) -> None:
+    """Go on from the leader's disk alone, which lacks no commit."""
+    backup = site.cluster / "catalog.tar"
+    for name in sorted(COORDINATORS, key=leader.__eq__):
+        site.kill(name)
+    site.carousel("backup", backup, "--from-disk", leader)
+    for name in COORDINATORS:
+        shutil.rmtree(site.cluster / "data" / name)
+    site.carousel("restore", backup, "--yes")
+    site.carousel("up")
+
+
+def is_delivered_once(site: Site, folder: Path) -> bool:
+    """Whether the files that stand have each busy file's bytes once, and nothing else."""
+    site.carousel("wait", "make", "merge", f"--timeout={2 * PATIENCE_S}")
+    site.carousel("outputs", "merge", "--link", folder / "links")
+    return b"".join(map(Path.read_bytes, folder.glob("links/*/out"))) == CONTENT * BUSY_FILES
+
+
 def run(recorder: Recorder, folder: Path, files: int) -> None:
     site = Site(recorder, folder)
     buffers = [site.cluster / "data" / node / "buffer" for node in STORAGE]
@@ -76,9 +118,10 @@ def run(recorder: Recorder, folder: Path, files: int) -> None:
             site.kill(node)
         site.carousel("up")
         until(lambda: is_whole(client.status()) and committed() > 0, "the first commits")
+        produce(client, folder)
 
         before, began = client.status(), time.monotonic()
-        site.kill(next(c.name for c in before.coordinators if c.role == "leader"))
+        site.kill(leader_of(before))
         goal = committed() + 20  # more than the workers can have had in hand
         until(lambda: committed() >= goal, "new attempts to commit")
         seconds = time.monotonic() - began
@@ -95,6 +138,12 @@ def run(recorder: Recorder, folder: Path, files: int) -> None:
         seconds = time.monotonic() - began
         look("restart", seconds=seconds, leaders=client.status().epoch - before.epoch)
 
+        began = time.monotonic()
+        restore(site, leader_of(client.status()))
+        until(lambda: is_whole(client.status()), "the restored leader to know the buffer")
+        seconds = time.monotonic() - began
+        look("restore", seconds=seconds, leaders=0, right=is_delivered_once(site, folder))
+
         before, began = client.status(), time.monotonic()
         for name in ("busy", "hoard"):
             client.command(ChangeCampaign(campaign=name, verb="cancel"))
@@ -105,7 +154,13 @@ def run(recorder: Recorder, folder: Path, files: int) -> None:
 
 def broken(rows: list[dict]) -> Iterator[str]:
     looks = {row["after"]: row for row in rows if row["kind"] == "hoard"}
-    for after, most_s in (("failover", RESUME_S), ("restart", START_S), ("cancel", REMOVAL_S)):
+    limits_s = {
+        "failover": RESUME_S,
+        "restart": START_S,
+        "restore": PATIENCE_S,
+        "cancel": REMOVAL_S,
+    }
+    for after, most_s in limits_s.items():
         if not (row := looks.get(after)):
             yield f"the {after} never ended"
             continue
@@ -113,6 +168,8 @@ def broken(rows: list[dict]) -> Iterator[str]:
             yield f"the {after} took {row['seconds']:.1f} s"
         if row["leaders"] != (after == "failover"):
             yield f"the {after} brought {row['leaders']} new leaders"
+        if not row.get("right", True):
+            yield f"after the {after}, the destination has the wrong bytes"
         if row["on_disk"] != (claimed := BUSY_FILES if after == "cancel" else row["files"]):
             yield f"after the {after}, {claimed:,} files were claimed and {row['on_disk']:,} staged"
 

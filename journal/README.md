@@ -60,6 +60,8 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [finding-names](finding-names.md) | finding 20 million names among 20 million |
 | [abandoned-requests](abandoned-requests.md) | dropping bulk requests whose callers have left |
 | [overloaded-nodes](overloaded-nodes.md) | a storage node that is late must not get more to do |
+| [rotation](rotation.md) | one command renews every secret and both authorities; why the files may arrive in any order |
+| [versions](versions.md) | one stored format; shapes pinned at each release; an upgrade with no recall |
 | [herds](herds.md) | a failover with 20,000 pilots: relays, the lease's thread, and waits that grow; renewing secrets and addresses |
 | [separate-machines](separate-machines.md) | a thousand workers on separate machines |
 | [many-campaigns](many-campaigns.md) | small submits, checkpoints in volumes, a paged `status`, and what ended campaigns cost |

@@ -20,5 +20,6 @@ def test_a_real_record_passes_and_doctored_ones_fail(tmp_path, monkeypatch):
     for row in rows:
         others = [other for other in rows if other is not row]
         assert any(hoard.broken(others))
+        assert any(hoard.broken([*others, row | {"right": False}]))
         for fact, more in (("seconds", 1_000), ("leaders", 1), ("on_disk", -1)):
             assert any(hoard.broken([*others, row | {fact: row[fact] + more}]))
