@@ -71,3 +71,8 @@ What they found:
   for a moment or a new leader still planning. No file of theirs happened to go. The answer now waits its 60 s unless the owner or the group is at its limit (`tests/core/recall/test_entrance.py`).
 - **A status that cannot be encoded.** At the 201st campaign `stalls` crashed, since the blocking client's `campaigns` is then a lazy stand-in for a list. Fetching all pages at once would cure it, and make every bare `status()` cost as much as the crowd. It is open, with an expected-to-fail test.
 - **Two mistakes of the new load.** Small campaigns that nothing links to a stalled one kept the cluster from being still, so they now pause once the large ones all wait. And `poll` read only the first 200 campaigns.
+
+## `flaps` and `relays`, with their loads restored
+
+`flaps` 36 kept every check, on eight cores of its own; its longest time without a commit was 4.0 s. `relays` 37 broke `resumes` once in ten faults, with 5.1 s after a kill.
+The new leader led after 0.35 s, and commands went on starting throughout, but statuses took 2 to 5 s. Another lab had just been started, probably on the same cores. So that run decides nothing.
