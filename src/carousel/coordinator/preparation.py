@@ -29,6 +29,8 @@ def compare_inventory(
 ) -> InventoryOutcome:
     """Write each part of `inventory.Changes` that has any files. The outcome has no message yet."""
     offered, found = tables.read_upload(upload), InventoryOutcome(changed=False, message="")
+    if request.verb == "scan" or (request.verb == "add" and all(shape.sites.values())):
+        offered = comparison.under_known_names(archive, offered)
     if request.verb == "scan":
         offered, differing = comparison.sift(archive, offered, shape)
         found.differing_count, found.differing = len(differing), differing[:MAX_DIFFERING].rows()

@@ -34,6 +34,20 @@ def compare(
     return changes
 
 
+def under_known_names(archive: Archive, offered: pa.Table) -> pa.Table:
+    """Add or drop a leading slash where the inventory spells a name so. A site ignores it."""
+    inventory.require_columns(offered)
+    names = pl.Series(offered["file"]).cast(pl.String)
+    rows = np.flatnonzero(archive.ids_of(names.fill_null("")) == ABSENT)
+    new = names[rows].fill_null("")
+    others = new.str.slice(1).zip_with(new.str.starts_with("/"), "/" + new)
+    known = np.flatnonzero(archive.ids_of(others) != ABSENT)
+    if not len(known):
+        return offered
+    column = names.scatter(rows[known], others[known]).to_arrow().cast(offered["file"].type)
+    return offered.set_column(offered.column_names.index("file"), "file", column)
+
+
 def sift(archive: Archive, found: pa.Table, shape: Shape) -> tuple[pa.Table, pl.DataFrame]:
     """Return what a scan has found that may be added, and the known files that differ now.
 
