@@ -42,3 +42,15 @@ def test_hosts_that_fail_one_campaign_are_not_believed_for_their_success_with_an
     site.submit("plain", each(list(range(20)) * 10), seconds=5)
     site.until(lambda: not site.status("picky").open)
     assert site.status("picky").committed == 20
+
+
+def test_a_sound_host_that_joins_the_bad_ones_gets_work_at_once():
+    site = Site(tidy(20), pools={"grid": (5, 2)})
+    spoil_four(site)
+    (sound := site.nodes.workers[3]).kill(site.now)
+    site.submit("all", each(range(20)), seconds=60, estimate_s=600)
+    site.wait(400)
+    sound.restart(site.now)
+    site.dial()
+    site.wait(5)
+    assert len(sound.running) == 2

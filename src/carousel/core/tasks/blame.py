@@ -90,7 +90,11 @@ class Blame:
         while self._hopeless:
             queue, task, reason = self._hopeless.pop()
             self._give_up(queue, [task], reason)
+        newcomers = self.workforce.take_newcomers()
         for queue in self._queues.running.values():
+            if newcomers and queue.breaker.tripped:
+                queue.breaker.spare(newcomers)
+                self._queues.upset()
             if queue.breaker.tripped and queue.breaker.won >= queue.breaker.trust_from:
                 # If these were bad files, they must not trip the breaker again.
                 failed, scout = list(queue.breaker.failed), queue.breaker.scout
@@ -299,7 +303,7 @@ class Blame:
         breaker.failed, breaker.quick_probes = failed, QUICK_PROBES
         breaker.set(tripped=True, next_attempt=self._context.next_id)
         breaker.failed_on = hosts
-        breaker.spared = self._busy_hosts(queue) - hosts - breaker.doubted
+        breaker.spare(self._busy_hosts(queue))
         breaker.pause_s = max(self._run_s(queue), seconds)
         breaker.probe_at = breaker.tripped_at = self._context.now
         self.workforce.cancel_waiting(queue)

@@ -39,7 +39,7 @@ class Breaker:
         # They failed before a scout succeeded. If they fail after it too, it is their own doing.
         self.accused: set[int] = set()
         self.failed_on: set[str] = set()  # the hosts that tripped it, or have failed since
-        # These were running its tasks as it tripped, and have not failed. They get work as usual.
+        # These ran its tasks as it tripped, or came later, and have not failed. They get work.
         self.spared: set[str] = set()
         self.lapses = 0  # spared hosts on which a new attempt has failed
         # These failed while it was tripped, or were barred while others succeeded. Until they
@@ -67,6 +67,10 @@ class Breaker:
         streak = [strike for strike in streak if strike.attempt > self.won]
         firsts = sum(strike.first for strike in streak)
         return firsts >= tasks and len({strike.host for strike in streak}) >= hosts
+
+    def spare(self, hosts: set[str]) -> None:
+        if self.lapses < MAX_LAPSES:
+            self.spared |= hosts - self.failed_on - self.doubted
 
     def note_failing_host(self, host: str, attempt: int) -> None:
         """Call this for a failure while the breaker is tripped."""

@@ -35,6 +35,7 @@ class Workforce:
         self.pools = {name: Pool(name) for name in context.settings.pools}
         self.hosts: dict[str, Host] = {}
         self.last_hello_at = -math.inf
+        self.newcomers: set[str] = set()  # the hosts of the workers that have just joined
         self._quiet_since: float | None = None  # the first hello, or the last that `returned`
         self.returned = 0  # workers that came with a link to an earlier leader behind them
         self.changed = True  # since the queues' slots were counted
@@ -86,6 +87,7 @@ class Workforce:
             pool.slots += worker.slots
             self.last_hello_at = context.now  # one that merely changes its link brings no news
             host.workers += 1
+            self.newcomers.add(host.name)
             self.returned += hello.connection > 1
             if hello.connection != 1 or self._quiet_since is None:  # new pilots never stop coming
                 self._quiet_since = context.now
@@ -96,6 +98,10 @@ class Workforce:
         worker.heard_at = context.now
         self._square(worker, hello)
         self.review(worker)
+
+    def take_newcomers(self) -> set[str]:
+        hosts, self.newcomers = self.newcomers, set()
+        return hosts
 
     def gone(self, peer: Peer) -> None:
         if worker := self._by_peer.pop(peer, None):
