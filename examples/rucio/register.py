@@ -67,7 +67,7 @@ def main():
     given, rucio = parser.parse_args(), Rucio()
     scope, dataset = given.dataset.split(":")
     with Client(given.cluster) as carousel, shelve.open(f"{given.campaign}.rucio") as known:
-        while (page := carousel.deliveries(given.campaign, known.get("cursor", 0))).entries:
+        while (page := carousel.deliveries(given.campaign, known.get("cursor", "0"))).entries:
             for entry in page.entries:
                 entry.files = [file for file in entry.files if file.url.startswith(given.under)]
                 apply(rucio, entry, known, given.rse, scope, dataset)

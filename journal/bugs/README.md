@@ -40,6 +40,7 @@ Names that begin with `r` and a number were known from earlier entries.
 
 | entry | about |
 | --- | --- |
+| [cursor-misses-a-forgotten-place](cursor-misses-a-forgotten-place.md) | A cursor passed over a destination that a restore had forgotten |
 | [abandon-takes-more-than-asked](abandon-takes-more-than-asked.md) | `abandon` gave up tasks that were held while it asked |
 | [add-omits-what-is-taken-in](add-omits-what-is-taken-in.md) | `inventory add` now and then did not say what an open campaign took in |
 | [alarm-names-no-such-command](alarm-names-no-such-command.md) | An alarm advised `carousel node undrain`, which is no command |

@@ -64,7 +64,7 @@ class Delivering(Works):
         self.wait(100)
         return outcome
 
-    def page(self, since: int, name: str = "reco"):
+    def page(self, since: str, name: str = "reco"):
         """Read the manifests as a client does. Give the page, or else the error."""
 
         def call(now, request):
@@ -85,13 +85,18 @@ class Follower:
     """Reads on from its cursor, and keeps what it has read as one long manifest."""
 
     def __init__(self, site: Delivering, name: str = "reco") -> None:
-        self._site, self._name, self.cursor, self._read = site, name, 0, Place()
+        self._site, self._name, self.cursor, self._read = site, name, "0", Place()
+
+    @property
+    def number(self) -> int:
+        return int(self.cursor.partition("-")[0])
 
     def standing(self) -> set[int]:
         while isinstance(page := self._site.page(self.cursor, self._name), m.ManifestPage):
             if not page.entries:
                 return self._read.standing()
-            self.cursor, self._read.manifests[""][page.cursor] = page.cursor, page.entries
+            self.cursor = page.cursor
+            self._read.manifests[""][self.number] = page.entries
         raise page
 
 

@@ -29,10 +29,8 @@ ManifestOption = Annotated[
     typer.Option(metavar="FILE", help="Write every task, with checksums: .csv or .parquet."),
 ]
 SinceOption = Annotated[
-    int | None,
-    typer.Option(
-        metavar="CURSOR", min=0, help="Write what was delivered since, to a .jsonl manifest."
-    ),
+    str | None,
+    typer.Option(metavar="CURSOR", help="Write what was delivered since, to a .jsonl manifest."),
 ]
 LinkOption = Annotated[
     Path | None,
@@ -225,7 +223,7 @@ def outputs(
 
 
 def _save_manifest(
-    client: "Client", campaign: str, path: Path, since: int | None, answer: dict[str, Any]
+    client: "Client", campaign: str, path: Path, since: str | None, answer: dict[str, Any]
 ) -> str:
     answer["manifest"] = path
     if since is None:

@@ -431,12 +431,12 @@ class AsyncClient:
         async with self._downloaded(_manifest_path(campaign, True)) as manifest:
             await asyncio.to_thread(exports.write_manifest, manifest, path)
 
-    async def deliveries(self, campaign: str, since: int = 0) -> ManifestPage:
+    async def deliveries(self, campaign: str, since: str = "0") -> ManifestPage:
         """Read the next few manifests at its destination. Give the page's `cursor` to read on."""
         path = f"{_campaign_path(campaign)}/deliveries"
         return await self._get(path, ManifestPage, since=str(since))
 
-    async def save_deliveries(self, campaign: str, path: Path | str, since: int = 0) -> int:
+    async def save_deliveries(self, campaign: str, path: Path | str, since: str = "0") -> str:
         """Write all their entries after this cursor as JSON lines, and give the next cursor."""
         from carousel.client import exports
 

@@ -110,7 +110,7 @@ class CampaignDetail(View, kw_only=True):
 
 
 class DeliveriesQuery(Strict, frozen=True, kw_only=True):
-    since: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0  # the cursor of an earlier page
+    since: Annotated[str, Meta(pattern=r"^[0-9]{1,19}(-[0-9a-f]{8})?$")] = "0"  # a cursor
 
 
 class FailureGroup(View, kw_only=True):

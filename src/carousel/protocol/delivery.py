@@ -43,7 +43,7 @@ class Entry(msgspec.Struct, gc=False):
 class ManifestPage(msgspec.Struct):
     """The entries of the next few manifests, in order. There are none once all have been read."""
 
-    cursor: int  # to read on from: the number of the last of those manifests
+    cursor: str  # to read on from
     entries: list[Entry] = []
 
 

@@ -38,9 +38,9 @@ def test_a_destination_that_is_gone_is_skipped_only_on_purpose():
     site.amend(url=OTHER)
     site.wait(300)
     (numbers,) = site.places.pop(URL).manifests.values()
-    with pytest.raises(Unavailable, match=f"the cursor {max(numbers)} skips"):
+    with pytest.raises(Unavailable, match=f"the cursor {max(numbers)}-.* skips") as refusal:
         (follower := Follower(site)).standing()
-    follower.cursor = max(numbers)
+    follower.cursor = str(refusal.value).partition("the cursor ")[2].split()[0]
     assert follower.standing() == site.winners()
 
 
@@ -54,12 +54,10 @@ def test_the_cursor_does_not_pass_a_manifest_that_is_on_its_way_to_another_place
     site.redo("reco", [1], "again")
     site.wait(3)
     follower.standing()
-    assert follower.cursor < held.number < site.orders_of("WriteManifest")[-1].number
+    assert follower.number < held.number < site.orders_of("WriteManifest")[-1].number
 
 
-@pytest.mark.parametrize(
-    "urls", [[OTHER], pytest.param([OTHER, URL], marks=pytest.mark.xfail(strict=True))], ids=len
-)
+@pytest.mark.parametrize("urls", [[OTHER], [OTHER, URL]], ids=len)
 def test_a_cursor_that_has_passed_a_forgotten_destination_is_refused(urls):
     follower, saved = Follower(site := Moving(path=OWN, drop=True)), site.back_up()
     for task, url in enumerate(urls):

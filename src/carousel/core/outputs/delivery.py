@@ -121,7 +121,7 @@ class Deliveries:
             reading.runner.gone(node)
 
     def read(
-        self, request: int, root: Campaign, since: int, take: Callable[[ManifestPage], None]
+        self, request: int, root: Campaign, since: str, take: Callable[[ManifestPage], None]
     ) -> None:
         """Hand over a page of the family's manifests, and then answer the request."""
         urls = [there.url for member in root.family for there in member.destinations]

@@ -2,10 +2,15 @@
 
 One series of numbers runs through the manifests of all places that a campaign and its redos have
 delivered to. So one cursor serves for all, if it never passes a manifest that has yet to be read.
+
+A cursor is such a number and a *seal* of the places that the catalog knew. So it is refused if a
+restore forgets one of those, whose manifests nobody will correct.
 """
 
+import zlib
 from collections.abc import Callable, Iterable
 from functools import partial
+from itertools import accumulate
 from operator import itemgetter
 
 from carousel.core.catalog.campaign import Campaign
@@ -29,12 +34,14 @@ class Reading:
         root: Campaign,
         outlets: Iterable[Outlet],
         request: int,
-        since: int,
+        cursor: str,
         take: Callable[[ManifestPage], None],
         stir: Callable[["Reading"], None],
     ) -> None:
         self._context, self._root, self._request = context, root, request
-        self._since, self._take = since, take
+        (number, _, seal), seals = cursor.partition("-"), _seals(root)
+        self._since = since = int(number)
+        self._seal, self._take = seals[-1], take
         self.runner = OrderRunner(context, listeners, partial(stir, self), request)
         self._tries, self.ended = 0, False
         # A listing may miss a manifest that comes meanwhile, so only those there now count.
@@ -42,44 +49,35 @@ class Reading:
         self._through = min([max(lasts.values()), *(it.writing - 1 for it in lasts if it.writing)])
         self._to_read = [it for it in lasts if since < min(lasts[it], self._through)]
         self._found: list[tuple[int, Entry]] = []  # each with the number of its manifest
-        restored = 0 < since < context.catalog.site.restored_floor
-        self._in_doubt = restored and since not in lasts.values()  # until its manifest is found
-        self._to_search = [it for it in lasts if since < lasts[it]]
         if unread := next((it for it in lasts if it.unread), None):
             self._answer(Unavailable(f"after the restore, {unread.url} has yet to be read"))
+        elif since and seal not in seals:
+            self._answer(
+                Conflict(
+                    f"the cursor {cursor} is another campaign's, or comes from manifests that a "
+                    "restore has forgotten: discard what you have read, and begin again with 0"
+                )
+            )
 
     def advance(self) -> None:
         if self.ended or not self.runner.free:
             return
-        if self._in_doubt and self._to_search:
-            self._ask(self._to_search[-1], self._since - 1, self._searched)
-        elif self._in_doubt:
-            self._answer(
-                Conflict(
-                    f"the cursor {self._since} comes from manifests that a restore has forgotten: "
-                    "discard what you have read, and begin again with 0"
-                )
-            )
-        elif self._to_read:
-            self._ask(self._to_read[-1], self._since, self._read)
+        if self._to_read:
+            self._ask(self._to_read[-1])
         else:
             found = sorted(self._found, key=itemgetter(0))
             found = [(number, entry) for number, entry in found if number <= self._through]
-            cursor = found[-1][0] if found else self._since
+            cursor = f"{found[-1][0] if found else self._since}-{self._seal}"
             self._take(ManifestPage(cursor, [entry for _, entry in found]))
             self._answer(Outcome(changed=False, message=""))
 
-    def _ask(self, outlet: Outlet, after: int, then: Callable[[OrderDone], None]) -> None:
+    def _ask(self, outlet: Outlet) -> None:
         if self._tries == TRIES:
             self._fail(outlet, self.runner.outage or "no storage node answers")
             return
         self._tries += 1
-        where = outlet.url, outlet.mark, self._root.manifest_folder
-        self.runner.send(lambda token: ReadManifests(token, *where, after, whole=True), then)
-
-    def _searched(self, answer: OrderDone) -> None:
-        self._to_search.pop()
-        self._tries, self._in_doubt = 0, self._since not in answer.numbers[:1]
+        where = outlet.url, outlet.mark, self._root.manifest_folder, self._since
+        self.runner.send(lambda token: ReadManifests(token, *where, whole=True), self._read)
 
     def _read(self, answer: OrderDone) -> None:
         self._tries, last = 0, self._lasts[outlet := self._to_read.pop()]
@@ -94,10 +92,20 @@ class Reading:
         self._answer(
             Unavailable(
                 f"the manifests at {outlet.url} cannot be read ({cause}). If they are gone for "
-                f"good, the cursor {self._lasts[outlet]} skips all up to their last"
+                f"good, the cursor {self._lasts[outlet]}-{self._seal} skips all up to their last"
             )
         )
 
     def _answer(self, answer: Outcome | CarouselError) -> None:
         self.ended = True
         self._context.ready.replies.append((self._request, answer))
+
+
+def _seals(root: Campaign) -> list[str]:
+    """Give a check of the family's places so far, as it was before each was added, and is now."""
+    sums = accumulate(
+        root.facts.manifests,
+        lambda so_far, place: zlib.crc32(place.encode(), so_far),
+        initial=zlib.crc32(root.manifest_folder.encode()),
+    )
+    return [f"{it:08x}" for it in sums]
