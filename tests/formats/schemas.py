@@ -28,7 +28,7 @@ PRIVATE = (
     "consensus.gateway.", "consensus.restore.", "coordinator.residents.", "core.buffer.",
     "core.tasks.", "inputs.archive.", "inputs.campaign.", "inputs.cta.", "net.process_pool.",
     "storage.access.", "storage.meter.", "tape.conditions.", "tape.library.", "tape.rest.",
-    "tape.xrootd.",
+    "tape.xrootd.", "storage.export.xrootd_agent.",
 )  # fmt: skip
 # These are only sent, unless something that is stored has them as a part.
 SENT = (
