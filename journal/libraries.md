@@ -35,6 +35,23 @@ the floor lists the copies that other libraries have on order there. That list i
 - A service that answers was trusted to hand its reads back. The real gateway does not while its site is away, since it cannot cancel them there: 24 files kept their room. What is not back after
   four more mounts is now voided too. The simulator could not show this.
 - "A finding against most of a kind is not believed" does not fit tape services. With two sites of three down, the leader would have doubted itself and relieved neither. It now does so only if it hears none.
+- A library's first hello is recorded as a relief with no floor. Any relief made the leader forget which shares awaited their nodes' answers, since a new floor sends them again. With no new floor nothing was sent, and a
+  cluster whose library joined in that instant had no room until the next leader. One rehearsal of three on a loaded machine hit it, and none of some 400 trials: they dial every node at once.
+
+## Figures
+
+[docs/performance.md](../docs/performance.md#several-libraries) has those on fresh seeds. No constant was tuned: the first run of `helix` gave 98.96%. The options that lost were not built, and the gain of each rule by itself was not measured.
+
+| Run, in the simulator | Result |
+| --- | --- |
+| 200 drives and 8 campaigns, as one library and as ten | 2.5 days both; 18.8 and 20.1 s of CPU |
+| Every task reads from both of two libraries, and the small one is down for 19 days. Two campaigns on the other come a day later, one of them with two inputs a task | The buffer peaks at 104 of 200 TB. They take 4.0 days, where streaming takes 3.9 |
+| `busy`, where slots set the pace | 97.0%; 97.4% with one library, at another size |
+| `joined --by-file --outages`: each task's eight inputs lie in any library | 88%, with 27,168 mounts against 5,462 by dataset. Probably the fronts on cartridges of 2.5, 6.7 and 20 TB do not stay side by side, and the choice of copies knows nothing of tasks |
+
+On real processes, `carousel plan` gave 39 s for 300 doubled files in two libraries, and the run took 40.
+
+A cap on the room held by tasks that wait for any one library was planned, and dropped after the second run above.
 
 ## With one library
 

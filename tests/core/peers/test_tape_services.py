@@ -3,7 +3,7 @@
 import pytest
 
 from carousel.protocol.storage import Complaints, Silence
-from tests.support.scheduler import Site, groups, tidy
+from tests.support.scheduler import Site, each, groups, tidy
 
 
 def two_services():
@@ -133,3 +133,18 @@ def test_one_that_hangs_after_many_changes_is_relieved_as_soon_as_ever():
     tapes[on_duty].send(Complaints([], True))
     site.wait(12)
     assert roles(site)[1 - on_duty] == "on_duty"
+
+
+def test_a_library_s_first_hello_loses_no_node_s_answer_about_its_share():
+    site = Site(tidy(40), others={"east": {}})
+    east = site.nodes.tapes[1]
+    east.kill(site.now)
+    site.catalog.site.reliefs.clear()
+    site.submit("all", each(range(40)))
+    site.fail_over()
+    site._step()
+    answers = site.nodes.wire.take()
+    east.restart(site.now), site.dial()
+    site.nodes.wire.sent += answers
+    site.wait(5)
+    assert site.engine.scheduler.buffer.room_bytes == site.cap_bytes

@@ -155,7 +155,7 @@ class Roster:
             self._set_targets()
             self._set_domains()
             self._changed = True
-        if isinstance(record, r.TapeRelieved):  # the new floor goes ahead of this step's barriers
+        if isinstance(record, r.TapeRelieved) and record.floor:  # ahead of this step's barriers
             self._unconfirmed.clear()
             self._changed = True
         if isinstance(record, r.WrittenOff):
