@@ -40,7 +40,16 @@ the floor lists the copies that other libraries have on order there. That list i
 
 ## Figures
 
-[docs/performance.md](../docs/performance.md#several-libraries) has those on fresh seeds. No constant was tuned: the first run of `helix` gave 98.96%. The options that lost were not built, and the gain of each rule by itself was not measured.
+[docs/performance.md](../docs/performance.md#several-libraries) has those on fresh seeds. No constant was tuned: the first run of `helix` gave 98.96%. The options that lost were not built. Each rule was switched off in turn:
+
+| | `helix --outages`, 200,000 files; bound 72.4 days | A small library with a tenth of its stated speed, half its files doubled; ideal 2,055 s | The same, two thirds doubled |
+| --- | --- | --- | --- |
+| All rules | 73.26 days | 2,206 s | 2,196 s |
+| First copies only | 85.35 | | |
+| No new choice as the parts halve | 73.31 | 2,891 | 2,891 |
+| Doubled files not kept for last | 73.27 | 2,343 | 2,145 |
+
+So the last two gain nothing where the speeds are right, and the last only where a library's own files could keep it busy to the end.
 
 | Run, in the simulator | Result |
 | --- | --- |

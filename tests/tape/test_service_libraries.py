@@ -51,6 +51,10 @@ def test_a_catalog_that_is_restored_while_a_library_is_down_reads_the_other_copi
     with carousel.cluster() as local:
         carousel("inventory", "add", "cluster/raw.csv")
         carousel("inventory", "add", "east.csv", "--second-copies")
+        text = (config := tmp_path / "cluster/cluster.toml").read_text()
+        config.write_text(text + EAST.replace("east", "west"))
+        assert "not know the library west" in carousel("inventory", "add", "east.csv", status=2)
+        config.write_text(text)
         carousel("backup", "catalog.tar")
         local.kill("tape"), local.stop("c1")
         carousel("restore", "catalog.tar", "--name", "c1", "--yes")

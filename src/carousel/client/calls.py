@@ -4,7 +4,14 @@ import asyncio
 import io
 import logging
 import tempfile
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Callable,
+    Coroutine,
+    Iterable,
+    Iterator,
+    Sequence,
+)
 from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
@@ -312,6 +319,15 @@ class AsyncClient:
         """`task` and `file`, for each output that was made before an input's entry changed."""
         return await self._table(f"{_campaign_path(campaign)}/outdated")
 
+    async def _require_libraries(self, names: Iterable[str]) -> None:
+        """A leader would take the cartridges of a library that it lacks for the first one's."""
+        status = await self.status(CampaignQuery(limit=0))
+        if lacking := set(names) - {library.name for library in status.tape.libraries}:
+            raise Conflict(
+                f"the leader does not know the library {min(lacking)}: give every coordinator "
+                "the new cluster.toml, and restart them in turn"
+            )
+
     async def _offer_inventory(
         self,
         inventory: "Path | str | pa.Table",
@@ -327,6 +343,8 @@ class AsyncClient:
         shelving = Shelving(self.site.cluster.libraries, library, second_copies)
         if not isinstance(inventory, Path) and (library != MAIN or second_copies):
             raise BadInput("`library` and `second_copies` go with a file, not with a table")
+        if len(shelving.known) > 1:
+            await self._require_libraries(shelving.known)
         table = read(inventory, paths, shelving) if isinstance(inventory, Path) else inventory
         try:
             return await self._with_upload(

@@ -90,8 +90,8 @@ def stall_in_turn(site, stall_s, for_s):
     while site.now < ends_at:
         for tape in site.nodes.tapes:
             for _ in range(stall_s):
-                for each in site.nodes.tapes:
-                    each.send(Complaints([], each is tape))
+                for service in site.nodes.tapes:
+                    service.send(Complaints([], service is tape))
                 site.wait(1)
                 site.dial()
                 if on_duty != (on_duty := site.catalog.site.tape_service):

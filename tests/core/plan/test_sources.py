@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from carousel.core.plan.sources import Sources, choose
 from tests.support.scheduler import FILE_BYTES, READ_S, Site, each, inventory
@@ -66,3 +67,14 @@ def test_the_forecast_follows_the_library_that_ends_last():
     foreseen = site.status("all").forecast_at
     site.finish()
     assert foreseen == pytest.approx(site.ends["all"], rel=0.03)
+
+
+def test_a_library_that_is_far_slower_than_it_says_hands_its_doubled_files_over():
+    labels = [file // 10 for file in range(600)]
+    seconds = [f"M{label}" if label >= 30 else None for label in labels]
+    site = Site(inventory([f"east:T{n}" for n in labels], seconds=seconds), others={"east": {}})
+    east = site.engine.scheduler.libraries.named["east"]
+    east.timing = replace(east.timing, drive_bytes_per_s=10 * FILE_BYTES / READ_S)
+    site.submit("all", each(range(600)))
+    site.finish()
+    assert site.ends["all"] < 1.1 * 60 * 137 / 4  # cartridges, seconds for each, and drives
