@@ -163,3 +163,9 @@ def test_a_scenario_must_know_every_place(tmp_path):
     (path := tmp_path / "list.csv").write_text("file,cartridge,size\n/a,T,5\n")
     with pytest.raises(BadInput, match="a scenario needs"):
         inventory.read_with_places(path)
+
+
+def test_files_that_have_grown_keep_their_positions_only_as_guesses(cluster):
+    cluster.add("file,cartridge,position,size", "/a,T,0,5", "/b,T,5,5", "/c,T,10,5")
+    assert cluster.add("file,size", "/a,9", "/b,9", "/c,5", correct=True) == (0, 0, 2)
+    assert cluster["order"] == [unplaced.GUESSED, unplaced.GUESSED, None]

@@ -95,6 +95,8 @@ async def test_a_bucket_is_listed(tmp_path, monkeypatch, program):
             server.client.put_object(Bucket=s3_servers.BUCKET, Key=f"helix/{key}", Body=bytes(size))
         keys = {"url": url, "endpoint": os.environ["AWS_ENDPOINT_URL"]}
         assert_whole(*await scanned(tmp_path, S3Config, f"{url}/raw", **keys), timed=False)
+        with pytest.raises(BadInput, match="has no objects"):
+            await scanned(tmp_path, S3Config, f"{url}/rwa", **keys)
 
 
 async def test_a_folder_is_listed_without_the_cluster_or_what_cannot_be_read(tmp_path):

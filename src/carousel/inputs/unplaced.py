@@ -128,6 +128,8 @@ def with_known_places(both: pl.DataFrame, correct: bool) -> pl.DataFrame:
     def take(copy: str, other: str, where: pl.Expr) -> list[pl.Expr]:
         return [pl.when(where).then(other + c).otherwise(copy + c).alias(copy + c) for c in PLACE]
 
+    resized = both["size"] != both["old_size"]  # so it cannot be where it was
+    doubts = {copy: resized & both[f"{copy}position"].is_null() for copy in COPIES}
     sole = pl.col("second_cartridge").is_null() & pl.col("position").is_null()
     known = covers("", "old_") | covers("", "old_second_")
     further = sole & in_tranche("cartridge") & ~known
@@ -139,7 +141,7 @@ def with_known_places(both: pl.DataFrame, correct: bool) -> pl.DataFrame:
         for old in ("old_", "old_second_"):
             vague = pl.col(f"{copy}position").is_null()
             both = both.with_columns(take(copy, old, vague & covers(copy, old)))
-    return both
+    return both.with_columns(both[f"{copy}order"].set(doubts[copy], GUESSED) for copy in COPIES)
 
 
 class Guesser:

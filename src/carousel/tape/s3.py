@@ -135,9 +135,10 @@ class S3Adapter(Door):
     async def listing(self, path: str) -> AsyncIterator[Page]:
         """Give every object under a prefix, however deep. Some stores mark folders by objects."""
         pages = self._client.get_paginator("list_objects_v2")
-        answers = iter(pages.paginate(Bucket=self._bucket, Prefix=path))
+        answers, found = iter(pages.paginate(Bucket=self._bucket, Prefix=path)), False
         with self._translated(path):
             while answer := await asyncio.to_thread(next, answers, None):
+                found |= bool(answer.get("Contents"))
                 rows = (row for row in answer.get("Contents", ()) if not row["Key"].endswith("/"))
                 files = [
                     Entry(
@@ -146,6 +147,8 @@ class S3Adapter(Door):
                     for row in rows
                 ]
                 yield Page(files, [], [])
+        if not found:
+            raise Refused(f"s3://{self._bucket}/{path} has no objects")
 
     async def _url_of(self, path: str) -> URL:
         """It is signed, so storage nodes need no keys. Signing may have to renew ours."""
