@@ -164,6 +164,14 @@ async def test_a_file_of_a_tranche_does_not_wait_for_an_earlier_request(tmp_path
         assert await rig.outcomes(reads[1:]) == ["staged"]
 
 
+async def test_a_file_that_has_grown_is_not_given_the_size_of_what_was_fetched(tmp_path):
+    async with connected(tmp_path, "dcache", [SMALL]) as rig, rig.tape():
+        (read := rig.reads("T0")[0]).size = 1_000
+        assert await rig.outcomes(rig.recall(1, "T0", [read])) == ["media"]
+        assert "more bytes at the site than the 1,000" in rig.failed()[1].detail
+    assert_clean(rig)
+
+
 async def test_a_lost_file_does_not_condemn_its_cartridge(tmp_path):
     async with connected(tmp_path, "dcache", [SMALL]) as rig, rig.tape():
         inject(rig, conditions.Unreadable("T0", time.time() + 3_600))

@@ -45,6 +45,9 @@ class Copier:
         except SourceBroke:
             self._events.add("not_copied", read.copy)
             raise
+        if len(data) > read.size:
+            detail = f"{path} has more bytes at the site than the {read.size:,} in the inventory"
+            return ReadFailure(read.copy, "missing", detail)
         if read.adler32 == NO_CHECKSUM:
             read = msgspec.structs.replace(read, adler32=adler32)
         return await self._courier.deliver(read, data)
