@@ -79,6 +79,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [lost-on-evidence](lost-on-evidence.md) | when an output may be called lost |
 | [delivery](delivery.md) | delivering outputs to a folder or an object store. **Replaced**, in all that removes or replaces, by [write-once](write-once.md) |
 | [grid-delivery](grid-delivery.md) | delivering over WebDAV: drafts, what XRootD ignores, who names credentials |
+| [routes-and-locks](routes-and-locks.md) | several destinations, a lock for servers whose move replaces, one cursor, a resident XRootD client |
 | [write-once](write-once.md) | each path at a destination is written once: output ids, manifests, tombstones, bare mount points |
 
 ## Tape

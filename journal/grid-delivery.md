@@ -39,6 +39,8 @@ or a redirector gets the bytes. By their source, urllib3 does not wait, and boto
 
 ## root://
 
+**Replaced** by [a resident client](routes-and-locks.md#a-resident-client).
+
 The same drafts and moves, over a second set of calls. They run `xrdfs` and `xrdcp`, as the tape back end does: the Python bindings would be a compiled dependency for everyone, and take their
 credentials from the process's environment, so that one node could not have two. The price is a process and a login for each call. `xrdcp` reads a source called `*.meta4` as a list of other URLs, so that is turned off.
 
@@ -71,19 +73,11 @@ A file that was written under the old name and never listed still stays.
 
 ## A cursor over the manifests
 
+It now [runs through every destination](routes-and-locks.md#one-cursor-for-all-destinations).
+
 The catalog's own manifest has neither Adler-32s nor an order of delivery, and adding both would cost bytes for each of 200 million files. The manifests at the destination have both, with rising numbers.
 A client could read them itself, but would need the destination's credentials and mounts. So the leader gives a node the order that a restore already uses, and passes on the answer. A poll with no news is answered from the
 catalog, which has the last number. One with news lists the whole folder: a manifest every 5 s for ten weeks is 1.2 million names, so that folder will need levels.
-
-## Several destinations for a campaign, by file pattern
-
-Not built. What it will need:
-
-- An output is delivered when all its destinations have their parts. One set of flags is then enough for `drop`, but LISTED, RETRACTED and COLLECTED belong to a place, and need a column for each.
-- A parcel must keep all the output's files, since their offsets follow from their sizes, with a mask of those that go to this place. `ListedFile` needs nothing.
-- `Campaign.destination` and `.place` become lists, and couriers, clerks and outlets are keyed by campaign and place. `amend` needs a name for each destination.
-- A file that matches no pattern must keep its output from being dropped.
-- Credentials need nothing: they belong to endpoints already.
 
 ## A connection after a refusal
 
