@@ -93,6 +93,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [mount-rules](mount-rules.md) | keeping pace at a site that chooses its mounts |
 | [site-trouble](site-trouble.md) | telling a site's trouble from a file's. **Replaced**, in its verdicts, by [failing-files](failing-files.md) |
 | [failing-files](failing-files.md) | why a file that fails is tried for ever, and how that costs few mounts |
+| [unknown-positions](unknown-positions.md) | tranches for files with no known cartridge; scanning a site |
 | [gateway-adapters](gateway-adapters.md) | one gateway for any site; mismatches with dCache and XRootD; parked pins |
 | [more-adapters](more-adapters.md) | S3's restore, a site's own commands and XRootD's `prepare` |
 
