@@ -57,6 +57,10 @@ class EventLog:
             loop.call_soon(self.flush)
         self._rows.append(fields)
 
+    def add_at_once(self, *fields: object) -> None:
+        """Write a row before returning, and ahead of any that wait for `flush`."""
+        self._write([fields])
+
     def flush(self) -> None:
         rows, self._rows = self._rows, []
         self._write(rows)

@@ -27,7 +27,7 @@ from carousel.eventlog import EventLog
 from carousel.net import security
 from carousel.protocol import storage as m
 from carousel.protocol.base import NO_CHECKSUM
-from carousel.storage import buffer, node, pipe, server, wire
+from carousel.storage import buffer, node, pipe, stream_server, wire
 from carousel.storage.client import SourceBroke
 from carousel.storage.wire import SMALL_BYTES
 from carousel.streams import CHUNK_BYTES
@@ -380,8 +380,8 @@ async def test_a_slow_source_is_waited_for_and_a_silent_sender_is_not(rig, monke
 
 
 async def test_downloads_past_the_limit_wait_their_turn(tmp_path, monkeypatch):
-    monkeypatch.setattr(server, "MAX_DOWNLOADS", 2)
-    monkeypatch.setattr(server, "SIGN_OF_LIFE_S", 0.001)
+    monkeypatch.setattr(stream_server, "MAX_DOWNLOADS", 2)
+    monkeypatch.setattr(stream_server, "SIGN_OF_LIFE_S", 0.001)
     async with rig_of(make_site(tmp_path / "cluster", storage=2)) as rig:
         await rig.tape.deliver(read_of(1, LARGE), LARGE)
         fetches = [asyncio.create_task(rig.worker.fetch(input_of(1, LARGE))) for _ in range(12)]

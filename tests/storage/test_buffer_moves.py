@@ -56,14 +56,14 @@ async def test_a_copy_that_is_said_to_be_synced_outlives_a_power_cut(tmp_path, d
 @pytest.fixture
 def fsync_errors(monkeypatch):
     """Each fails one fsync of a copy."""
-    sync, errors = files.sync, []
+    fsync, errors = os.fsync, []
 
-    def failing(path):
-        if path.suffix == ".new" and errors:
+    def failing(descriptor):
+        if errors and "/buffer/" in os.readlink(f"/proc/self/fd/{descriptor}"):
             raise OSError(errors.pop(), "refused")
-        sync(path)
+        fsync(descriptor)
 
-    monkeypatch.setattr(files, "sync", failing)
+    monkeypatch.setattr(os, "fsync", failing)
     return errors
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import hashlib
+import itertools
 import os
 import shutil
 import sqlite3
@@ -160,12 +161,12 @@ async def test_an_output_that_has_waited_for_room_says_when_it_has_some(tmp_path
 
 async def test_an_output_with_one_copy_says_when_it_has_room_for_the_second(tmp_path, monkeypatch):
     site = make_site(tmp_path / "cluster", storage=2, output_bytes=10 * len(LARGE))
-    check_room, receive, full = outputs.Outputs._check_room, outputs.Outputs.receive, []
+    check_room, drafting, full = outputs.Outputs._check_room, outputs.Outputs.drafting, []
+    uploads = itertools.count()
 
-    async def breaks_off_once(area, key, *rest, new):
-        if full:  # both nodes may have looked this up before either runs it
-            return await receive(area, key, *rest, new=new)
-        monkeypatch.setattr(outputs.Outputs, "receive", receive)
+    def breaks_off_once(area, key, *rest, new):
+        if next(uploads):
+            return drafting(area, key, *rest, new=new)
         area.hold(key, None)
         full.append(area)
         raise Unavailable("the upload broke off")
@@ -175,7 +176,7 @@ async def test_an_output_with_one_copy_says_when_it_has_room_for_the_second(tmp_
             raise NoRoom("another output has taken it")
         check_room(area, key, size)
 
-    monkeypatch.setattr(outputs.Outputs, "receive", breaks_off_once)
+    monkeypatch.setattr(outputs.Outputs, "drafting", breaks_off_once)
     monkeypatch.setattr(outputs.Outputs, "_check_room", has_room)
     async with rig_of(site) as rig:
         told = []

@@ -244,11 +244,16 @@ class Line:
         """As many bytes as there is space for, or fewer at the end."""
         rest = space
         while rest:
-            count = self._read_much(rest) if len(rest) > RECORD_BYTES else 0
-            if not (count := count or self.recv_into(rest)):
+            if not (count := self._read_much(rest) or self.recv_into(rest)):
                 break
             rest = rest[count:]
         return len(space) - len(rest)
+
+    def read_soon(self, space: memoryview) -> int:
+        """Read what comes within one tick of the timeout. Trouble looks like silence."""
+        if (count := self._read_much(space)) < len(space):
+            _lib.ERR_clear_error()  # or this thread's next line would be blamed
+        return count
 
     def fill(self, space: memoryview) -> None:
         if self.read_into(space) < len(space):
@@ -266,13 +271,16 @@ class Line:
                     sink(part)
 
     def sendall(self, data: bytes | bytearray | memoryview) -> None:
-        with self._corked(len(data)):
+        if len(data) <= RECORD_BYTES:
+            return self._send(memoryview(data))
+        with self._corked():
             self._send(memoryview(data))
 
-    def send_file(self, descriptor: int, offset: int, size_bytes: int) -> int:
-        """Returns how much was sent, which is less if the file is short."""
+    def send_file(self, descriptor: int, offset: int, size_bytes: int, head: bytes = b"") -> int:
+        """Send `head`, and then part of a file. Returns how much of that part the file had."""
         at, end = offset, offset + size_bytes
-        with self._corked(size_bytes), piece() as space:
+        with self._corked(), piece() as space:
+            self._send(memoryview(head))
             while at < end:
                 if not (count := self._send_part(descriptor, at, end - at, space)):
                     break
@@ -352,11 +360,8 @@ class Line:
         raise Broken("nothing moved for too long")
 
     @contextlib.contextmanager
-    def _corked(self, size_bytes: int) -> Iterator[None]:
+    def _corked(self) -> Iterator[None]:
         """TLS writes each record by itself, and each would be a packet that wakes the other end."""
-        if not self._tls or size_bytes <= RECORD_BYTES:
-            yield
-            return
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
         yield
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)

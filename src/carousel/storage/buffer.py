@@ -14,18 +14,16 @@ import zlib
 from collections import OrderedDict
 from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 from functools import partial
 from io import FileIO
 from pathlib import Path
-from typing import Literal
 
 import numpy as np
 
 from carousel import files, streams, waits
 from carousel.errors import CarouselError, Conflict, Corrupt, NoRoom, NotFound, Unavailable
 from carousel.eventlog import EventLog
-from carousel.protocol.base import NO_CHECKSUM, Message
+from carousel.protocol.base import Message
 from carousel.protocol.listing import Rows, among, joined, pack
 from carousel.protocol.room import CopiesSynced
 from carousel.protocol.storage import Copy, CopyListing, ListCopies, NewsPace, Removed, Staged
@@ -35,15 +33,14 @@ from carousel.storage.copy_table import (
     NEW,
     OK,
     RECORD,
-    SUFFIXES,
     CopyTable,
-    Record,
     Records,
     as_rows,
     name_of,
     numbers_in,
     read_names,
 )
+from carousel.storage.entry import Arrival, Entry, check, entry_of, rename
 from carousel.storage.parting import Parting
 from carousel.storage.removals import Removals
 from carousel.storage.wire import SMALL_BYTES
@@ -54,6 +51,7 @@ MAX_TOMBSTONES = 200_000
 DISK_THREADS = 4
 SYNCS_AT_ONCE = 64
 UNREADABLE_S = 30.0  # a copy that gives read errors for so long is given up, and recalled again
+BATCHED_UNLINK_BYTES = 4 << 20  # a larger copy takes long enough to be worth a thread's waking
 UNLINK_RETRY_S = 1.0
 UNLINK_RETRY_MOST = 30  # times that
 MAX_IDLE_ENTRIES = 2**14  # then they go into the table
@@ -61,54 +59,6 @@ MAX_IDLE_ENTRIES = 2**14  # then they go into the table
 CHECKED_AT_START = 4_096
 CHECKED_AT_ONCE = 256
 SURVEY_PAGE_COPIES = 2**18
-
-
-@dataclass(slots=True)
-class Entry:
-    copy: int
-    file: int
-    size: int
-    adler32: int = 0
-    suffix: str = "part"
-    state: Literal["arriving", "staged", "leaving"] = "arriving"
-    reason: str = "broken"  # for the event log, once it is gone
-    sequence: int = 0  # likewise
-    unlinked_at: float = 0
-    unreadable_since: float = math.inf
-    unwritten: bool = False  # it was admitted, and has never been staged
-    unchecked: bool = False  # it is from before the start, and may be torn
-    unsyncable: bool = False  # an fsync has failed, so the success of another would prove nothing
-    settling: asyncio.Task[None] | None = None  # one fsync at a time, since only one may fail
-    batched: bool = False  # it is small, and is written and unlinked with others
-    deadline: asyncio.Timeout | None = None  # ends the stream that writes it
-    # For a staged copy that a leader has ordered away: whether that order still holds.
-    order_holds: Callable[[], bool] | None = None
-
-    @property
-    def name(self) -> str:
-        return f"{self.stem}.{self.suffix}"
-
-    @property
-    def stem(self) -> str:
-        return f"{self.copy}-{self.file}-{self.size}-{self.adler32}"
-
-    @property
-    def idle(self) -> bool:
-        """Whether a record says all that is known of it."""
-        troubled = self.unsyncable or self.unreadable_since < math.inf
-        return self.state == "staged" and not (troubled or self.settling)
-
-    @property
-    def record(self) -> Record:
-        suffix = SUFFIXES.index(self.suffix)
-        return self.copy, self.file, self.size, self.adler32, suffix, self.unchecked
-
-
-def _entry_of(record: Record) -> Entry:
-    copy, file, size, adler32, suffix, unchecked = record
-    entry = Entry(copy, file, size, adler32, SUFFIXES[suffix], "staged")
-    entry.unchecked, entry.batched = unchecked, size <= SMALL_BYTES
-    return entry
 
 
 _Job = tuple[Entry, bytes | None]  # write these bytes, or else unlink
@@ -128,7 +78,7 @@ class Buffer:
         self.parting = Parting[Entry](self._try_to_rename, send, self._free_later)
         self._share_bytes: int | None = None  # none until the leader has spoken
         self._folder = folder
-        self._prefix = f"{folder}{os.sep}"
+        self._prefix = f"{folder.absolute()}{os.sep}"
         self._events = events
         self._send = send
         self._loop = asyncio.get_running_loop()
@@ -188,7 +138,7 @@ class Buffer:
         later[twice] = later[twice + 1] = later[max(len(later) - CHECKED_AT_START, 0) :] = False
         self._table.add(unchecked := records.compress(later))
         self.used_bytes += int(unchecked["size"].sum())
-        found = list(map(_entry_of, records.compress(~later).tolist()))
+        found = list(map(entry_of, records.compress(~later).tolist()))
         verdicts = await waits.in_thread(lambda: list(self._syncers.map(self._whole, found)))
         for entry, whole in zip(found, verdicts, strict=True):
             if whole and entry.copy not in self._entries:
@@ -206,7 +156,7 @@ class Buffer:
         """The newest first, for half of the time. Whoever fetches one meanwhile checks it too."""
 
         def suspects(batch: Records) -> list[int]:
-            entries = map(_entry_of, batch.tolist())
+            entries = map(entry_of, batch.tolist())
             return [entry.copy for entry in entries if not self._seems_whole(entry)]
 
         for end in range(len(records), 0, -CHECKED_AT_ONCE):
@@ -234,7 +184,7 @@ class Buffer:
     def _entry(self, copy: int) -> Entry | None:
         entry = self._entries.get(copy)
         if entry is None and (record := self._table.take(copy)):
-            self._enter(entry := _entry_of(record))
+            self._enter(entry := entry_of(record))
         return entry
 
     def _enter(self, entry: Entry) -> None:
@@ -277,7 +227,9 @@ class Buffer:
         """The staged copies, and the others. It replaces any news not yet sent."""
         self._staged, self._removed = [], []
         others = [
-            Copy(e.copy, e.file, e.size) for e in self._entries.values() if e.state != "staged"
+            Copy(e.copy, e.file, e.size)
+            for e in self._entries.values()
+            if e.state != "staged" and e.begun
         ]
         return self._staged_rows(self._table.records()), others
 
@@ -319,8 +271,11 @@ class Buffer:
         records = self._table.records()
         for record in records[among(records["copy"], numbers_in(sizes))].tolist():  # came meanwhile
             sizes.pop(name_of(record), None)
+        arriving = {str(e.copy) for e in self._entries.values() if e.stop}  # threads rename these
         strays = {
-            name: size for name, size in sizes.items() if os.path.lexists(self._prefix + name)
+            name: size
+            for name, size in sizes.items()
+            if name.partition("-")[0] not in arriving and os.path.lexists(self._prefix + name)
         }
         found.strays = [ascii(name) for name in strays]
         found.buffer_bytes = sum(strays.values()) + sum(e.size for e in self._entries.values())
@@ -341,8 +296,9 @@ class Buffer:
         entry = self._admit(Entry(copy, file, size, zlib.adler32(data), "new"))
         if entry is None:
             return done(None)
+        self._note("begin", entry)
         try:
-            self._check(entry, len(data), entry.adler32, adler32)
+            check(entry, len(data), entry.adler32, adler32)
         except Corrupt:
             self._gone(entry, time.time())
             raise
@@ -363,31 +319,50 @@ class Buffer:
         self, copy: int, file: int, size: int, adler32: int, source: streams.Source
     ) -> None:
         """Stage a stream. It is served at once, and fsynced behind the drive's back."""
-        entry = self._admit(Entry(copy, file, size))
-        if entry is None:
+        deadline = asyncio.timeout(None)
+
+        def stop() -> None:
+            if not deadline.expired():
+                deadline.reschedule(0)
+
+        if not (arrival := self.expect(copy, file, size, stop)):
             return
-        self._events.flush()
-        checksum = streams.Adler32()
         try:
-            async with asyncio.timeout(None) as entry.deadline:
-                with FileIO(self._path(entry), "x+") as out:
-                    got = await source(streams.PacedSink(out, checksum, size))
-            if entry.state == "leaving":
-                raise TimeoutError
-            self._check(entry, got, checksum.value, adler32)
-            self._rename(entry, checksum.value, "new")
+            async with deadline:
+                with arrival.begin() as sink:
+                    got_bytes = await source(sink)
+            arrival.finish(got_bytes, adler32)
+        except (OSError, Corrupt) as error:
+            raise self.arrived(arrival) or disk.operating(error) from None
+        except BaseException:
+            self.arrived(arrival)
+            raise
+        if refusal := self.arrived(arrival):
+            raise refusal
+
+    def expect(self, copy: int, file: int, size: int, stop: Callable[[], None]) -> Arrival | None:
+        """Set room aside for a copy, unless it is staged already. The caller must call `arrived`,
+        and soon if it is told to `stop`.
+        """
+        entry = self._admit(Entry(copy, file, size, begun=False, stop=stop))
+        self._events.flush()  # a thread's rows are written at once
+        return Arrival(entry, self._prefix, self._events) if entry else None
+
+    def arrived(self, arrival: Arrival) -> Conflict | None:
+        """Stage the copy if it is whole, or free its room. Returns an error if it was deleted."""
+        entry = arrival.entry
+        entry.stop = None
+        if entry.state == "leaving":
+            self._remove(entry)
+            return _deleted(entry)
+        if entry.suffix != "part":
             self._stage(entry)
             self._settle_later(entry)
-        except (OSError, Corrupt) as error:
-            if entry.state == "leaving":
-                raise _deleted(entry) from None
-            if isinstance(error, Corrupt):
-                entry.reason = "corrupt"
-            raise _operating(error) from None
-        finally:
-            entry.deadline = None
-            if entry.state != "staged":
-                self._remove(entry)
+        elif entry.begun:
+            self._remove(entry)
+        else:
+            self._release(entry)
+        return None
 
     async def sync(self, copies: list[int]) -> CopiesSynced:
         """Their bytes, and then their names. The leader keeps a spare of each until it hears. Only
@@ -433,6 +408,16 @@ class Buffer:
         """The caller closes the file."""
         entry = self._find(copy)
         return self._opened(entry), entry
+
+    def try_reading(self, copy: int) -> tuple[FileIO, Entry] | None:
+        """As `reading`, for any thread. It changes nothing, and returns None if in any doubt."""
+        if (entry := self._entries.get(copy)) and entry.state == "staged":
+            with contextlib.suppress(OSError):
+                file = FileIO(self._path(entry))
+                if file.seek(0, os.SEEK_END) == entry.size:
+                    return file, entry
+                file.close()
+        return None
 
     async def recheck(self, copy: int) -> None:
         """A fetcher found this copy bad. If so, remove it and raise Corrupt."""
@@ -524,27 +509,11 @@ class Buffer:
         self.used_bytes += entry.size
         self._arriving_bytes += entry.size
         entry.unwritten = True
-        self._note("begin", entry)
         return entry
-
-    def _check(self, entry: Entry, size: int, adler32: int, wanted_adler32: int) -> None:
-        if size != entry.size:
-            problem = f"has {size} bytes, not {entry.size}"
-        elif wanted_adler32 not in (adler32, NO_CHECKSUM):
-            problem = f"has adler32 {adler32:08x}, not {wanted_adler32:08x}"
-        else:
-            return
-        entry.reason = "corrupt"
-        raise Corrupt(f"what was read {problem}")
-
-    def _rename(self, entry: Entry, adler32: int, suffix: str) -> None:
-        renamed = Entry(entry.copy, entry.file, entry.size, adler32, suffix)
-        os.rename(self._path(entry), self._path(renamed))
-        entry.adler32, entry.suffix = adler32, suffix
 
     def _try_to_rename(self, entry: Entry, suffix: str) -> None:
         with contextlib.suppress(OSError):  # its name is of no use on a disk that fails
-            self._rename(entry, entry.adler32, suffix)
+            rename(entry, self._prefix, entry.adler32, suffix)
 
     def _stage(self, entry: Entry) -> None:
         self._arriving_bytes -= entry.size
@@ -607,7 +576,7 @@ class Buffer:
         try:
             await self._loop.run_in_executor(self._syncers, files.sync, Path(self._path(entry)))
             if entry.state == "staged" and not entry.unsyncable:
-                self._rename(entry, entry.adler32, "ok")
+                rename(entry, self._prefix, entry.adler32, "ok")
         except OSError as error:
             # It stays `new`, so both a fetcher and a restart will check it.
             entry.unsyncable |= not isinstance(error, FileNotFoundError)
@@ -625,12 +594,12 @@ class Buffer:
             self._free_later(entry)
 
     def _free_later(self, entry: Entry) -> None:
-        if entry.batched:  # and so after its own write, if that is still to come
+        if entry.stop:
+            entry.stop()  # `arrived` calls again
+        elif entry.size <= BATCHED_UNLINK_BYTES:  # and so after its own write, if that is to come
             self._small.add((entry, None), 0, partial(self._unlinked, entry))
-        elif entry.deadline is None:
+        else:
             self._chore(self._unlink(entry))
-        elif not entry.deadline.expired():
-            entry.deadline.reschedule(0)  # `receive` stops writing, and then calls again
 
     def _start_batch(self, jobs: list[_Job]) -> asyncio.Future[list[CarouselError | None]]:
         """Making a file can take a busy disk a second, which no fetch should wait for."""
@@ -640,12 +609,14 @@ class Buffer:
     def _do(self, job: _Job) -> CarouselError | None:
         entry, data = job
         try:
-            if data is None:
+            if data is not None:
+                streams.write_new(self._path(entry), data)
+            elif entry.batched:
                 _confirm(entry, self._path(entry))
                 os.unlink(self._path(entry))
                 entry.unlinked_at = time.time()
             else:
-                streams.write_new(self._path(entry), data)
+                entry.unlinked_at = self._confirm_and_free(entry)
         except OSError as error:
             return disk.failure(error)
         except _Lapsed as lapse:
@@ -692,13 +663,17 @@ class Buffer:
         self._staged.append(Copy(entry.copy, entry.file, entry.size))
         self.removals.end(entry.copy)
 
-    def _gone(self, entry: Entry, at: float) -> None:
+    def _release(self, entry: Entry) -> None:
         del self._entries[entry.copy]
         self.used_bytes -= entry.size
         self._arriving_bytes -= entry.size * entry.unwritten
-        self._events.add(
-            "removed", at, entry.copy, entry.file, entry.size, entry.reason, entry.sequence
-        )
+
+    def _gone(self, entry: Entry, at: float) -> None:
+        self._release(entry)
+        if entry.begun:
+            self._events.add(
+                "removed", at, entry.copy, entry.file, entry.size, entry.reason, entry.sequence
+            )
         self._bury(entry.copy)
         self.removals.end(entry.copy)
 
@@ -735,10 +710,6 @@ def _free(path: str) -> float:
 
 def _deleted(entry: Entry) -> Conflict:
     return Conflict(f"copy {entry.copy} was deleted while it arrived")
-
-
-def _operating(error: OSError | Corrupt) -> CarouselError:
-    return disk.failure(error) if isinstance(error, OSError) else error
 
 
 def _differences(folder: Path, expected: Records) -> tuple[list[int], dict[str, int]]:

@@ -49,9 +49,21 @@ class Call:
 
     def ask(self, request: wire.StreamRequest) -> wire.Reply:
         """The node's first reply. Raises its refusal."""
+        self.tell(request)
+        return self.reply()
+
+    def tell(self, request: wire.StreamRequest) -> None:
+        """Only send the request, so that another node can be told before this one has replied."""
         encoded = msgspec.Raw(wire.encode(request))
         self.pipe.send(wire.Opening(protocol.VERSION, self._token, encoded))
-        return self._reply()
+
+    def reply(self) -> wire.Reply:
+        """Return the node's next reply, or raise its refusal."""
+        while (reply := self.pipe.receive(wire.Reply)).busy:
+            pass
+        if reply.error:
+            raise from_code(reply.error, reply.message)
+        return reply
 
     def download(self, request: wire.GetCopy | wire.GetOutput, sink: streams.Sink) -> wire.Reply:
         reply = self.ask(request)
@@ -71,13 +83,17 @@ class Call:
     def upload(self, request: wire.PutOutput, body: bytes | Sequence[Path]) -> wire.Reply:
         """The node judges the size."""
         self.ask(request)
+        self.send_body(body, request.size)
+        return self.reply()
+
+    def send_body(self, body: bytes | Sequence[Path], size_bytes: int) -> None:
+        """Send a large output's bytes, after the first reply. The next is the receipt."""
         with self._speaking():
             if isinstance(body, bytes):
                 self.pipe.send_piece(body)
-            elif not self._send_files(body, request.size):
-                return self._reply()  # the node has stopped listening
+            elif not self._send_files(body, size_bytes):
+                return  # the node has stopped listening
             self.pipe.announce_piece(0)
-        return self._reply()
 
     def lap(self, size_bytes: int) -> None:
         self.ask(wire.Lap(size_bytes))
@@ -103,17 +119,10 @@ class Call:
             yield
         except Unavailable:
             self.pipe.line.shut(socket.SHUT_RD)
-            self._reply()  # raises the node's reason for hanging up, if it gave one
+            self.reply()  # raises the node's reason for hanging up, if it gave one
             raise
         finally:
             self.pipe.line.interruptible = False
-
-    def _reply(self) -> wire.Reply:
-        while (reply := self.pipe.receive(wire.Reply)).busy:
-            pass
-        if reply.error:
-            raise from_code(reply.error, reply.message)
-        return reply
 
 
 class Caller:

@@ -197,6 +197,27 @@ class Channel:
                 future.set_result(reply)
 
 
+class PullChannel(Channel):
+    """A connection for pulls, which may take any time. They wait while the node answers pings."""
+
+    async def pull(self, order: wire.PullCopy) -> wire.Reply:
+        try:
+            return await self.ask(order)
+        except asyncio.CancelledError:
+            self._outbox.add(next(self._numbers), wire.DropPull(order.copy))
+            raise
+
+    def _tick(self) -> None:
+        if self._held is not None:  # it is still dialling
+            return super()._tick()
+        self._silent_ticks = self._silent_ticks + 1 if self._waiting else 0
+        if self._silent_ticks > STUCK_TICKS:
+            return self.close("has stopped answering")
+        if self._silent_ticks == SILENT_TICKS:
+            self._outbox.add(next(self._numbers), wire.Ping())
+        self._timer = self._loop.call_later(TICK_S, self._tick)
+
+
 async def _hang_up(socket: aiohttp.ClientWebSocketResponse) -> None:
     """A peer that has stopped reading would keep a polite close waiting for ever."""
     try:

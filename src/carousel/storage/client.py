@@ -53,7 +53,7 @@ from carousel.protocol.tape import Read
 from carousel.protocol.worker import Input, OutputFile, OutputPart, Receipt
 from carousel.storage import wire
 from carousel.storage.call import Access, Call, Caller
-from carousel.storage.channel import DIAL_S, Channel
+from carousel.storage.channel import DIAL_S, Channel, PullChannel
 from carousel.storage.lookout import Lookout
 from carousel.storage.patience import Patience
 from carousel.storage.pull import SourceBroke
@@ -122,6 +122,7 @@ class StorageClient:
         self._caller, self._pool = Caller(Access.of(site, role), renewal.token(site, role)), pool
         self._urls = {node.name: site.url(node) for node in site.cluster.storage}
         self._channels: dict[str, Channel] = {}
+        self._pull_channels: dict[str, PullChannel] = {}
         self._nodes: dict[str, Address] = {}
         self._writable: list[str] = []
         self._domains: dict[str, str] = {}  # by node; one that has left the directory stays
@@ -151,17 +152,18 @@ class StorageClient:
             self._leave_silent_nodes()
         self._urls.update((node.name, node.url) for node in directory.nodes if node.url)
         self._writable = [node.name for node in directory.nodes if node.writable]
-        for name, channel in self._channels.items():
+        for name, channel in (*self._channels.items(), *self._pull_channels.items()):
             if channel.url != self._urls[name]:
                 channel.close("has moved")
 
     async def close(self) -> None:
         self.lookout.close()
         self._caller.close()
-        for channel in self._channels.values():
+        channels = [*self._channels.values(), *self._pull_channels.values()]
+        for channel in channels:
             channel.close("is no longer wanted")
-        if self._channels:
-            await asyncio.wait([channel.task for channel in self._channels.values()])
+        if channels:
+            await asyncio.wait([channel.task for channel in channels])
         await self._session.close()
 
     def reachable(self, node: str) -> bool:
@@ -187,13 +189,20 @@ class StorageClient:
 
         async def call() -> wire.Reply:
             with contextlib.suppress(NotFound):
-                return await self._request(read.node, order)
+                return await self._order(read.node, order)
             await self._ask(read.node, trust)
-            return await self._request(read.node, order)
+            return await self._order(read.node, order)
 
         reply = await _patiently(call, patience_s)
         if reply.broke:
             raise SourceBroke(*reply.broke)
+
+    async def _order(self, node: str, order: wire.PullCopy) -> wire.Reply:
+        channel = self._pull_channels.get(node)
+        if channel is None or channel.closed:
+            channel = self._pull_channels[node] = PullChannel(self._session, node, self._url(node))
+        with self._watched(node):
+            return await channel.pull(order)
 
     async def fetch(self, source: Input, patience_s: float = 0) -> bytes:
         """An input, checked. Raises NotFound if it is gone, and Corrupt if it is bad."""

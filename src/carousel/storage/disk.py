@@ -11,6 +11,10 @@ def failure(error: OSError) -> CarouselError:
     return Unavailable(f"the storage node could not complete the transfer: {error}")
 
 
+def operating(error: OSError | CarouselError) -> CarouselError:
+    return failure(error) if isinstance(error, OSError) else error
+
+
 def is_shortage(error: OSError) -> bool:
     """Is it about the process, and not about the file?"""
     return error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM)

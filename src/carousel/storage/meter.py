@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import socket
 import struct
+import threading
 import time
 from collections.abc import Iterator
 
@@ -22,16 +23,20 @@ class Meter:
     def __init__(self) -> None:
         self._counted: dict[socket.socket, int] = {}  # of each open connection's bytes
         self._moved_bytes = 0
+        self._lock = threading.Lock()
         self._measuring: asyncio.Task[bool] | None = None
 
     @contextlib.contextmanager
     def counting(self, connection: socket.socket) -> Iterator[None]:
-        self._counted[connection] = _bytes_of(connection)
+        """Any thread may call it."""
+        with self._lock:
+            self._counted[connection] = _bytes_of(connection)
         try:
             yield
         finally:
-            self._count(connection)
-            del self._counted[connection]
+            with self._lock:
+                self._count(connection)
+                del self._counted[connection]
 
     def is_busy(self) -> asyncio.Task[bool]:
         """Those who ask together share one measurement."""
@@ -46,8 +51,9 @@ class Meter:
 
     def _work_s(self) -> float:
         """How long a busy node would take, at most, for all that this one has done."""
-        for connection in self._counted:
-            self._count(connection)
+        with self._lock:
+            for connection in self._counted:
+                self._count(connection)
         return self._moved_bytes / BUSY_BYTES_PER_S + fair_clock.spent_s() / BUSY_CORES
 
     def _count(self, connection: socket.socket) -> None:

@@ -126,10 +126,11 @@ class StorageNode:
             await self.buffer.open()
             await self._space.measure()
             await stack.enter_async_context(
-                port_demux.serve(app, self._site, self._config, plane.carry)
+                port_demux.serve(app, self._site, self._config, plane.streams.carry)
             )
             stack.push_async_callback(self._stop, plane)
             self._spawn(self._link.run())
+            self._spawn(plane.streams.give_signs_of_life())
             self._spawn(self.outputs.watch())
             self._spawn(self._space.watch())
             for chore in (scrub.scrub_for_ever, scrub.patrol_for_ever, scrub.look_again_for_ever):

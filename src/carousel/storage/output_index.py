@@ -1,6 +1,7 @@
 """Outputs on disk: a row each in SQLite, with the bytes in the row or, if large, in a file.
 
-Everything here blocks. A `Shelf` is one connection, for one thread, and only one of them writes.
+Everything here blocks. An `OutputIndex` is one connection, for one thread at a time, and only one
+of them writes.
 
 A large output's file is in `pending/`, fsynced, before its row is added, and in its place before
 its receipt. It is unlinked before its row is deleted. So a restart settles only that small folder,
@@ -13,7 +14,7 @@ import itertools
 import logging
 import os
 import sqlite3
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -27,7 +28,7 @@ from carousel.storage import disk
 log = logging.getLogger(__name__)
 
 FOLDERS = 256
-PAGE_BYTES = 1024  # a commit writes every page that it touches, and most hold only a row or two
+PAGE_BYTES = 4096  # of a new database; each page of a commit takes two system calls
 CACHE_KIB = 16 * 1024
 WAL_LIMIT_BYTES = 16 << 20
 BALLAST_STEP_BYTES = 256 << 10
@@ -123,6 +124,7 @@ class Layout:
         self.folder = folder
         self.database = folder / "outputs.sqlite"
         self.pending = folder / "pending"
+        self._large = [folder / "large" / f"{number:02x}" for number in range(FOLDERS)]
         self._ballast = folder.with_suffix(".ballast")
 
     def check_header(self) -> None:
@@ -146,7 +148,10 @@ class Layout:
             self._ballast.unlink()
 
     def file(self, attempt: int) -> Path:
-        return self.folder / "large" / f"{attempt % FOLDERS:02x}" / str(attempt)
+        return self.folder_of(attempt) / str(attempt)
+
+    def folder_of(self, attempt: int) -> Path:
+        return self._large[attempt % FOLDERS]
 
     def is_there(self, output: Output) -> bool:
         """As much of `is_good` as is quick."""
@@ -247,6 +252,7 @@ class OutputIndex:
             try:
                 if path.name.isdigit() and self.get(int(path.name)):
                     self._place(int(path.name))
+                    files.sync(self._layout.folder_of(int(path.name)))
                 else:
                     path.unlink()
             except OSError as error:
@@ -305,22 +311,40 @@ class OutputIndex:
                 verdicts.append(error)
         return verdicts
 
-    def add_large(self, output: Output, draft: Path) -> None:
-        """`draft` is in `pending/`, checked and fsynced. It replaces an equal or a bad copy."""
-        old, pending = self.get(output.attempt), self._layout.pending / str(output.attempt)
-        if old and old != output:
-            if self._layout.is_good(old):
-                old.check_same(output.key, output.sha256)
-            self.remove([old.attempt])
-        draft.replace(pending)
+    def add_large(self, drafts: Sequence[tuple[Output, str]]) -> list[CarouselError | None]:
+        """Add outputs, each from a file in `pending/` that is checked and fsynced. They share the
+        other fsyncs. Each replaces an equal or a bad copy.
+        """
+        attempts = [output.attempt for output, _ in drafts]
+        if len(set(attempts)) < len(attempts):
+            return [verdict for draft in drafts for verdict in self.add_large([draft])]
+        held = {row.attempt: row for row in self.get_many(attempts)}
+        errors, pending = dict[int, CarouselError](), dict[int, Output]()
         try:
-            files.sync(self._layout.pending)
-            self._insert([output])
-            self._place(output.attempt)
-        except (OSError, sqlite3.DatabaseError):
-            with contextlib.suppress(OSError):
-                pending.unlink()
-            raise
+            for output, draft in drafts:
+                with _noting(errors, output.attempt):
+                    if (old := held.get(output.attempt)) and old != output:
+                        if self._layout.is_good(old):
+                            old.check_same(output.key, output.sha256)
+                        self.remove([old.attempt])
+                    os.replace(draft, self._pending(output.attempt))
+                    pending[output.attempt] = output
+            if pending:
+                files.sync(self._layout.pending)
+                self._insert(list(pending.values()))
+            placed = []
+            for attempt in list(pending):
+                with _noting(errors, attempt):
+                    self._place(attempt)
+                    placed.append(pending.pop(attempt).attempt)
+            for attempt in placed:  # with a journal, the first fsync does the work of all
+                with _noting(errors, attempt):
+                    files.sync(self._layout.folder_of(attempt))
+        finally:
+            for attempt in pending:
+                with contextlib.suppress(OSError):
+                    os.unlink(self._pending(attempt))
+        return list(map(errors.get, attempts))
 
     def take_over(self, outputs: Sequence[Output], old: Layout) -> None:
         """From a folder that was set aside. Rows come first, so that it can be done again."""
@@ -425,11 +449,23 @@ class OutputIndex:
         values = list(itertools.chain.from_iterable(outputs))
         return self._db.execute(f"INSERT OR IGNORE INTO outputs VALUES {rows}", values).rowcount
 
+    def _pending(self, attempt: int) -> str:
+        return f"{self._layout.pending}/{attempt}"
+
     def _place(self, attempt: int) -> None:
-        path = self._layout.file(attempt)
-        files.make_folder(path.parent)
-        os.replace(self._layout.pending / str(attempt), path)
-        files.sync(path.parent)
+        files.make_folder(folder := self._layout.folder_of(attempt))
+        os.replace(self._pending(attempt), f"{folder}/{attempt}")
+
+
+@contextlib.contextmanager
+def _noting(errors: dict[int, CarouselError], attempt: int) -> Iterator[None]:
+    """Keep one output's trouble from the others of its batch."""
+    try:
+        yield
+    except Conflict as error:
+        errors[attempt] = error
+    except OSError as error:
+        errors[attempt] = disk.failure(error)
 
 
 def _json(values: Sequence[object]) -> str:

@@ -2,6 +2,8 @@
 
 A node never removes a copy by its own judgement: a read may fail for a while, and the copy may be
 the last. It reports a bad one, and keeps it until the leader has it collected.
+
+Any thread may call `hold`, `put_now` and `drafting`. The rest is for the event loop.
 """
 
 import asyncio
@@ -13,16 +15,17 @@ import math
 import os
 import shutil
 import sqlite3
+import threading
 import time
-import uuid
-from collections.abc import Callable, Sequence
+from collections import OrderedDict
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from io import FileIO
 from pathlib import Path
 from typing import TypeVar
 
-from carousel import files, streams, waits
+from carousel import streams, waits
 from carousel.errors import (
     BadInput,
     CarouselError,
@@ -46,6 +49,7 @@ from carousel.protocol.storage import (
 from carousel.storage import disk, output_index
 from carousel.storage.batcher import Batcher, Done
 from carousel.storage.collector import Collector
+from carousel.storage.group_commit import GroupCommit
 from carousel.storage.output_index import WAL_LIMIT_BYTES, Layout, Output, OutputIndex
 from carousel.storage.pacing import Pacing
 from carousel.storage.wire import SMALL_BYTES
@@ -74,18 +78,29 @@ class Outputs:
         self.used_bytes = 0
         self._send = send
         self._loop = asyncio.get_running_loop()
+        self._room = threading.RLock()  # guards the counts of bytes, and the holds
         self._reserved_bytes = 0
         self.pacing = Pacing()
-        self._holds: dict[OutputKey, tuple[int, asyncio.TimerHandle]] = {}
+        self._holds: OrderedDict[OutputKey, tuple[int, float]] = OrderedDict()  # size, and end
         self._full = self._disk_full = False
         self._disk_free_bytes, self._cramped_until = math.inf, 0.0
         self._told: OutputSpace | None = None
         self._small = Batcher[Output](lambda rows: self.write(lambda shelf: shelf.add_small(rows)))
+        self._small_commits = GroupCommit[Output](
+            lambda rows: self._write_now(lambda shelf: shelf.add_small(rows))
+        )
+        self._large_commits = GroupCommit[tuple[Output, str]](
+            lambda drafts: self._write_now(lambda shelf: shelf.add_large(drafts))
+        )
+        self._draft_numbers = itertools.count(time.time_ns())
         self._collector = Collector(self.layout, self.write)
         self.bad: dict[int, OutputKey] = {}  # by attempt: copies that failed their last reading
         self._unreadable_since: dict[int, float] = {}  # by attempt: it gave an error then
-        self._broken: asyncio.Future[Damaged] = self._loop.create_future()
-        # One thread writes, in order. Another reads, so that no listing holds up a receipt.
+        self._damage: Damaged | None = None
+        self._broken = asyncio.Event()
+        self._writing = threading.Lock()
+        # The loop's writes keep their order on one thread. Another reads, so that no listing
+        # holds up a receipt.
         self._write_thread = ThreadPoolExecutor(1, "write")
         self._read_thread = ThreadPoolExecutor(1, "read")
         if folder.is_dir() and shutil.disk_usage(folder).free < WAL_LIMIT_BYTES:
@@ -105,13 +120,17 @@ class Outputs:
             failure = self._failure(error)
             if shutil.disk_usage(folder).free < WAL_LIMIT_BYTES:  # SQLite may say only "I/O error"
                 failure = NoRoom(f"{failure}. Its disk has next to no room: free some")
-            raise self._broken.result() if self._broken.done() else failure from None
+            raise self._damage or failure from None
 
     async def close(self) -> None:
+        def close_writer() -> None:
+            with self._writing:
+                self._writer.close()
+
         self._collector.close()
         await self._small.idle()
         await self._loop.run_in_executor(self._read_thread, self._reader.close)
-        await self._loop.run_in_executor(self._write_thread, self._writer.close)
+        await self._loop.run_in_executor(self._write_thread, close_writer)
         self._read_thread.shutdown()
         self._write_thread.shutdown()
 
@@ -154,7 +173,8 @@ class Outputs:
         return self._told
 
     def pace(self, order: PaceOutputs) -> asyncio.Future[None]:
-        self.pacing.follow(order)
+        with self._room:
+            self.pacing.follow(order)
         campaigns = [campaign for family in order.families for campaign in family]
         campaigns += order.undelivered
         return self.write(
@@ -165,36 +185,41 @@ class Outputs:
         """A worker gets room on both its nodes before it stores on either. Or else every area could
         fill with first copies, each of which waits for the room that another has.
         """
-        self._end_hold(key)
-        if size is not None:
-            self._admit(key, size, new=True, free_bytes=self._disk_free_bytes)
-            self._holds[key] = size, self._loop.call_later(HOLD_S, self._end_hold, key)
+        with self._room:
+            self._end_hold(key)
+            if size is not None:
+                self._admit(key, size, new=True, free_bytes=self._disk_free_bytes)
+                self._holds[key] = size, time.monotonic() + HOLD_S
 
     def _end_hold(self, key: OutputKey) -> int | None:
         if key not in self._holds:
             return None
-        size, expiry = self._holds.pop(key)
-        expiry.cancel()
+        size, _ = self._holds.pop(key)
         self._reserve(key, -size - ROW_BYTES)
         return size
 
     def _admit(self, key: OutputKey, size: int, new: bool, free_bytes: float = math.inf) -> None:
         """Only a worker's output is `new`, and is paced: a repair adds nothing to its campaign."""
-        if self._end_hold(key) != size:
-            try:
-                self._check_room(key, size)
-                if new:
-                    self.pacing.check(key.campaign, size, self.used_bytes, self.limit_bytes)
-                if self._reserved_bytes + size > free_bytes:
-                    raise NoRoom(f"the storage node's disk has no room for {size} more bytes")
-            except NoRoom:
-                self._cramped_until = time.monotonic() + CRAMPED_S
-                raise
-        self._reserve(key, size + ROW_BYTES)
+        with self._room:
+            holds = self._holds
+            while holds and holds[oldest := next(iter(holds))][1] <= time.monotonic():
+                self._end_hold(oldest)
+            if self._end_hold(key) != size:
+                try:
+                    self._check_room(key, size)
+                    if new:
+                        self.pacing.check(key.campaign, size, self.used_bytes, self.limit_bytes)
+                    if self._reserved_bytes + size > free_bytes:
+                        raise NoRoom(f"the storage node's disk has no room for {size} more bytes")
+                except NoRoom:
+                    self._cramped_until = time.monotonic() + CRAMPED_S
+                    raise
+            self._reserve(key, size + ROW_BYTES)
 
     def _reserve(self, key: OutputKey, more_bytes: int) -> None:
-        self._reserved_bytes += more_bytes
-        self.pacing.arriving[key.campaign] += more_bytes
+        with self._room:
+            self._reserved_bytes += more_bytes
+            self.pacing.arriving[key.campaign] += more_bytes
 
     def _check_room(self, key: OutputKey, size: int) -> None:
         if size + ROW_BYTES > self.limit_bytes:
@@ -210,10 +235,7 @@ class Outputs:
         self, key: OutputKey, sha256: bytes, data: bytes, done: Done, *, new: bool = False
     ) -> None:
         """Store a small output, with all the others that arrive during the previous fsync."""
-        if len(data) > SMALL_BYTES:
-            raise TooLarge(f"an output of more than {SMALL_BYTES} bytes must be streamed")
-        if hashlib.sha256(data).digest() != sha256:
-            raise _corrupt(key)
+        output = _small_output(key, sha256, data)
         self._small.check_room()
         self._admit(key, len(data), new)
 
@@ -223,8 +245,17 @@ class Outputs:
                 self._forget_fault(key.attempt)
             done(error)
 
-        output = Output(key.attempt, key.campaign, key.task, len(data), sha256, data)
         self._small.add(output, len(data), ended)
+
+    def put_now(self, key: OutputKey, sha256: bytes, data: bytes) -> None:
+        """Store a worker's small output. It blocks until the fsync."""
+        output = _small_output(key, sha256, data)
+        self._admit(key, len(data), new=True)
+        try:
+            self._small_commits.add(output)
+        finally:
+            self._reserve(key, -len(data) - ROW_BYTES)
+        self._stored_anew(key.attempt)
 
     async def put_one(self, key: OutputKey, sha256: bytes, data: bytes) -> None:
         verdict: asyncio.Queue[CarouselError | None] = asyncio.Queue(1)
@@ -233,29 +264,46 @@ class Outputs:
             raise refusal
 
     async def receive(
-        self, key: OutputKey, size: int, sha256: bytes, source: streams.Source, *, new: bool = False
+        self, key: OutputKey, size: int, sha256: bytes, source: streams.Source
     ) -> None:
-        """Store a large output."""
+        """Store a large output that comes from another node."""
+        with self.drafting(key, size, sha256, new=False) as (sink, commit):
+            await waits.in_thread(partial(commit, await source(sink)))
+
+    @contextlib.contextmanager
+    def drafting(
+        self, key: OutputKey, size: int, sha256: bytes, *, new: bool
+    ) -> Iterator[tuple[streams.Sink, Callable[[int], None]]]:
+        """Set room aside for a large output. Gives a sink for its bytes, and a call that is told
+        how many there were, and blocks until it has checked and stored them.
+        """
         if size <= SMALL_BYTES:
-            raise BadInput(f"an output of up to {SMALL_BYTES} bytes must come in a batch")
-        self._admit(key, size, new)
-        draft = self.layout.pending / f"{key.attempt}.{uuid.uuid4().hex}"
+            raise BadInput(f"an output of up to {SMALL_BYTES} bytes must come with its request")
+        draft = f"{self.layout.pending}/{key.attempt}.{next(self._draft_numbers)}"
         digest = hashlib.sha256()
+
+        def commit(got_bytes: int) -> None:
+            if got_bytes != size or digest.digest() != sha256:
+                raise _corrupt(key)
+            os.fsync(file.fileno())
+            output = Output(key.attempt, key.campaign, key.task, size, sha256, None)
+            self._large_commits.add((output, draft))
+            self._stored_anew(key.attempt)
+
+        self._admit(key, size, new, self._disk_free_bytes if new else math.inf)
         try:
             with FileIO(draft, "x+") as file:
-                got = await source(streams.PacedSink(file, digest, size))
-            if got != size or digest.digest() != sha256:
-                raise _corrupt(key)
-            await waits.in_thread(lambda: files.sync(draft))
-            output = Output(key.attempt, key.campaign, key.task, size, sha256, None)
-            await waits.finish(self.write(lambda shelf: shelf.add_large(output, draft)))
-            self._forget_fault(key.attempt)
-        except OSError as error:
-            raise disk.failure(error) from None
+                yield streams.PacedSink(file, digest, size), commit
+        except BaseException as error:
+            with contextlib.suppress(OSError):  # it has moved, or the next start removes it
+                os.unlink(draft)
+            raise disk.failure(error) if isinstance(error, OSError) else error from None
         finally:
             self._reserve(key, -size - ROW_BYTES)
-            with contextlib.suppress(OSError):  # it has moved, or the next start removes it
-                draft.unlink()
+
+    def _stored_anew(self, attempt: int) -> None:
+        if attempt in self.bad or attempt in self._unreadable_since:
+            self._loop.call_soon_threadsafe(self._forget_fault, attempt)
 
     async def get_many(self, keys: Sequence[OutputKey]) -> list[Output | CarouselError]:
         """A small output is checked here; a large one only has to be there."""
@@ -338,35 +386,30 @@ class Outputs:
 
     def write(self, work: Callable[[OutputIndex], T]) -> asyncio.Future[T]:
         """Takes its turn from this call, not from when it is awaited."""
-        outcome: asyncio.Future[T] = self._loop.create_future()
+        return asyncio.shield(self._loop.run_in_executor(self._write_thread, self._write_now, work))
 
-        def ended(future: asyncio.Future[tuple[T, tuple[int, dict[int, int]]]]) -> None:
-            error = future.exception()
-            if error is None:
-                self.used_bytes, self.pacing.stored = future.result()[1]
-                self._judge_space()
-            elif isinstance(error, sqlite3.DatabaseError | OSError):
-                error = self._failure(error)
-            if outcome.cancelled():
-                return
-            if error:
-                outcome.set_exception(error)
-            else:
-                outcome.set_result(future.result()[0])
-
-        self._loop.run_in_executor(
-            self._write_thread, lambda: (work(self._writer), self._writer.usage())
-        ).add_done_callback(ended)
+    def _write_now(self, work: Callable[[OutputIndex], T]) -> T:
+        try:
+            with self._writing:
+                outcome, usage = work(self._writer), self._writer.usage()
+                with self._room:
+                    self.used_bytes, self.pacing.stored = usage
+        except (sqlite3.DatabaseError, OSError) as error:
+            raise self._failure(error) from None
+        if self._is_full() != self._full:
+            self._loop.call_soon_threadsafe(self._judge_space)
         return outcome
 
     async def watch(self) -> None:
         """Keep the leader told of the space. Raises if the database turns out to be damaged."""
-        while not self._broken.done():
+        while not self._damage:
             self._look_at_disk()
             if self._told != self.space():
                 self.tell_space()
-            await asyncio.wait([self._broken], timeout=REPORT_S)
-        raise self._broken.result()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(REPORT_S):
+                    await self._broken.wait()
+        raise self._damage
 
     def _look_at_disk(self) -> None:
         """An open database outlasts its file, and hides that the disk was emptied or swapped."""
@@ -375,7 +418,11 @@ class Outputs:
         except OSError as error:  # any other fails the callers' probes too
             same = not isinstance(error, FileNotFoundError)
         if not same:
-            self._broken.set_result(Damaged(f"{self.layout.database} was removed or replaced"))
+            self._note_damage(f"{self.layout.database} was removed or replaced")
+
+    def _note_damage(self, damage: str) -> None:
+        self._damage = self._damage or Damaged(damage)
+        self._loop.call_soon_threadsafe(self._broken.set)
 
     async def check(self, outputs: Sequence[Output]) -> list[Output]:
         """Read these through, and return those that are bad or gone. The leader hears of the bad
@@ -417,11 +464,13 @@ class Outputs:
             self._tell_lost(lost)
         return [suspect for suspect in suspects if suspect.attempt not in good]
 
-    def _judge_space(self) -> None:
+    def _is_full(self) -> bool:
         fraction = FREE_AGAIN_FRACTION if self._full else FULL_FRACTION
-        full = self._disk_full or self.used_bytes >= fraction * self.limit_bytes
-        if full != self._full:
-            self._full = full
+        return self._disk_full or self.used_bytes >= fraction * self.limit_bytes
+
+    def _judge_space(self) -> None:
+        while self._is_full() != self._full:  # a thread may store more in between
+            self._full = not self._full
             self.tell_space()
 
     def _failure(self, error: sqlite3.DatabaseError | OSError) -> CarouselError:
@@ -433,9 +482,16 @@ class Outputs:
         if not output_index.is_damage(error):
             return Unavailable(f"{self.layout.database}: {error}")
         damage = f"{self.layout.database} seems damaged ({error})"
-        if not self._broken.done():
-            self._broken.set_result(Damaged(damage))
+        self._note_damage(damage)
         return Unavailable(damage)
+
+
+def _small_output(key: OutputKey, sha256: bytes, data: bytes) -> Output:
+    if len(data) > SMALL_BYTES:
+        raise TooLarge(f"an output of more than {SMALL_BYTES} bytes must be streamed")
+    if hashlib.sha256(data).digest() != sha256:
+        raise _corrupt(key)
+    return Output(key.attempt, key.campaign, key.task, len(data), sha256, data)
 
 
 def _absent(key: OutputKey) -> NotFound:

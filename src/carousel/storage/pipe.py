@@ -4,7 +4,6 @@ sees only beginnings and ends.
 
 import asyncio
 import contextlib
-import socket
 import struct
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -20,7 +19,7 @@ from carousel.streams import Sink
 
 T = TypeVar("T")
 
-MAX_MESSAGE_BYTES = 16 * 1024
+MAX_MESSAGE_BYTES = wire.SMALL_BYTES + 16 * 1024
 CONNECT_S = 5.0
 TICK_S = 1.0
 STALL_TICKS = 30  # a transfer that moves nothing for this long has failed
@@ -64,14 +63,14 @@ class Pipe:
         except OSError as error:
             raise _broken(peer, error) from None
 
-    async def run(self, work: Callable[[], T], sever: int = socket.SHUT_RDWR) -> T:
+    async def run(self, work: Callable[[], T]) -> T:
         """If cancelled, it severs the connection and outlasts the thread, which may be writing."""
         async with self._turn:
             future = asyncio.get_running_loop().run_in_executor(_threads, work)
             try:
                 return await asyncio.shield(future)
             except asyncio.CancelledError:
-                self.line.shut(sever)
+                self.line.shut()
                 while not future.done():
                     with contextlib.suppress(asyncio.CancelledError):
                         await asyncio.wait([future])
@@ -88,22 +87,21 @@ class Pipe:
         self.line.close()
 
     def send(self, message: wire.Opening | wire.Reply) -> None:
-        data = wire.encode(message)
-        self._send(_LENGTH.pack(len(data)) + data)
+        self._send(_framed(message))
 
     def receive(self, kind: type[T]) -> T:
-        length = self._length()
-        if not 0 <= length <= MAX_MESSAGE_BYTES:
-            raise BadInput(f"a message of {length} bytes is past the limit of {MAX_MESSAGE_BYTES}")
-        try:
-            return msgspec.msgpack.decode(self.read(length), type=kind)
-        except msgspec.DecodeError as error:
-            raise BadInput(f"not a message of the data plane: {error}") from None
+        return self._message(self._length(), kind)
+
+    def receive_soon(self, kind: type[T]) -> T | None:
+        """Return None if no message begins within a tick, or if the connection ends."""
+        length = memoryview(bytearray(_LENGTH.size))
+        if not (count := self.line.read_soon(length)):
+            return None
+        self._fill(length[count:])
+        return self._message(_LENGTH.unpack(length)[0], kind)
 
     def read(self, size_bytes: int) -> bytes:
-        data = memoryview(bytearray(size_bytes))
-        self._fill(data)
-        return data.tobytes()
+        return self._read(size_bytes).tobytes()
 
     def send_piece(self, data: bytes | memoryview) -> None:
         """An upload is pieces, each after its length, and an empty one is its end."""
@@ -131,8 +129,10 @@ class Pipe:
         return size_bytes
 
     def receive_file(self, size_bytes: int, sink: Sink) -> None:
-        with self._on_line():
+        try:
             self.line.pour(size_bytes, sink)
+        except Broken as error:
+            raise _broken(self._peer, error) from None
 
     def receive_in_turn(
         self, size_bytes: int, spaces: Iterable[memoryview]
@@ -146,28 +146,47 @@ class Pipe:
             size_bytes -= len(part)
             yield part
 
-    def send_file(self, file: FileIO, size_bytes: int, offset: int = 0) -> bool:
+    def send_file(
+        self, file: FileIO, size_bytes: int, offset: int = 0, head: wire.Reply | None = None
+    ) -> bool:
         """False if the file was short. The connection is then of no more use."""
-        with self._on_line():
-            return self.line.send_file(file.fileno(), offset, size_bytes) == size_bytes
-
-    @contextlib.contextmanager
-    def _on_line(self) -> Iterator[None]:
         try:
-            yield
+            before = _framed(head) if head else b""
+            return self.line.send_file(file.fileno(), offset, size_bytes, before) == size_bytes
         except Broken as error:
             raise _broken(self._peer, error) from None
 
     def _send(self, data: bytes | memoryview) -> None:
-        with self._on_line():
+        try:
             self.line.sendall(data)
+        except Broken as error:
+            raise _broken(self._peer, error) from None
+
+    def _message(self, length: int, kind: type[T]) -> T:
+        if not 0 <= length <= MAX_MESSAGE_BYTES:
+            raise BadInput(f"a message of {length} bytes is past the limit of {MAX_MESSAGE_BYTES}")
+        try:
+            return msgspec.msgpack.decode(self._read(length), type=kind)
+        except msgspec.DecodeError as error:
+            raise BadInput(f"not a message of the data plane: {error}") from None
 
     def _length(self) -> int:
-        return int(_LENGTH.unpack(self.read(_LENGTH.size))[0])
+        return int(_LENGTH.unpack(self._read(_LENGTH.size))[0])
+
+    def _read(self, size_bytes: int) -> memoryview:
+        self._fill(space := memoryview(bytearray(size_bytes)))
+        return space
 
     def _fill(self, space: memoryview) -> None:
-        with self._on_line():
+        try:
             self.line.fill(space)
+        except Broken as error:
+            raise _broken(self._peer, error) from None
+
+
+def _framed(message: wire.Opening | wire.Reply) -> bytes:
+    data = wire.encode(message)
+    return _LENGTH.pack(len(data)) + data
 
 
 def _hang_up(dialling: Future[Pipe]) -> None:

@@ -1,15 +1,17 @@
 """A storage node fetches a copy from the tape system itself, with an HTTPS GET or from a mount.
 
-The tape service only gives the order, so no byte passes through it. No error names the address of a
-redirect, which can carry a secret.
+The tape service only gives the order, so no byte passes through it. One thread takes a download
+from its request to its fsync. No error names the address of a redirect, which can carry a secret.
 """
 
 import asyncio
 import contextlib
+import logging
 import re
+import threading
 import time
-from collections.abc import Iterable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from fnmatch import fnmatchcase
 from functools import partial
 from http.client import HTTPException, HTTPResponse
@@ -21,20 +23,24 @@ from yarl import URL
 
 from carousel import files, streams, waits
 from carousel.config import AnyTapeConfig, CommandsConfig
-from carousel.errors import BadInput, Corrupt, NotFound
+from carousel.errors import BadInput, CarouselError, Corrupt, NotFound, Unavailable
 from carousel.net.line import RECORD_BYTES, Broken, Line, Tls, piece
 from carousel.protocol.base import NO_CHECKSUM
-from carousel.storage import mounted, wire
+from carousel.storage import disk, mounted, wire
 from carousel.storage.buffer import Buffer
+from carousel.storage.entry import Arrival
 from carousel.storage.meter import Meter
-from carousel.storage.pipe import Pipe
+
+log = logging.getLogger(__name__)
 
 CONNECT_S = 30.0
 SILENCE_S = 300.0  # a busy pool may queue a download for minutes
 KEEP_S = 5.0  # an idle connection is closed after one or two of these
 MAX_REDIRECTS = 10
 MAX_TRUSTS = 8
-MAX_DIALS = 256  # at once
+MAX_THREADS = 1_024
+DROPPED_S = 5.0  # in which a pull that has begun may yet finish, once nobody waits for it
+CLOSE_POLL_S = 0.01
 MAX_SKIPPED_BYTES = 1 << 16  # of a redirect's body, to keep its connection
 LONGEST_RETRY_AFTER_S = 3_600
 WANT_DIGEST = {"Want-Digest": "adler32"}
@@ -43,7 +49,7 @@ _REDIRECTS = (301, 302, 303, 307, 308)
 _ADLER32 = re.compile(r"(?:^|,)\s*adler32=([0-9a-f]{1,8})\s*(?:,|$)", re.IGNORECASE)
 _UNSENDABLE = re.compile(r"[^!-~]|%(?![0-9A-Fa-f]{2})")
 
-_diallers = ThreadPoolExecutor(MAX_DIALS, "dial")
+_threads = ThreadPoolExecutor(MAX_THREADS, "pull")
 
 
 class SourceBroke(Exception):
@@ -103,17 +109,43 @@ class _Place(NamedTuple):
     tls: Tls | None
 
 
+Done = Callable[[CarouselError | SourceBroke | None], None]
+
+
+class _Pull:
+    """One order, until it is answered."""
+
+    arrival: Arrival  # of a download
+
+    def __init__(self, order: wire.PullCopy, asker: object, done: Done) -> None:
+        self.order, self.asker, self.done = order, asker, done
+        self.is_stopped = self.is_writing = False
+        self.line: Line | None = None  # that its thread is using
+        self.task: asyncio.Task[None] | None = None  # that reads it from a mount
+
+
 class Puller:
     def __init__(self, buffer: Buffer, meter: Meter, tapes: Iterable[AnyTapeConfig]) -> None:
         self._buffer, self._meter = buffer, meter
+        self._loop = asyncio.get_running_loop()
         self._roots = [tape.root for tape in tapes if isinstance(tape, CommandsConfig)]
         self._trusts: dict[bytes, Tls] = {}
-        self._idle: dict[_Place, list[tuple[float, Pipe]]] = {}
-        self._sweeping: asyncio.TimerHandle | None = None
+        self._pulls: set[_Pull] = set()
+        self._lock = threading.Lock()  # guards the idle lines, and each pull's line and flags
+        self._idle: dict[_Place, list[tuple[float, Line]]] = {}
+        self._sweeping = self._loop.call_later(KEEP_S, self._sweep)
 
-    def close(self) -> None:
-        if self._sweeping:
-            self._sweeping.cancel()
+    @property
+    def busy(self) -> bool:
+        return bool(self._pulls)
+
+    async def close(self) -> None:
+        """Stop all pulls, and outlast those that write."""
+        self._sweeping.cancel()
+        for pull in list(self._pulls):
+            self._stop(pull)
+        while self._pulls:
+            await asyncio.sleep(CLOSE_POLL_S)
         self._hang_up(before_s=float("inf"))
 
     def trust(self, trust: wire.Trust) -> None:
@@ -127,29 +159,91 @@ class Puller:
         if len(self._trusts) > MAX_TRUSTS:
             del self._trusts[next(iter(self._trusts))]
 
-    async def pull(self, order: wire.PullCopy) -> None:
-        """Raises SourceBroke, NotFound for an unknown trust, and what `Buffer.receive` does."""
+    def pull(self, order: wire.PullCopy, asker: object, done: Done) -> None:
+        """Begin to fetch a copy. Raises NotFound for an unknown trust, and the buffer's refusal."""
+        pull = _Pull(order, asker, done)
         if order.url.startswith(mounted.SCHEME):
-            return await self._read_mounted(order, order.url.removeprefix(mounted.SCHEME))
-        if order.trust not in self._trusts:
+            path = order.url.removeprefix(mounted.SCHEME)
+            pull.task = self._loop.create_task(self._read_mounted(order, path))
+            pull.task.add_done_callback(
+                lambda task: self._end(pull, _stopped() if task.cancelled() else task.exception())
+            )
+        elif order.trust not in self._trusts:
             raise NotFound("the storage node has not been told whom to trust")
-        place, pipe, answer = await self._open(order, self._trusts[order.trust])
+        elif arrival := self._buffer.expect(
+            order.copy, order.file, order.size, partial(self._stop, pull)
+        ):
+            pull.arrival = arrival
+            _threads.submit(self._run, pull, self._trusts[order.trust])
+        else:
+            return done(None)
+        self._pulls.add(pull)
 
-        async def pour(sink: streams.Sink) -> int:
-            with self._meter.counting(pipe.line.connection):
-                return await pipe.run(lambda: _pour(pipe.line, answer, order, sink))
+    def drop(self, copy: int, asker: object) -> None:
+        self._drop([p for p in self._pulls if p.asker is asker and p.order.copy == copy])
 
+    def drop_all(self, asker: object) -> None:
+        self._drop([pull for pull in self._pulls if pull.asker is asker])
+
+    def _drop(self, pulls: list[_Pull]) -> None:
+        for pull in pulls:
+            if pull.is_writing or pull.task:
+                self._loop.call_later(DROPPED_S, self._stop, pull)
+            else:
+                self._stop(pull)
+
+    def _stop(self, pull: _Pull) -> None:
+        """One that has not begun to write never will, and so is not waited for."""
+        with self._lock:
+            pull.is_stopped = True
+            if pull.line:
+                pull.line.shut()
+        if pull.task:
+            pull.task.cancel()
+        elif not pull.is_writing:
+            self._end(pull, _stopped())
+
+    def _end(self, pull: _Pull, error: BaseException | None) -> None:
+        if pull not in self._pulls:
+            return
+        self._pulls.remove(pull)
+        if not pull.task:
+            error = self._buffer.arrived(pull.arrival) or error
+        if isinstance(error, OSError):
+            error = disk.failure(error)
+        if not isinstance(error, CarouselError | SourceBroke | None):
+            log.error("a pull has failed", exc_info=error)
+            error = Unavailable("the storage node has failed to fetch it: see its log")
+        pull.done(error)
+
+    def _run(self, pull: _Pull, tls: Tls) -> None:
         try:
-            if answer.length not in (None, order.size):
-                raise Corrupt(f"what was read has {answer.length} bytes, not {order.size}")
-            adler32 = order.adler32
-            if adler32 == NO_CHECKSUM:
-                adler32 = adler32_in(answer.headers.get_all("Digest", []))
-            await self._buffer.receive(order.copy, order.file, order.size, adler32, pour)
-        except BaseException:
-            pipe.close()
-            raise
-        self._put_away(place, pipe, answer)
+            self._download(pull, tls)
+        except Exception as error:
+            self._let_go(pull)
+            if pull.is_writing or not pull.is_stopped:  # or else the loop may have gone
+                self._loop.call_soon_threadsafe(self._end, pull, error)
+        else:
+            self._loop.call_soon_threadsafe(self._end, pull, None)
+
+    def _download(self, pull: _Pull, tls: Tls) -> None:
+        order, arrival = pull.order, pull.arrival
+        place, line, answer = self._open(pull, tls)
+        if answer.length not in (None, order.size):
+            raise Corrupt(f"what was read has {answer.length} bytes, not {order.size}")
+        adler32 = order.adler32
+        if adler32 == NO_CHECKSUM:
+            adler32 = adler32_in(answer.headers.get_all("Digest", []))
+        with self._lock:
+            if pull.is_stopped:
+                raise _stopped()
+            pull.is_writing = True
+        with arrival.begin() as sink:
+            with self._meter.counting(line.connection):
+                got_bytes = _pour(line, answer, order, sink)
+            self._put_away(pull, place, answer)
+            arrival.sync(sink)
+        arrival.finish(got_bytes, adler32)
 
     async def _read_mounted(self, order: wire.PullCopy, path: str) -> None:
         """The node's own settings say where it may read, whatever the order says."""
@@ -175,7 +269,8 @@ class Puller:
         except mounted.Unreadable as error:
             raise SourceBroke(str(error), admitted=admitted) from None
 
-    async def _open(self, order: wire.PullCopy, tls: Tls) -> tuple[_Place, Pipe, HTTPResponse]:
+    def _open(self, pull: _Pull, tls: Tls) -> tuple[_Place, Line, HTTPResponse]:
+        order = pull.order
         digest = WANT_DIGEST if order.adler32 == NO_CHECKSUM else {}
         try:
             url = first = URL(order.url, encoded=True)
@@ -186,10 +281,10 @@ class Puller:
                 if not may_see_token(first, url, order.token_hosts):
                     headers.pop("Authorization", None)
                 place = _Place(url.raw_host, url.port, tls if url.scheme == "https" else None)
-                pipe, answer = await self._get(place, _request(url, headers))
+                line, answer = self._get(pull, place, _request(url, headers))
                 if answer.status == 200:
-                    return place, pipe, answer
-                self._put_away(place, pipe, answer)
+                    return place, line, answer
+                self._put_away(pull, place, answer)
                 status = answer.status
                 if digest and status == NO_DIGESTS:
                     digest = {}
@@ -206,34 +301,60 @@ class Puller:
             raise SourceBroke(f"GET {shown(order.url)} failed at {url.raw_host}: {why}") from None
         raise SourceBroke(f"GET {shown(order.url)} is redirected without end, or not to HTTP")
 
-    async def _get(self, place: _Place, request: bytes) -> tuple[Pipe, HTTPResponse]:
+    def _get(self, pull: _Pull, place: _Place, request: bytes) -> tuple[Line, HTTPResponse]:
         """A kept connection may have been closed just now, so its failure counts for nothing."""
-        if idle := self._idle.get(place):
-            pipe = idle.pop()[1]
+        with self._lock:
+            line = idle.pop()[1] if (idle := self._idle.get(place)) else None
+        if line:
             with contextlib.suppress(OSError, HTTPException):
-                return pipe, await _ask(pipe, request)
-        pipe = await _dial(place)
-        return pipe, await _ask(pipe, request)
+                return line, self._ask(pull, line, request)
+            self._let_go(pull)
+        if pull.is_stopped:
+            raise _stopped()
+        line = Line.dial(*place, CONNECT_S)
+        line.settimeout(SILENCE_S)
+        return line, self._ask(pull, line, request)
 
-    def _put_away(self, place: _Place, pipe: Pipe, answer: HTTPResponse) -> None:
-        if answer.will_close or not answer.isclosed():
-            pipe.close()
-            return
-        self._idle.setdefault(place, []).append((time.monotonic(), pipe))
-        self._sweeping = self._sweeping or asyncio.get_running_loop().call_later(
-            KEEP_S, self._sweep
-        )
+    def _ask(self, pull: _Pull, line: Line, request: bytes) -> HTTPResponse:
+        with self._lock:
+            pull.line = line
+            if pull.is_stopped:
+                raise _stopped()
+        line.sendall(request)
+        like_a_socket: Any = line
+        answer = HTTPResponse(like_a_socket, method="GET")
+        answer.begin()
+        if answer.status != 200:
+            answer.read(MAX_SKIPPED_BYTES)
+        return answer
+
+    def _put_away(self, pull: _Pull, place: _Place, answer: HTTPResponse) -> None:
+        with self._lock:
+            if pull.line and answer.isclosed() and not (answer.will_close or pull.is_stopped):
+                self._idle.setdefault(place, []).append((time.monotonic(), pull.line))
+                pull.line = None
+        self._let_go(pull)
+
+    def _let_go(self, pull: _Pull) -> None:
+        with self._lock:
+            line, pull.line = pull.line, None
+        if line:
+            line.close()
 
     def _sweep(self) -> None:
         self._hang_up(before_s=time.monotonic() - KEEP_S)
-        later = asyncio.get_running_loop().call_later
-        self._sweeping = later(KEEP_S, self._sweep) if self._idle else None
+        self._sweeping = self._loop.call_later(KEEP_S, self._sweep)
 
     def _hang_up(self, before_s: float) -> None:
-        for idle in self._idle.values():
-            while idle and idle[0][0] < before_s:
-                idle.pop(0)[1].close()
-        self._idle = {place: idle for place, idle in self._idle.items() if idle}
+        with self._lock:
+            for idle in self._idle.values():
+                while idle and idle[0][0] < before_s:
+                    idle.pop(0)[1].close()
+            self._idle = {place: idle for place, idle in self._idle.items() if idle}
+
+
+def _stopped() -> Unavailable:
+    return Unavailable("the storage node has stopped fetching it")
 
 
 @contextlib.contextmanager
@@ -252,40 +373,6 @@ def _request(url: URL, headers: dict[str, str]) -> bytes:
     if not all(line.isprintable() for line in lines):
         raise ValueError
     return "\r\n".join([*lines, "", ""]).encode("latin-1")
-
-
-async def _dial(place: _Place) -> Pipe:
-    def hang_up(late: Future[Line]) -> None:
-        if not late.cancelled() and not late.exception():
-            late.result().close()
-
-    dialling = _diallers.submit(Line.dial, *place, CONNECT_S)
-    try:
-        pipe = Pipe(await asyncio.wrap_future(dialling), "the tape system")
-    except asyncio.CancelledError:
-        dialling.add_done_callback(hang_up)
-        raise
-    pipe.line.settimeout(SILENCE_S)
-    return pipe
-
-
-async def _ask(pipe: Pipe, request: bytes) -> HTTPResponse:
-    """Closes the connection if it fails."""
-
-    def ask() -> HTTPResponse:
-        pipe.line.sendall(request)
-        like_a_socket: Any = pipe.line
-        answer = HTTPResponse(like_a_socket, method="GET")
-        answer.begin()
-        if answer.status != 200:
-            answer.read(MAX_SKIPPED_BYTES)
-        return answer
-
-    try:
-        return await pipe.run(ask)
-    except BaseException:
-        pipe.close()
-        raise
 
 
 def _pour(line: Line, answer: HTTPResponse, order: wire.PullCopy, sink: streams.Sink) -> int:

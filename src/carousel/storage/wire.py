@@ -1,4 +1,4 @@
-"""The data plane. Small transfers share a WebSocket, and each large one has a connection.
+"""The data plane. Small requests share a WebSocket, and each large transfer has a connection.
 
 Such a connection begins with STREAM_MARK, then TLS if the cluster uses it. A stream is an Opening
 and a Reply. If that is no error, the bytes follow, and after an upload another Reply. After a
@@ -10,6 +10,7 @@ from typing import Annotated
 
 import msgspec
 
+from carousel.errors import CarouselError
 from carousel.protocol.storage import OutputKey
 
 SMALL_BYTES = 64 * 1024  # up to this, a copy or an output travels inside a batch
@@ -25,7 +26,7 @@ Number = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 
 
 class _Request(msgspec.Struct, array_like=True, tag=True, gc=False):
-    """Safe to repeat. On a stream, `data` is empty and the bytes follow."""
+    """Each request is safe to repeat."""
 
 
 class PutCopy(_Request):
@@ -51,6 +52,12 @@ class PullCopy(_Request):
     token_hosts: list[str] = []  # patterns: where else a redirect may take the token
 
 
+class DropPull(_Request):
+    """Says that nobody waits for this copy's pull any more. It has no reply."""
+
+    copy: Number
+
+
 class Trust(_Request):
     """For TLS with the tape system, in PEM: whom to believe, and any certificate with its key."""
 
@@ -69,7 +76,15 @@ class GetCopy(_Request):
     size: Number | None = None
 
 
+class FindCopy(_Request):
+    """Asks where a copy lies on the node's disk. The reply has its `path`, size and adler32."""
+
+    copy: Number
+
+
 class PutOutput(_Request):
+    """A small output comes as `data`. A large one's bytes follow the first reply of a stream."""
+
     key: OutputKey
     size: Number
     sha256: bytes
@@ -123,8 +138,13 @@ class Ping(_Request):
     """Answered as soon as it is read, and so after all earlier requests have been."""
 
 
-Request = PutCopy | Trust | GetCopy | PutOutput | HoldRoom | GetOutput | Probe | IsBusy | Ping
-StreamRequest = PullCopy | GetCopy | PutOutput | GetOutput | CheckCopy | CheckOutput | Lap
+Request = (
+    PutCopy | PullCopy | DropPull | Trust | GetCopy | PutOutput | HoldRoom | GetOutput | Probe
+    | IsBusy | Ping
+)  # fmt: skip
+StreamRequest = (
+    GetCopy | FindCopy | PutOutput | HoldRoom | GetOutput | CheckCopy | CheckOutput | Lap
+)
 
 
 class Opening(msgspec.Struct, array_like=True):
@@ -143,6 +163,11 @@ class Reply(msgspec.Struct, array_like=True, gc=False):
     message: str = ""
     busy: bool = False  # on a stream: a sign of life, and the real reply is still to come
     broke: tuple[str, int, bool, float] | None = None  # of a pull: what `SourceBroke` takes
+    path: bytes = b""
+
+
+def refusal(error: CarouselError) -> Reply:
+    return Reply(error=error.code, message=str(error))
 
 
 # In a batch, each request has a number, which its reply repeats.

@@ -11,7 +11,7 @@ from carousel.storage.client import Source, SourceBroke, StorageClient
 
 PATIENCE_S = 5.0  # enough for a node to restart, which then costs no second read
 SHUN_S = 1.0
-PULLS_PER_NODE = 16  # at once; each takes a thread at either end
+PULLS_PER_NODE = 16  # at once; each takes a thread there
 
 
 class Courier:

@@ -14,7 +14,7 @@ import threading
 from collections.abc import AsyncIterator, Callable
 from datetime import UTC, datetime
 from functools import partial
-from http.client import HTTPException, parse_headers
+from io import BufferedReader
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import quote, unquote
@@ -35,9 +35,9 @@ from carousel.tape.cartridge import CHUNK_BYTES, Extent, Shelf
 from carousel.tape.machine import damage
 
 MAX_CONNECTIONS = 2_000
-MAX_LINE_BYTES = 16_384
+MAX_LINE_BYTES, MAX_HEADERS = 16_384, 100
 RECIPE_BYTES = 8 * recipe.PERIOD_BYTES  # of a made-up file, sent again and again
-DAMAGE_HEADER = "Carousel-Damage"  # a fault that the library injects
+DAMAGE_HEADER = "carousel-damage"  # a fault that the library injects
 
 
 class Servers(NamedTuple):
@@ -142,13 +142,13 @@ class _Server:
 
     def _serve(self, line: Line) -> None:
         with (
-            contextlib.suppress(OSError, HTTPException, CarouselError),
+            contextlib.suppress(OSError, CarouselError),
             contextlib.closing(line),
             line.makefile() as requests,
         ):
             while words := requests.readline(MAX_LINE_BYTES).decode("latin-1").split():
-                headers = parse_headers(requests)
-                if not self._accepts(headers.get("Authorization", "").removeprefix("Bearer ")):
+                headers = _read_headers(requests)
+                if not self._accepts(headers.get("authorization", "").removeprefix("Bearer ")):
                     line.sendall(_head("401 Unauthorized", 0))
                     break
                 if not self._answer(line, words, headers.get(DAMAGE_HEADER)):
@@ -169,21 +169,32 @@ class _Server:
             max(extent.length - 1, 0) // CHUNK_BYTES * CHUNK_BYTES if how else extent.length
         )
         end = damage(extent.read(sound_bytes), how) if how else b""
-        line.sendall(_head("200 OK", sound_bytes + len(end)))
-        whole = _send(line, extent, sound_bytes)
+        whole = _send(line, _head("200 OK", sound_bytes + len(end)), extent, sound_bytes)
         if whole and end:
             line.sendall(end)
         return whole
+
+
+def _read_headers(requests: BufferedReader) -> dict[str, str]:
+    """Return them by lower-case name. The standard parser would be half of a small file's cost."""
+    headers: dict[str, str] = {}
+    for _ in range(MAX_HEADERS):
+        name, colon, value = requests.readline(MAX_LINE_BYTES).decode("latin-1").partition(":")
+        if not colon:
+            return headers
+        headers[name.lower()] = value.strip()
+    raise BadInput("the request has too many headers")
 
 
 def _head(status: str, length: int) -> bytes:
     return f"HTTP/1.1 {status}\r\nContent-Length: {length}\r\n\r\n".encode()
 
 
-def _send(line: Line, extent: Extent, size_bytes: int) -> bool:
+def _send(line: Line, head: bytes, extent: Extent, size_bytes: int) -> bool:
     if extent.recipe is None:
         with open(extent.path, "rb", buffering=0) as file:
-            return line.send_file(file.fileno(), extent.offset, size_bytes) == size_bytes
+            return line.send_file(file.fileno(), extent.offset, size_bytes, head) == size_bytes
+    line.sendall(head)
     # From a file in memory, since sending from one hands the interpreter lock over less often.
     with open(files.in_memory("recipe"), "wb") as file:
         file.writelines(recipe.pieces(extent.recipe, min(size_bytes, RECIPE_BYTES)))

@@ -37,7 +37,7 @@ class Copier:
         self._events.add("copying", time.time(), read.copy, read.file, path)
         try:
             if read.size > SMALL_BYTES:
-                self._events.flush()  # the order leaves in a thread, and outlives this process
+                self._events.flush()  # the order outlives this process
                 return await self._courier.deliver(read, await self._site.source(path))
             download = self._site.download(path, checksum=read.adler32 == NO_CHECKSUM)
             async with self._small, download as (chunks, adler32):

@@ -1,0 +1,123 @@
+"""What a node knows of one copy in its buffer, and how a copy that arrives becomes a file."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import os
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from io import FileIO
+from typing import Literal
+
+from carousel import streams
+from carousel.errors import Corrupt
+from carousel.eventlog import EventLog
+from carousel.protocol.base import NO_CHECKSUM
+from carousel.storage.copy_table import SUFFIXES, Record, name_of
+from carousel.storage.wire import SMALL_BYTES
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class Entry:
+    copy: int
+    file: int
+    size: int
+    adler32: int = 0
+    suffix: str = "part"
+    state: Literal["arriving", "staged", "leaving"] = "arriving"
+    reason: str = "broken"  # for the event log, once it is gone
+    sequence: int = 0  # likewise
+    unlinked_at: float = 0
+    unreadable_since: float = math.inf
+    unwritten: bool = False  # it was admitted, and has never been staged
+    unchecked: bool = False  # it is from before the start, and may be torn
+    unsyncable: bool = False  # an fsync has failed, so the success of another would prove nothing
+    settling: asyncio.Task[None] | None = None  # one fsync at a time, since only one may fail
+    batched: bool = False  # it is small, and is written and unlinked with others
+    begun: bool = True  # until then it has only its room, which it may give back with no news
+    stop: Callable[[], None] | None = None  # hastens the end of the transfer that writes it
+    # For a staged copy that a leader has ordered away: whether that order still holds.
+    order_holds: Callable[[], bool] | None = None
+
+    @property
+    def name(self) -> str:
+        return f"{self.stem}.{self.suffix}"
+
+    @property
+    def stem(self) -> str:
+        return f"{self.copy}-{self.file}-{self.size}-{self.adler32}"
+
+    @property
+    def idle(self) -> bool:
+        """Whether a record says all that is known of it."""
+        troubled = self.unsyncable or self.unreadable_since < math.inf
+        return self.state == "staged" and not (troubled or self.settling)
+
+    @property
+    def record(self) -> Record:
+        suffix = SUFFIXES.index(self.suffix)
+        return self.copy, self.file, self.size, self.adler32, suffix, self.unchecked
+
+
+def entry_of(record: Record) -> Entry:
+    copy, file, size, adler32, suffix, unchecked = record
+    entry = Entry(copy, file, size, adler32, SUFFIXES[suffix], "staged")
+    entry.unchecked, entry.batched = unchecked, size <= SMALL_BYTES
+    return entry
+
+
+def check(entry: Entry, size: int, adler32: int, wanted_adler32: int) -> None:
+    """Raise Corrupt unless what was read is the copy that was ordered."""
+    if size != entry.size:
+        problem = f"has {size} bytes, not {entry.size}"
+    elif wanted_adler32 not in (adler32, NO_CHECKSUM):
+        problem = f"has adler32 {adler32:08x}, not {wanted_adler32:08x}"
+    else:
+        return
+    entry.reason = "corrupt"
+    raise Corrupt(f"what was read {problem}")
+
+
+def rename(entry: Entry, prefix: str, adler32: int, suffix: str) -> None:
+    name = name_of((entry.copy, entry.file, entry.size, adler32, SUFFIXES.index(suffix), False))
+    os.rename(prefix + entry.name, prefix + name)
+    entry.adler32, entry.suffix = adler32, suffix
+
+
+class Arrival:
+    """A copy that has its room in the buffer. Any one thread may write it."""
+
+    def __init__(self, entry: Entry, prefix: str, events: EventLog) -> None:
+        self.entry, self._prefix, self._events = entry, prefix, events
+        self._checksum, self._is_synced = streams.Adler32(), False
+
+    @contextlib.contextmanager
+    def begin(self) -> Iterator[streams.FileSink]:
+        """Give a sink for its bytes. From now on the copy's number is spent, however it ends."""
+        entry = self.entry
+        entry.begun = True
+        self._events.add_at_once("begin", time.time(), entry.copy, entry.file, entry.size)
+        with FileIO(self._prefix + entry.name, "x+") as file:
+            try:
+                yield streams.PacedSink(file, self._checksum, entry.size)
+            except Corrupt:
+                entry.reason = "corrupt"
+                raise
+
+    def sync(self, sink: streams.FileSink) -> None:
+        """If that fails the copy will be `new`, so both a fetcher and a restart will check it."""
+        try:
+            os.fsync(sink.file.fileno())
+            self._is_synced = True
+        except OSError as error:
+            self.entry.unsyncable = True
+            log.warning("copy %d could not be fsynced: %s", self.entry.copy, error)
+
+    def finish(self, got_bytes: int, wanted_adler32: int) -> None:
+        adler32 = self._checksum.value
+        check(self.entry, got_bytes, adler32, wanted_adler32)
+        rename(self.entry, self._prefix, adler32, "ok" if self._is_synced else "new")
