@@ -58,3 +58,23 @@ def test_an_idle_group_saves_nothing_up():
     fairness.update(300, {}, {}, shares)
     both = dict.fromkeys([lane("a"), lane("b")], UNITS)
     assert shared_out(both, shares, fairness, since=2_000) == near(10, 10)
+
+
+def test_a_short_queue_leads_one_that_has_asked_for_more_and_a_flood_does_not():
+    fairness, sweep, asking = Fairness(0), lane("a"), lane("b", of_requests=True)
+    fairness.set_pace(memory_s=100, horizon_s=1, most_asked=80)
+    leads = []
+    for turns in (5, 5_000):
+        even = dict.fromkeys([sweep, asking], UNITS / 2)
+        fairness.update(0, even, even, {}, {sweep: 80, asking: turns})
+        leads.append(fairness.lead(asking, sweep))
+    assert leads == [75, 0]
+
+
+def test_a_late_group_goes_first_but_not_at_the_cost_of_its_own_light_owner():
+    busy, light, other = lane("a", "ann"), lane("a", "bob"), lane("b")
+    fairness, held = Fairness(0), {busy: 11, other: 9}
+    fairness.update(0, held, dict.fromkeys([busy, light, other], UNITS), {})
+    for turns, order in ((0, [other, light, busy]), (4, [light, busy, other])):
+        places = fairness.places({busy: turns, light: 0, other: 0})
+        assert sorted(places, key=places.get) == order

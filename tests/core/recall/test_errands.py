@@ -135,3 +135,14 @@ def test_a_request_goes_on_when_its_cartridge_has_rested_though_nothing_else_mov
     site.engine.scheduler.libraries.main.obstacles._rest_until(0, site.now + 5_000)
     site.submit("one", [[5]])
     site.until(lambda: "one" in site.ends, within_s=5_000 + 2 * VISIT_S)
+
+
+def test_an_errand_serves_the_other_groups_on_its_cartridge_in_the_order_of_their_files():
+    site = Site(tidy(FILES, PER_CARTRIDGE), (BUFFER,), 1)
+    site.engine.context.record(GroupSet(site.now, "production", 0.5))
+    site.command(Limit(drives=0))
+    for number, file in enumerate([0, 500, 100, 400, 200]):
+        site.submit(f"r{number}", [[file]], group=f"team{number}")
+    site.command(Limit(lift=True))
+    site.finish()
+    assert site.read_order == [0, 100, 200, 400, 500]

@@ -1,8 +1,8 @@
 """Whose turn it is at a resource: among groups, then among their owners, then by priority.
 
-There is one rule at each level. Whoever has lately used the least beyond its share goes first. So
-each gets its share if it can use it, what is left is lent equally, and a light user never waits
-for a heavy one. Only the total that a party uses counts, so splitting its work gains it nothing.
+There is one rule at each level. Whoever would be least beyond its share, once it has had what it
+asks for, goes first. So each gets its share if it can use it, what is left is lent equally, and a
+light user never waits for a heavy one. Only a party's totals count, so splitting gains it nothing.
 """
 
 import math
@@ -28,21 +28,24 @@ class Lane(NamedTuple):
 class Fairness:
     """Keeps each party's *excess*: what it has used beyond its share, in units times seconds.
 
-    Use is forgotten over `memory_s`. Decisions look `horizon_s` ahead, so that many at one instant
-    do not all go to one party. A party earns its share only while it has use for it.
+    Use is forgotten over `memory_s`. Each unit that a party holds counts for `horizon_s` more, and
+    so does each of the first `most_asked` turns that it waits for. A party earns its share only
+    while it has use for it.
     """
 
     def __init__(self, now: float) -> None:
         self._at, self._memory_s, self._horizon_s = now, 1.0, 1.0
         self._excess: dict[Party, float] = {}
         self._rates: dict[Party, float] = {}  # at which each excess grows
+        self._asked: dict[Party, float] = {}
+        self._most_asked = 0.0
         self._seen_at: dict[Party, float] = {}
         self._fractions: dict[Party, float] = {}  # each one's part of what its parent holds
         self._shares: Mapping[str, float] = {}  # from which those were worked out
         self._divided_until = now
 
-    def set_pace(self, memory_s: float, horizon_s: float) -> None:
-        self._memory_s, self._horizon_s = memory_s, horizon_s
+    def set_pace(self, memory_s: float, horizon_s: float, most_asked: float = 0) -> None:
+        self._memory_s, self._horizon_s, self._most_asked = memory_s, horizon_s, most_asked
 
     def update(
         self,
@@ -50,25 +53,35 @@ class Fairness:
         held: Mapping[Lane, float],
         wanted: Mapping[Lane, float],
         shares: Mapping[str, float],
+        asked: Mapping[Lane, float] | None = None,
     ) -> None:
-        """From now on the lanes hold so many units, and could use so many. Groups that `shares`
-        leaves out split the rest equally.
+        """From now on the lanes hold so many units, could use so many, and have `asked` for so many
+        more turns. Groups that `shares` leaves out split the rest equally.
         """
         self._settle(now)
         used, usable = _totals(held), _totals(wanted)
         active = [party for party in used | usable if party]
         self._meet(now, active, shares)
-        self._rates = {}
+        self._rates, self._asked = {}, _totals(asked or {})
         for party in active:
             due = min(self._fractions[party] * used.get(_parent(party), 0), usable.get(party, 0))
             self._rates[party] = used.get(party, 0) - due
 
-    def standing(self, lane: Lane, forgiven: float = 0) -> Standing:
-        """Return a key by which the lane whose turn it is sorts first. With so much of each excess
-        `forgiven`, light users differ only by what they hold now.
-        """
-        group, owner, own = (self._ahead(lane[:level], forgiven) for level in LEVELS)
+    def standing(self, lane: Lane) -> Standing:
+        """Return a key by which the lane whose turn it is sorts first."""
+        group, owner, own = (self._ahead(lane[:level]) for level in LEVELS)
         return group, lane.group, owner, lane.owner, own, -lane.priority, not lane.of_requests
+
+    def places(self, late: Mapping[Lane, float]) -> dict[Lane, tuple[float, ...]]:
+        """Return keys by which waiting lanes take turns: what each holds beyond its share at this
+        moment, less the turns by which it is `late`. A party is as late as its latest lane.
+        """
+        latest: dict[Party, float] = {}
+        for lane, turns in late.items():
+            for level in LEVELS:
+                latest[lane[:level]] = max(latest.get(lane[:level], 0), turns)
+        keys = {party: self._rates.get(party, 0) - turns for party, turns in latest.items()}
+        return {lane: tuple([keys[lane[:level]] for level in LEVELS]) for lane in late}
 
     def lead(self, lane: Lane, other: Lane) -> float:
         """Return by how many units, held for the horizon, `lane` comes before `other`."""
@@ -93,10 +106,9 @@ class Fairness:
         for parties in siblings.values():
             self._fractions |= fractions(parties, shares)
 
-    def _ahead(self, party: Party, forgiven: float = 0) -> float:
-        excess = self._excess.get(party, 0)
-        excess -= min(max(excess, -forgiven), forgiven)
-        return excess + self._rates.get(party, 0) * self._horizon_s
+    def _ahead(self, party: Party) -> float:
+        turns = self._rates.get(party, 0) + min(self._asked.get(party, 0), self._most_asked)
+        return self._excess.get(party, 0) + turns * self._horizon_s
 
     def _settle(self, now: float) -> None:
         if now == self._at:

@@ -42,6 +42,7 @@ class Errand:
     left_bytes: int = 0
     skipped: bool = False  # some files, which may not be read for now
     began_at: float = 0
+    starts: dict[Line, int] = field(default_factory=dict)  # positions of the other stops there
 
 
 class Errands:
@@ -165,7 +166,7 @@ class Errands:
             if not lines or (surplus > 0 and not movable):
                 return
             turns.refresh()
-            lines.sort(key=lambda line: (line.stalled, turns.place_in_line(line.lane)))
+            lines = turns.in_order(lines, timing)
             movable = self._cheapest_first(movable, turns) if surplus > 0 else []
             if not any(self._try(library, line, movable, surplus, first) for line in lines):
                 return
@@ -194,9 +195,12 @@ class Errands:
         return visit.id not in self._visits.feeding
 
     def _is_long(self, visit: Visit) -> bool:
-        timing = visit.library.timing
-        long_bytes = LONG_TOLLS * toll_s(timing) * timing.drive_bytes_per_s if timing else 0
-        return self.by_visit[visit.id].left_bytes >= long_bytes
+        """Return whether an errand has had a fair turn, and has as much again left."""
+        if not (timing := visit.library.timing):
+            return True
+        errand, long_s = self.by_visit[visit.id], LONG_TOLLS * toll_s(timing)
+        left_s = errand.left_bytes / timing.drive_bytes_per_s
+        return min(self._context.now - errand.began_at, left_s) >= long_s
 
     def _cheapest_first(self, found: list[Visit], turns: Turns) -> list[Visit]:
         """Return these visits in the order in which they give way."""
@@ -357,7 +361,9 @@ class Errands:
                 self._visits.close(visit)
 
     def _load_next(self, errand: Errand) -> bool:
-        """Go on to another stop on the same cartridge, which saves its line a mount."""
+        """Go on to another stop on the same cartridge, which saves its line a mount. Those ahead
+        come first, and the rest on the way back.
+        """
         cartridge, turns = errand.visit.cartridge, self._turns[errand.visit.library]
         lines = [
             line
@@ -368,7 +374,10 @@ class Errands:
         ]
         if not lines or errand.visit.failed:
             return False
-        line = min(lines, key=lambda line: turns.place_in_line(line.lane))
+        starts, (_, head) = errand.starts, self._sweep.worth(errand.visit)
+        starts |= {x: self._requests.start_of(x, cartridge) for x in lines if x not in starts}
+        line = min(lines, key=lambda line: (starts[line] < head, abs(starts[line] - head)))
+        del starts[line]
         if line != errand.line:
             self._put_back(errand)
             errand.line, errand.due, errand.skipped, self._moved = line, {}, False, True

@@ -126,6 +126,12 @@ class Requests:
     def bytes_of(self, files: Ints) -> int:
         return int(self._files.size[files].sum())
 
+    def start_of(self, line: Line, cartridge: int) -> int:
+        """Return the position of the first file of a stop."""
+        queues = filter(None, map(self._queues.requests.get, self.stops.at(line, cartridge)))
+        found = (self._media.positions(self.unread(it, cartridge), cartridge) for it in queues)
+        return min([int(its.min()) for its in found if len(its)], default=0)
+
     def take_stop(self, line: Line, cartridge: int) -> tuple[Due, Ints, Ints]:
         """Remove a stop. Return its requests, their files in the order in which they lie, and those
         of the files that have room booked.

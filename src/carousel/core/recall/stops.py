@@ -73,6 +73,10 @@ class Stops:
         """Those that may have a stop on a cartridge that is not shut."""
         return self._heaps[library]
 
+    def due_at(self, library: Library, line: Line) -> float:
+        """Return about when the line's most urgent stop is due."""
+        return self._heaps[library][line][0][0]
+
     def first(
         self, library: Library, line: Line, is_shut: Callable[[Line, int], bool]
     ) -> int | None:

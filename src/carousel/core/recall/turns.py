@@ -9,13 +9,14 @@ from carousel.core.recall.budgets import Budgets
 from carousel.core.recall.failing import mount_cost_s
 from carousel.core.recall.libraries import Library
 from carousel.core.recall.outlook import Outlook
-from carousel.core.recall.requests import Requests
+from carousel.core.recall.requests import Requests, toll_s
 from carousel.core.recall.stops import Line
 from carousel.core.recall.visits import Visits
+from carousel.protocol.tape import Timing
 
 MEMORY_MOUNTS, HORIZON_MOUNTS = 800, 8  # at a real library, about a day and a quarter of an hour
-HEAD_START_MOUNTS, SHORT_ROUNDS = 32, 4  # of all drives, for a lane with so many requests for each
-LIGHT_FRACTION = 1 / 8  # of all drives over that day: lighter users of requests are served alike
+ROUNDS = 4  # of all drives: no more of what a party has asked for is counted
+MOST_LATE = 4  # visits: a request that is later than that gains no more on the others
 CLEAR_LEAD = 2  # drives: a lane must lead another by more, to end that one's visit early
 
 
@@ -30,7 +31,6 @@ class Turns:
         self._context, self._library, self._reads_there = context, library, reads_there
         self._visits, self._requests, self._budgets, self._outlook = parts
         self._fairness = Fairness(context.now)
-        self._light = 0.0
         self._hungry: list[Lane] = []  # of the sweep: they could use another drive
 
     def refresh(self) -> None:
@@ -53,9 +53,11 @@ class Turns:
         for lane, drives in held.items():
             wanted[lane] = wanted.get(lane, 0) + drives * lane.of_requests
         mount_s, shares = mount_cost_s(timing), self._context.catalog.site.groups.shares
-        self._fairness.set_pace(MEMORY_MOUNTS * mount_s, HORIZON_MOUNTS * mount_s)
-        self._light = LIGHT_FRACTION * MEMORY_MOUNTS * mount_s * len(self._library.drives)
-        self._fairness.update(self._context.now, held, wanted, shares)
+        rounds = ROUNDS * len(self._library.drives)
+        self._fairness.set_pace(MEMORY_MOUNTS * mount_s, HORIZON_MOUNTS * mount_s, rounds)
+        loads = self._requests.stops.loads
+        asked = {x: loads.get(Line(x, False), 0) if x.of_requests else rounds for x in wanted}
+        self._fairness.update(self._context.now, held, wanted, shares, asked)
 
     @property
     def sweep_is_hungry(self) -> bool:
@@ -64,26 +66,25 @@ class Turns:
     def standing(self, lane: Lane) -> Standing:
         return self._fairness.standing(lane)
 
-    def place_in_line(self, lane: Lane) -> Standing:
-        """Return a lane's standing among those of requests."""
-        return self._fairness.standing(lane, self._light)
+    def in_order(self, lines: list[Line], timing: Timing) -> list[Line]:
+        """Return these lines in the order in which they are offered a drive."""
+        now, visit_s = self._context.now, toll_s(timing)
+        due_at = {line: self._requests.stops.due_at(self._library, line) for line in lines}
+        late = {
+            line.lane: min(max(now - at, 0) / visit_s, MOST_LATE) if visit_s else 0
+            for line, at in due_at.items()
+            if not line.stalled
+        }
+        places = self._fairness.places(late)
+        return sorted(lines, key=lambda x: (x.stalled, places.get(x.lane, ()), due_at[x]))
 
     def lead(self, lane: Lane, other: Lane) -> float:
         """Return by how many drives, held for the horizon, `lane` comes before `other`."""
-        start = 0.0
-        if lane.of_requests != other.of_requests:
-            start = self._head_start(lane) if lane.of_requests else -self._head_start(other)
-        return self._fairness.lead(lane, other) + start
+        return self._fairness.lead(lane, other)
 
     def may_displace(self, lane: Lane, holder: Lane | None) -> bool:
         """Say whether the shares let `lane` end a visit of `holder` early."""
         return not holder or lane[:2] == holder[:2] or self.lead(lane, holder) > CLEAR_LEAD
-
-    def _head_start(self, lane: Lane) -> float:
-        """Return what a short queue may borrow from the sweep: shares are promised over a day."""
-        drives = len(self._library.drives)
-        short = self._requests.stops.loads.get(Line(lane, False), 0) <= SHORT_ROUNDS * drives
-        return short * drives * HEAD_START_MOUNTS / HORIZON_MOUNTS
 
     def sweeps_lead(self, lane: Lane) -> float:
         """Return the most by which a part of the sweep that wants a drive comes before a lane."""
