@@ -18,6 +18,8 @@ PRODUCED = "p-"
 
 # The default number of further attempts after a failure.
 RETRIES = 3
+# A sound campaign may have to yield only to one whose tasks are at least so many times as quick.
+SLOWER = 2
 
 Span = tuple[float, float]
 
@@ -29,7 +31,7 @@ class Yield:
     start: float
     end: float
     tasks: int  # so many held ones, or 0 for the whole campaign
-    allowed: bool  # by a decision, and a fault of the campaign, that had both lasted long enough
+    allowed: bool  # by a decision, and its sickness or slowness, that had both lasted long enough
 
     def covers(self, start: float, end: float) -> bool:
         return self.start - SLACK_S <= end and start <= self.end + SLACK_S
@@ -100,11 +102,11 @@ class History:
         }
         self._produced = self._productions_claims()
         self.faults = self._faults()
-        self.yields = {name: list(self._yields(row)) for name, row in self.final.items()}
         self.copies = self._copies()
         self.copies_of: dict[int, list[Copy]] = defaultdict(list)
         for copy in self.copies:
             self.copies_of[copy.file].append(copy)
+        self.yields = {name: list(self._yields(row)) for name, row in self.final.items()}
 
     def _first_shown(self) -> dict[int, float]:
         """Give the time of the first answer that showed each attempt as a winner."""
@@ -183,9 +185,26 @@ class History:
             if row["asked" if row["seconds"] is not None else "at"] <= at + SLACK_S:
                 after_s = row["seconds"]
                 since = math.inf if after_s is None else min(since, row["asked"])
-        sick = [fault.start for fault in self.during(0, at, "campaign") if fault.node == campaign]
-        return (
-            after_s is not None and at + SLACK_S >= max(since, min(sick, default=at + 1)) + after_s
+        if after_s is None or (start := at + SLACK_S - after_s) < since:
+            return False
+        sick = any(fault.node == campaign for fault in self.during(start, start, "campaign"))
+        return sick or self._is_slower_than_a_sharer(campaign, start, at)
+
+    def _is_slower_than_a_sharer(self, campaign: str, start: float, at: float) -> bool:
+        """Return whether a far quicker task has waited since `start` for one of its files."""
+
+        def waits(name: str, task: str) -> bool:
+            spans = self.wanted(name, task, surely=False)
+            return self.committed_at(name, task) > at and any(a <= start < b for a, b in spans)
+
+        declared = self.declared[campaign]
+        return any(
+            SLOWER * self.declared[other]["task_s"] <= declared["task_s"] and waits(other, its)
+            for task, files in declared["tasks"].items()
+            if waits(campaign, task)
+            for file in files
+            if not any(copy.came < at and start < copy.missed for copy in self.copies_of[file])
+            for other, its in self.readers[file]
         )
 
     def is_spent(self, campaign: str, task: str, at: float) -> bool:

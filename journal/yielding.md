@@ -34,3 +34,15 @@ Results past the limit are voided instead. The refusal goes through the log, sin
 - "Lacks room" was first the reason why no visit could begin. That missed visits which had begun and got no reads: the healthy campaign ended 2% past its bound. Counting those too made a paused campaign
   yield while every drive was reading. It is now a drive with nothing to read.
 - The rule about room, applied to `may_step_aside`, suspended a campaign for 2 of 24 places, which an older test forbids. It needs an operator's decision.
+- On real processes a flawed campaign stood aside whole while it was committing. It and the healthy one took turns at being over budget in a full pool. One that has half its part of a full pool is now not held up.
+- A change to the barring of hosts counted each retry of a bad task against its host. With one bad task in five, three sound hosts of four were barred, and the healthy campaign ended 18% late.
+- A model tester found three more. Half-read tasks behind a held cartridge counted as neither held nor stalled. With a quick library, a campaign was back within milliseconds. One that returned had lost its group's turn.
+
+## The checker
+
+`claims` excuses only the yields that a campaign's own history shows, and that the recorded decisions allowed. Both of the first two runs of the lab's `yields` broke it, and both times the judge was changed.
+
+| run | finding | change |
+| --- | --- | --- |
+| seed 1 | 27 deletes with no yield in the history | A history keeps 200 lines, and those had gone. The scene now records it as it grows. |
+| seed 2 | A sound campaign stood aside | Its tasks took 1 s, and a campaign of 0.2 s on the same files had crawled beside it. That is the rule for slow campaigns, which the judge did not know. It now asks for such a quicker task, waiting all that time for a shared file. |
