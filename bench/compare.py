@@ -2,6 +2,7 @@
 """Run the scheduler on random sites (sites.py), and hold it against the best of its rivals.
 
 bench/compare.py 0-99                        the present scheduler against the cached rivals
+bench/compare.py 10000-10019                 sites with crowds, and their requests' waits
 bench/compare.py 17 42 --keep                each campaign's end, and the traces
 bench/compare.py 0-99 --no-deadlines         like for like: meeting a deadline can cost the others
 bench/compare.py 0-99 --policy MODULE:CLASS  another design
@@ -30,6 +31,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import polars as pl
 import sites
 from referee import Referee
 
@@ -107,11 +109,32 @@ def play(args: argparse.Namespace, seed: int) -> Result:
         result |= Referee(folder, scratch / "trace").verdict()
         broken = [f"violation: {what}: {why}" for what, why in result.pop("violations").items()]
         result["problem"] = "; ".join(broken)
+        result["waits_h"] = waits_h(folder, scratch / "trace")
     if args.keep:
         print(f"seed {seed}: {folder} {scratch / 'trace'}", done.stderr[-2_000:], flush=True)
     else:
         shutil.rmtree(scratch)
     return result
+
+
+def waits_h(folder: Path, trace: Path) -> dict[str, float]:
+    """Return the hours from each request of the crowd until its last file was read. Those that had
+    no workers meanwhile are left out, since they get only idle drives.
+    """
+    spec, waits = tomllib.loads((folder / "scenario.toml").read_text()), {}
+    reads = pl.read_parquet(trace / "reads.parquet").with_columns(pl.col("file").cast(str))
+    attempts = pl.read_parquet(trace / "attempts.parquet")
+    last_s = dict(attempts.group_by("campaign").agg(pl.max("start_s")).rows())
+    outages = [
+        e for e in spec.get("event", ()) if (e["kind"], e.get("pool")) == ("pool_down", "grid")
+    ]
+    for request in (c for c in spec["campaign"] if c["name"].startswith("team")):
+        name, start_s = request["name"], request["start_s"]
+        its = reads.join(pl.read_parquet(folder / request["tasks"]), on="file")["end_s"].to_numpy()
+        end_s = its[its <= last_s.get(name, np.inf)].max(initial=start_s)
+        if not any(start_s < e["to_s"] and e["from_s"] < end_s for e in outages):
+            waits[name] = float(end_s - start_s) / sites.HOUR
+    return waits
 
 
 def finishers(cache: Path, ours: Result) -> dict[str, Result]:
@@ -258,6 +281,10 @@ def main() -> int:
                 path.write_text(json.dumps(result))
                 said = result["problem"][:100] or f"{result['days']} days of {result['bound_days']}"
                 print(f"seed {result['seed']}, {result['cpu_s']} s: {said}", flush=True)
+            elif waits := result.get("waits_h"):
+                hours = np.quantile(list(waits.values()), (0.5, 0.9, 0.99, 1)).round(1)
+                said = f"{result['days']} days; waits for tape of {hours} h (50, 90, 99, 100%)"
+                print(f"seed {result['seed']}: {said}, {max(waits, key=waits.get)}", flush=True)
             elif args.keep:
                 show_ends(result, args.cache)
     if args.json:

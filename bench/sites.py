@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 HOUR = 3_600
 FILES = 60_000
 DATASETS = 400
+CROWDED_FROM, CROWD = 10_000, 300  # the sites from this seed on have so many further requests
 LARGEST_FILE = 1 / 80  # of the buffer
 LARGEST_TASK = 1 / 40  # of the buffer, on average
 HOT_FILES = 1 / 12  # of the buffer: the most for one campaign's files that are read throughout
@@ -73,6 +74,7 @@ class Site:
         self.pools: dict[str, Pool] = {}
         self.campaigns: list[dict[str, Any]] = []
         self.events: list[dict[str, Any]] = []
+        self.shares: dict[str, float] = {}
         out.mkdir(parents=True, exist_ok=True)
 
     def between(self, low: float, high: float) -> float:
@@ -283,6 +285,27 @@ class Site:
                 keys["deadline_s"] = round((day + self.between(2, 6)) * DAY)
             self.campaign(f"request{number}", tasks, self.between(900, HOUR), pools, day, **keys)
 
+    def add_crowd(self) -> None:
+        """Teams ask for a few files each, in bursts. Many of their tasks have several inputs."""
+        rng, everything = self.rng, np.concatenate(self.families)
+        self.traits.add("crowd")
+        if self.happens(0.7, "shares"):
+            self.shares["production"] = self.pick({0.4: 1, 0.6: 2, 0.9: 1})
+            for campaign in self.campaigns:
+                campaign["group"] = "production"
+        popular, pools = rng.choice(everything, 40), [self.pool("grid")]
+        days = rng.uniform(0.02, 0.8, CROWD // 5) * self.days
+        for number, day in enumerate(np.sort(rng.choice(days, CROWD) + rng.random(CROWD) / 100)):
+            team, count = f"team{min(rng.geometric(0.25), 12)}", round(self.between(2, 12))
+            files = everything[rng.integers(len(everything) - count) :][:count]
+            if (scope := self.pick({"run": 3, "scattered": 1, "popular": 1})) != "run":
+                files = np.unique(rng.choice(popular if scope == "popular" else everything, count))
+            tasks = Tasks(np.arange(len(files)) // self.pick({1: 2, 2: 2, 4: 1, 12: 1}), files)
+            if rng.random() < 0.25:
+                tasks.share(np.repeat(rng.choice(popular), len(tasks)))
+            keys = {"group": team} if self.shares else {}
+            self.campaign(f"{team}-{number:04}", tasks, self.between(900, HOUR), pools, day, **keys)
+
     def add_groups(self) -> None:
         """Groups run short campaigns on their own data and their own pools. Most fall sick."""
         count = round(self.between(3, 12))
@@ -355,6 +378,7 @@ class Site:
         }
         sections = [("[library]", library), ("[buffer]", {"cap_bytes": int(self.cap_bytes)})]
         sections += [("[[pool]]", self.furnish(pool)) for pool in self.pools.values()]
+        sections += [("[[group]]", {"name": n, "share": x}) for n, x in self.shares.items()]
         sections += [("[[campaign]]", campaign) for campaign in self.campaigns]
         sections += [("[[event]]", event) for event in self.events]
         blocks = [
@@ -381,6 +405,8 @@ def generate(seed: int, out: Path, files: int = FILES) -> None:
     if site.happens(0.15, "drives_down"):
         day, count = site.days * site.rng.uniform(0.1, 0.7), site.rng.integers(site.drives // 2) + 1
         site.event("drives_down", day, day + site.between(0.5, 5), count=int(count))
+    if seed >= CROWDED_FROM:
+        site.add_crowd()
     site.save()
 
 
