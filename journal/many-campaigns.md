@@ -80,3 +80,16 @@ memory views 1.8. So loading only the task list on demand would gain a quarter, 
    that is not in it opens the campaign, and is never collected unopened. When a node's worth changes, the table names the campaigns to open, and they are repaired a volume at a time and sealed again.
 5. A restart reads only the volumes' summaries. `FilesCorrected` and `RestoredFromBackup` change every campaign's facts today, so their effects must become site facts that are applied at the opening.
 6. The trials seal at once after each end, so that every redo, step, delivery and repair meets a sealed campaign.
+
+## A crowd that waits for slots
+
+Requests that wait for tape sleep, and cost a step nothing. Those whose files are staged did not. On a real cluster, submits of such requests fell to
+some 20 a second, and the leader once gave up its lead as slow. Five searches passed over all of them in every step, and each round came as often as the shortest tasks asked.
+
+| option | verdict |
+| --- | --- |
+| Let them sleep too | Some twenty readers count on seeing them: what they pin, whether they are stuck, whom they hold up. Not built |
+| Keep the few `troubled` ones apart, for four of the searches. Ask a crowd about its rounds once a round, and space those by 0.5 ms a campaign | Chosen. `validate` checks that none is missed |
+
+In the core alone, with 3,000 such requests on 100 slots and a busy machine, a submission fell from 11.8 to 1.1 ms of CPU, and a minute's running from 10.1 to 3.8 s.
+The price is that among 10,000, stragglers and probes are looked at every 5 s. Up to 128, rounds come as before.

@@ -38,3 +38,6 @@ by up to one visit near the end. `analysis` was not used to choose that.
 The benchmark's 9,000 campaigns wait for tape. With 10,000 that waited for *slots*, turning a page took 37 s, and the leader spent 89% of its time
 in `why`: each row searched all campaigns for its rivals. Two more such searches lay behind that one, for who holds the buffer and for whether anyone is working.
 Each is now made once for an answer, and a test counts the passes.
+
+After that, and with [cheaper steps](many-campaigns.md#a-crowd-that-waits-for-slots), one run on a busy machine had the page open in 1.0 s, turn in 1.3 s, sort in 1.7 s,
+search in 1.9 s and show failures in 0.6 s, all through a driven browser. `carousel why` took 0.8 s, the same from Python 0.13 to 1.1 s, and a page of `status` 0.2 s.

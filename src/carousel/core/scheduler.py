@@ -32,6 +32,8 @@ from carousel.protocol.people import Usage
 from carousel.protocol.status import CartridgeMap, Sample, Status
 
 ROUNDS_PER_RUN = 4  # looks for stragglers, probes and the like, in the shortest typical run time
+# A round looks at every running campaign. Past so many, rounds take a few percent of the time.
+CROWD_CAMPAIGNS, ROUND_S_PER_CAMPAIGN = 128, 5e-4
 MAX_TASKS_BY_NAME = 10_000  # a change to more is quicker to follow by going through the window
 
 
@@ -43,6 +45,7 @@ class Scheduler(Observed):
         self._context = context
         self.figures = Figures(context, self)
         self._round_at, self._round_from = math.inf, context.now
+        self._wanted_round_s = 0.0
         self._preemption_due = False
         context.presences.hurry(False)
         self._receivers: dict[type, Callable[[Peer, Any], None]] = {
@@ -523,7 +526,9 @@ class Scheduler(Observed):
         )
 
     def _set_round(self) -> None:
-        """It comes forward whenever a campaign needs it sooner, whatever the others' run times."""
+        """Bring the next round forward if a campaign needs it sooner, whatever the others' run
+        times. A crowd is asked only once a round, and its rounds are spaced by its size.
+        """
         context = self._context
         if self._round_at == math.inf:
             if not self._in_motion():
@@ -531,10 +536,14 @@ class Scheduler(Observed):
             self._round_from = context.now
             self.figures.set_in_motion()
         due_at = self.blame.due_at(tape_idle=not self.visits.reading)
+        crowd = len(self.queues.running)
+        crowd_s = ROUND_S_PER_CAMPAIGN * crowd * (crowd > CROWD_CAMPAIGNS)
+        if not crowd_s or self._round_at == math.inf:
+            self._wanted_round_s = self._round_s()
         self._round_at = min(
             self._round_at,
-            self._round_from + max(self._round_s(), self.workforce.look_s),
-            max(due_at, self._round_from + context.durations.due_round_s),
+            self._round_from + max(self._wanted_round_s, crowd_s, self.workforce.look_s),
+            max(due_at, self._round_from + max(context.durations.due_round_s, crowd_s)),
         )
         context.wake(max(self._round_at, context.now))
 

@@ -126,6 +126,8 @@ def _queues(queues: TaskQueues) -> None:
     _same("live campaigns", queues.running.keys() | queues.requests.keys(), live)
     asleep = (queue for queue in queues.requests.values() if queue.id not in queues.running)
     _same("requests at work unseen", [q.id for q in asleep if q.at_work or q.held], [])
+    troubled = {queue.id for queue in queues.all.existing() if queue.live and queue.troubled}
+    _same("troubled campaigns unseen", troubled - queues.troubled.keys(), set())
     _same("campaigns in the sweep", set(queues.swept), queues.live.keys() & queues.seats)
     _same("requests", set(queues.requests), queues.live.keys() - queues.seats)
     _same(

@@ -52,7 +52,7 @@ class Holding:
 
     def free(self, lacking: Ints) -> None:
         """Open every task that is held for an input, unless it reads one of these files."""
-        for queue in list(self._queues.running.values()):
+        for queue in list(self._queues.troubled.values()):
             campaign = queue.campaign
             if campaign.step or not campaign.facts.counts[TaskState.UNREADABLE]:
                 continue

@@ -158,7 +158,7 @@ class Orders:
         room_bytes = course.room_bytes(route.campaign)
         joined_bytes = course.joined_bytes(room_bytes) if starter and course.may_lead() else 0
         largest_bytes = max(self._buffer.shares, default=0)
-        doubtful = bool(self._media.detours) or any(q.held for q in self._queues.running.values())
+        doubtful = bool(self._media.detours) or any(q.held for q in self._queues.troubled.values())
         for place in places.data:
             file = shelf[place]
             size, kind, owed = sizes[file], kind_at[lot_at[file]], state[file] == OWED

@@ -172,6 +172,10 @@ class TaskQueue(Backlog):
         """It is only probed, and has tasks left to probe with."""
         return self.only_probed and self.open_tasks > 0
 
+    @property
+    def troubled(self) -> bool:
+        return bool(self.held or self.breaker.tripped or self.cramped)
+
     def count_held(self) -> int:
         return sum(self.campaign.facts.counts[TaskState.HELD : TaskState.DEFERRED])
 

@@ -91,7 +91,7 @@ class Blame:
             queue, task, reason = self._hopeless.pop()
             self._give_up(queue, [task], reason)
         newcomers = self.workforce.take_newcomers()
-        for queue in self._queues.running.values():
+        for queue in list(self._queues.troubled.values()):
             if newcomers and queue.breaker.tripped:
                 queue.breaker.spare(newcomers)
                 self._queues.upset()
@@ -152,7 +152,7 @@ class Blame:
         if any(self._nothing_to_learn(queues.all[c], tape_idle) for c in self.doubts):
             return self._context.now
         return min(
-            [q.breaker.probe_at for q in queues.running.values() if q.failing],
+            [q.breaker.probe_at for q in queues.troubled.values() if q.failing],
             default=math.inf,
         )
 
@@ -304,6 +304,7 @@ class Blame:
         breaker.set(tripped=True, next_attempt=self._context.next_id)
         breaker.failed_on = hosts
         breaker.spare(self._busy_hosts(queue))
+        self._queues.note_trouble(queue)
         breaker.pause_s = max(self._run_s(queue), seconds)
         breaker.probe_at = breaker.tripped_at = self._context.now
         self.workforce.cancel_waiting(queue)

@@ -31,8 +31,8 @@ class GivingWay:
     def advance(self) -> None:
         """After dispatch."""
         self._review_going()
-        context, running = self._context, self._queues.running.values()
-        if not (queues := [queue for queue in running if queue.cramped]):
+        context = self._context
+        if not (queues := [queue for queue in self._queues.troubled.values() if queue.cramped]):
             return
         for root in context.backed_up:  # it is held back until its destination has made room
             for member in root.family:
@@ -42,7 +42,7 @@ class GivingWay:
         context.wake(self._looked_at + LOOK_EVERY_S)
         left = [run for queue in queues for run in self._overdue(queue)] if due else []
         going: dict[Run, None] = {}
-        for other in running if left else ():
+        for other in self._queues.running.values() if left else ():
             if self._can_use_slots(other):
                 runs = self._in_the_way(other, (run for run in left if run not in going))
                 going |= dict.fromkeys(self._granted(other, runs))

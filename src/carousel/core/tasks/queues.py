@@ -60,6 +60,8 @@ class TaskQueues:
         self.booked: dict[int, TaskQueue] = {}  # the requests with several inputs a task
         # The live ones and the live steps, but for requests that have nothing staged or running.
         self.running: dict[int, TaskQueue] = {}
+        # Of those, at least all with held tasks, a tripped breaker or an output that lacks room.
+        self.troubled: dict[int, TaskQueue] = {}
         self.waiting: dict[int, TaskQueue] = {}  # those with tasks in `ready` or `again`
         self.readers: Readers | None = None
         self.churn_bytes = math.inf  # backlog gained or lost since the budgets last looked
@@ -128,6 +130,8 @@ class TaskQueues:
 
     def start(self, queue: TaskQueue) -> None:
         queue.live, self.running[queue.id] = True, queue
+        if queue.troubled:
+            self.note_trouble(queue)
         if not queue.campaign.step:
             self.live[queue.id] = queue
             self._file(queue)
@@ -156,9 +160,16 @@ class TaskQueues:
         if queue.live:
             self.running[queue.id] = queue
 
+    def note_trouble(self, queue: TaskQueue) -> None:
+        """Call this when a campaign may have become `troubled`."""
+        if queue.live:
+            self.running[queue.id] = self.troubled[queue.id] = queue
+
     def let_sleep(self, queue: TaskQueue) -> None:
-        """Stop looking after a request that only waits for tape."""
-        troubled = queue.held or queue.breaker.tripped or queue.breaker.accused or queue.parked
+        """Forget a trouble that is over. Stop looking after a request that only waits for tape."""
+        if not queue.troubled:
+            self.troubled.pop(queue.id, None)
+        troubled = queue.troubled or queue.breaker.accused or queue.parked
         if queue.id in self.requests and not (queue.at_work or troubled):
             del self.running[queue.id]
 
@@ -181,6 +192,7 @@ class TaskQueues:
         queue.overdue.clear()
         self.live.pop(queue.id, None)
         self.running.pop(queue.id, None)
+        self.troubled.pop(queue.id, None)
         self.waiting.pop(queue.id, None)
         self.upset(queue)
         self._file(queue)
@@ -373,7 +385,7 @@ class TaskQueues:
 
     def recount_held(self, queue: TaskQueue) -> None:
         queue.held = queue.count_held()
-        self.stir(queue)
+        self.note_trouble(queue)
         self._unweighed.add(queue)
 
     def reopen(self, queue: TaskQueue, tasks: Ints) -> None:

@@ -161,6 +161,7 @@ class Workforce:
         for waiting in report.cramped:
             if run := worker.runs.get(waiting.attempt):
                 run.queue.note_cramped(run, waiting.size, self._context.now)
+                self._queues.note_trouble(run.queue)
 
     def _offered(self, worker: Worker, results: list[Result]) -> None:
         self._offers.append((worker, results))
