@@ -115,12 +115,19 @@ def test_reads_that_were_lost_are_asked_for_again_if_the_tape_service_was_away_t
 
 def test_the_owner_redoes_what_a_cancelled_redo_left_and_no_task_that_was_abandoned():
     """A redo that names both kinds is refused, and the step's last task would wait for ever."""
-    trial = ProductionTrial(91100195)
+    trial, left = ProductionTrial(91100195), []
+
+    def redo_as_advised(command):
+        if command.startswith("carousel redo c0 ") and "--task" in command:
+            assert TaskState.ABANDONED in trial.checker.family("c0")[0].states
+            left.append(trial.checker.left_by_cancelled_redos("c0"))
+        ProductionTrial.redo_as_advised(trial, command)
+
+    trial.redo_as_advised = redo_as_advised
     trial.run()
-    root, *redos = trial.checker.family("c0")
-    assert TaskState.ABANDONED in root.states
+    if not left:  # no step has waited for those tasks, so the owner has had no cause
+        trial.redo_as_advised("carousel redo c0 --name NEW --task TASK")
+        trial.go_on()
+    _, *redos = trial.checker.family("c0")
     assert any(redo.phase == Phase.CANCELLED and TaskState.OPEN in redo.states for redo in redos)
-    assert trial.checker.left_by_cancelled_redos("c0")  # no step of this seed waits for these
-    trial.redo_as_advised("carousel redo c0 --name NEW --task TASK")
-    trial.go_on()
-    assert not trial.checker.left_by_cancelled_redos("c0")
+    assert left[0] and not trial.checker.left_by_cancelled_redos("c0")
