@@ -60,6 +60,9 @@ So the last two gain nothing where the speeds are right, and the last only where
 
 On real processes, `carousel plan` gave 39 s for 300 doubled files in two libraries, and the run took 40.
 
+A rehearsal of `joined --outages` with 41 random faults gave right outputs, but the referee found 266 tasks with no input on disk. One library with three restarts gave 644: a hot file that moves off a stopping node has
+no read, so the trace lost it. The trace now follows such moves.
+
 A cap on the room held by tasks that wait for any one library was planned, and dropped after the second run above.
 
 ## With one library

@@ -1,5 +1,6 @@
 """Builds a rehearsal's trace from the nodes' own logs and from the catalog."""
 
+import math
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -55,6 +56,7 @@ class Tracer:
             .then("copy")
             .otherwise(-1 - pl.int_range(pl.len()))
         )
+        stays = with_moves(stays, reads["copy"])
         known = stays.select("copy", "node", "reason", at_s=self._scenario_s("removed"))
         removals = (
             reads.join(known, on="copy", how="left")
@@ -99,6 +101,23 @@ class Tracer:
                 committed_s=pl.when(won).then(self._scenario_s("committed_at")),
             )
         )
+
+
+def with_moves(stays: pl.DataFrame, read: pl.Series) -> pl.DataFrame:
+    """Prolong each stay by those of the copies that other nodes took from it, which had no read."""
+    taken = stays.filter(~col("copy").is_in(read.implode())).drop_nulls("staged").sort("staged")
+    near = stays.filter(
+        col("file").is_in(taken["file"].implode()), col("copy").is_in(read.implode())
+    )
+    sources = near.to_dicts()
+    for new in taken.iter_rows(named=True):
+        for old in sources:
+            since, until = (old[key] or math.inf for key in ("staged", "removed"))
+            overlaps = since <= new["staged"] <= until < (new["removed"] or math.inf)
+            if old["file"] == new["file"] and overlaps:
+                old.update(removed=new["removed"], reason=new["reason"])
+                break
+    return pl.concat([stays.join(near, on="copy", how="anti"), pl.DataFrame(sources, stays.schema)])
 
 
 def _chunks(rows: pl.DataFrame) -> Iterator[pl.DataFrame]:
