@@ -68,10 +68,11 @@ def spent(width):
     """Task 0 has failed in the first sweep and in the later one."""
     site, table = start(12)
     tasks = groups(range(12), width)
-    site.submit("all", tasks, fails={0: 2}, retries=0, out_of_retries="defer")
+    site.submit("all", tasks, fails={0: 9}, retries=0, out_of_retries="defer")
     site.until(lambda: site.status("all").committed == len(tasks) - 1)
     site.wait(10_000)
-    assert site.status("all").deferred == 1
+    assert site.status("all").deferred == 1 and site.status("all").state == "held"
+    site.nodes.farm.scripts["all"].fails = [0] * len(tasks)
     return site, table, len(tasks)
 
 
