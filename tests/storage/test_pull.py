@@ -1,6 +1,7 @@
 """A node fetches copies from HTTP servers that behave as sites' do, and worse."""
 
 import asyncio
+import contextlib
 import random
 
 import pytest
@@ -8,9 +9,10 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from carousel.config import CommandsConfig, LibraryConfig
-from carousel.errors import Corrupt
+from carousel.errors import Conflict, Corrupt, Unavailable
 from carousel.net.ports import free_port
-from carousel.storage import pull, wire
+from carousel.protocol.storage import Delete
+from carousel.storage import channel, pull, wire
 from carousel.storage.client import Source, SourceBroke
 from carousel.tape import server as tape_server
 from tests.support import doors
@@ -132,3 +134,52 @@ async def test_a_node_reads_a_mount_only_within_its_own_root(tmp_path, rig):
             await ours.tape.pull(read_of(1, DATA), source(f"file://{root}/short"))
         await ours.tape.pull(read_of(1, DATA), source(f"file://{root}/f"))
         assert await ours.worker.fetch(input_of(1, DATA)) == DATA
+
+
+@pytest.mark.parametrize("end", ["given up", "deleted"])
+async def test_a_pull_that_waits_for_its_answer_holds_nothing_up(rig, end):
+    asked, go = asyncio.Event(), asyncio.Event()
+
+    async def answer(request):
+        asked.set()
+        await go.wait()
+        return web.Response(body=DATA)
+
+    async with RawTestServer(answer, port=free_port()) as site:
+        order = read_of(1, DATA), source(str(site.make_url("/")))
+        waiting = asyncio.create_task(rig.tape.pull(*order))
+        await asked.wait()
+        assert (await rig.barrier()).buffer_bytes == len(DATA)
+        waiting.cancel() if end == "given up" else rig.send(Delete([1]))
+        while (await rig.barrier()).buffer_bytes:
+            pass
+        go.set()
+        await asyncio.gather(waiting, return_exceptions=True)
+        with pytest.raises(Conflict) if end == "deleted" else contextlib.nullcontext():
+            await rig.tape.pull(*order)
+    await rig.barrier()
+    assert (rig.staged(), rig.removed()) == (([], [1]) if end == "deleted" else ([1], []))
+    assert len(rig.buffer_files()) == len(rig.events("begin")) == len(rig.staged())
+
+
+async def test_a_pull_may_take_any_time_while_its_node_answers_pings(rig, monkeypatch):
+    go = asyncio.Event()
+
+    async def late():
+        await go.wait()
+        yield DATA
+
+    monkeypatch.setattr(channel, "TICK_S", 10**6)
+    pulls = [asyncio.create_task(rig.tape.deliver(read_of(1, DATA), late()))]
+    await until(rig.buffer_files)
+    orders = rig.tape._pull_channels["s1"]
+    for _ in range(2 * channel.STUCK_TICKS // channel.SILENT_TICKS):
+        for _ in range(channel.SILENT_TICKS):
+            orders._tick()
+        await until(lambda: not orders._silent_ticks)
+    assert not orders.closed
+    for _ in range(channel.STUCK_TICKS + 1):
+        orders._tick()
+    with pytest.raises(Unavailable, match="stopped answering"):
+        await pulls[0]
+    go.set()
