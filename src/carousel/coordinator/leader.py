@@ -33,7 +33,7 @@ from carousel.net.parts import in_parts
 from carousel.net.relaying_hub import RelayingHub
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
-from carousel.protocol.storage import Delete
+from carousel.protocol.storage import Delete, NewsPace
 from carousel.protocol.tape import Read, Recall
 from carousel.protocol.worker import Assign, Attempt, Input, Payload
 
@@ -308,7 +308,7 @@ class Leader:
             send(peer, message.sendable() if type(message) is Payload else message)
 
     async def _append_forever(self) -> None:
-        replica = self.replica
+        replica, pace = self.replica, NewsPace()
         while await self._append_due.wait():
             # The batch must have all that the catalog has, and only whole steps.
             if self._step_begun or self.engine.context.ready.records:
@@ -334,6 +334,8 @@ class Leader:
             self._outbox.appended()
             left_s = began + SLOW_APPEND_S - self.now()
             pause_s = min(len(data) * APPEND_PAUSE_S_PER_BYTE, MAX_APPEND_PAUSE_S, left_s)
+            if campaigns:  # the smallest append costs etcd and the witnesses as much as a large one
+                pause_s = max(pause_s, began + pace.book(began) - self.now())
             if pause_s >= MIN_APPEND_PAUSE_S:
                 await asyncio.sleep(pause_s)
             self._log_idle = True

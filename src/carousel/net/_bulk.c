@@ -9,7 +9,9 @@
 
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
+#include <endian.h>
 #include <errno.h>
+#include <string.h>
 #include <unistd.h>
 
 typedef unsigned long long address;
@@ -47,6 +49,26 @@ static PyObject *read_all(PyObject *module, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "KKw*", &function, &connection, &space)) return NULL;
     Py_BEGIN_ALLOW_THREADS
     done = fill(function, connection, space.buf, space.len);
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&space);
+    return PyLong_FromSsize_t(done);
+}
+
+/* A frame is a length in 8 bytes, the lowest first, and then so many bytes. */
+static PyObject *read_frame(PyObject *module, PyObject *arguments) {
+    address function, connection;
+    Py_buffer space;
+    Py_ssize_t done;
+    uint64_t length;
+    if (!PyArg_ParseTuple(arguments, "KKw*", &function, &connection, &space)) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    done = fill(function, connection, space.buf, least(sizeof length, space.len));
+    if (done == sizeof length) {
+        memcpy(&length, space.buf, sizeof length);
+        length = le64toh(length);
+        if (length <= (uint64_t)(space.len - done))
+            done += fill(function, connection, (char *)space.buf + done, length);
+    }
     Py_END_ALLOW_THREADS
     PyBuffer_Release(&space);
     return PyLong_FromSsize_t(done);
@@ -96,6 +118,7 @@ static PyObject *send_file(PyObject *module, PyObject *arguments) {
 
 static PyMethodDef functions[] = {
     {"read_all", read_all, METH_VARARGS, "Fill a buffer. Returns the count."},
+    {"read_frame", read_frame, METH_VARARGS, "Read a frame, if it fits. Returns the count."},
     {"receive_file", receive_file, METH_VARARGS, "Append to a file. Returns the count and sum."},
     {"send_file", send_file, METH_VARARGS, "Send part of a file. Returns the count."},
     {NULL, NULL, 0, NULL},

@@ -30,7 +30,7 @@ from carousel.net import proxy as proxies
 from carousel.streams import Adler32, FileSink, Sink
 
 try:
-    from carousel.net import _bulk
+    from carousel.net._bulk import read_all, read_frame, receive_file, send_file
 
     NATIVE = True
 except ImportError:
@@ -45,6 +45,7 @@ CACHED_BYTES = 1 << 18  # are read, checked and written while they are in a core
 SLICE_BYTES = 8 << 20  # of a native loop's, between two looks at whether to stop
 RECORD_BYTES = 1 << 14  # of TLS
 WAKE_BYTES = 1 << 17  # a receiver of a long stream sleeps until this much has come
+FRAME_LENGTH = struct.Struct("<q")
 TIMEOUT_S = 30.0
 LONGEST_TICK_S = 1.0
 LEAST_TICKS = 10
@@ -249,11 +250,19 @@ class Line:
             rest = rest[count:]
         return len(space) - len(rest)
 
-    def read_soon(self, space: memoryview) -> int:
-        """Read what comes within one tick of the timeout. Trouble looks like silence."""
-        if (count := self._read_much(space)) < len(space):
-            _lib.ERR_clear_error()  # or this thread's next line would be blamed
+    def begin_frame(self, space: memoryview) -> int:
+        """Read a FRAME_LENGTH and so many bytes, as far as they fit and keep coming. It stops at
+        any trouble, and after one tick of the timeout. Returns the count.
+        """
+        if not NATIVE:
+            return 0
+        self._doze(0)
+        self.moved_bytes += (count := read_frame(self._read, self._handle, space))
         return count
+
+    def forget_trouble(self) -> None:
+        """Call it if no read follows a frame that did not come, or another line is blamed."""
+        _lib.ERR_clear_error()
 
     def fill(self, space: memoryview) -> None:
         if self.read_into(space) < len(space):
@@ -297,17 +306,17 @@ class Line:
             _warn_if_slow()
             return 0
         self._doze(len(space))
-        self.moved_bytes += (count := _bulk.read_all(self._read, self._handle, space))
+        self.moved_bytes += (count := read_all(self._read, self._handle, space))
         return count
 
     def _pour_natively(self, left_bytes: int, sink: Sink, space: memoryview) -> int:
         if not (NATIVE and isinstance(sink, FileSink) and isinstance(sink.digest, Adler32)):
             return 0
-        # The end goes apart, since only there must the reader be woken for each packet.
-        end_bytes = WAKE_BYTES + 2 * RECORD_BYTES if left_bytes > 2 * WAKE_BYTES else 0
+        # A long stream's end goes apart, since only there must each packet wake the reader.
+        end_bytes = WAKE_BYTES + 2 * RECORD_BYTES if left_bytes > PIECE_BYTES else 0
         self._doze(size := min(left_bytes - end_bytes, SLICE_BYTES))
         sink.will_write(size)
-        count, sink.digest.value = _bulk.receive_file(
+        count, sink.digest.value = receive_file(
             self._read, self._handle, space, sink.file.fileno(), size, _ADLER32, sink.digest.value
         )
         self.moved_bytes += count
@@ -330,7 +339,7 @@ class Line:
             with contextlib.suppress(OSError):
                 count = os.sendfile(self._socket.fileno(), descriptor, offset, size)
         elif NATIVE:
-            count = _bulk.send_file(_SSL_WRITE, self._handle, space, descriptor, offset, size)
+            count = send_file(_SSL_WRITE, self._handle, space, descriptor, offset, size)
         self.moved_bytes += count
         if not count:
             # A write that timed out must be repeated with the same bytes, as it is here.
@@ -343,7 +352,11 @@ class Line:
         while data:
             if self.interruptible and not self.is_quiet():
                 raise Broken("the other end has interrupted")
-            count = self._patiently(send, data[:PIECE_BYTES])
+            part, count = data[:PIECE_BYTES], 0
+            if self._tls:  # pyOpenSSL would hand the interpreter lock over twice
+                count = _lib.SSL_write(self._tls._ssl, _ffi.from_buffer(part), len(part))
+            if count <= 0:
+                count = self._patiently(send, part)
             self.moved_bytes += count
             data = data[count:]
 

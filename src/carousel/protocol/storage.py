@@ -291,7 +291,8 @@ class CopyListing(Message):
 
 class NewsPace:
     """When a storage node may next send Staged and Removed. A message costs the leader more than
-    the copies in it, so a node that has kept sending for a while gathers its news.
+    the copies in it, so a node that has kept sending for a while gathers its news. The leader
+    gathers its commits for the log in the same way.
     """
 
     GAP_S = 0.02

@@ -224,6 +224,9 @@ class OutputIndex:
 
     def __init__(self, layout: Layout) -> None:
         self._layout = layout
+        # The last answer of `usage`, and how many rows this connection had changed by then.
+        self._usage: tuple[int, dict[int, int]] = 0, {}
+        self._usage_at = -1
         files.make_folder(layout.pending)
         self._db = connect(layout, "rwc")
         try:
@@ -260,12 +263,15 @@ class OutputIndex:
         files.sync(self._layout.folder)
 
     def usage(self) -> tuple[int, dict[int, int]]:
-        """The bytes of all outputs, and those of each campaign that is paced."""
-        (used_bytes,), campaigns, sizes = self._lists(
-            "SELECT json_array((SELECT used_bytes FROM state)), json_group_array(campaign),"
-            " json_group_array(bytes) FROM paced"
-        )
-        return used_bytes, dict(zip(campaigns, sizes, strict=True))
+        """The bytes of all outputs, and those of each campaign that is paced. Ask the writer."""
+        if self._usage_at != self._db.total_changes:
+            (used_bytes,), campaigns, sizes = self._lists(
+                "SELECT json_array((SELECT used_bytes FROM state)), json_group_array(campaign),"
+                " json_group_array(bytes) FROM paced"
+            )
+            self._usage = used_bytes, dict(zip(campaigns, sizes, strict=True))
+            self._usage_at = self._db.total_changes
+        return self._usage
 
     def count_apart(self, campaigns: Sequence[int], anew: Sequence[int], floor: int) -> None:
         """Count the bytes of these campaigns from now on, and of some of them from nothing. No
@@ -447,7 +453,13 @@ class OutputIndex:
     def _insert(self, outputs: Sequence[Output]) -> int:
         rows = ",".join(["(?,?,?,?,?,?)"] * len(outputs))
         values = list(itertools.chain.from_iterable(outputs))
-        return self._db.execute(f"INSERT OR IGNORE INTO outputs VALUES {rows}", values).rowcount
+        is_known = self._usage_at == self._db.total_changes
+        added = self._db.execute(f"INSERT OR IGNORE INTO outputs VALUES {rows}", values).rowcount
+        used_bytes, paced = self._usage
+        if is_known and added == len(outputs) and not any(o.campaign in paced for o in outputs):
+            used_bytes += sum([output.size + ROW_BYTES for output in outputs])  # spares a query
+            self._usage, self._usage_at = (used_bytes, paced), self._db.total_changes
+        return added
 
     def _pending(self, attempt: int) -> str:
         return f"{self._layout.pending}/{attempt}"

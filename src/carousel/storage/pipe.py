@@ -4,7 +4,7 @@ sees only beginnings and ends.
 
 import asyncio
 import contextlib
-import struct
+import threading
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from io import FileIO
@@ -13,7 +13,7 @@ from typing import TypeVar
 import msgspec
 
 from carousel.errors import BadInput, Corrupt, Unavailable
-from carousel.net.line import Broken, Line, Tls
+from carousel.net.line import FRAME_LENGTH, Broken, Line, Tls
 from carousel.storage import wire
 from carousel.streams import Sink
 
@@ -26,10 +26,17 @@ STALL_TICKS = 30  # a transfer that moves nothing for this long has failed
 LINGER_S, LINGER_STEPS = 0.5, 25
 MAX_THREADS = 4_096
 
-_LENGTH = struct.Struct("<q")
 _FILLER = memoryview(bytes(1 << 18))
 # Not the loop's own few threads, which calls to one silent node could all take up.
 _threads = ThreadPoolExecutor(MAX_THREADS, "pipe")
+
+
+class _Own(threading.local):
+    def __init__(self) -> None:
+        self.frame = memoryview(bytearray(FRAME_LENGTH.size + MAX_MESSAGE_BYTES))
+
+
+_own = _Own()
 
 
 class Pipe:
@@ -90,15 +97,14 @@ class Pipe:
         self._send(_framed(message))
 
     def receive(self, kind: type[T]) -> T:
-        return self._message(self._length(), kind)
+        return self._message(self.line.begin_frame(_own.frame), kind)
 
     def receive_soon(self, kind: type[T]) -> T | None:
         """Return None if no message begins within a tick, or if the connection ends."""
-        length = memoryview(bytearray(_LENGTH.size))
-        if not (count := self.line.read_soon(length)):
-            return None
-        self._fill(length[count:])
-        return self._message(_LENGTH.unpack(length)[0], kind)
+        if count := self.line.begin_frame(_own.frame):
+            return self._message(count, kind)
+        self.line.forget_trouble()
+        return None
 
     def read(self, size_bytes: int) -> bytes:
         return self._read(size_bytes).tobytes()
@@ -113,7 +119,7 @@ class Pipe:
             self._send(_FILLER[:left_bytes])
 
     def announce_piece(self, size_bytes: int) -> None:
-        self._send(_LENGTH.pack(size_bytes))
+        self._send(FRAME_LENGTH.pack(size_bytes))
 
     def receive_pieces(self, most_bytes: int, sink: Sink) -> int:
         """No byte past the space that was set aside gets through. Returns the size."""
@@ -162,16 +168,23 @@ class Pipe:
         except Broken as error:
             raise _broken(self._peer, error) from None
 
-    def _message(self, length: int, kind: type[T]) -> T:
+    def _message(self, count: int, kind: type[T]) -> T:
+        """Read the rest of a frame, of which so many bytes have come, and decode it."""
+        space = _own.frame
+        if count < (start := FRAME_LENGTH.size):
+            self._fill(space[count:start])
+        (length,) = FRAME_LENGTH.unpack_from(space)
         if not 0 <= length <= MAX_MESSAGE_BYTES:
             raise BadInput(f"a message of {length} bytes is past the limit of {MAX_MESSAGE_BYTES}")
+        if count < (end := start + length):
+            self._fill(space[max(count, start) : end])
         try:
-            return msgspec.msgpack.decode(self._read(length), type=kind)
+            return msgspec.msgpack.decode(space[start:end].tobytes(), type=kind)
         except msgspec.DecodeError as error:
             raise BadInput(f"not a message of the data plane: {error}") from None
 
     def _length(self) -> int:
-        return int(_LENGTH.unpack(self._read(_LENGTH.size))[0])
+        return int(FRAME_LENGTH.unpack(self._read(FRAME_LENGTH.size))[0])
 
     def _read(self, size_bytes: int) -> memoryview:
         self._fill(space := memoryview(bytearray(size_bytes)))
@@ -186,7 +199,7 @@ class Pipe:
 
 def _framed(message: wire.Opening | wire.Reply) -> bytes:
     data = wire.encode(message)
-    return _LENGTH.pack(len(data)) + data
+    return FRAME_LENGTH.pack(len(data)) + data
 
 
 def _hang_up(dialling: Future[Pipe]) -> None:

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from fnmatch import fnmatchcase
 from functools import partial
-from http.client import HTTPException, HTTPResponse
+from http.client import HTTPException, HTTPMessage, HTTPResponse
 from pathlib import Path, PurePath
 from typing import Any, NamedTuple
 from urllib.parse import quote
@@ -47,6 +47,12 @@ WANT_DIGEST = {"Want-Digest": "adler32"}
 NO_DIGESTS = 405  # is how an XRootD without checksums answers that header
 _REDIRECTS = (301, 302, 303, 307, 308)
 _ADLER32 = re.compile(r"(?:^|,)\s*adler32=([0-9a-f]{1,8})\s*(?:,|$)", re.IGNORECASE)
+_OTHER_HEADERS = rb"(?:(?!content-length|transfer-encoding|connection|digest)[\w-]+:[^\r\n]*\r\n)*"
+_PLAIN_HEAD = re.compile(
+    rb"HTTP/1\.1 200 [^\r\n]*\r\n%bcontent-length: (\d{1,18})\r\n%b\r\n" % ((_OTHER_HEADERS,) * 2),
+    re.IGNORECASE,
+)
+_NO_HEADERS = HTTPMessage()
 _UNSENDABLE = re.compile(r"[^!-~]|%(?![0-9A-Fa-f]{2})")
 
 _threads = ThreadPoolExecutor(MAX_THREADS, "pull")
@@ -101,6 +107,16 @@ def token_hint(first: URL, url: URL, status: int, token_hosts: Sequence[str]) ->
     if status not in (401, 403) or url.scheme != "https" or may_see_token(first, url, token_hosts):
         return ""
     return f" at {url.host}, which is sent the token only if [tape] token_hosts names it"
+
+
+class _Answer(HTTPResponse):
+    def begin(self) -> None:
+        """Spare the standard parser a success that has no header of use here but its length."""
+        if not (plain := _PLAIN_HEAD.match(self.fp.peek())):
+            return super().begin()
+        self.fp.read(plain.end())
+        self.status, self.length, self.headers = 200, int(plain[1]), _NO_HEADERS
+        self.chunked = self.will_close = False
 
 
 class _Place(NamedTuple):
@@ -322,7 +338,7 @@ class Puller:
                 raise _stopped()
         line.sendall(request)
         like_a_socket: Any = line
-        answer = HTTPResponse(like_a_socket, method="GET")
+        answer = _Answer(like_a_socket, method="GET")
         answer.begin()
         if answer.status != 200:
             answer.read(MAX_SKIPPED_BYTES)
