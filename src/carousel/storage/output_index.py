@@ -28,7 +28,7 @@ from carousel.storage import disk
 log = logging.getLogger(__name__)
 
 FOLDERS = 256
-PAGE_BYTES = 4096  # of a new database; each page of a commit takes two system calls
+PAGE_BYTES = 1024  # a commit writes every page that it touches, and a bad sector takes a whole page
 CACHE_KIB = 16 * 1024
 WAL_LIMIT_BYTES = 16 << 20
 BALLAST_STEP_BYTES = 256 << 10
