@@ -12,8 +12,8 @@ from tests.support import views
 from tests.support.leaders import playing
 
 
-async def test_those_who_ask_together_share_an_answer_and_nobody_gets_an_older_one():
-    watch, leader, answers = Watch(Mock(), "c1", Mock()), Mock(), itertools.count()
+async def test_those_who_ask_together_share_an_answer_and_nobody_gets_an_older_one(site):
+    watch, leader, answers = Watch(site, "c1", Mock()), Mock(), itertools.count()
     watch._status = lambda _, campaigns: (next(answers), campaigns)
     ask = watch._shared_status
 
