@@ -191,21 +191,36 @@ class History:
         return sick or self._is_slower_than_a_sharer(campaign, start, at)
 
     def _is_slower_than_a_sharer(self, campaign: str, start: float, at: float) -> bool:
-        """Return whether a far quicker task has waited since `start` for one of its files."""
+        """Return whether a far quicker task has waited since `start` for one of its files.
+
+        That task's campaign must not be paused, and must have left this one behind with a copy.
+        """
 
         def waits(name: str, task: str) -> bool:
             spans = self.wanted(name, task, surely=False)
             return self.committed_at(name, task) > at and any(a <= start < b for a, b in spans)
 
         declared = self.declared[campaign]
+        needs = {f for task, its in declared["tasks"].items() if waits(campaign, task) for f in its}
+        pinned = {it.file for it in self.copies if it.came < at and start < it.missed} & needs
+        quicker = {
+            other
+            for file in needs - pinned
+            for other, task in self.readers[file]
+            if SLOWER * self.declared[other]["task_s"] <= declared["task_s"] and waits(other, task)
+        }
         return any(
-            SLOWER * self.declared[other]["task_s"] <= declared["task_s"] and waits(other, its)
-            for task, files in declared["tasks"].items()
-            if waits(campaign, task)
-            for file in files
-            if not any(copy.came < at and start < copy.missed for copy in self.copies_of[file])
-            for other, its in self.readers[file]
+            not any(name == other and waits(name, task) for name, task in self.readers[file])
+            for other in quicker
+            if not self._is_paused(other, start, at)
+            for file in pinned
         )
+
+    def _is_paused(self, campaign: str, start: float, end: float) -> bool:
+        """Return whether the campaign was surely paused for all of that time."""
+        rows = [row for row in self.requests[campaign] if row["verb"] in ("pause", "resume")]
+        rows = [row for row in rows if row["asked"] <= end]
+        return bool(rows) and rows[-1]["verb"] == "pause" and rows[-1]["at"] <= start
 
     def is_spent(self, campaign: str, task: str, at: float) -> bool:
         """Return whether the task had used up its retries by then."""

@@ -45,4 +45,4 @@ Results past the limit are voided instead. The refusal goes through the log, sin
 | run | finding | change |
 | --- | --- | --- |
 | seed 1 | 27 deletes with no yield in the history | A history keeps 200 lines, and those had gone. The scene now records it as it grows. |
-| seed 2 | A sound campaign stood aside | Its tasks took 1 s, and a campaign of 0.2 s on the same files had crawled beside it. That is the rule for slow campaigns, which the judge did not know. It now asks for such a quicker task, waiting all that time for a shared file. |
+| seed 2 | A sound campaign stood aside | Its tasks took 1 s, and a campaign of 0.2 s on the same files had crawled beside it. That is the rule for slow campaigns, which the judge did not know. It now asks for such a quicker task, waiting all that time for a shared file. A review found that this excused most yields of any two overlapping campaigns, so the quicker must also be unpaused, and have no need of some copy that the slower pins. |

@@ -16,7 +16,8 @@ def record(
     sick_at=10,
     told=True,
     quick_s=1,
-    wants=4,
+    wants=(4,),
+    verbs=("submit",),
 ):
     """The tasks t1 and t2 use up their retries. The campaign yields from second 49 to 70."""
     tasks = {f"t{n}": [n] for n in (1, 2, 3, 4)}
@@ -25,8 +26,8 @@ def record(
     past = {"history": [(49, what), (70, "1 task open: a later sweep")], "active": [(70, None)]}
     rows = [
         {"kind": "declared", "at": 0, "campaign": "a", "tasks": tasks, "task_s": 1},
-        {"kind": "declared", "at": 0, "campaign": "b", "tasks": {"t": [wants]}, "task_s": quick_s},
-        {"kind": "request", "at": 0, "campaign": "b", **asking},
+        {"kind": "declared", "at": 0, "campaign": "b", "tasks": {"t": [*wants]}, "task_s": quick_s},
+        *({"kind": "request", "at": 0, "campaign": "b", **asking, "verb": it} for it in verbs),
         {"kind": "request", "at": 0, "campaign": "a", **asking},
         {"kind": "begin", "at": sick_at, "fault": "campaign", "node": "a", "how": "paused"},
         sample | {"at": 2, "came": [1, 2, 3]},
@@ -52,7 +53,9 @@ def record(
         ({"sick_at": 25}, 1, 1),
         ({"sick_at": 90}, 1, 1),
         ({"sick_at": 90, "quick_s": 0.2}, 0, 0),
-        ({"sick_at": 90, "quick_s": 0.2, "wants": 5}, 1, 1),
+        ({"sick_at": 90, "quick_s": 0.2, "wants": [5]}, 1, 1),
+        ({"sick_at": 90, "quick_s": 0.2, "wants": [1, 2, 3, 4]}, 1, 1),
+        ({"sick_at": 90, "quick_s": 0.2, "verbs": ["submit", "pause"]}, 1, 1),
         ({"left_at": 48}, 1, 0),
         ({"left_at": 71}, 1, 0),
         ({"what": DEFERRED, "left_at": 71}, 1, 0),
