@@ -2,15 +2,16 @@
 
 import asyncio
 import shutil
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 
 import pytest
 from aiohttp import web
+from cryptography.hazmat.primitives import hashes
 from msgspec.structs import replace
 
 from carousel.config import Endpoint, Site
 from carousel.coordinator import certificates
-from carousel.net import http, security
+from carousel.net import authorities, http, security
 from carousel.site import authority, credentials, init
 from carousel.storage.export.identity import warnings_route
 from tests.support.logs import needs_etcd, rig
@@ -85,6 +86,57 @@ async def test_an_overlap_names_the_old_tokens_and_the_server_that_was_left_out(
             "certificate_expiring",
             "token_expiring",
         ]
+
+
+@pytest.mark.parametrize("earlier_s", [0, 0.001])
+async def test_a_leader_that_was_left_out_names_those_like_it_and_no_other(tmp_path, earlier_s):
+    site = make_site(tmp_path / "cluster", tls=True)
+    credentials.renew(site, "all", earlier_s)
+    left_out = Site(shutil.copytree(site.folder, tmp_path / "c1"))
+    credentials.renew(site, "all", 86_400)
+    watch = certificates.Certificates(left_out, "c1")
+    urls = {node.name: site.url(node) for node in site.cluster.storage}
+    async with (
+        http.serve(web.Application(), left_out, site.coordinator("c1")),
+        http.serve(web.Application(), site, site.storage("s1")),
+        http.serve(web.Application(), left_out, site.storage("s2")),
+        running(watch.watch(lambda: urls)),
+    ):
+        assert "of c1 expires at" in await until(lambda: said(watch).get("c1"))
+        assert sorted(filter(None, said(watch))) == ["c1", "s2"]
+
+
+@needs_etcd
+async def test_a_leader_that_was_left_out_blames_no_renewed_etcd_member(tmp_path):
+    async with rig(tmp_path) as cluster:
+        left_out = Site(shutil.copytree(cluster.site.folder, tmp_path.with_suffix(".old")))
+        credentials.renew(cluster.site, "all", 86_400)
+        shutil.copytree(left_out.secrets / "c1", cluster.site.secrets / "c1", dirs_exist_ok=True)
+        cluster.start(*cluster.witnesses, *cluster.coordinators)
+        watch = certificates.Certificates(left_out, "c1")
+        async with running(watch.watch(dict)):
+            assert [*await cluster.until(lambda: said(watch))] == ["c1"]
+
+
+@pytest.mark.parametrize(("root_days", "link_days", "named"), [(3, 99, "ca.pem"), (99, 3, "c1")])
+async def test_a_sites_own_chain_is_watched_to_its_root(tmp_path, root_days, link_days, named):
+    site, chain = make_site(tmp_path / "cluster", tls=True), []
+    issuer, signer = authority._subject("root"), None
+    for name, days in (("root", root_days), ("link", link_days), ("c1", 99)):
+        key = authority._new_key()
+        draft = authority._draft(authority._subject(name), key).issuer_name(issuer)
+        end = datetime.now(UTC) + timedelta(days=days)
+        chain.insert(0, draft.not_valid_after(end).sign(signer or key, hashes.SHA256()))
+        issuer, signer = chain[0].subject, key
+    files = security.node_files(site, "c1")
+    files.authority.write_bytes(authorities.as_pem([chain.pop()]))
+    authority._save(files, chain, [signer])
+    watch = certificates.Certificates(site, "c1")
+    async with (
+        http.serve(web.Application(), site, site.coordinator("c1")),
+        running(watch.watch(dict)),
+    ):
+        assert [*await until(lambda: said(watch))] == [named]
 
 
 async def test_the_certificate_of_a_destination_is_watched_too(tmp_path):

@@ -14,6 +14,7 @@ from carousel.errors import BadInput, Conflict, Forbidden
 from carousel.net import http, renewal, security, wire
 from carousel.net.search import Search
 from carousel.site import credentials
+from carousel.storage.readers import Readers
 from tests.support.sites import fake_leader, make_site
 
 
@@ -32,6 +33,14 @@ def test_an_old_token_lasts_for_the_overlap_and_no_longer(site, monkeypatch):
     for later_s, ended in ((0, 0), (500, 1), (5_000, 2)):
         monkeypatch.setattr(time, "time", lambda later_s=later_s: began + later_s)
         assert list(map(roles.of, tokens)) == [None] * ended + ["worker"] * (3 - ended)
+
+
+def test_a_running_client_changes_to_the_new_token_for_fetching_too(site, monkeypatch):
+    credentials.renew(site, "operator", 100)
+    token, readers, began = renewal.token(site, "fetch:operator"), Readers(site), time.time()
+    for later_s in (0, 200):
+        monkeypatch.setattr(time, "time", lambda later_s=later_s: began + later_s)
+        assert readers.identify(token()).role == "operator"
 
 
 def test_with_no_overlap_every_earlier_token_ends_at_once(site):

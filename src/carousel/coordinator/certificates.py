@@ -8,8 +8,9 @@ import functools
 import itertools
 import ssl
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from pathlib import Path
 from typing import NamedTuple, NoReturn
 from urllib.parse import urlsplit
 
@@ -39,7 +40,7 @@ class Server(NamedTuple):
 
 
 class Shown(NamedTuple):
-    certificate: x509.Certificate
+    chain: list[x509.Certificate]  # its own certificate first
     seen_at: float  # on the monotonic clock
 
 
@@ -97,13 +98,11 @@ class Certificates:
     def _judge(self) -> None:
         """Keep one alarm for each node or authority, on the certificate that ends first."""
         found: dict[str, tuple[float, Alarm]] = {}
-        read = functools.cache(authorities.read)
+        trust = functools.cache(functools.partial(_trust, shown=self._shown.values()))
         with suppress(BadInput):  # an authority's file is being copied
             for server, shown in self._shown.items():
                 files = self._files(server.node, server.is_etcd)
-                for end, alarm in _ends(
-                    server.node, files, shown.certificate, read(files.authority)
-                ):
+                for end, alarm in _ends(server.node, files, shown.chain, trust(files.authority)):
                     if end < found.get(alarm.subject, (time.time() + WARNING_S,))[0]:
                         found[alarm.subject] = end, alarm
             self._alarms = [alarm for _, alarm in found.values()]
@@ -135,21 +134,46 @@ class Certificates:
             self._shown[server] = Shown(await _shown_by(server, own), time.monotonic())
 
 
+def _trust(path: Path, shown: Iterable[Shown]) -> dict[x509.Certificate, float]:
+    """Return when each authority in the file ends.
+
+    If a renewal has left this coordinator out, only the other servers' bridges tell of that end.
+    """
+    bridges = {one for it in shown for one in it.chain if authorities.is_bridge(one)}
+
+    def end(authority: x509.Certificate) -> float:
+        signed = (one for one in bridges if authorities.has_signed(authority, one))
+        return min(map(authorities.ends_at, (authority, *signed)))
+
+    return {one: end(one) for one in authorities.read(path)}
+
+
 def _ends(
-    node: str, files: TlsFiles, shown: x509.Certificate, trusted: list[x509.Certificate]
+    node: str, files: TlsFiles, shown: list[x509.Certificate], trust: dict[x509.Certificate, float]
 ) -> Iterator[tuple[float, Alarm]]:
-    """Yield when the node's certificate ends, and when its authority does, each with an alarm."""
-    ends_at = authorities.ends_at(shown)
-    if namesakes := [one for one in trusted if one.subject == shown.issuer]:
-        last, name = max(map(authorities.ends_at, namesakes)), files.authority.name
-        message = f"the certificate of the authority in secrets/{name} {_fate(last)}"
-        yield last, Alarm("certificate_expiring", name, message)
-        signers = (one for one in namesakes if authorities.has_signed(one, shown))
-        trusted_until = max(map(authorities.ends_at, signers), default=0)
-        if trusted_until == ends_at < last and name == f"{security.ETCD_AUTHORITY}.pem":
-            return  # it was made for the overlap, and the member has the next one already
-        if trusted_until < last:  # its authority has been replaced
-            ends_at = min(ends_at, trusted_until)
+    """Yield when the node's certificate ends, and when its authorities do, each with an alarm."""
+
+    def end(one: x509.Certificate) -> float:
+        return trust.get(one, authorities.ends_at(one))
+
+    def is_present_authority(one: x509.Certificate) -> bool:
+        namesakes = (it for it in trust if it.subject == one.subject)
+        return one in trust and trust[one] == max(map(authorities.ends_at, namesakes))
+
+    bridges = set(filter(authorities.is_bridge, shown))
+    chains = authorities.chains(shown[0], frozenset(shown).difference(bridges).union(trust))
+    chain = max(chains, key=lambda it: (it[-1] in trust, min(map(end, it))))
+    is_trusted = chain[-1] in trust
+    is_bridged = any(authorities.has_signed(one, bridge) for one in trust for bridge in bridges)
+    if is_bridged and (shown[0] in bridges or not is_trusted):
+        return  # it has a certificate from the renewed authority
+    name = files.authority.name
+    for one in filter(is_present_authority, chain):
+        message = f"the certificate of the authority in secrets/{name} {_fate(end(one))}"
+        yield end(one), Alarm("certificate_expiring", name, message)
+    ends_at = min(end(one) for one in chain if one is chain[0] or not is_present_authority(one))
+    if not is_trusted and any(one.subject == chain[-1].issuer for one in trust):
+        ends_at = 0
     fate = _fate(ends_at) if ends_at else "is from a replaced authority, and is refused"
     message = (
         f"the certificate of {node} {fate}. Replace secrets/{node}/{files.certificate.name} and "
@@ -158,7 +182,7 @@ def _ends(
     yield ends_at, Alarm("certificate_expiring", node, message)
 
 
-async def _shown_by(server: Server, own: TlsFiles) -> x509.Certificate:
+async def _shown_by(server: Server, own: TlsFiles) -> list[x509.Certificate]:
     """Nothing is sent after the handshake, so it needs no trust, and works on an expired one."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
@@ -167,7 +191,9 @@ async def _shown_by(server: Server, own: TlsFiles) -> x509.Certificate:
     async with asyncio.timeout(HANDSHAKE_S):
         _, writer = await asyncio.open_connection(server.host, server.port, ssl=context)
     try:
-        return x509.load_der_x509_certificate(writer.get_extra_info("ssl_object").getpeercert(True))
+        # The call is public only from Python 3.13.
+        sent = writer.get_extra_info("ssl_object")._sslobj.get_unverified_chain()
+        return [x509.load_pem_x509_certificate(one.public_bytes().encode()) for one in sent]
     finally:
         writer.close()
 

@@ -100,8 +100,8 @@ class Tokens:
 
 def tokens(site: Site, role: Credential) -> Tokens:
     if role.startswith("fetch:"):
-        own = token(site, cast(Credential, role.removeprefix("fetch:")))
-        return Tokens(fetch_token(digest(own)))
+        own = tokens(site, cast(Credential, role.removeprefix("fetch:")))
+        return Tokens(fetch_token(digest(own.newest)), fetch_token(digest(own.earlier)), own.until)
     path = private(token_path(site, role))
     text = path.read_bytes().strip()
     if not text.isalnum():

@@ -16,6 +16,7 @@ from carousel import files
 from carousel.config import Listener, Site
 from carousel.errors import BadInput, NotFound
 from carousel.net import authorities, security
+from carousel.net.authorities import FOR_OVERLAP
 from carousel.net.security import TlsFiles
 
 LIFETIME = timedelta(days=3_650)
@@ -85,7 +86,7 @@ class Authority:
         made = [self._sign(_node_draft(node, key), present.key, datetime.now(UTC) + LIFETIME)]
         is_etcd = self._name == security.ETCD_AUTHORITY
         for old in replaced:
-            draft = _node_draft(node, key) if is_etcd else self._draft(present.key)
+            draft = _node_draft(node, key, FOR_OVERLAP) if is_etcd else self._draft(present.key)
             made.append(self._sign(draft, old.key, old.certificate.not_valid_after_utc))
         _save(paths, made, [key])
 
@@ -118,11 +119,13 @@ def _new_key() -> Key:
     return ec.generate_private_key(ec.SECP256R1())
 
 
-def _node_draft(node: Listener, key: Key) -> x509.CertificateBuilder:
+def _node_draft(
+    node: Listener, key: Key, *marks: x509.NameAttribute[str]
+) -> x509.CertificateBuilder:
     hosts = dict.fromkeys([node.host, "127.0.0.1", "localhost"])
     purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     return (
-        _draft(_subject(node.name), key)
+        _draft(x509.Name([*marks, *_subject(node.name)]), key)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(x509.SubjectAlternativeName(map(_host_name, hosts)), critical=False)
         .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
