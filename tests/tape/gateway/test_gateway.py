@@ -569,3 +569,16 @@ async def test_a_command_gives_a_new_token_when_the_site_refuses_the_last(tmp_pa
         await rig.check_bytes(rig.recall(1, "T0"))
         (tmp_path / "expected").write_text("second")
         await rig.check_bytes(rig.recall(2, "T1"))
+
+
+async def test_a_few_files_that_keep_failing_are_no_trouble_of_the_site(tmp_path, caplog):
+    def refuse(files):
+        raise Forbidden("not these")
+
+    async with connected(tmp_path, "dcache") as rig, rig.tape():
+        rig.remote.stage = refuse
+        for visit in 1, 2:
+            assert set(await rig.outcomes(rig.recall(visit, "T0"))) == {"media"}
+        assert "in a row" not in caplog.text
+        await rig.outcomes(rig.recall(3, "T1"))
+        assert "in a row" in caplog.text

@@ -23,7 +23,7 @@ _WORDING = {
     "unreachable": "the tape site does not answer, so reads wait",
     "credentials": "the tape site does not accept our credentials, so reads wait",
     "busy": "the tape site keeps saying that it is too busy, so reads wait",
-    "failing": "the tape site fails every file, so requests are slowed",
+    "failing": "the tape site has failed many files or calls in a row, so requests are slowed",
     "expiring": "our credentials for the tape site are about to expire",
     "overdue": "the tape site is long overdue with {files}, while the drives go on with others",
     "download": "the tape site has staged {files}, which cannot be downloaded",

@@ -70,7 +70,8 @@ class Gateway:
         self._calls = Calls(site, self._poll_s)
         self._turns = Turns(config, self._timing, send, self._begin)
         self._holds = Holds(config, self._calls, record, self._turns.wake_starved, tasks)
-        self._failures, self._last_error = 0, ""  # since a file was last copied
+        self._failures: set[object] = set()  # the files and calls, since a file was last copied
+        self._last_error = ""
         self._blocked: dict[Job, str] = {}  # staged, and their download has failed: why
         self._downloads_at_s = 0.0  # until then, the site has asked for none
         self._reported: list[Obstacle] = []
@@ -149,13 +150,18 @@ class Gateway:
             self._report_obstacles()
             await asyncio.sleep(self._poll_s / 4)
 
-    def _count(self, error: str | None) -> None:
-        """Count a failure, or with None a file that has come. Many in a row slow all requests."""
-        self._failures = 0 if error is None else self._failures + 1
+    def _count(self, error: str | None, path: str = "") -> None:
+        """Count a failure, or with None a file that has come. Many in a row slow all requests,
+        but a file counts once however often it is tried.
+        """
+        if error is None:
+            self._failures.clear()
+        elif not self._turns.slowed:
+            self._failures.add(path or object())
         self._last_error = error or ""
-        if self._turns.slowed != (slowed := self._failures >= FAILURES_IN_A_ROW):
+        if self._turns.slowed != (slowed := len(self._failures) >= FAILURES_IN_A_ROW):
             if slowed:
-                log.warning("the site fails every file: %s", error)
+                log.warning("the site has failed many files or calls in a row: %s", error)
             self._turns.slow_down(slowed)
             self._calls.changed.set()
 
@@ -401,7 +407,7 @@ class Gateway:
         if evicted:
             why = f"the site evicted {job.path} before it was copied"
             if hold:  # otherwise it is empty, and this site needs even that staged
-                self._count(why)
+                self._count(why, job.path)
             self._stage_again(job, why)
         self._busy -= 1
 
@@ -426,7 +432,7 @@ class Gateway:
                 return False
             if (tries := tries + 1) == 1:
                 log.warning("a download failed: %s", error)
-                self._count(error)
+                self._count(error, job.path)
             if tries >= (MAX_SLOWED_TRIES if self._turns.slowed else MAX_TRIES) or job.unwanted:
                 self._fail(job, "taken_back" if job.unwanted else "media", error)
                 return True
@@ -456,7 +462,7 @@ class Gateway:
 
     def _failed(self, job: Job, cause: FailureCause, error: str) -> None:
         """Report a read that the site has failed, and count it."""
-        self._count(f"{job.path}: {error}")
+        self._count(f"{job.path}: {error}", job.path)
         self._fail(job, cause, error)
 
     def _fail(self, job: Job, cause: FailureCause, detail: str = "") -> None:

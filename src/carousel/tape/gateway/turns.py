@@ -28,7 +28,7 @@ EARLY_FRACTION = 0.9  # of the estimated time to a file, after which polling for
 QUEUED_POLLS = 4  # between two polls for a visit that waits its turn at the site
 STREAMING_FRACTION = 1 / 2  # of `staged_bytes`, while we queue ahead: for the visits being served
 TRANCHE_FRACTION = 7 / 8  # likewise for visits to tranches
-SLOWED_FILES_PER_POLL = 25  # requested by all visits together, while the site fails every file
+SLOWED_FILES_PER_POLL = 25  # requested by all visits together, while they are slowed
 LEAST_SLOWED_POLLS = 1 / 4  # between two such requests
 # These count from twice what a mount and the next file should take.
 PROMPT_POLLS = 3  # after which the site is keeping a visit waiting
