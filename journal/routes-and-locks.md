@@ -69,7 +69,28 @@ A place that is gone gives an error, with the cursor that skips it.
 A restored cluster cannot retract what it listed at a place that it has forgotten. At first it refused a cursor whose manifest it could not find, which missed a move there and back.
 A cursor is now text, with a seal of the places that the catalog knew. A cursor with the latest number at any other place passed the same tests, but kept the search. Listing the other place's outputs again on return was judged on paper: it needs a new event, and leaves a window.
 
-A manifest that a site loses from the middle of the series still goes unnoticed. Each would have to name the one before.
+## A chain of manifests
+
+A second model tester removed manifests from the middle of a series, on real processes. `--since 0` gave 5 of 6 outputs and no error. With a tombstone gone, a restored campaign
+was `done` though one of its files had been collected.
+
+| option | judged |
+| --- | --- |
+| Consecutive numbers | A late write or a new leader can take the same one ([why that is unsafe](bugs/late-manifest.md)) |
+| The catalog counts the manifests | It knows nothing of those since its backup, or of one that an old leader never recorded |
+| **Each name has the number of the one before** | chosen: the listing alone shows a gap, and the lines stay as they were |
+
+"The one before" is the latest that the leader knows to be there, so an unrecorded manifest is a side branch, whose lines the next leader writes again. A restored leader writes while it still reads, so each page tells it the folder's last number.
+A page ends before a gap, and only the next one fails. Thus a listing that races with new manifests gives no error.
+Nothing names the newest manifests, and a restore has lost the only other record of them. That is now a stated assumption.
+
+## Names are claimed wherever they are in a path
+
+A campaign claimed its name only at its destination. With a forgotten namesake at another destination, a shared route at rclone, and that one's `PUT`s held back, 3 of 3 dropped outputs were overwritten.
+A redo's name was claimed nowhere. Now each member whose path is plain claims the name in it at every place, once for each leader. Paths with `{output_id}` need no claim, so tape routes get no small file.
+To treat every campaign after a restore as restored needs no claims, but would send all later outputs at rclone under `redone/` for the cluster's life.
+
+Members now get ready one by one. Before, one redo's folder route that was down held up its whole family.
 
 ## Who may use an endpoint
 

@@ -30,7 +30,7 @@ class Place:
         self.intents: defaultdict[str, dict[int, list[m.Entry]]] = defaultdict(dict)
         self.tombstones: set[str] = set()
         self.waiting: set[str] = set()  # the paths of files that are to go to tape
-        self.firsts: dict[str, str] = {}  # by campaign's name, the folder that claimed it
+        self.firsts: dict[tuple[str, str], str] = {}  # by URL and name, the folder that claimed it
         self.taped: set[str] = set()
 
     def deliver(
@@ -80,7 +80,8 @@ class Place:
         """A reading gives one manifest at a time."""
         answer = m.OrderDone(order.token)
         if isinstance(order, m.OpenDestination):
-            first = self.firsts.setdefault(order.folder.partition("/")[0], order.folder)
+            name = order.folder.partition("/")[0]
+            first = self.firsts.setdefault((order.url, name), order.folder)
             answer.namesake = first != order.folder
         elif isinstance(order, m.WriteManifest) and order.intent:
             self.intents[order.folder][order.number] = order.entries
@@ -93,6 +94,7 @@ class Place:
             written = self.manifests[order.folder]
             folder = written if order.whole else self.intents[order.folder] | written
             answer.through = min((n for n in folder if n > order.after), default=0)
+            answer.latest = max(written, default=0)
             answer.entries = folder.get(answer.through, [])
             answer.numbers = [answer.through] * len(answer.entries)
             answer.intent = answer.through in folder.keys() - written.keys()

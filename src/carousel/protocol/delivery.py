@@ -120,7 +120,7 @@ class OpenDestination(Message):
     first: bool  # nothing has been delivered yet, so a missing folder is made
     mounts: list[str] = []  # where destinations have been mounted; none is made in a bare one
     may_be_empty: bool = True  # False if others have delivered there, to an unknown mount
-    folder: str = ""  # of the family's manifests, which claims its campaign's name here
+    folder: str = ""  # under MANIFESTS: it claims its campaign's name here
 
 
 class WriteManifest(Message):
@@ -133,6 +133,7 @@ class WriteManifest(Message):
     number: int
     entries: list[Entry]
     intent: bool = False  # create only the intent: the same lines, which only a restore reads
+    previous: int = 0  # the number of the latest manifest that is known to be there
 
 
 class ReadManifests(Message):
@@ -172,3 +173,5 @@ class OrderDone(Message):
     through: int = 0  # the number of the last that was read; 0 if there was none
     intent: bool = False  # the entries are those of one intent, which has no manifest yet
     numbers: list[int] = []  # of the manifest that each entry is from
+    previous: int = 0  # what the intent names as the manifest before it
+    latest: int = 0  # the number of the folder's last manifest, read or not

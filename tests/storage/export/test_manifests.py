@@ -16,11 +16,10 @@ def entries(number: int) -> list[m.Entry]:
     return [parcels.entry("delivered", packed(number, {"a b": b"1"}), ["{file}"], [7])]
 
 
-async def write(rig, url: str, number: int, intent=False) -> m.OrderDone:
+async def write(rig, url: str, number: int, intent=False, previous=0) -> m.OrderDone:
     await rig.ask(lambda token: m.OpenDestination(token, url, "", True))
-    return await rig.ask(
-        lambda token: m.WriteManifest(token, url, "", "r/1", number, entries(number), intent)
-    )
+    rest = number, entries(number), intent, previous
+    return await rig.ask(lambda token: m.WriteManifest(token, url, "", "r/1", *rest))
 
 
 async def read(rig, url: str, after: int, whole=False) -> m.OrderDone:
@@ -76,3 +75,14 @@ async def test_a_key_that_may_not_list_is_not_told_that_there_are_none(rig, buck
     async with bucket.up():
         assert not (await write(rig, "s3://results", 1)).outage
         assert "ListObjects" in (await read(rig, "s3://results", 0)).outage
+
+
+@pytest.mark.parametrize("whole", [False, True])
+async def test_a_lost_one_is_passed_only_on_purpose(rig, tmp_path, whole):
+    for number in 1, 2, 3:
+        await write(rig, url := str(tmp_path / "out"), number, previous=number - 1)
+    (lost := sorted(tmp_path.glob("out/*/r/1/*"))[1]).unlink()
+    assert (await read(rig, url, 0, whole)).through == 1
+    assert f"{2:019}.lost" in (await read(rig, url, 1, whole)).outage
+    lost.with_name(f"{2:019}.lost").touch()
+    assert (await read(rig, url, 0, whole)).numbers == [1, 3]

@@ -120,7 +120,7 @@ class Clerk:
         if not len(found := np.flatnonzero(untold(campaign, page)) + start):
             self._cursor = page.stop if page.stop < campaign.tasks.count else None
             self._stir()
-        elif self._outlet.get_ready():
+        elif self._outlet.get_ready(campaign):
             self._cursor, self._busy = int(found[0]), True
             lookup = Lookup(campaign.id, found[:MANIFEST_FILES], self._read, MANIFEST_FILES)
             self._context.ready.lookups.append(lookup)

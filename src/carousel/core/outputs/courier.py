@@ -163,7 +163,7 @@ class Courier:
             then = partial(self._read, tasks)
             lookup = Lookup(self.campaign.id, np.sort(tasks), then, LOOKUP_FILES)
             self._context.ready.lookups.append(lookup)
-        if self._in_hand and self.outlet.get_ready():
+        if self._in_hand and self.outlet.get_ready(self.campaign):
             self.senders.give_orders()
 
     def carriers(self, task: int) -> Sequence[int]:

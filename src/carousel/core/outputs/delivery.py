@@ -91,6 +91,7 @@ class Deliveries:
             for member in _with_all_made_from(campaigns[record.campaign]):
                 if member.id in couriers:
                     couriers[member.id].review_hold()
+                    self._stir(couriers[member.id].outlet)
                     self._clerks[member.id].look_again()
         elif isinstance(record, r.Manifested):
             for member in campaigns[record.campaign].family:

@@ -10,6 +10,7 @@ the intents too, knows of every manifest that can still land.
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -19,6 +20,7 @@ from carousel.core.catalog.succession import manifests_unread
 from carousel.core.context import Context
 from carousel.core.outputs import recap
 from carousel.core.outputs.order_runner import Listeners, OrderRunner
+from carousel.core.outputs.parcels import is_unique
 from carousel.protocol import delivery as m
 from carousel.protocol.commands import Destination
 from carousel.protocol.location import is_folder, place_of
@@ -46,6 +48,7 @@ class _Intent:
     """A manifest whose intent is at the destination."""
 
     number: int
+    previous: int
     entries: list[m.Entry]
     then: Callable[[], None] = lambda: None  # hears that the manifest is there too
 
@@ -67,10 +70,13 @@ class Outlet:
         self.runner = OrderRunner(context, listeners, self._stir, root.id)
         self.users: list[Callable[[], None]] = []  # each is stirred when the outlet gets ready
         self._opened = self._wanted = self._lists_forgotten = False
+        self._preparing: list[Campaign] = []  # the members that wait for a mark or a claim
+        self._claimed: set[tuple[str, str]] = set()  # each claim, and its place
         self._seen_mark = ""  # it is recorded with the first manifest
         self._postings: list[Posting] = []
         self._weight = self._written = 0
         self._number = 0  # of the latest manifest that was ordered
+        self._latest = 0  # of the latest that was written or seen
         self._gather_until = 0.0
         self._intents: list[_Intent] = []  # each is there, and its manifest is due
         self._found: list[_Intent] = []  # those from before the restore, until all has been read
@@ -100,13 +106,16 @@ class Outlet:
             for it in destination.routes
         ]
 
-    def get_ready(self) -> bool:
-        """Tell whether nodes may deliver here. If not, that is seen to."""
-        ready = self._opened and not (self.unread or self._unmarked_route())
+    def get_ready(self, member: Campaign) -> bool:
+        """Tell whether nodes may deliver the member's outputs. If not, that is seen to."""
+        ready = self._opened and not self.unread
         if not (ready or self._wanted):
             self._wanted = True
             self._stir()
-        return ready
+        if (url := self._unprepared(member)) and member not in self._preparing:
+            self._preparing.append(member)
+            self._stir()
+        return ready and not url
 
     def open_anew(self) -> None:
         """A folder that has got nothing yet may have been moved out of the way."""
@@ -136,24 +145,54 @@ class Outlet:
             folder, after = self.root.manifest_folder, self._read_through
             order = partial(m.ReadManifests, url=self.url, mark=self.mark)
             self.runner.send(partial(order, folder=folder, after=after), self._read)
-        elif self._wanted and (url := self._unmarked_route()):
-            mounts, vague = self._context.catalog.site.mounts, place_of(url) in self._unknown_mounts
-            opening = url, "", True, mounts, not vague
-            self.runner.send(
-                lambda token: m.OpenDestination(token, *opening), partial(self._mark_route, url)
-            )
+        else:
+            self._prepare()
 
-    def _unmarked_route(self) -> str:
-        """Give the URL of a route to a folder whose mark has yet to be learned, if there is one."""
-        urls = (route.url for it in self._members() for route in it.destinations[-1].routes)
-        marks = self.root.facts.earlier_marks
-        return next((url for url in urls if is_folder(url) and place_of(url) not in marks), "")
+    def _unprepared(self, member: Campaign) -> str:
+        """Give a URL at which the member has yet to learn a route's mark, or to claim its name."""
+        if member.place != self.place:
+            return ""
+        routes, marks = member.destinations[-1].routes, self.root.facts.earlier_marks
+        unmarked = (it.url for it in routes if is_folder(it.url) and place_of(it.url) not in marks)
+        urls = member.destinations[-1].urls if (claim := self._claim(member)) else ()
+        unclaimed = (url for url in urls if (claim, place_of(url)) not in self._claimed)
+        return next(chain(unmarked, unclaimed), "")
 
-    def _mark_route(self, url: str, answer: m.OrderDone) -> None:
+    def _claim(self, member: Campaign) -> str:
+        """Give the folder that claims the name in its paths, if a namesake could have those."""
+        if is_unique(path := member.destinations[-1].path):
+            return ""
+        return (member if "{campaign}" in path else self.root).manifest_folder
+
+    def _prepare(self) -> None:
+        """The members take turns, so one's route that is down holds up no other."""
+        self._preparing = list(filter(self._unprepared, self._preparing))
+        if not self._preparing:
+            return
+        self._preparing.append(member := self._preparing.pop(0))
+        url, claim = self._unprepared(member), self._claim(member)
+        here = (place := place_of(url)) == self.place
+        mark = self.mark if here else self.root.facts.earlier_marks.get(place)
+        mounts, vague = self._context.catalog.site.mounts, place in self._unknown_mounts
+        opening = url, mark or "", mark is None, mounts, not vague, claim
+        then = partial(self._prepared, place, claim, mark is None and is_folder(url))
+        self.runner.send(lambda token: m.OpenDestination(token, *opening), then)
+
+    def _prepared(self, place: str, claim: str, marked: bool, answer: m.OrderDone) -> None:
         context = self._context
-        context.record(r.RouteMarked(context.now, self.root.id, place_of(url), answer.mark))
+        if marked:
+            context.record(r.RouteMarked(context.now, self.root.id, place, answer.mark))
         if answer.mount and answer.mount not in context.catalog.site.mounts:
             context.record(r.MountSeen(context.now, self.root.id, answer.mount))
+        self._note_claim(place, claim, answer.namesake)
+
+    def _note_claim(self, place: str, claim: str, namesake: bool) -> None:
+        context = self._context
+        self._claimed.add((claim, place))
+        restored = context.catalog.site.restored_floor
+        if namesake and restored and self.root.facts.manifests_read is None:
+            # A restore may have forgotten that campaign, so this one counts as restored.
+            context.record(r.ManifestsRead(context.now, self.root.id, self.place, 0, True))
         self._stir_users()
 
     def _opening(self, token: int) -> m.OpenDestination:
@@ -172,19 +211,16 @@ class Outlet:
         self._unknown_mounts.discard(self.place)
         if answer.mount and not (answer.mount in site.mounts and self.root.facts.mount_known):
             context.record(r.MountSeen(context.now, self.root.id, answer.mount))
-        if answer.namesake and site.restored_floor and self.root.facts.manifests_read is None:
-            # A restore may have forgotten that campaign, so this one counts as restored.
-            context.record(r.ManifestsRead(context.now, self.root.id, self.place, 0, True))
-        self._stir_users()
+        self._note_claim(self.place, self.root.manifest_folder, answer.namesake)
 
     def _read(self, answer: m.OrderDone) -> None:
         context = self._context
         if not answer.through:
             self._end_reading()
             return
-        self._read_through = answer.through
+        self._read_through, self._latest = answer.through, max(self._latest, answer.latest)
         if answer.intent:
-            self._found.append(_Intent(answer.through, answer.entries))
+            self._found.append(_Intent(answer.through, answer.previous, answer.entries))
             self._to_repeat |= {entry.output_id: entry for entry in answer.entries}
         else:
             for entry in answer.entries:
@@ -209,8 +245,8 @@ class Outlet:
             self._stir_users()
 
     def _writing(self, it: _Intent, intent: bool = False) -> Callable[[int], m.WriteManifest]:
-        where = self.url, self.mark, self.root.manifest_folder
-        return lambda token: m.WriteManifest(token, *where, it.number, it.entries, intent)
+        where = self.url, self.mark, self.root.manifest_folder, it.number
+        return lambda token: m.WriteManifest(token, *where, it.entries, intent, it.previous)
 
     def _write(self) -> None:
         context, root = self._context, self.root
@@ -228,7 +264,8 @@ class Outlet:
         then = partial(self._wrote, taken, weight)
         if entries := [entry for _, its in taken for entry in its]:
             self._number = max(self._context.next_id, self._number + 1, self._read_through + 1)
-            intent = _Intent(self._number, entries, then)
+            previous = max(self._latest, root.facts.manifests.get(self.place, 0))
+            intent = _Intent(self._number, previous, entries, then)
             self.runner.send(self._writing(intent, True), lambda _: self._intended(intent))
         else:
             then()
@@ -247,7 +284,7 @@ class Outlet:
         del self._postings[: len(taken)]
         self._weight -= weight
         if any(entries for _, entries in taken):
-            self._written += 1
+            self._written, self._latest = self._written + 1, self._number
             self._gather_until = context.now + min(GAP_PER_MANIFEST_S * self._written, MAX_GAP_S)
             for member in self._members():
                 if self.mark and not member.facts.folder_mark:

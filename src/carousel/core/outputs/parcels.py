@@ -25,7 +25,7 @@ REDONE = "redone/{output_id}/"  # goes before a template that would give a redo'
 
 def _remade(campaign: Campaign, tasks: Tasks, template: str) -> NDArray[np.bool_]:
     """Tell which of these outputs the template might give the paths of an earlier one."""
-    if _is_unique(template):
+    if is_unique(template):
         return np.zeros(len(tasks), np.bool_)
     if not (step := campaign.step):
         return np.full(len(tasks), campaign is not campaign.root and "{campaign}" not in template)
@@ -36,10 +36,11 @@ def _remade(campaign: Campaign, tasks: Tasks, template: str) -> NDArray[np.bool_
 
 def _may_detour(campaign: Campaign, template: str) -> bool:
     """Tell whether the template might give outputs the paths of some that a restore forgot."""
-    return campaign.root.facts.manifests_read is not None and not _is_unique(template)
+    return campaign.root.facts.manifests_read is not None and not is_unique(template)
 
 
-def _is_unique(template: str) -> bool:
+def is_unique(template: str) -> bool:
+    """Tell whether no other output can get the same paths, even after a restore."""
     return "{output_id}" in template or "{attempt}" in template
 
 

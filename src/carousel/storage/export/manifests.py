@@ -2,11 +2,14 @@
 
 An intent is a copy of a manifest that is written before it, and removed after it. It tells a
 restored leader of a manifest that may still be on its way. See journal/bugs/late-manifest.md.
+
+Each name has the number of the manifest before it, so a reading notices one that the site has lost.
 """
 
 import hashlib
 import re
 from collections.abc import Callable, Iterator
+from typing import NamedTuple
 from urllib.parse import quote
 
 import msgspec
@@ -25,9 +28,17 @@ from carousel.protocol.delivery import (
 from carousel.protocol.location import is_xrootd
 from carousel.storage.export.place import Draft, Place, Write
 
-_NAME = re.compile(r"(\d{19})-([0-9a-f]{16})\.(jsonl|intent)")
+_NAME = re.compile(r"(\d{19})(?:-([0-9a-f]{16})-after-(\d+)\.(jsonl|intent)|\.lost)")
 READ_FILES, READ_MANIFESTS = 10_000, 100  # an answer ends with the manifest that reaches either
 _encoder, _decoder = msgspec.json.Encoder(), msgspec.json.Decoder(Entry)
+
+
+class _Name(NamedTuple):
+    text: str
+    number: int
+    checksum: str
+    previous: int
+    kind: str  # "jsonl", "intent", or "lost" for an operator's word that the manifest is gone
 
 
 def write(
@@ -43,7 +54,8 @@ def write(
         file.url = destination.base_url(url) + (file.path if is_xrootd(url) else quote(file.path))
     data = _encoder.encode_lines(order.entries)
     sha256 = hashlib.sha256(data).digest()
-    stem = f"{MANIFESTS}/{order.folder}/{order.number:019}-{sha256.hex()[:16]}"
+    name = f"{order.number:019}-{sha256.hex()[:16]}-after-{order.previous}"
+    stem = f"{MANIFESTS}/{order.folder}/{name}"
     path = f"{stem}.intent" if order.intent else f"{stem}.jsonl"
     new = _small_write(Draft(path, order.token, node), data, note, check_wanted)
     if not (place.add(new) or place.sha256(path) == sha256):
@@ -78,19 +90,29 @@ def _small_write(
 def read(place: Place, folder: str) -> Iterator[tuple[int, list[Entry]]]:
     """Give the number and the entries of each manifest, in order."""
     for name in _names(place, folder, 0, intents=False):
-        yield int(name[1]), _entries(place, folder, name)
+        if name.kind == "jsonl":
+            yield name.number, _entries(place, folder, name)
 
 
 def read_page(place: Place, order: ReadManifests, answer: OrderDone) -> None:
-    """Put the next few manifests in the answer, or else one intent."""
-    weight = 0
-    for name in _names(place, order.folder, order.after, not order.whole)[:READ_MANIFESTS]:
-        if (intent := name[3] == "intent") and answer.through:
+    """Put the next few manifests in the answer, or else one intent. No page passes a gap."""
+    names = _names(place, order.folder, order.after, not order.whole)
+    numbers, weight = {name.number for name in names}, 0
+    answer.latest = max((name.number for name in names if name.kind == "jsonl"), default=0)
+    for name in [name for name in names if name.kind != "lost"][:READ_MANIFESTS]:
+        gap = name.previous > order.after and name.previous not in numbers
+        if ((intent := name.kind == "intent") or gap) and answer.through:
             break
+        if gap:
+            stem = f"{MANIFESTS}/{order.folder}/{name.previous:019}"
+            raise Corrupt(
+                f"the manifest {stem}-*.jsonl is missing: put it back, or, to do without what it "
+                f"said, create the empty file {stem}.lost"
+            )
         entries = _entries(place, order.folder, name)
         if not (order.whole or intent):
             entries = [replace(entry, files=entry.files[:1]) for entry in entries]
-        answer.through, answer.intent = int(name[1]), intent
+        answer.through, answer.intent, answer.previous = name.number, intent, name.previous
         answer.entries += entries
         answer.numbers += [answer.through] * len(entries)
         weight += sum(len(entry.files) or 1 for entry in entries)
@@ -98,21 +120,24 @@ def read_page(place: Place, order: ReadManifests, answer: OrderDone) -> None:
             break
 
 
-def _names(place: Place, folder: str, after: int, intents: bool) -> list[re.Match[str]]:
+def _names(place: Place, folder: str, after: int, intents: bool) -> list[_Name]:
     """List in order the manifests above this number, and if asked the intents that have none.
 
     One listing can miss both an intent that goes and the manifest that comes. A second cannot.
     """
     where = f"{MANIFESTS}/{folder}", f"{after:019}~"
     listed = {name for _ in range(1 + intents) for name in place.names(*where)}
-    names = list(filter(None, map(_NAME.fullmatch, sorted(listed))))
-    written = {name[1] for name in names if name[3] == "jsonl"}
-    return [name for name in names if name[3] == "jsonl" or (intents and name[1] not in written)]
+    names = [
+        _Name(it[0], int(it[1]), it[2] or "", int(it[3] or 0), it[4] or "lost")
+        for it in filter(None, map(_NAME.fullmatch, sorted(listed)))
+    ]
+    written = {name.number for name in names if name.kind == "jsonl"}
+    return [it for it in names if it.kind != "intent" or (intents and it.number not in written)]
 
 
-def _entries(place: Place, folder: str, name: re.Match[str]) -> list[Entry]:
-    if (data := place.read(path := f"{MANIFESTS}/{folder}/{name[0]}")) is None:
+def _entries(place: Place, folder: str, name: _Name) -> list[Entry]:
+    if (data := place.read(path := f"{MANIFESTS}/{folder}/{name.text}")) is None:
         raise Unavailable(f"{path} is listed, but cannot be read")
-    if not hashlib.sha256(data).hexdigest().startswith(name[2]):
+    if not hashlib.sha256(data).hexdigest().startswith(name.checksum):
         raise Corrupt(f"{path} is damaged: put it back, or move it away")
     return _decoder.decode_lines(data)
