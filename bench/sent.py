@@ -21,7 +21,6 @@ from carousel.client import Client
 from carousel.config import Site
 from carousel.net import http
 from carousel.protocol.commands import Sent
-from carousel.waits import in_thread
 from carousel.worker.sent import SentFiles
 from tests.support.clusters import Shell, write_files
 
@@ -32,7 +31,7 @@ ASK_EVERY_S = 0.02
 def fetch_all(folder: Path, sent: Sent, pilots: int) -> None:
     async def pilot(site: Site) -> None:
         async with http.session(site, "worker") as session:
-            await SentFiles(site, folder, in_thread).download(session, sent)
+            await SentFiles(site, folder).download(session, sent)
 
     async def run() -> None:
         site = Site(folder)

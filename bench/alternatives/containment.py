@@ -5,10 +5,8 @@ python bench/alternatives/containment.py
 
 import asyncio
 import contextlib
-import json
 import os
 import signal
-import socket
 import statistics
 import subprocess
 import sys
@@ -16,15 +14,13 @@ import tempfile
 import time
 from pathlib import Path
 
-from carousel.worker import warden
-from carousel.worker.processes import Order, Processes
+from carousel.worker.orders import Order
+from carousel.worker.processes import Processes
 
 RUNS = 300
 # The daemon is known by a lock that it holds, since its id differs inside a PID namespace.
 DAEMON = 'setsid flock "$0" sh -c \'touch "$0.up"; sleep 3\' "$0" & '
 DAEMON += 'until [ -e "$0.up" ]; do sleep 0.01; done; sleep "$1"'
-SHEPHERD = "import runpy, socket, sys; "
-SHEPHERD += "runpy.run_path(sys.argv[1])['_tend'](socket.socket(fileno=0))"
 UNSHARE = ["unshare", "--user", "--map-current-user", "--pid", "--fork", "--kill-child"]
 
 
@@ -41,17 +37,9 @@ async def pid_namespace(argv, folder):
 
 async def fresh_shepherd(argv, folder):
     """The product's shepherd, started as a new interpreter for each attempt."""
-    ours, theirs = socket.socketpair()
-    with theirs:
-        shepherd = [sys.executable, "-I", "-S", "-c", SHEPHERD, warden.__file__]
-        child = subprocess.Popen(shepherd, stdin=theirs, start_new_session=True)
-    order = {"argv": argv, "cwd": folder, "env": dict(os.environ), "time_limit_s": None}
-    with ours:
-        ours.sendall(
-            json.dumps(order | {"stdin": None, "stdout": None, "hidden": []}).encode() + b"\n"
-        )
-        ours.recv(1 << 16)
-    child.wait()
+    processes = Processes(Path(folder) / "fresh", "bench")
+    await processes.run(Order(argv, folder, dict(os.environ), None, None, None))
+    await processes.close()
 
 
 async def forked_shepherd(argv, folder):

@@ -14,7 +14,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from carousel.worker.processes import Order, Processes
+from carousel.worker.orders import Order
+from carousel.worker.processes import Processes
 
 RUNS = 300
 CREATE_RULESET, ADD_RULE, RESTRICT_SELF, PR_SET_NO_NEW_PRIVS = 444, 445, 446, 38

@@ -6,7 +6,8 @@ import sys
 import tempfile
 from pathlib import Path
 
-from carousel.worker.processes import Order, Processes
+from carousel.worker.orders import Order
+from carousel.worker.processes import Processes
 
 SIGNALS = "import signal as s; s.signal(10, lambda *_: 0)\nfor _ in range(5000): s.raise_signal(10)"
 # Each with its number of runs.

@@ -26,7 +26,7 @@ PINS = Path(__file__).with_name("released")
 PRIVATE = (
     "__main__", "cli.", "client.", "config.", "demo.", "rehearsal.", "sim.", "worker.",
     "consensus.gateway.", "consensus.restore.", "coordinator.residents.", "core.buffer.",
-    "core.tasks.", "inputs.archive.", "inputs.campaign.", "inputs.cta.", "net.process_pool.",
+    "core.tasks.", "inputs.archive.", "inputs.campaign.", "inputs.cta.", "storage.survey.",
     "storage.access.", "storage.meter.", "tape.conditions.", "tape.library.", "tape.rest.",
     "tape.xrootd.", "storage.export.xrootd_agent.",
 )  # fmt: skip

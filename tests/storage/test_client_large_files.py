@@ -11,7 +11,6 @@ import pytest
 
 from carousel import pages, streams
 from carousel.errors import Corrupt, Unavailable
-from carousel.storage import client
 from tests.support.sites import make_site
 from tests.support.storage import flip, input_of, read_of, rig_of
 
@@ -28,7 +27,7 @@ def memory(monkeypatch):
 
 @pytest.fixture(params=[False, True], ids=["plain", "tls"])
 async def rig(tmp_path, monkeypatch, request):
-    monkeypatch.setattr(client, "LEAST_RANGE_BYTES", PAGE)
+    monkeypatch.setattr("carousel.storage.ranges.LEAST_RANGE_BYTES", PAGE)
     async with rig_of(make_site(tmp_path / "cluster", storage=2, tls=request.param)) as rig:
         await rig.tape.deliver(read_of(1, DATA), DATA)
         yield rig

@@ -34,11 +34,11 @@ class Bench:
             str(folder), self.scratch, 100, os.environ | {"PIDS": str(self.pids)}
         )
         self.storage = MemoryStorage()
-        self.count = 0
+        self.count, self.content = 0, b"data"
 
     async def run(self, *command, inputs=(), name="t", tries=0, **fields):
         self.count = number = self.count + 1
-        inputs = inputs or [self.storage.stage(b"data")]
+        inputs = inputs or [self.storage.stage(self.content)]
         job = Job(attempt(number, *inputs, name=name), payload(*command, **fields))
         job.attempt.number = tries
         (await self.runner.run(job, self.storage)).discard()

@@ -45,6 +45,12 @@ class MemoryStorage:
     def update(self, directory) -> None:
         self.directory = directory
 
+    def url_of(self, node: str) -> str:
+        return ""
+
+    def targets(self) -> list:
+        return []
+
     async def fetch_to(self, source: Input, path: Path, patience_s: float) -> None:
         if source.copy not in self.copies:
             raise NotFound(f"no copy {source.copy}")

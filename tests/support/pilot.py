@@ -94,6 +94,7 @@ async def pilot(site, tmp_path, wrapper, flags):
         try:
             await until(lambda: leader.of(WorkerHello))
             made = Pilot(leader, process, tmp_path)
+            made.directory = directory
             made.send(directory)
             yield made
         finally:

@@ -18,11 +18,13 @@ class Puppet:
     def __init__(self):
         self.endings = defaultdict(asyncio.Future)
         self.started, self.discarded, self.cached = [], [], set()
+        self.jobs = {}
         self.again = Stored(1, b"sum", [], [Receipt("s3", 1)])
 
     async def run(self, job, storage):
         number = job.attempt.attempt
         self.started.append(number)
+        self.jobs[number] = job
         await self.endings[number]
         stored = Stored(1, b"sum", [], [Receipt("s1", 1)])
         return Output(stored, self._store_again, lambda: self.discarded.append(number))
@@ -41,9 +43,10 @@ class Puppet:
             self.endings[number].set_result(None)
 
 
-def make_worker(site, puppet, journal=None, **offer):
+def make_worker(site, puppet, journal=None, overlaps=False, **offer):
     offer = Offer("host", "default", **{"slots": 2} | offer)
-    return Worker(site, offer, puppet, MemoryStorage(), eventlog.EventLog(journal, "w"))
+    events = eventlog.EventLog(journal, "w")
+    return Worker(site, offer, puppet, MemoryStorage(), events, lambda _: overlaps)
 
 
 async def assign(leader, *numbers, needs=None):

@@ -138,7 +138,7 @@ async def test_a_killed_shepherd_leaves_nothing_and_spares_other_attempts(bench,
 async def test_a_worker_refuses_to_start_where_any_attempt_to_hide_is_fatal(
     bench, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(processes._Lines, "answer", AsyncMock(return_value=b""))
+    monkeypatch.setattr(processes.Shepherd, "next", AsyncMock(side_effect=ChildProcessError("x")))
     with pytest.raises(BadInput, match="--no-hide-secrets"):
         await bench.runner.hide(tmp_path)
 
@@ -190,7 +190,7 @@ async def test_the_path_of_tmpdir_does_not_grow_with_the_attempts_number(bench):
 
 
 async def test_a_spent_input_is_written_over_unless_the_output_shares_it(bench, monkeypatch):
-    monkeypatch.setattr(spares, "LEAST_BYTES", 1)
+    bench.content = bytes(spares.LEAST_BYTES)
     monkeypatch.setattr(spares, "KEEP_S", 600)
     inode = ("stat", "-c", "%i", "{input}", ">", "x")
     first = await bench.run(*inode)

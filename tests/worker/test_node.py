@@ -69,10 +69,6 @@ async def test_a_poll_is_answered_although_there_is_no_news(site):
 class Fetcher(Puppet):
     """Only the fetch of attempt 1 ever ends."""
 
-    def __init__(self):
-        super().__init__()
-        self.jobs = {}
-
     async def run(self, job, storage):
         self.jobs[job.attempt.attempt] = job
         await fetch_each(job, lambda _: asyncio.sleep(0 if job.attempt.attempt == 1 else 10**6))
@@ -86,7 +82,7 @@ async def test_only_attempts_that_would_wait_for_a_silent_node_give_their_slots_
         await assign(leader)
         leader.broadcast(Assign([attempt(n, Input(n, n, name, 1)) for n, name in nodes.items()]))
         await until(lambda: puppet.started == [1] and len(puppet.jobs) == 4)
-        puppet.jobs[4].started -= 10**4  # so it has much to lose
+        puppet.jobs[4].began -= 10**4  # so it has much to lose
         leader.broadcast(Directory([Address("s1", "", 1, False, silent=True)]))
         await until(lambda: 6 in told(leader, "started"))
         assert endings(leader) == {2: "returned", 5: "returned"}
@@ -274,3 +270,19 @@ async def test_results_within_the_gap_after_a_report_share_the_next(site, monkey
         await worker.flush()
         await until(lambda: told(leader, "results"))
     assert [len(report.results) for report in leader.of(Report) if report.results] == [2]
+
+
+async def test_only_the_command_needs_a_slot(site):
+    async with working(site, 1, 2, 3, 4, 5, slots=1, overlaps=True) as (leader, puppet, worker, _):
+        await until(lambda: puppet.started == [1, 2] and told(leader, "started") == [1])
+        assert puppet.jobs[2].is_ahead
+        leader.broadcast(Cancel([1, 2], only_waiting=True))
+        await until(lambda: endings(leader) == {2: "cancelled"} and 3 in puppet.jobs)
+        for number in (1, 3, 4):  # the last finds too many storing, and keeps its slot
+            (await until(lambda number=number: puppet.jobs.get(number))).free_slot()
+        await until(lambda: told(leader, "started") == [1, 3, 4] and 5 in puppet.jobs)
+        assert leader.of(Report)[-1].extra >= 2
+        worker.drain()
+        await until(lambda: 5 in endings(leader))
+        puppet.finish(1, 3, 4)
+        await until(lambda: len(told(leader, "results")) == 3)

@@ -40,7 +40,7 @@ async def three_at_once(bench, gate):
     runs = [asyncio.create_task(bench.run(*SPOIL, inputs=[wanted]))]
     await until(lambda: gate.calls)
     runs += [asyncio.create_task(bench.run(*SPOIL, inputs=[wanted])) for _ in range(2)]
-    [fetch] = bench.runner._fetches._under_way.values()
+    [fetch] = bench.runner._staging._fetches._under_way.values()
     await until(lambda: len(fetch.followers) == 2)
     return runs
 
@@ -110,7 +110,7 @@ async def test_what_a_command_does_to_its_parent_is_not_inherited(bench, lasting
     ["os.setxattr(path, 'user.mark', b'x')", pytest.param("os.chown(path, 7, 7)", marks=as_root)],
 )
 async def test_a_spent_input_that_was_marked_is_not_written_over(bench, monkeypatch, change):
-    monkeypatch.setattr(spares, "LEAST_BYTES", 1)
+    bench.content = bytes(spares.LEAST_BYTES)
     monkeypatch.setattr(spares, "KEEP_S", 600)
 
     def python(code):

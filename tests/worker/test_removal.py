@@ -10,7 +10,7 @@ from carousel.errors import BadInput
 from carousel.protocol import template
 from tests.support.bench import AS_ROOT, AS_USER, Bench, needs_namespaces
 
-REMOVE = "import sys; from carousel.worker.warden import remove_tree; remove_tree(sys.argv[1])"
+REMOVE = "import sys; from carousel.worker.removal import remove_tree; remove_tree(sys.argv[1])"
 NESTS = """
 import os, sys
 os.chdir(sys.argv[1])

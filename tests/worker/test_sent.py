@@ -12,7 +12,6 @@ from carousel.coordinator import sent as serving
 from carousel.net import http
 from carousel.protocol import attachments
 from carousel.protocol.commands import Sent
-from carousel.waits import in_thread
 from carousel.worker import sent as fetching
 from carousel.worker.job import NoResult
 from tests.support.sites import make_site
@@ -41,7 +40,7 @@ class Rig:
 
     def worker(self, name):
         (self.folder / name).mkdir()
-        return fetching.SentFiles(self.site, self.folder / name, in_thread)
+        return fetching.SentFiles(self.site, self.folder / name)
 
     async def read(self, worker, sent):
         self.attempts += 1

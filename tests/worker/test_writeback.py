@@ -1,31 +1,28 @@
 """A disk may lose what a command wrote to a file that is gone by the end."""
 
-import ctypes
-import errno
+import asyncio
 import os
 import resource
+import signal
 import tempfile
 
 import pytest
 
-from carousel.worker import writeback
+from tests.support import faulty_disk
+from tests.support.sites import until
 
 BYTES = 2**20
 
 
 @pytest.fixture(autouse=True)
-def failing_disk(monkeypatch, tmp_path):
+async def failing_disk(bench, monkeypatch, tmp_path):
     before = resource.getrusage(resource.RUSAGE_SELF).ru_oublock
     (tmp_path / "probe").write_bytes(bytes(BYTES))
     if resource.getrusage(resource.RUSAGE_SELF).ru_oublock == before:
         pytest.skip("the temporary folder is on no disk")
-
-    def syncfs(folder):
-        assert os.fstat(folder).st_dev == tmp_path.stat().st_dev
-        ctypes.set_errno(errno.EIO)
-        return -1
-
-    monkeypatch.setattr(writeback._libc, "syncfs", syncfs)
+    faulty_disk.restart_warden(bench, monkeypatch, tmp_path / "disk")
+    (fault := tmp_path / "disk/fault").write_text(f"syncfs fails on {tmp_path.stat().st_dev}")
+    return fault
 
 
 async def test_a_command_that_had_temporary_files_on_a_failing_disk_commits_nothing(bench):
@@ -62,16 +59,11 @@ async def test_nor_does_one_outside_the_working_folder(bench, writes):
         await bench.run("sh", "-c", script, ">", "x")
 
 
-async def test_nor_does_one_on_another_file_system(bench, monkeypatch, tmp_path):
+async def test_nor_does_one_on_another_file_system(bench, failing_disk, tmp_path):
     with tempfile.TemporaryDirectory(dir="/dev/shm") as other:
         if (failing := os.stat(other).st_dev) == tmp_path.stat().st_dev:
             pytest.skip("there is no other file system")
-
-        def syncfs(folder):
-            ctypes.set_errno(errno.EIO)
-            return -(os.fstat(folder).st_dev == failing)
-
-        monkeypatch.setattr(writeback._libc, "syncfs", syncfs)
+        failing_disk.write_text(f"syncfs fails on {failing}")
         script = f"cd {other}; head -c {BYTES} /dev/zero > t; cksum t; rm t"
         with pytest.raises(OSError, match="Input/output error"):
             await bench.run("sh", "-c", script, ">", "x")
@@ -81,11 +73,22 @@ async def test_nor_does_one_on_another_file_system(bench, monkeypatch, tmp_path)
         assert await bench.run("sh", "-c", "echo a > t; rm t; echo", ">", "x")
 
 
-async def test_an_output_that_the_disk_has_refused_is_not_stored(bench, monkeypatch):
-    def refuse(_):
-        raise OSError(errno.EIO, "the disk has refused a write")
-
-    monkeypatch.setattr(os, "fdatasync", refuse)
+async def test_an_output_that_the_disk_has_refused_is_not_stored(bench, failing_disk):
+    failing_disk.write_text(f"fdatasync fails on {failing_disk.stat().st_dev}")
     with pytest.raises(OSError, match="refused a write"):
         await bench.run("cat", "{input}", ">", "x")
     assert not bench.storage.outputs
+
+
+@pytest.mark.parametrize("call", ["syncfs", "fdatasync"])
+async def test_an_attempt_is_stopped_without_waiting_for_its_flush(bench, failing_disk, call):
+    failing_disk.write_text(f"{call} hangs")
+    attempt = asyncio.create_task(bench.run("sh", "-c", "touch t; echo", ">", "x"))
+    await until((stuck := failing_disk.with_name("stuck")).is_symlink)
+    try:
+        attempt.cancel()
+        await asyncio.wait([attempt], timeout=10)
+        assert attempt.cancelled()
+    finally:
+        os.kill(int(stuck.readlink().name), signal.SIGKILL)
+        stuck.unlink()

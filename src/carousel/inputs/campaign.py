@@ -145,6 +145,12 @@ def _read_spec(document: Document) -> CampaignSpec:
         if not isinstance(table["script"], str):
             raise document.error(("script",), "write `script` as one text, between two '''")
         table["command"] = [shell.SCRIPT, table.pop("script")]
+    if "function" in table:
+        if "command" in table:
+            raise document.error(("function",), "give one of `function`, `script` and `command`")
+        if not isinstance(table["function"], str):
+            raise document.error(("function",), 'write `function` as one text: "module:name"')
+        table["command"] = [shell.FUNCTION, table.pop("function")]
     name = table.get("name", "x")
     try:
         msgspec.convert({"name": name, "command": ["x"]}, CampaignSpec)

@@ -8,6 +8,7 @@ from carousel.errors import BadInput
 
 # `script = LINES` is stored as the command [SCRIPT, LINES], so it is amended and redone as any is.
 SCRIPT = "{script}"
+FUNCTION = "{function}"  # likewise
 # It goes before a script's first line, since `-e` ends Bash without a word.
 _SAY_WHERE = (
     """trap '(($? * (BASHPID == $$))) && [[ $- = *e* ]] &&"""
@@ -28,6 +29,22 @@ _VARIABLE = re.compile(
     rf"|{_IN_PATH}(?:\$(?:[A-Z_][A-Z\d_]++(?![a-z])|\{{[A-Z_]\w*\}}){_IN_PATH})++"
 )
 _HOME = re.compile(r"~/\S*")
+
+
+def is_function(command: Sequence[str]) -> bool:
+    return FUNCTION in command[:1]
+
+
+def function_of(command: Sequence[str]) -> str | None:
+    """Give the `module:name` that a command stands for, if it does. Raises BadInput."""
+    if not is_function(command):
+        return None
+    module, _, name = (text := " ".join(command[1:])).partition(":")
+    if module.endswith(".py") or not all(map(str.isidentifier, f"{module}.{name}".split("."))):
+        raise BadInput(
+            f'{text!r} names no function: write "reco:run" for `def run(task)` in the file reco.py'
+        )
+    return text
 
 
 def strict_bash(file: str, traced: bool) -> list[str]:

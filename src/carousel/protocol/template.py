@@ -3,7 +3,8 @@
 import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from pathlib import Path, PurePosixPath
+from pathlib import PurePosixPath
+from posixpath import dirname
 from urllib.parse import quote
 
 from msgspec.structs import replace
@@ -35,14 +36,14 @@ class Values:
     task: str
     attempt: int
     input_name: str  # of the first input, as the inventory has it
-    inputs: Sequence[Path]
-    inputs_file: Path
-    output: Path
+    inputs: Sequence[str]
+    inputs_file: str
+    output: str
     fields: Mapping[str, str] = field(default_factory=dict)  # as in `Attempt`
 
     @property
-    def sent(self) -> Path:
-        return self.output.with_name("sent")
+    def sent(self) -> str:
+        return f"{dirname(self.output)}/sent"
 
 
 @dataclass(frozen=True, slots=True)
@@ -52,6 +53,7 @@ class Invocation:
     stdout: str | None  # this and the required outputs are relative to the output folder
     required: list[str]
     script: str | None = None  # lines for Bash, in place of `argv`
+    function: str | None = None  # likewise, as `module:name`
 
 
 class Template:
@@ -60,6 +62,8 @@ class Template:
     def __init__(
         self, command: Sequence[str], required_outputs: Sequence[str], scope: Scope = NO_COLUMNS
     ) -> None:
+        self._function = shell.function_of(command)
+        command = ["python3"] if self._function else command
         self._is_script = shell.SCRIPT in command[:1]
         # No earlier release had scripts, so none needs the old rules.
         self._scope = scope = replace(scope, lenient=False) if self._is_script else scope
@@ -104,7 +108,7 @@ class Template:
 
     def fill(self, values: Values) -> Invocation:
         """Raises UnfitFolder rather than put a path where a script would take it apart."""
-        if self._paths_in_script and not INERT.fullmatch(folder := str(values.output.parent)):
+        if self._paths_in_script and not INERT.fullmatch(folder := dirname(values.output)):
             raise UnfitFolder(
                 f"the command has a path inside a script, where {folder!r} would not stay one word."
                 " Give this worker a --scratch with no space or punctuation in its path, or have"
@@ -130,6 +134,7 @@ class Template:
             [self._fill_name(name, values) for name in self._required],
             # A file from Windows has CR at each line's end, which Bash would take for text.
             self._fill(self._words[0].replace("\r\n", "\n"), values) if self._is_script else None,
+            self._function,
         )
 
     def _plain(self, name: str) -> str:

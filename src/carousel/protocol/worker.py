@@ -132,7 +132,7 @@ class Result(Row):
     campaign: int
     task: int
     revision: int
-    seconds: _Seconds  # for which it held its slot
+    seconds: _Seconds  # from its start until it was stored
     size: _Number
     sha256: bytes
     files: list[OutputFile]
@@ -208,6 +208,8 @@ class Report(Message):
     draining: bool = False  # send no more work
     cramped: list[Cramped] = []  # each change, and on a new connection the last again
     logs: list[LogTail] = []
+    # So many more attempts it wants to hold, since its tasks are short or store with no slot.
+    extra: Annotated[int, msgspec.Meta(ge=0, le=2**20)] = 0
 
 
 class Verdicts(Message):

@@ -149,14 +149,6 @@ class Caller:
     def close(self) -> None:
         self._hang_up(before_s=float("inf"))
 
-    @staticmethod
-    def alone(access: Access, node: str, url: str, work: Callable[[Call], T]) -> T:
-        """As `call`, in a process that has nothing else to do."""
-        caller = _of_this_process(access)
-        pipe = caller._take(url) or Pipe.dial_and_wait(*caller._route(node, url))
-        with caller._lending(url, pipe) as call:
-            return work(call)
-
     def _route(self, node: str, url: str) -> tuple[str, int, Tls | None, str, str | None]:
         address, peer = urlsplit(url), f"storage node {node}"
         tls = self._tls() if self._tls else None
@@ -183,6 +175,3 @@ class Caller:
         for idle in self._idle.values():
             while idle and idle[0][0] < before_s:
                 idle.popleft()[1].close()
-
-
-_of_this_process = functools.cache(Caller)

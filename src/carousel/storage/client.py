@@ -32,7 +32,7 @@ from typing import NamedTuple, NoReturn, Self, TypeVar
 
 import msgspec
 
-from carousel import pages, streams, waits
+from carousel import streams, waits
 from carousel.backoff import Backoff
 from carousel.config import Site
 from carousel.errors import (
@@ -46,21 +46,21 @@ from carousel.errors import (
 )
 from carousel.lane import Lane
 from carousel.net import http, renewal
-from carousel.net.process_pool import ProcessPool
 from carousel.net.security import Credential, for_storage
 from carousel.protocol.storage import Address, Directory, OutputKey
 from carousel.protocol.tape import Read
 from carousel.protocol.worker import Input, OutputFile, OutputPart, Receipt
-from carousel.storage import wire
+from carousel.storage import ranges, wire
 from carousel.storage.call import Access, Call, Caller
 from carousel.storage.channel import DIAL_S, Channel, PullChannel
 from carousel.storage.lookout import Lookout
 from carousel.storage.patience import Patience
 from carousel.storage.pull import SourceBroke
 from carousel.storage.race import Races
+from carousel.storage.survey import Survey, survey
 from carousel.storage.wire import SMALL_BYTES
 
-__all__ = ["SMALL_BYTES", "Source", "SourceBroke", "StorageClient", "Stored", "Survey", "survey"]
+__all__ = ["SMALL_BYTES", "Source", "SourceBroke", "StorageClient", "Stored"]
 
 log = logging.getLogger(__name__)
 
@@ -69,8 +69,6 @@ T = TypeVar("T")
 LANE_PIECES = 3
 
 COPIES = 2
-# One stream has one core at each end, and its slot waits. So a large input comes in several.
-LEAST_RANGE_BYTES, MOST_RANGES = 64 << 20, 4
 RETRY = Backoff(0.02, 1)
 WARN_EVERY_S = 60.0
 READ_LAST_FACTOR = 20  # a node that wasted a reader's time comes last for this many times as long
@@ -85,14 +83,6 @@ class Source(NamedTuple):
     headers: dict[str, str]
     trust: wire.Trust
     token_hosts: Sequence[str] = ()
-
-
-class Survey(NamedTuple):
-    """An output, as it lies in its folder."""
-
-    sha256: bytes
-    files: list[OutputFile]
-    data: bytes  # all of it, if it is small
 
 
 class Stored(msgspec.Struct):
@@ -115,11 +105,10 @@ class _Misses:
 class StorageClient:
     """Create it inside the event loop. Until `update`, it knows the nodes of `cluster.toml`."""
 
-    def __init__(self, site: Site, role: Credential, pool: ProcessPool | None = None) -> None:
-        """With a `pool`, files are fetched, hashed and stored there, and not in threads."""
+    def __init__(self, site: Site, role: Credential) -> None:
         role = for_storage(role)
         self._session = http.session(site, role, DIAL_S)
-        self._caller, self._pool = Caller(Access.of(site, role), renewal.token(site, role)), pool
+        self._caller = Caller(Access.of(site, role), renewal.token(site, role))
         self._urls = {node.name: site.url(node) for node in site.cluster.storage}
         self._channels: dict[str, Channel] = {}
         self._pull_channels: dict[str, PullChannel] = {}
@@ -129,7 +118,8 @@ class StorageClient:
         self._partners: dict[str, list[str]] = {}  # by domain: the writable nodes outside it
         self._shunned_until: dict[str, float] = {}
         self._read_last_until: dict[str, float] = {}
-        self._storing: dict[int, tuple[float, list[str], list[asyncio.Future[wire.Reply]]]] = {}
+        # For each output on its way: since when, its nodes, and how to give each up.
+        self._storing: dict[int, tuple[float, list[str], Sequence[Callable[[], object]]]] = {}
         self._patience = Patience()
         races = Races(self._is_busy, self._lap)
         self.lookout = Lookout(lambda node: self._channel(node).probe(), races.loses)
@@ -233,13 +223,9 @@ class StorageClient:
                     return await self.fetch_into(source, partial(streams.write_all, file), node)
             work = partial(Call.download_copy, path=path, whole_bytes=source.size)
             came = await waits.together(
-                self._move(node, partial(work, request=get)) for get in _ranges(source)
+                self._stream(node, partial(work, request=get)) for get in ranges.of(source)
             )
-            whole, adler32 = came[0]
-            for reply, own in came[1:]:
-                whole.size += reply.size
-                adler32 = streams.joined_adler32(adler32, own, reply.size)
-            await self._vet_copy(source, whole, adler32)
+            await self._vet_copy(source, *ranges.joined(came))
 
         await _patiently(lambda: self._from_any(source.holders, download), patience_s)
 
@@ -278,11 +264,40 @@ class StorageClient:
         known: Survey | None = None,
     ) -> Stored:
         """As `store`, for files under `folder`. Raises Corrupt if they change meanwhile."""
-        offload = self._pool.run if self._pool else waits.in_thread
-        sha256, files, data = known or await offload(partial(survey, folder, names))
+        sha256, files, data = known or await waits.in_thread(partial(survey, folder, names))
         size = sum(file.size for file in files)
         body = data if size <= SMALL_BYTES else [folder / name for name in names]
         return Stored(size, sha256, files, await self._store(key, size, sha256, body, earlier))
+
+    def url_of(self, node: str) -> str:
+        return self._urls.get(node, "")
+
+    def targets(self) -> list[tuple[str, str]]:
+        """Give nodes and their URLs for another process to try, unless room is short."""
+        names = self._choose([], [], ()) if time.monotonic() >= self._tight_until else []
+        return [(name, self.url_of(name)) for name in names] if len(names) == COPIES else []
+
+    @contextlib.contextmanager
+    def storing_elsewhere(
+        self, names: list[str], give_up: Callable[[], object]
+    ) -> Iterator[list[Receipt]]:
+        """Watch these nodes while another process tries them. The block lists its receipts."""
+        receipts, is_over = list[Receipt](), False
+        self._storing[id(receipts)] = time.monotonic(), names, [give_up] * len(names)
+        for name in names:
+            self.lookout.watch(name, lambda: is_over)
+            if name in self._nodes and self._nodes[name].silent:
+                self._leave_silent_nodes()
+        try:
+            yield receipts
+        finally:
+            del self._storing[id(receipts)]
+            is_over = True
+            if self._patience.is_watching:  # the process may be given other work now
+                self._leave_silent_nodes()
+        for name in names[len(receipts) :]:
+            self.lookout.worry(name)
+            self._shunned_until[name] = time.monotonic() + SHUN_S
 
     async def read_output(
         self, key: OutputKey, node: str, sha256: bytes | None = None
@@ -393,9 +408,9 @@ class StorageClient:
         enough = self._are_enough(node.name for node in self._takers())
         silent = {node.name for node in self._nodes.values() if node.silent and enough}
         self._patience.watch(
-            (began, put.cancel)
-            for began, names, puts in (self._storing.values() if silent else ())
-            for name, put in zip(names, puts, strict=True)
+            (began, give_up)
+            for began, names, ways in (self._storing.values() if silent else ())
+            for name, give_up in zip(names, ways, strict=True)
             if name in silent
         )
 
@@ -445,14 +460,6 @@ class StorageClient:
     async def _stream(self, node: str, work: Callable[[Call], T]) -> T:
         async with self._call(node) as call:
             return await call.run(partial(work, call))
-
-    async def _move(self, node: str, work: Callable[[Call], T]) -> T:
-        """As `_stream`, for work that can be pickled."""
-        if not self._pool:
-            return await self._stream(node, work)
-        with self._watched(node):
-            alone = partial(Caller.alone, self._caller.access, node, self._url(node), work)
-            return await self._pool.run(alone)
 
     async def _request(self, node: str, request: wire.StreamRequest) -> wire.Reply:
         """One whose first reply is all."""
@@ -531,7 +538,7 @@ class StorageClient:
     ) -> list[Receipt]:
         """Of those nodes that have done as they were asked."""
         receipts = []
-        self._storing[id(calls)] = time.monotonic(), names, calls
+        self._storing[id(calls)] = time.monotonic(), names, [call.cancel for call in calls]
         try:
             for name, call in zip(names, calls, strict=True):
                 try:
@@ -612,7 +619,7 @@ class StorageClient:
                 with contextlib.suppress(NotFound, Corrupt):
                     return await self._request(node, wire.CheckOutput(key, sha256))
             put = wire.PutOutput(key, size, sha256)
-            return await self._move(node, partial(Call.upload, request=put, body=body))
+            return await self._stream(node, partial(Call.upload, request=put, body=body))
 
         return asyncio.create_task(upload())
 
@@ -640,33 +647,6 @@ async def _patiently(call: Callable[[], Awaitable[T]], patience_s: float) -> T:
                 raise
         await asyncio.sleep(pause_s)
         pause_s = RETRY.following(pause_s)
-
-
-def _ranges(source: Input) -> list[wire.GetCopy]:
-    """The last has no end, so that a copy that is too long shows."""
-    count = min(max(source.size // LEAST_RANGE_BYTES, 1), MOST_RANGES)
-    each = source.size // count // pages.PAGE_BYTES * pages.PAGE_BYTES
-    return [
-        wire.GetCopy(source.copy, n * each, each if n + 1 < count else None) for n in range(count)
-    ]
-
-
-def survey(folder: Path, names: Sequence[str]) -> Survey:
-    """It blocks."""
-    whole = hashlib.sha256()
-    files, kept, total_bytes = [], [], 0
-    for name in names:
-        own = hashlib.sha256() if len(names) > 1 else None
-        before_bytes = total_bytes
-        for piece in streams.pieces_of(folder / name):
-            whole.update(piece)
-            if own:
-                own.update(piece)
-            total_bytes += len(piece)
-            if total_bytes <= SMALL_BYTES:
-                kept.append(piece)
-        files.append(OutputFile(name, total_bytes - before_bytes, own.digest() if own else b""))
-    return Survey(whole.digest(), files, b"".join(kept))
 
 
 def _download_to_each(get: wire.GetOutput, sinks: Sequence[streams.Sink], call: Call) -> wire.Reply:

@@ -16,6 +16,10 @@ class Patience:
     def __init__(self) -> None:
         self._timers: list[asyncio.TimerHandle] = []
 
+    @property
+    def is_watching(self) -> bool:
+        return bool(self._timers)
+
     def watch(self, stuck: Iterable[tuple[float, Callable[[], object]]]) -> None:
         """Each is a start on the monotonic clock, and how to give up. Earlier ones are let be."""
         for timer in self._timers:

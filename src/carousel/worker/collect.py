@@ -16,7 +16,7 @@ MAX_NAMES_BYTES = 1 << 20  # the names go into the catalog
 NAMED_AT_MOST = 10
 
 
-def collect(folder: Path, required: list[str], log_tail: str) -> dict[str, int]:
+def collect(folder: Path | str, required: list[str], log_tail: str) -> dict[str, int]:
     """The files' sizes, by name. Raises NoResult, as the task's own failure, for a bad output."""
     try:
         sizes = _list(folder, log_tail)
@@ -62,17 +62,17 @@ def _failure(cause: str, detail: str, log_tail: str) -> NoResult:
     return NoResult("failed", cause, f"{log_tail}\n{cause}: {detail!r}".lstrip("\n"))
 
 
-def _list(folder: Path, log_tail: str) -> dict[str, int]:
+def _list(folder: Path | str, log_tail: str) -> dict[str, int]:
     """Links are refused: one could carry off any file that the worker can read."""
     sizes: dict[str, int] = {}
-    names_bytes, pending = 0, [folder]
+    names_bytes, pending = 0, [""]
     while pending:
-        path = pending.pop()
-        info, name = path.lstat(), str(path.relative_to(folder))
+        below = pending.pop()
+        info, name = os.lstat(path := f"{folder}{below}"), below[1:] or "."
         if stat.S_ISDIR(info.st_mode):
-            pending += path.iterdir()
+            pending += [f"{below}/{entry}" for entry in os.listdir(path)]
             continue
-        if not stat.S_ISREG(info.st_mode) or path == folder:
+        if not stat.S_ISREG(info.st_mode) or not below:
             raise _failure("output is not a regular file", name, log_tail)
         if name.encode(errors="replace") != os.fsencode(name):
             raise _failure("output name is not UTF-8", name, log_tail)

@@ -1,60 +1,47 @@
-"""Runs a campaign's real command: a fresh folder, its inputs on disk, no shell."""
+"""Has a shepherd do each attempt of a real campaign, and steps in where that needs the worker."""
 
 import asyncio
-import contextlib
-import errno
 import itertools
 import logging
+import os
 import tempfile
-from collections.abc import Iterator, Mapping
+import time
+from collections import deque
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
 
-from carousel import streams
+import msgspec
+from msgspec.structs import replace
+
 from carousel.config import Site
 from carousel.errors import BadInput
-from carousel.net.process_pool import ProcessPool
+from carousel.net import renewal
 from carousel.protocol import shell
-from carousel.protocol.template import Invocation, Template, UnfitFolder, Values, check_depth
-from carousel.protocol.worker import Input, log_name
-from carousel.storage.client import StorageClient, Survey
+from carousel.protocol.template import UnfitFolder
+from carousel.protocol.worker import Input, Payload, Receipt
+from carousel.storage.call import Access
+from carousel.storage.client import SMALL_BYTES, StorageClient, Stored
 from carousel.waits import in_thread
-from carousel.worker import writeback
-from carousel.worker.cache import Cache
-from carousel.worker.endings import judge
-from carousel.worker.folder import (
-    SCRIPT_FILE,
-    Expected,
-    clear_up,
-    copy_and_sum,
-    lay_out,
-    remove_all,
-    spare_of,
-)
-from carousel.worker.inputs import fetch_each
-from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
-from carousel.worker.live_log import LiveLog
+from carousel.worker import endings, orders, spares
+from carousel.worker.folder import remove_all, spare_of
+from carousel.worker.function import home_of
+from carousel.worker.job import Job, NoResult, Output
 from carousel.worker.machine import using_scratch
-from carousel.worker.processes import Order, Processes
+from carousel.worker.processes import Processes, Shepherd
 from carousel.worker.sent import SentFiles
-from carousel.worker.sharing import SharedFetches
-from carousel.worker.spares import Spares
+from carousel.worker.staging import Staging, supply
 
-# HTCondor sets these to the whole pilot's cores. Others fall back on the first, or on all cores.
-THREAD_COUNTS = (
-    "OMP_NUM_THREADS", "OMP_THREAD_LIMIT", "CUBACORES", "GOMAXPROCS", "JULIA_NUM_THREADS",
-    "MKL_NUM_THREADS", "NUMEXPR_NUM_THREADS", "OPENBLAS_NUM_THREADS", "PYTHON_CPU_COUNT",
-    "ROOT_MAX_THREADS", "TF_LOOP_PARALLEL_ITERATIONS", "TF_NUM_THREADS",
-)  # fmt: skip
 PRIVATE_FILES = ("*.token", "*.key", "*/*.key")
+# A worker that begins so many attempts in this time is busy. Its shepherds then move small files
+# too. Otherwise the handshakes for that would cost the nodes more than the files do.
+BUSY_ATTEMPTS, BUSY_S = 64, 0.64
+DISCARD_S = 0.1  # for which a busy worker's spent folders wait for a shepherd to remove them
+LIGHT_BYTES = 64 << 20  # of a function's process, of which there may then be more than slots
+IDLE_FRACTION = 0.1  # of the worker's memory, for idle processes of other functions
+MOST_PAYLOADS = 256
 
 log = logging.getLogger(__name__)
-
-
-class _Cached(NamedTuple):
-    path: Path
-    adler32: int
 
 
 class CommandRunner:
@@ -67,26 +54,42 @@ class CommandRunner:
         cache_bytes: int,
         environment: Mapping[str, str],
         slot_cores: int = 1,
-        pool: ProcessPool | None = None,
-        site: Site | None = None,  # whose coordinators have the sent files
+        site: Site | None = None,  # without one, nothing is sent, and shepherds dial no node
+        memory_bytes: int = 0,
     ) -> None:
-        self._pool, self._offload = pool, pool.run if pool else in_thread
-        self._flush = partial(pool.run, flushes=True) if pool else in_thread
         if not str(scratch.resolve()).isprintable():  # say, with bytes that are not UTF-8
             raise BadInput(f"cannot use {str(scratch)!r} for scratch: its path is not plain text")
         with using_scratch(scratch):
-            self._root = Path(tempfile.mkdtemp(prefix="carousel-", dir=scratch.resolve()))
-        self._environment, self._slot_cores = dict(environment), slot_cores
-        self._cache = Cache[_Cached](cache_bytes, lambda old: old.path.unlink(missing_ok=True))
-        self._cache_names = (self._root / f"cached-{n}" for n in itertools.count())
+            self._root = root = tempfile.mkdtemp(prefix="carousel-", dir=scratch.resolve())
         # Shorter than attempts' numbers, since a socket in `TMPDIR` has only 107 bytes of path.
-        self._folders = (self._root / str(n) for n in itertools.count())
-        self._processes = Processes(self._root, cluster_id)
-        self._sent = site and SentFiles(site, self._root, self._offload)
-        self._spares = Spares(self._discard)
-        self._fetches = SharedFetches(self._copy)
-        self._discarded: list[Path] = []
+        self._folders = (f"{root}/{n}" for n in itertools.count())
+        modules = ["carousel.worker.transfers"] if site else []
+        self._processes = processes = Processes(Path(root), cluster_id, modules)
+        encoded = {os.fsencode(name): os.fsencode(value) for name, value in environment.items()}
+        processes.setup = replace(processes.setup, environment=encoded, slot_cores=slot_cores)
+        processes.on_gone = self._shepherd_is_gone
+        self._token = self._give_access(site) if site else str
+        self._staging = Staging(Path(root), cache_bytes)
+        self._sent = site and SentFiles(site, Path(root))
+        self._spares = spares.Spares(self._discard)
+        self._idle_bytes = IDLE_FRACTION * memory_bytes
+        self._payloads: dict[int, tuple[Payload, bytes]] = {}  # by campaign: the last, and encoded
+        self._light: set[int] = set()  # campaigns whose function takes little memory
+        self._began = deque([-BUSY_S], BUSY_ATTEMPTS)
+        self._discarded: list[str] = []
+        self._sweep: asyncio.TimerHandle | None = None
         self._removals: set[asyncio.Future[None]] = set()
+
+    def _give_access(self, site: Site) -> Callable[[], str]:
+        """Return what gives the present token. It also retires shepherds of an old authority."""
+        access, token = Access.of(site, "worker"), renewal.token(site, "worker")
+        path = os.fsencode(access.authority.resolve()) if access.authority else None
+
+        def renew() -> None:
+            self._processes.setup = replace(self._processes.setup, access=(path, access.proxy))
+
+        look = renewal.Current([access.authority] if access.authority else [], renew)
+        return lambda: look() or token()
 
     async def prepare(self, secrets: Path | None) -> None:
         """Hide `secrets` from commands. With none, those that are not traced can use setuid."""
@@ -101,189 +104,203 @@ class CommandRunner:
         await self._processes.hide([folder, *(x for x in found if not x.is_relative_to(folder))])
 
     def has_cached(self, wanted: Input) -> bool:
-        return self._cache.has(wanted)
+        return self._staging.cache.has(wanted)
+
+    def overlaps(self, job: Job) -> bool:
+        """Whether it may fetch before it has a slot, and store afterwards."""
+        return job.payload.campaign in self._light or not shell.is_function(job.payload.command)
+
+    def shed(self) -> bool:
+        """End the idle processes of functions. Say whether there were any."""
+        return self._processes.shed(0)
 
     async def run(self, job: Job, storage: StorageClient) -> Output:
         folder, stored = next(self._folders), None
         try:
-            output = await self._produce(job, folder, storage)
-            names = [file.name for file in output.files]
-            store = partial(storage.store_files, job.key, folder / "out", names)
-            stored = await store(known=output)
+            try:
+                made, receipts = await self._produce(job, folder, storage)
+            except BaseException:
+                if job.shepherd:
+                    await job.shepherd.stop()
+                raise
+            finally:
+                job.shepherd = job.on_slot = None
+            output = made.output
+            store = partial(_store_again, storage, job, folder, made)
+            if len(receipts) == len(made.storing) > 0:
+                stored = Stored(output.size, output.sha256, output.files, receipts)
+            else:
+                stored = await store(receipts, known=not made.storing)
         except BadInput as error:
             raise NoResult("failed", "bad command", str(error)) from error
         except UnfitFolder as error:
             raise NoResult("worker", "scratch path unfit for a script", str(error)) from error
+        except endings.Suspicious:
+            await asyncio.sleep(endings.PREEMPTION_NOTICE_S)
+            raise
         finally:
             if stored is None:
-                await self._remove([folder])
+                await self._remove([folder, spare_of(folder)])
+        if stored.sha256 != output.sha256:
+            self._discard(folder)
+            raise NoResult("worker", "the output changed on the worker's disk")
         return Output(stored, store, partial(self._discard, folder))
-
-    def _discard(self, folder: Path) -> None:
-        """Verdicts come in batches, and the folders of one go in one call."""
-        if not self._discarded:
-            removal = asyncio.create_task(self._remove_discarded())
-            self._removals.add(removal)
-            removal.add_done_callback(self._removals.discard)
-        self._discarded.append(folder)
-
-    async def _remove_discarded(self) -> None:
-        folders, self._discarded = self._discarded, []
-        await self._remove(folders)
-
-    @contextlib.contextmanager
-    def _discarding_on_failure(self, folder: Path | None) -> Iterator[None]:
-        try:
-            yield
-        except BaseException:
-            if folder:
-                self._discard(folder)
-            raise
-
-    async def _remove(self, folders: list[Path]) -> None:
-        try:
-            left = await self._offload(partial(remove_all, folders))
-        except OSError:  # the pool has lost a process, or cannot start one
-            left = await in_thread(partial(remove_all, folders))
-        for folder in left:
-            log.warning("%s stays, with a mount or a file that cannot be removed", folder)
 
     async def close(self) -> None:
         self._spares.close()
+        self._processes.on_gone = lambda _: None
+        if self._sweep:
+            self._sweep.cancel()
+            self._remove_discarded()
         await asyncio.gather(*self._removals)
         await self._processes.close()
 
-    async def _produce(self, job: Job, folder: Path, storage: StorageClient) -> Survey:
-        if job.payload.unfit:
-            raise BadInput(job.payload.unfit)
-        inputs = job.attempt.inputs
-        template = Template(job.payload.command, job.payload.required_outputs, job.payload.scope)
-        values = Values(
-            campaign=job.payload.name,
-            task=job.attempt.name,
-            attempt=job.attempt.attempt,
-            input_name=inputs[0].path,
-            inputs=[
-                folder / "in" / str(place) / template.file_name(wanted.path)
-                for place, wanted in enumerate(inputs)
-            ],
-            inputs_file=folder / "inputs.json",
-            output=folder / "out",
-            fields=job.attempt.fields or {},
-        )
-        call = template.fill(values)
-        spare = self._spares.take(inputs[0].size)
-        with self._discarding_on_failure(spare):
-            await self._offload(partial(lay_out, folder, inputs, values, spare))
-        if job.payload.sent and self._sent:
-            await self._sent.lay_out(job.payload.sent, values.sent)
-        await fetch_each(
-            job, lambda place: self._fetch(inputs[place], values.inputs[place], storage)
-        )
-        job.log, kept = LiveLog(), [log_name(values.attempt)] * job.payload.keep_logs
-        allowed = job.payload.allow_empty_output
-        # An empty file is a fair result of empty inputs.
-        fair = allowed or not any(wanted.size for wanted in inputs)
-        expected = Expected(call.required, kept, may_have_no_file=allowed, may_have_no_byte=fair)
-        work_was_used = writeback.watch_for_files(folder / "work")
-        with writeback.watching(folder) as since:
-            answer = await self._processes.run(self._order(job, call, values), job.log)
-            await judge(answer, job.attempt, job.payload)
-            had_files = work_was_used()
-            clear = partial(clear_up, folder, values, expected, answer.tail)
-            with self._discarding_on_failure(spare_of(folder)):
-                output, spare_bytes = await self._flush(clear)
-                sizes = [file.size for file in output.files if file.name not in kept]
-                had_files |= writeback.wrote_more(answer.written_bytes, sizes)
-                if had_files or answer.removed_in:
-                    await self._check_disks(folder, since, had_files, answer.removed_in)
-        if spare_bytes:
-            self._spares.add(spare_of(folder), spare_bytes)
-        return output
+    @property
+    def _is_busy(self) -> bool:
+        return time.monotonic() < self._began[0] + BUSY_S
 
-    async def _check_disks(
-        self, folder: Path, since: int, had_files: bool, removed_in: list[str]
-    ) -> None:
-        where = had_files, [bytes.fromhex(name) for name in removed_in]
-        if self._pool:  # a process cannot exit while one of its threads flushes
-            check = partial(writeback.check_disks, folder, 0, *where)
-            await self._pool.run(check, flushes=True, stdin=since)
+    async def _produce(
+        self, job: Job, folder: str, storage: StorageClient
+    ) -> tuple[orders.Made, list[Receipt]]:
+        """Give the output, and the receipts that its shepherd could get at the first try."""
+        self._began.append(time.monotonic())
+        begin = orders.Begin(job.attempt, folder, [], token=self._token(), terse=self._is_busy)
+        while True:
+            shepherd = await self._begin(job, begin, storage)
+            while isinstance(message := await shepherd.next(), orders.Fetched | orders.Freed):
+                if isinstance(message, orders.Freed):
+                    job.free_slot()
+                elif message.paths:
+                    await supply(job.attempt.inputs, storage, message)
+                    shepherd.send(orders.Supplied())
+                job.fetched = True
+            if isinstance(message, orders.Made):
+                break
+            await shepherd.stop()
+            begin = orders.Begin(job.attempt, folder, token=self._token())
+        job.fetched, shepherd.resident_bytes = True, message.resident_bytes
+        if shepherd.function:
+            light = 0 < message.resident_bytes < LIGHT_BYTES
+            (self._light.add if light else self._light.discard)(job.payload.campaign)
+        job.free_slot()
+        if job.attempt.inputs[0].size >= spares.LEAST_BYTES:
+            self._spares.add(spare_of(folder))
+        receipts = await self._receipts(job, shepherd, folder, message, storage)
+        if len(shepherd.payloads) < MOST_PAYLOADS:
+            self._processes.put_back(shepherd)
         else:
-            await in_thread(partial(writeback.check_disks, folder, since, *where))
+            shepherd.send(orders.Leave())
+        return message, receipts
 
-    async def _fetch(self, wanted: Input, path: Path, storage: StorageClient) -> None:
-        fetch = partial(storage.fetch_to, wanted, path, INPUT_PATIENCE_S)
+    async def _begin(self, job: Job, begin: orders.Begin, storage: StorageClient) -> Shepherd:
+        """Hand the attempt to a shepherd, and see to all that it is known to need."""
+        payload, inputs = job.payload, job.attempt.inputs
+        encoded = self._encoded(payload)
+        function = encoded if shell.is_function(payload.command) else b""
+        if not (shepherd := self._processes.idle_one(function)):
+            self._processes.shed(self._idle_bytes)
+            shepherd = await self._processes.new_one(function)
+        job.shepherd, is_first = shepherd, begin.sources is not None
+        sent = payload.sent if not (function and shepherd.payloads) else {}
+        if shepherd.payloads.get(payload.campaign) != encoded:
+            begin.payload = shepherd.payloads[payload.campaign] = encoded
 
-        async def load() -> _Cached:
-            await fetch()
-            adler32 = await self._offload(partial(streams.adler32_of, path))
-            return _Cached(path.rename(next(self._cache_names)), adler32)
+        async def ask(sources: list[orders.Source | None] | None) -> orders.Fetched:
+            self._send(job, shepherd, replace(begin, sources=sources, waits=True), storage)
+            if not isinstance(message := await shepherd.next(), orders.Fetched):
+                raise ChildProcessError("the command's shepherd has answered out of turn")
+            return message
 
-        async with self._cache.hold(wanted, load) as cached:
-            if cached is not None:
-                # It may have rotted, or a site's cleaner may have removed it.
-                with contextlib.suppress(OSError):
-                    # A copy rather than a link: a command may write to its inputs.
-                    found = await self._offload(partial(copy_and_sum, cached.path, path))
-                    if found == (wanted.size, cached.adler32):
-                        return
-                log.warning("the cache has lost %r, which is fetched again", wanted.path)
-                self._cache.reject(wanted, cached)
-            await self._fetches.get(wanted, path, fetch)
+        if begin.terse and not sent and self._staging.is_simple(inputs):
+            begin.sources = [orders.Source(storage.url_of(inputs[0].node))]
+            self._send(job, shepherd, begin, storage)
+            return shepherd
+        await (self._staging.stage(inputs, storage, ask) if is_first else ask(None))
+        if sent and self._sent and not (target := Path(begin.folder, "sent")).exists():
+            await self._sent.lay_out(sent, target)
+        shepherd.send(orders.Supplied())
+        job.fetched = True
+        return shepherd
 
-    async def _copy(self, source: Path, path: Path) -> None:
-        await self._offload(partial(streams.copy_over, source, path))
+    def _send(
+        self, job: Job, shepherd: Shepherd, begin: orders.Begin, storage: StorageClient
+    ) -> None:
+        if begin.terse:
+            begin.discarded, self._discarded[-2:] = self._discarded[-2:], []
+        if begin.sources:
+            begin.spare = self._spares.take(job.attempt.inputs[0].size, spare_of(begin.folder))
+        shepherd.send(begin)
+        heard = shepherd.heard
+        for wanted, source in zip(job.attempt.inputs, begin.sources or (), strict=False):
+            if source and source.url:
+                storage.lookout.watch(wanted.node, lambda: shepherd.heard != heard)
+        job.on_slot = lambda: shepherd.send(orders.Go(storage.targets()))
+        if not job.is_ahead:
+            job.on_slot()
 
-    def _order(self, job: Job, call: Invocation, values: Values) -> Order:
-        folder = values.output.parent
-        work = str(folder / "work")
-        stdout = None if call.stdout is None else values.output / call.stdout
-        if call.stdout is not None:
-            _make_folders_for(call.stdout, values.output)
-        ours = {
-            "CAROUSEL_CAMPAIGN": values.campaign,
-            "CAROUSEL_REVISION": str(job.attempt.revision),
-            "CAROUSEL_TASK": values.task,
-            "CAROUSEL_ATTEMPT": str(values.attempt),
-            "CAROUSEL_INPUT": str(values.inputs[0]),
-            "CAROUSEL_INPUTS_FILE": str(values.inputs_file),
-            "CAROUSEL_OUTPUT": str(values.output),
-            **{f"CAROUSEL_COLUMN_{x}": values.fields[x] for x in job.payload.scope.columns},
-            **({"CAROUSEL_SENT": str(values.sent)} if job.payload.sent else {}),
-        }
-        inherited = self._environment | self._threads(job) | {"PWD": work, "TMPDIR": work}
-        argv = call.argv
-        if call.script is not None:  # in a file, since one argument holds only 128 KiB
-            (file := folder / SCRIPT_FILE).write_text(shell.script_file(call.script), "utf-8")
-            argv = shell.strict_bash(str(file), job.payload.trace_processes)
-        return Order(
-            argv=argv,
-            cwd=work,
-            env=inherited | job.payload.env | ours,
-            stdin=call.stdin,
-            stdout=None if stdout is None else str(stdout),
-            time_limit_s=job.payload.time_limit_s,
-            trace=job.payload.trace_processes,
-            keep_log=str(values.output / log_name(values.attempt))
-            if job.payload.keep_logs
-            else None,
-        )
+    async def _receipts(
+        self, job: Job, shepherd: Shepherd, folder: str, made: orders.Made, storage: StorageClient
+    ) -> list[Receipt]:
+        if not made.storing and made.output.size > SMALL_BYTES and (targets := storage.targets()):
+            shepherd.send(orders.Store(job.key, f"{folder}/out", made.output, targets))
+            made.storing = [name for name, _ in targets]
+        if not made.storing:
+            return []
+        with storage.storing_elsewhere(made.storing, shepherd.hang_up) as receipts:
+            try:
+                put = await shepherd.next()
+            except ChildProcessError:
+                return receipts
+            for name, reply in zip(made.storing, getattr(put, "replies", ()), strict=False):
+                receipts.append(Receipt(name, reply.incarnation))
+        return receipts
 
-    def _threads(self, job: Job) -> dict[str, str]:
-        cores = str(job.payload.resources.cores or self._slot_cores)
-        names = {THREAD_COUNTS[0], *self._environment.keys() & THREAD_COUNTS}
-        return dict.fromkeys(names, cores)
+    def _encoded(self, payload: Payload) -> bytes:
+        last = self._payloads.get(payload.campaign)
+        if not last or last[0] is not payload:
+            if len(self._payloads) >= MOST_PAYLOADS:
+                self._payloads.clear()
+                self._light.clear()
+            last = self._payloads[payload.campaign] = payload, msgspec.msgpack.encode(payload)
+        return last[1]
+
+    def _shepherd_is_gone(self, shepherd: Shepherd) -> None:
+        if shepherd.function:
+            self._discard(home_of(self._root, shepherd.pid))
+
+    def _discard(self, folder: str) -> None:
+        """A busy worker's shepherds remove folders on their way. A thread removes the rest."""
+        self._discarded.append(folder)
+        if not self._sweep:
+            self._sweep = asyncio.get_running_loop().call_later(0, self._sweep_unless_busy)
+
+    def _sweep_unless_busy(self) -> None:
+        if self._is_busy and time.monotonic() < self._began[-1] + DISCARD_S:
+            self._sweep = asyncio.get_running_loop().call_later(DISCARD_S, self._sweep_unless_busy)
+        else:
+            self._remove_discarded()
+
+    def _remove_discarded(self) -> None:
+        folders, self._discarded, self._sweep = self._discarded, [], None
+        removal = asyncio.create_task(self._remove(folders))
+        self._removals.add(removal)
+        removal.add_done_callback(self._removals.discard)
+
+    async def _remove(self, folders: list[str]) -> None:
+        for folder in await in_thread(partial(remove_all, folders)):
+            log.warning("%s stays, with a mount or a file that cannot be removed", folder)
 
 
-def _make_folders_for(name: str, output: Path) -> None:
-    check_depth(name)
-    try:
-        for folder in reversed(Path(name).parents[:-1]):
-            (output / folder).mkdir()
-    except OSError as error:
-        if error.errno == errno.ENAMETOOLONG:
-            raise BadInput(f"{name[:60]!r}... is too long for a file's name") from error
-        raise
+async def _store_again(
+    storage: StorageClient,
+    job: Job,
+    folder: str,
+    made: orders.Made,
+    earlier: Sequence[Receipt],
+    known: bool = False,
+) -> Stored:
+    names, output = [file.name for file in made.output.files], made.output if known else None
+    return await storage.store_files(job.key, Path(folder, "out"), names, earlier, output)
 
 
 def payload_environment(environment: Mapping[str, str], token: str) -> dict[str, str]:

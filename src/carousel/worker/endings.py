@@ -1,6 +1,5 @@
 """Turns the way in which a command ended into a result or a failure, with advice for its owner."""
 
-import asyncio
 import errno
 import json
 import shlex
@@ -9,10 +8,10 @@ import signal
 from carousel.protocol import excuses
 from carousel.protocol.worker import Attempt, Payload
 from carousel.worker import verdict
+from carousel.worker.flock import CANNOT_TRACE
 from carousel.worker.job import NoResult
-from carousel.worker.processes import Answer
+from carousel.worker.orders import Answer
 from carousel.worker.verdict import End
-from carousel.worker.warden import CANNOT_TRACE
 
 # The command could not start for want of something on this machine, whatever the task.
 MACHINE_ERRORS = {errno.ENOMEM, errno.EAGAIN, errno.ENOSPC, errno.EDQUOT, errno.EMFILE}
@@ -26,12 +25,16 @@ WHERE = {"stage": "in a pipeline", "job": "in the background", "orphan": "in the
 NAMED_AT_MOST = 10
 
 
-async def judge(answer: Answer, attempt: Attempt, payload: Payload) -> None:
+class Suspicious(NoResult):
+    """A failure that may be the first sign of the pilot's end, and so waits for notice of that."""
+
+
+def judge(answer: Answer, attempt: Attempt, payload: Payload) -> None:
     """Raise NoResult unless the command and its processes ended in a way that allows a commit."""
     if answer.errno is not None:
         cause = f"cannot start: {errno.errorcode.get(answer.errno, 'bad argument')}"
         raise NoResult("worker" if answer.errno in MACHINE_ERRORS else "failed", cause, answer.tail)
-    failed = verdict.failures(answer.ends, excuses.parse(payload.may_fail))
+    failed = verdict.failures(answer.ends, excuses.parse(payload.may_fail)) if answer.ends else []
     if not (fault := _fault(answer, failed, payload)):
         return
     cause, detail = fault
@@ -41,12 +44,11 @@ async def judge(answer: Answer, attempt: Attempt, payload: Payload) -> None:
     statuses = {answer.status, *(end.status for end in failed if end.crashed)}
     killed = -signal.SIGKILL in statuses
     terminated = not answer.traced and statuses & {-signal.SIGTERM, 128 + signal.SIGTERM}
-    if answer.signalled or killed or terminated:
-        await asyncio.sleep(PREEMPTION_NOTICE_S)
+    kind = Suspicious if answer.signalled or killed or terminated else NoResult
     if answer.status is None:
-        raise NoResult("failed", cause, tail, exceeded="time")
+        raise kind("failed", cause, tail, exceeded="time")
     exit_code = answer.status if answer.status > 0 else None
-    raise NoResult("failed", cause, tail, exit_code, "memory" if killed else "")
+    raise kind("failed", cause, tail, exit_code, "memory" if killed else "")
 
 
 def _fault(answer: Answer, failed: list[End], payload: Payload) -> tuple[str, str] | None:

@@ -11,33 +11,32 @@ from carousel import streams
 from carousel.protocol import attachments
 from carousel.protocol.template import Values
 from carousel.protocol.worker import Input
-from carousel.storage.client import Survey, survey
-from carousel.worker import writeback
+from carousel.storage.survey import Survey, survey
+from carousel.worker import spares, writeback
 from carousel.worker.collect import collect, empty_output, files_under
 from carousel.worker.removal import remove_tree
-from carousel.worker.spares import set_aside
 
-SPARE = "spare"
 SCRIPT_FILE = "script"
 
 
-def lay_out(folder: Path, inputs: list[Input], values: Values, spare: Path | None) -> None:
+def lay_out(folder: str, inputs: list[Input], values: Values, spare: str) -> None:
     """The first input is to be written over the file in the folder `spare`."""
-    # A site's cleaner may have removed an idle worker's empty folder, and those above it.
-    folder.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    for path in (folder, folder / "in", folder / "work", values.output):
-        path.mkdir()
-    for path in values.inputs:
-        path.parent.mkdir()
+    try:
+        os.mkdir(folder)
+    except FileNotFoundError:  # a site's cleaner has removed an idle worker's empty folders
+        os.makedirs(os.path.dirname(folder), mode=0o700, exist_ok=True)
+        os.mkdir(folder)
+    for name in ("in", "work", "out", *[f"in/{place}" for place in range(len(inputs))]):
+        os.mkdir(f"{folder}/{name}")
     if spare:
         with contextlib.suppress(OSError):
-            (spare / SPARE).rename(values.inputs[0])
+            os.rename(f"{spare}/{spares.NAME}", values.inputs[0])
         remove_tree(spare)
     listing = [
-        {"name": wanted.path, "path": str(path), "size": wanted.size}
+        {"name": wanted.path, "path": path, "size": wanted.size}
         for wanted, path in zip(inputs, values.inputs, strict=True)
     ]
-    values.inputs_file.write_bytes(msgspec.json.encode(listing))
+    streams.write_new(values.inputs_file, msgspec.json.encode(listing))
 
 
 def unpack_if_sound(path: Path, sha256: str, target: Path) -> bool:
@@ -51,12 +50,6 @@ def unpack_if_sound(path: Path, sha256: str, target: Path) -> bool:
     return sound
 
 
-def copy_and_sum(source: Path, path: Path) -> tuple[int, int]:
-    """The size and the Adler-32 of the copy."""
-    streams.copy_over(source, path)
-    return path.stat().st_size, streams.adler32_of(path)
-
-
 class Expected(msgspec.Struct):
     """What an output must hold."""
 
@@ -66,38 +59,38 @@ class Expected(msgspec.Struct):
     may_have_no_byte: bool
 
 
-def clear_up(folder: Path, values: Values, expected: Expected, log_tail: str) -> tuple[Survey, int]:
-    """Leaves only the output. Returns its files in order, and the size of the file that is now
-    in `spare_of(folder)`, if there is one. Raises NoResult.
-    """
-    for path in (*values.inputs, *files_under(values.sent)):
-        writeback.check(path)
-    if os.path.lexists(values.sent):
+def clear_up(folder: str, values: Values, expected: Expected, log_tail: str) -> Survey:
+    """Leave only the output, and perhaps a spare in `spare_of(folder)`. Raises NoResult."""
+    spent_bytes, *_ = map(writeback.check, values.inputs)
+    if os.access(values.sent, os.F_OK):
+        for path in files_under(Path(values.sent)):
+            writeback.check(path)
         remove_tree(values.sent)
     sizes = collect(values.output, expected.required, log_tail)
     for name in sizes:
-        writeback.flush(values.output / name)
+        writeback.flush(f"{values.output}/{name}")
     for name in expected.logs:
         del sizes[name]
     allowed = expected.may_have_no_byte if sizes else expected.may_have_no_file
     if not (any(sizes.values()) or allowed):
-        logs = (values.output / name for name in expected.logs)
-        raise empty_output(
-            folder, {*values.inputs, values.inputs_file, folder / SCRIPT_FILE, *logs}, log_tail
-        )
+        logs = (f"{values.output}/{name}" for name in expected.logs)
+        ours = (*values.inputs, values.inputs_file, f"{folder}/{SCRIPT_FILE}", *logs)
+        raise empty_output(Path(folder), set(map(Path, ours)), log_tail)
     output = survey(values.output, expected.logs + sorted(sizes))
-    spare_bytes = set_aside(values.inputs[0], values.inputs_file, spare_of(folder) / SPARE)
-    remove_tree(folder / "in")
-    remove_tree(folder / "work")
-    return output, spare_bytes
+    if spent_bytes >= spares.LEAST_BYTES:
+        spare = Path(spare_of(folder), spares.NAME)
+        spares.set_aside(Path(values.inputs[0]), Path(values.inputs_file), spare)
+    remove_tree(f"{folder}/in")
+    remove_tree(f"{folder}/work")
+    return output
 
 
-def remove_all(folders: list[Path]) -> list[Path]:
+def remove_all(folders: list[str]) -> list[str]:
     """Returns those that could not be removed whole."""
     for folder in folders:
         remove_tree(folder)
     return [folder for folder in folders if os.path.lexists(folder)]
 
 
-def spare_of(folder: Path) -> Path:
-    return folder.with_name(f"spare-{folder.name}")
+def spare_of(folder: str) -> str:
+    return "/spare-".join(folder.rsplit("/", 1))

@@ -1,11 +1,9 @@
-"""The settings that a process hands on to its children, and that another process can change.
-
-This file imports only the standard library, as the warden does.
-"""
+"""What a shepherd hands on to its commands, and another process can change."""
 
 import contextlib
 import ctypes
 import os
+import select
 
 from carousel.worker.seccomp import CALLS
 
@@ -15,16 +13,31 @@ IOPRIO_WHO_PROCESS = 1
 _libc = ctypes.CDLL(None)
 
 
-def settings() -> list[object]:
-    """This process's, for comparing with an earlier answer."""
-    found: list[object] = [
-        os.getpriority(os.PRIO_PROCESS, 0),
-        os.sched_getaffinity(0),
-        os.sched_getscheduler(0),
-        os.sched_getparam(0),
-        _libc.syscall(CALLS.ioprio_get, IOPRIO_WHO_PROCESS, 0),
-    ]
-    for name in PROC_FILES:
-        with contextlib.suppress(OSError), open(f"/proc/self/{name}", "rb", buffering=0) as file:
-            found.append(file.read())
-    return found
+class Heritage:
+    """This process's mounts, limits and priorities, and the files that it is to hide."""
+
+    def __init__(self, hidden: list[str]) -> None:
+        self._hidden, self._files = hidden, list[int]()
+        for name in PROC_FILES:
+            with contextlib.suppress(OSError):
+                self._files.append(os.open(f"/proc/self/{name}", os.O_RDONLY))
+        self._mounts = select.poll()
+        self._mounts.register(os.open("/proc/self/mounts", os.O_RDONLY), select.POLLPRI)
+        self._at_first = self._look()
+
+    def has_changed(self) -> bool:
+        return bool(self._mounts.poll(0)) or self._look() != self._at_first
+
+    def _look(self) -> list[object]:
+        found: list[object] = [
+            os.getpriority(os.PRIO_PROCESS, 0),
+            os.sched_getaffinity(0),
+            os.sched_getscheduler(0),
+            os.sched_getparam(0),
+            _libc.syscall(CALLS.ioprio_get, IOPRIO_WHO_PROCESS, 0),
+            *[os.pread(file, 4_096, 0) for file in self._files],
+        ]
+        for path in self._hidden:
+            with contextlib.suppress(OSError):
+                found += path, (info := os.stat(path)).st_dev, info.st_ino
+        return found

@@ -1,6 +1,6 @@
 """Fetching all the inputs of an attempt, a few at a time."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 from carousel.errors import CarouselError
 from carousel.waits import together
@@ -10,9 +10,13 @@ PARALLEL_FETCHES = 16
 
 
 async def fetch_each(job: Job, fetch: Callable[[int], Awaitable[None]]) -> None:
-    """Call `fetch` with the place of each input. The first failure stops the others."""
-    count = len(job.attempt.inputs)
-    places = iter(range(count))
+    await for_each(range(len(job.attempt.inputs)), fetch)
+    job.fetched = True
+
+
+async def for_each(chosen: Sequence[int], fetch: Callable[[int], Awaitable[None]]) -> None:
+    """Call `fetch` with each of these places of inputs. The first failure stops the others."""
+    count, places = len(chosen), iter(chosen)
 
     async def lane() -> None:
         try:
@@ -23,6 +27,5 @@ async def fetch_each(job: Job, fetch: Callable[[int], Awaitable[None]]) -> None:
 
     if count == 1:
         await lane()
-    else:
+    elif count:
         await together(lane() for _ in range(min(count, PARALLEL_FETCHES)))
-    job.fetched = True

@@ -2,12 +2,14 @@
 
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
-from typing import Literal, Protocol
+from typing import TYPE_CHECKING, Literal, Protocol
 
 from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import Attempt, Exceeded, Input, Payload, Receipt
-from carousel.storage.client import StorageClient, Stored
-from carousel.worker.live_log import LiveLog
+
+if TYPE_CHECKING:  # shepherds use this module, and have no need of those
+    from carousel.storage.client import StorageClient, Stored
+    from carousel.worker.processes import Shepherd
 
 # Long enough for a storage node to restart. After it the leader finds the task another copy.
 INPUT_PATIENCE_S = 5.0
@@ -35,14 +37,20 @@ class NoResult(Exception):
 class Job:
     attempt: Attempt
     payload: Payload
-    started: float | None = None  # on the monotonic clock
+    began: float = 0  # on the monotonic clock, to fetch its inputs
+    started: float | None = None  # when it got its slot
     fetched: bool = False  # it has all its inputs
-    log: LiveLog | None = None  # once its command is about to run
+    is_ahead: bool = False  # it has begun, and must wait for `on_slot` to be called
+    on_slot: Callable[[], object] | None = None
+    free_slot: Callable[[], object] = lambda: (
+        None
+    )  # for its runner to call, if only storing is left
+    shepherd: "Shepherd | None" = None
 
     @property
     def root(self) -> int | None:
-        """The process under which its command runs, while it does."""
-        return self.log.shepherd if self.log else None
+        """The process under which its command runs, while it may."""
+        return self.shepherd.pid if self.shepherd and self.shepherd.has_command else None
 
     @property
     def key(self) -> OutputKey:
@@ -53,13 +61,13 @@ class Job:
 class Output:
     """Kept until the verdict, because a storage node may lose its copy before then."""
 
-    stored: Stored
-    store_again: Callable[[Sequence[Receipt]], Awaitable[Stored]]
+    stored: "Stored"
+    store_again: Callable[[Sequence[Receipt]], Awaitable["Stored"]]
     discard: Callable[[], None] | None = None
 
 
 class Runner(Protocol):
-    async def run(self, job: Job, storage: StorageClient) -> Output:
+    async def run(self, job: Job, storage: "StorageClient") -> Output:
         """Fetch, compute and store. Raises NoResult. If cancelled, leaves nothing running."""
 
     def has_cached(self, wanted: Input) -> bool: ...

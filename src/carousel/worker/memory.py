@@ -34,9 +34,12 @@ class Use(NamedTuple):
 
 
 async def guard(
-    limit_bytes: int, jobs: Callable[[], Iterable[Job]], stop: Callable[[Job, NoResult], None]
+    limit_bytes: int,
+    jobs: Callable[[], Iterable[Job]],
+    stop: Callable[[Job, NoResult], None],
+    shed: Callable[[], bool],
 ) -> None:
-    """Watch the running `jobs` until cancelled."""
+    """Watch the running `jobs` until cancelled. Before any is stopped, `shed` may free memory."""
     full_bytes, before_bytes = FULL_FRACTION * limit_bytes, limit_bytes
     gauge = Gauge(machine.limited_group(limit_bytes))
     while True:
@@ -47,7 +50,8 @@ async def guard(
         if used_bytes + growth_bytes > full_bytes:
             running = {job.root: job for job in jobs() if job.root}
             used_bytes = (use := await gauge.look_closely(running)).total
-            if found := greediest(running, use, limit_bytes, growth_bytes):
+            found = greediest(running, use, limit_bytes, growth_bytes)
+            if (found or used_bytes > full_bytes) and not shed() and found and found[0].root:
                 _kill_at_once(found[0])
                 stop(*found)
         left_bytes, before_bytes = full_bytes - used_bytes, used_bytes

@@ -3,16 +3,17 @@
 Its event log has these rows, where `t` is the wall clock, which nothing else here reads:
 
     "start", t, attempt, campaign, task             before the leader hears of it
-    "end", t, attempt, outcome                      the slot is free; `result`, `lost` or an Ended's
+    "end", t, attempt, outcome                      it is over; `result`, `lost` or an Ended's
     "verdict", t, attempt, verdict                  `accepted`, `refused` or `stale`
 """
 
 import asyncio
 import logging
+import math
 import secrets
 import time
-from collections import OrderedDict
-from collections.abc import Coroutine, Iterable
+from collections import OrderedDict, deque
+from collections.abc import Callable, Coroutine, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
@@ -45,13 +46,15 @@ from carousel.protocol.worker import (
 )
 from carousel.storage.client import StorageClient
 from carousel.storage.patience import Patience
-from carousel.worker import memory
 from carousel.worker.job import Job, NoResult, Output, Runner
 from carousel.worker.offers import Offers
 
 # Past this many results without a verdict, nothing more starts, so that scratch stays bounded.
 KEPT_RESULTS_PER_SLOT = 16
 KEPT_RESULTS_AT_LEAST = 1_000
+SLOTS_PER_AHEAD = 2  # for so many slots, one waiting attempt may fetch its inputs
+LEAD_S = 0.1  # it asks for as many more attempts as it has got through in this time
+GAP_S_PER_EXTRA, MOST_GAP_S = 1e-4, 0.01  # with those in hand, its reports can be fewer
 STALE_PAUSES = Backoff(0.01, 1)
 
 log = logging.getLogger(__name__)
@@ -66,7 +69,6 @@ class Offer:
     slots: int
     resources: Resources = field(default_factory=Resources)
     deadline: float | None = None  # on the monotonic clock
-    guards_memory: bool = False  # its tasks are real processes
 
 
 @dataclass(slots=True)
@@ -88,11 +90,18 @@ class _Kept:
 class Worker:
     """An attempt is waiting, then running, then either ended or kept until its verdict.
 
-    Several workers of one process may share `storage`, which they leave open.
+    Several workers of one process may share `storage`, which they leave open. A job that
+    `overlaps` may begin before it has a slot, and give that up before it has stored its output.
     """
 
     def __init__(
-        self, site: Site, offer: Offer, runner: Runner, storage: StorageClient, events: EventLog
+        self,
+        site: Site,
+        offer: Offer,
+        runner: Runner,
+        storage: StorageClient,
+        events: EventLog,
+        overlaps: Callable[[Job], bool] = lambda _: False,
     ) -> None:
         self.offer = offer
         self.draining = False
@@ -102,7 +111,11 @@ class Worker:
         self._link = LeaderLink(site, "worker", self._hello, self._receive)
         self._payloads: dict[tuple[int, int], Payload] = {}
         self._waiting: OrderedDict[int, Job] = OrderedDict()
-        self._running: dict[int, _Running] = {}
+        self._running: dict[int, _Running] = {}  # all that have begun
+        self._ahead: OrderedDict[int, Job] = OrderedDict()  # those of them that await a slot
+        self._in_slots: set[int] = set()
+        self._overlaps, self._input_bytes = overlaps, 0
+        self._freed_at: deque[float] = deque(maxlen=KEPT_RESULTS_AT_LEAST)
         self._kept: dict[int, _Kept] = {}
         self._offers = Offers()
         self._patience = Patience()
@@ -125,8 +138,6 @@ class Worker:
     async def run(self) -> None:
         """Until cancelled. Then whatever still runs is lost, with no word to the leader."""
         link = self._spawn(self._link.run())
-        if self.offer.guards_memory:
-            self._spawn(self._guard_memory())
         self._storage.on_cramped.append(self._cramped)
         self._storage.lookout.watchers.append(self._complain)
         try:
@@ -136,7 +147,7 @@ class Worker:
             self._storage.on_cramped.remove(self._cramped)
             self._storage.lookout.watchers.remove(self._complain)
             link.cancel()
-            for attempt in self._running:
+            for attempt in self._running.keys() - self._ahead.keys():
                 self._events.add("end", time.time(), attempt, "lost")
             for task in self._tasks:
                 task.cancel()
@@ -144,17 +155,17 @@ class Worker:
             for attempt in list(self._kept):
                 self._forget(attempt)
 
-    async def _guard_memory(self) -> None:
-        await memory.guard(
-            self.offer.resources.memory_bytes,
-            lambda: [held.job for held in self._running.values()],
-            lambda job, why: self._stop([job.attempt.attempt] * bool(job.root), why),
-        )
+    def jobs(self) -> list[Job]:
+        """Give those that have a slot."""
+        return [self._running[number].job for number in self._in_slots]
+
+    def stop(self, job: Job, why: NoResult) -> None:
+        self._stop([job.attempt.attempt], why)
 
     def drain(self) -> None:
         """Take no more work, and hand back what has not started."""
         self.draining = self._next_report().draining = True
-        self._stop(list(self._waiting), NoResult("returned"))
+        self._stop([*self._ahead, *self._waiting], NoResult("returned"))
         self.changed.set()
 
     def hand_back(self) -> None:
@@ -226,7 +237,9 @@ class Worker:
                 self._hear(message)
             case Cancel():
                 named = message.attempts
-                wanted = self._waiting.keys() & named if message.only_waiting else named
+                wanted = (
+                    {*self._waiting, *self._ahead} & {*named} if message.only_waiting else named
+                )
                 self._stop(wanted, NoResult("cancelled"))
             case AskLog(attempt=number):
                 self._spawn(self._show_log(number))
@@ -262,14 +275,15 @@ class Worker:
             if stuck(job):
                 self._stop([job.attempt.attempt], NoResult("returned"))
 
-        for job in list(self._waiting.values()):
+        for job in [*self._ahead.values(), *self._waiting.values()]:
             give_up(job)
         jobs = [running.job for running in self._running.values() if stuck(running.job)]
-        self._patience.watch((job.started or 0, partial(give_up, job)) for job in jobs)
+        self._patience.watch((job.began, partial(give_up, job)) for job in jobs)
 
     async def _show_log(self, attempt: int) -> None:
         running = self._running.get(attempt)
-        text = await running.job.log.end() if running and running.job.log else None
+        shepherd = running.job.shepherd if running and attempt in self._in_slots else None
+        text = await shepherd.log_end() if shepherd else None
         self._next_report().logs.append(LogTail(attempt, text))
 
     def _accept(self, attempt: Attempt) -> None:
@@ -298,12 +312,14 @@ class Worker:
                 self._end(job.attempt, 0, why)
             elif (running := self._running.get(number)) and not running.stopped:
                 running.stopped = why
+                self._ahead.pop(number, None)
                 running.task.cancel()
 
     def _fill(self) -> None:
         self.changed.set()
-        while self._waiting and len(self._running) < self.offer.slots:
-            job = next(iter(self._waiting.values()))
+        waiting, ahead, slots = self._waiting, self._ahead, self.offer.slots
+        while (line := ahead or waiting) and len(self._in_slots) < slots:
+            job = next(iter(line.values()))
             if len(self._kept) >= self._most_kept or not self.may_start(job):
                 return
             attempt, deadline = job.attempt, self.offer.deadline
@@ -311,18 +327,54 @@ class Worker:
                 log.info("draining: the next task would not finish by the deadline")
                 self.drain()
                 return
-            del self._waiting[attempt.attempt]
+            del line[attempt.attempt]
             self._start(job)
+        while waiting and SLOTS_PER_AHEAD * len(ahead) < slots:
+            if not self._may_go_ahead(job := next(iter(waiting.values()))):
+                return
+            ahead[job.attempt.attempt], job.is_ahead = waiting.pop(job.attempt.attempt), True
+            self._begin(job)
+
+    def _may_go_ahead(self, job: Job) -> bool:
+        """Its inputs must leave plenty of scratch to those that run."""
+        if not self._overlaps(job):
+            return False
+        limit_bytes = self.offer.resources.scratch_bytes or math.inf
+        return 2 * (self._input_bytes + _input_bytes(job)) + self._used[2] <= limit_bytes
+
+    def _begin(self, job: Job) -> None:
+        job.began = time.monotonic()
+        self._input_bytes += _input_bytes(job)
+        task = asyncio.create_task(self._attempt(job))
+        running = self._running[job.attempt.attempt] = _Running(job, task)
+        task.add_done_callback(partial(self._finished, job))
+        self._tasks.add(running.task)
 
     def _start(self, job: Job) -> None:
         attempt = job.attempt
         self._events.add("start", time.time(), attempt.attempt, attempt.campaign, attempt.task)
-        job.started = time.monotonic()
+        if not job.is_ahead:
+            self._begin(job)
+        elif job.on_slot:
+            job.on_slot()
+        job.started, job.is_ahead = time.monotonic(), False
+        if self._overlaps(job):
+            job.free_slot = partial(self._free_slot, attempt.attempt)
         self._take(job.payload.resources, 1)
-        running = _Running(job, self._spawn(self._attempt(job)))
-        running.task.add_done_callback(lambda _: self._finished(running))
-        self._running[attempt.attempt] = running
+        self._in_slots.add(attempt.attempt)
         self._next_report().started.append(attempt.attempt)
+
+    @property
+    def _storing(self) -> int:
+        """How many attempts have given up their slots, and have no result yet."""
+        return len(self._running) - len(self._in_slots) - len(self._ahead)
+
+    def _free_slot(self, number: int) -> None:
+        if number in self._in_slots and self._storing <= self.offer.slots:
+            self._in_slots.remove(number)
+            self._freed_at.append(time.monotonic())
+            self._next_report()
+            self._fill()
 
     def _take(self, needs: Resources, sign: int) -> None:
         cores, memory_bytes, scratch_bytes = self._used
@@ -340,16 +392,21 @@ class Worker:
         except Exception as error:
             raise _blame(error) from error
 
-    def _finished(self, running: _Running) -> None:
-        job, task = running.job, running.task
-        stopped = running.stopped or NoResult("returned")
-        why = stopped if task.cancelled() else task.exception()
-        if self._closed or not isinstance(why, NoResult | None):
+    def _finished(self, job: Job, task: asyncio.Task[Output]) -> None:
+        self._joined(task)
+        number = job.attempt.attempt
+        stopped = self._running[number].stopped
+        why = (stopped or NoResult("returned")) if task.cancelled() else task.exception()
+        if self._closed or not (why is None or isinstance(why, NoResult)):
             return
-        number, seconds = job.attempt.attempt, time.monotonic() - (job.started or 0)
         del self._running[number]
-        self._take(job.payload.resources, -1)
-        self._events.add("end", time.time(), number, why.outcome if why else "result")
+        self._ahead.pop(number, None)
+        self._in_slots.discard(number)
+        self._input_bytes, seconds = self._input_bytes - _input_bytes(job), 0.0
+        if job.started is not None:
+            seconds = time.monotonic() - job.started
+            self._take(job.payload.resources, -1)
+            self._events.add("end", time.time(), number, why.outcome if why else "result")
         if why:
             self._end(job.attempt, seconds, why)
         else:
@@ -427,7 +484,8 @@ class Worker:
     def _next_report(self) -> Report:
         if self._report is None:
             self._report = Report()
-            wait_s = self._reported_at + self._report_gap_s - time.monotonic()
+            gap_s = max(self._report_gap_s, min(GAP_S_PER_EXTRA * len(self._freed_at), MOST_GAP_S))
+            wait_s = self._reported_at + gap_s - time.monotonic()
             asyncio.get_running_loop().call_later(max(wait_s, 0), self._send_report)
         return self._report
 
@@ -437,7 +495,9 @@ class Worker:
             return
         if self._link.connected:
             self._events.flush()
-            report.draining = self.draining
+            while self._freed_at and self._freed_at[0] < time.monotonic() - LEAD_S:
+                self._freed_at.popleft()
+            report.draining, report.extra = self.draining, self._storing + len(self._freed_at)
             self._link.send(report)
             self._reported_at = time.monotonic()
         else:
@@ -446,6 +506,10 @@ class Worker:
 
 def _names(attempt: Attempt) -> tuple[int, int, int, int]:
     return attempt.attempt, attempt.campaign, attempt.task, attempt.revision
+
+
+def _input_bytes(job: Job) -> int:
+    return sum([wanted.size for wanted in job.attempt.inputs])
 
 
 def _result(kept: _Kept) -> Result:

@@ -6,25 +6,22 @@ import logging
 import os
 import signal
 import time
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 from carousel.config import Site
 from carousel.errors import BadInput
 from carousel.eventlog import EventLog
 from carousel.net import security
-from carousel.net.process_pool import ProcessPool
 from carousel.storage.client import StorageClient
 from carousel.storage.probe import OwnDisk
-from carousel.worker import folder
+from carousel.waits import first
+from carousel.worker import machine, memory
 from carousel.worker.command import CommandRunner, payload_environment
 from carousel.worker.node import Offer, Worker
 
 # Slurm kills 30 s after TERM. In this time the commands die and the last verdicts arrive.
 LEAVE_S = 5.0
-# That move files. They are started as they are needed, and share most of their memory.
-PROCESSES_A_SLOT = 4
-MOST_PROCESSES = 128
 
 log = logging.getLogger(__name__)
 
@@ -41,14 +38,12 @@ class Settings:
 
 async def run(site: Site, settings: Settings) -> None:
     """Returns once drained, idle or at the deadline. If cancelled, hands its work back first."""
-    offer = replace(settings.offer, guards_memory=settings.offer.resources.memory_bytes > 0)
+    offer = settings.offer
     if offer.pool not in site.cluster.pools:
         pools = ", ".join(site.cluster.pools)
         raise BadInput(f"the cluster has no pool named {offer.pool!r}; its pools are {pools}")
     environment = payload_environment(os.environ, security.token(site, "worker"))
     async with contextlib.AsyncExitStack() as stack:
-        pool = ProcessPool(min(PROCESSES_A_SLOT * offer.slots, MOST_PROCESSES), folder.__name__)
-        stack.push_async_callback(pool.close)
         slot_cores = max(offer.resources.cores // offer.slots, 1)
         runner = CommandRunner(
             site.cluster.id,
@@ -56,20 +51,22 @@ async def run(site: Site, settings: Settings) -> None:
             settings.cache_bytes,
             environment,
             slot_cores,
-            pool,
             site,
+            offer.resources.memory_bytes,
         )
         stack.push_async_callback(runner.close)
         await runner.prepare(site.secrets if settings.hide_secrets else None)
-        storage = StorageClient(site, "worker", pool)
+        storage = StorageClient(site, "worker")
         stack.push_async_callback(storage.close)
         scratch = stack.enter_context(contextlib.closing(OwnDisk(settings.scratch)))
         storage.lookout.probe_own_disk = scratch.probe
         events = EventLog(settings.journal, f"worker-{offer.pool}")
         stack.callback(events.close)
-        worker = Worker(site, offer, runner, storage, events)
+        worker = Worker(site, offer, runner, storage, events, runner.overlaps)
         asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, worker.drain)
-        await serve(worker, settings.idle_timeout_s)
+        limit_bytes = offer.resources.memory_bytes or machine.memory_bytes()
+        guard = memory.guard(limit_bytes, worker.jobs, worker.stop, runner.shed)
+        await first(serve(worker, settings.idle_timeout_s), guard)
 
 
 async def serve(worker: Worker, idle_timeout_s: float | None = None) -> None:

@@ -1,91 +1,166 @@
-"""The worker's end of the warden: runs one command, and returns once all its processes are gone."""
+"""The worker's end of the warden and of its shepherds."""
 
 import asyncio
 import contextlib
-import json
 import logging
+import pickle
 import signal
 import socket
 import subprocess
-from collections.abc import Sequence
+import sys
+import time
+from collections import deque
+from collections.abc import Callable, Sequence
+from os import fsencode
 from pathlib import Path
+from typing import cast
 
-import msgspec
 from msgspec.structs import replace
 
 from carousel.errors import BadInput
-from carousel.net.process_pool import PYTHON
 from carousel.waits import finish
-from carousel.worker import strays, warden
-from carousel.worker.live_log import LiveLog
-from carousel.worker.verdict import End
+from carousel.worker import orders, strays
+from carousel.worker.flock import UNTRACEABLE
+from carousel.worker.orders import Answer, Order, Setup
+from carousel.worker.spawning import CANNOT_HIDE
 
 log = logging.getLogger(__name__)
 
-ANSWER_LIMIT_BYTES = 1 << 16
-LINGER_S = 10.0
-IDLE_S = 2.0  # a shepherd whose command has succeeded waits this long for another
-# With no site packages and no settings from the environment, so that the warden stays small.
-START_WARDEN = (
-    "import sys; sys.path.append(sys.argv[1]);"
-    " from carousel.worker import warden; warden.main(sys.argv[2])"
-)
-
-
-class Order(msgspec.Struct):
-    argv: list[str]
-    cwd: str
-    env: dict[str, str]
-    stdin: str | None
-    stdout: str | None
-    time_limit_s: float | None
-    trace: bool = True
-    keep_log: str | None = None  # a file for the log, if the command succeeds
-    linger_s: float = LINGER_S  # for the command's other processes to end by themselves after it
-
-
+IDLE_S = 10.0  # a shepherd whose attempt has succeeded waits about this long for another
+RESIDENT_FACTOR = 6  # and so many times as long, if it has a function's process
+STUCK_S = 0.5  # a killed shepherd that takes longer to end is in a flush, which nothing interrupts
+CLOSE_S = 5.0
+ASK_AGAIN_S, MOST_QUESTIONS = 1.0, 5  # about a log, whose command may not have started yet
+# Paths are passed as text, so both sides must encode them alike.
+WARDEN = (sys.executable, "-X", f"utf8={sys.flags.utf8_mode}", "-P", "-m", "carousel.worker.warden")
 PROBE = Order(["/bin/true"], "/", {}, None, None, None)
 
 
-class Answer(msgspec.Struct):
-    tail: str
-    status: int | None = None  # negative for a signal; none if it was stopped or never started
-    errno: int | None = None  # why it could not be started
-    traced: bool = False
-    signalled: tuple[int, str] | None = None  # a signal from outside the attempt, and to whom
-    ends: list[End] = []
-    left: list[str] = []  # the processes that the shepherd had to kill
-    removed_in: list[str] = []  # the folders in which it removed files, in hex: any bytes will do
-    written_bytes: int = 0  # of the pages that its processes dirtied on any disk
-    declined: bool = False  # the shepherd is no longer as good as new, and has started nothing
+class Shepherd(asyncio.Protocol):
+    def __init__(
+        self, setup: Setup, function: bytes, on_gone: Callable[["Shepherd"], None]
+    ) -> None:
+        self.setup = setup
+        self.function = function  # the encoded payload, if it is kept for one with a `function`
+        self.pid = 0
+        self.heard = 0  # rises with each message, and at its end
+        self.has_command = False  # or may have, from one moment to the next
+        self.is_gone = False
+        self.resident_bytes = 0
+        self.idle_since = 0.0
+        self.payloads: dict[int, bytes] = {}  # by campaign: the last that it was sent
+        self._on_gone, self._loop = on_gone, asyncio.get_running_loop()
+        self._reader = orders.Reader(orders.ToWorker)
+        self._inbox: deque[orders.ToWorker] = deque()
+        self._news: asyncio.Future[None] | None = None
+        self._log: asyncio.Future[str | None] | None = None
+        self._gone: asyncio.Future[None] = self._loop.create_future()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self.send(self.setup)
+
+    def data_received(self, data: bytes) -> None:
+        for message in self._reader.add(data):
+            if isinstance(message, orders.Born):
+                self.pid = message.pid
+            elif isinstance(message, orders.LogEnd):
+                self._tell_log(message.text)
+            else:
+                self._inbox.append(message)
+                self._stir(has_command=isinstance(message, orders.Fetched))
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.is_gone = True
+        self._gone.set_result(None)
+        self._stir(has_command=False)
+        self._on_gone(self)
+
+    def send(self, message: orders.ToShepherd) -> None:
+        if not (self.is_gone or self._transport.is_closing()):
+            self._transport.write(orders.framed(message))
+
+    async def next(self) -> orders.ToWorker:
+        """Raises what the shepherd has raised, or ChildProcessError if it is killed."""
+        while not self._inbox:
+            if self._gone.done():
+                raise ChildProcessError("the command's shepherd was killed")
+            self._news = self._loop.create_future()
+            await self._news
+        message = self._inbox.popleft()
+        if isinstance(message, orders.Outcome):
+            outcome = pickle.loads(message.pickled)
+            if isinstance(outcome, Exception):
+                raise outcome
+        return message
+
+    def hang_up(self) -> None:
+        """Have the warden kill it, with all its processes."""
+        if not (self.is_gone or self._transport.is_closing()):
+            with contextlib.suppress(OSError):
+                self._transport.write_eof()
+        self.is_gone = True
+
+    async def stop(self) -> None:
+        """Return once no process of its attempt can write any more."""
+        self.hang_up()
+        patience_s = None if self.has_command else STUCK_S
+        await finish(asyncio.ensure_future(asyncio.wait([self._gone], timeout=patience_s)))
+
+    async def log_end(self) -> str | None:
+        """Give the end of its command's log, or None unless that is running."""
+        for _ in range(MOST_QUESTIONS):
+            if not self.has_command:
+                break
+            answer = self._log = self._log or self._loop.create_future()
+            self.send(orders.ShowLog())
+            if (await asyncio.wait([answer], timeout=ASK_AGAIN_S))[0]:
+                return answer.result()
+        return None
+
+    def _stir(self, has_command: bool) -> None:
+        self.heard, self.has_command = self.heard + 1, has_command
+        if self._log and not has_command:
+            self._tell_log(None)
+        if self._news and not self._news.done():
+            self._news.set_result(None)
+
+    def _tell_log(self, text: str | None) -> None:
+        if answer := self._log:
+            self._log = None
+            answer.set_result(text)
 
 
 class Processes:
-    """`scratch` is removed when the worker is gone, however it goes."""
+    """`scratch` is removed when the worker is gone, however it goes.
 
-    def __init__(self, scratch: Path, cluster_id: str) -> None:
-        self._scratch, self._label = scratch, strays.label(cluster_id)
-        self._hidden: list[str] = []
-        self._landlock = False  # hides them, in place of mounts
-        self._may_trace = True
-        self._idle: dict[socket.socket, asyncio.TimerHandle] = {}
+    The warden imports `modules`, so that no shepherd has to.
+    """
+
+    def __init__(self, scratch: Path, cluster_id: str, modules: Sequence[str] = ()) -> None:
+        self.setup = Setup(strays.label(cluster_id))  # a shepherd with an earlier one is not used
+        self.on_gone: Callable[[Shepherd], None] = lambda _: None
+        self._arguments = [str(scratch), *modules]
+        self._idle: dict[bytes, list[Shepherd]] = {}  # by `function`, the longest idle first
+        self._review: asyncio.TimerHandle | None = None
         self._start_warden()
 
     async def check_tracing(self) -> None:
         """Use `ptrace` on later commands only if this machine allows it."""
         try:
-            self._may_trace = (await self.run(PROBE)).traced
+            may_trace = (await self.run(PROBE)).traced
         except ChildProcessError:  # a filter of system calls may kill rather than refuse
-            self._may_trace = False
-        if not self._may_trace:
-            log.warning(warden.UNTRACEABLE)
+            may_trace = False
+        if not may_trace:
+            self.setup = replace(self.setup, may_trace=False)
+            log.warning(UNTRACEABLE)
 
     async def hide(self, paths: Sequence[Path]) -> None:
         """From every later command. Raises BadInput if this machine allows no way."""
-        self._hidden = [str(path) for path in paths]
+        self.setup = replace(self.setup, hidden=list(map(fsencode, paths)))
         if not (no_mounts := await self._failure_to_hide()):
             return
-        self._landlock = True
+        self.setup = replace(self.setup, landlock=True)
         if no_rules := await self._failure_to_hide():
             raise BadInput(
                 f"commands would be able to read the cluster's secrets ({no_mounts}; {no_rules})."
@@ -101,109 +176,99 @@ class Processes:
             return str(error)
         if answer.status == -signal.SIGSYS:
             return "a filter of system calls forbids it"
-        return answer.tail if answer.errno == warden.CANNOT_HIDE else ""
+        return answer.tail if answer.errno == CANNOT_HIDE else ""
+
+    async def run(self, order: Order) -> Answer:
+        """Run a command that is no attempt's. Raises OSError if the warden or the shepherd dies."""
+        while True:
+            shepherd, answer = self.idle_one() or await self.new_one(), None
+            try:
+                shepherd.send(order)
+                if isinstance(message := await shepherd.next(), orders.Outcome):
+                    answer = cast(Answer, pickle.loads(message.pickled))
+                    return answer
+            finally:
+                if answer and answer.status == 0 and answer.errno is None:
+                    self.put_back(shepherd)
+                else:
+                    await shepherd.stop()
+
+    def idle_one(self, function: bytes = b"") -> Shepherd | None:
+        idle = self._idle.get(function)
+        while idle:
+            if (shepherd := idle.pop()).setup is self.setup and not shepherd.is_gone:
+                return shepherd
+            shepherd.send(orders.Leave())
+        return None
+
+    async def new_one(self, function: bytes = b"") -> Shepherd:
+        if self._warden.poll() is not None or self._control.fileno() < 0:
+            self._let_go()
+            self._start_warden()
+        ours, theirs = socket.socketpair()
+        with theirs, contextlib.ExitStack() as on_failure:
+            on_failure.enter_context(ours)
+            socket.send_fds(self._control, [b"."], [theirs.fileno()])
+            on_failure.pop_all()
+        shepherd = Shepherd(self.setup, function, self.on_gone)
+        await asyncio.get_running_loop().create_unix_connection(lambda: shepherd, sock=ours)
+        return shepherd
+
+    def put_back(self, shepherd: Shepherd) -> None:
+        shepherd.idle_since = time.monotonic()
+        self._idle.setdefault(shepherd.function, []).append(shepherd)
+        if not self._review:
+            self._review = asyncio.get_running_loop().call_later(IDLE_S, self._dismiss_stale)
+
+    def shed(self, keep_bytes: float) -> bool:
+        """Dismiss the longest idle until the rest hold no more memory. Say whether any went."""
+        idle = [x for alike in self._idle.values() for x in alike if x.resident_bytes]
+        surplus = set()
+        for shepherd in sorted(idle, key=lambda shepherd: -shepherd.idle_since):
+            if (keep_bytes := keep_bytes - shepherd.resident_bytes) < 0:
+                surplus.add(shepherd)
+        self._dismiss(surplus.__contains__)
+        return bool(surplus)
+
+    async def close(self) -> None:
+        self._let_go()
+        with contextlib.suppress(subprocess.TimeoutExpired):  # it outlasts any flush by itself
+            await asyncio.to_thread(self._warden.wait, CLOSE_S)
 
     def _start_warden(self) -> None:
-        strays.sweep(self._label)
+        strays.sweep(self.setup.label)
         self._control, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             # Its own session, so that it survives a kill of the worker's process group.
-            packages = Path(warden.__file__).parents[2]
             self._warden = subprocess.Popen(
-                [*PYTHON, "-I", "-S", "-c", START_WARDEN, packages, self._scratch],
+                [*WARDEN, *self._arguments],
                 stdin=theirs.fileno(),
                 stdout=subprocess.DEVNULL,
                 start_new_session=True,
             )
-
-    async def run(self, order: Order, live: LiveLog | None = None) -> Answer:
-        """Raises OSError if the warden or the shepherd dies."""
-        while True:
-            with contextlib.ExitStack() as unless_kept:
-                channel = unless_kept.enter_context(self._shepherd())
-                answer = await self._ask(channel, order, live or LiveLog())
-                if answer.status == 0 and answer.errno is None:
-                    unless_kept.pop_all()
-                    later = asyncio.get_running_loop().call_later
-                    self._idle[channel] = later(IDLE_S, self._dismiss, channel)
-            if not answer.declined:
-                return answer
-
-    async def close(self) -> None:
-        self._let_go()
-        await asyncio.to_thread(self._warden.wait)
+        asyncio.get_running_loop().add_reader(self._control, self._let_go)  # it has been killed
 
     def _let_go(self) -> None:
+        """No shepherd of this warden is used again."""
+        if self._control.fileno() >= 0:
+            asyncio.get_running_loop().remove_reader(self._control)
         self._control.close()
-        for channel in list(self._idle):
-            self._dismiss(channel)
+        self.setup = replace(self.setup)
+        self._dismiss(lambda _: True)
 
-    def _dismiss(self, channel: socket.socket) -> None:
-        self._idle.pop(channel).cancel()
-        channel.close()
+    def _dismiss_stale(self) -> None:
+        now, self._review = time.monotonic(), None
+        self._dismiss(
+            lambda x: now - x.idle_since >= IDLE_S * (RESIDENT_FACTOR if x.function else 1)
+        )
+        if self._idle:
+            self._review = asyncio.get_running_loop().call_later(IDLE_S / 2, self._dismiss_stale)
 
-    def _shepherd(self) -> socket.socket:
-        """The channel to one that is idle, or else to a new one."""
-        if self._warden.poll() is not None:
-            self._let_go()
-            self._start_warden()
-        while self._idle:
-            channel, dismissal = self._idle.popitem()
-            dismissal.cancel()
-            try:
-                channel.recv(1)
-            except BlockingIOError:
-                return channel
-            except ConnectionError:
-                pass
-            channel.close()  # it has been killed
-        ours, theirs = socket.socketpair()
-        with theirs, contextlib.ExitStack() as on_failure:
-            on_failure.enter_context(ours).setblocking(False)
-            socket.send_fds(self._control, [b"."], [theirs.fileno()])
-            on_failure.pop_all()
-        return ours
-
-    async def _ask(self, channel: socket.socket, order: Order, live: LiveLog) -> Answer:
-        lines = _Lines(channel, live)
-        try:
-            await asyncio.get_running_loop().sock_sendall(channel, self._line(order))
-            with live.attached(channel):
-                line = await lines.answer()
-        except asyncio.CancelledError:
-            channel.shutdown(socket.SHUT_WR)
-            await finish(asyncio.ensure_future(lines.answer()))
-            raise
-        if not line:
-            raise ChildProcessError("the command's shepherd was killed")
-        return msgspec.json.decode(line, type=Answer)
-
-    def _line(self, order: Order) -> bytes:
-        fields = msgspec.structs.asdict(order) | {"hidden": self._hidden, "label": self._label}
-        fields |= {"ptrace": self._may_trace, "landlock": self._landlock}
-        # The standard encoder, since an environment may hold bytes that are not UTF-8.
-        return json.dumps(fields).encode() + b"\n"
-
-
-class _Lines:
-    def __init__(self, channel: socket.socket, live: LiveLog) -> None:
-        self._channel, self._live, self._unread = channel, live, b""
-
-    async def answer(self) -> bytes:
-        """Empty if the channel closes first. Either way the attempt's processes are gone."""
-        while True:
-            line, whole, rest = self._unread.partition(b"\n")
-            if not whole:
-                chunk = await asyncio.get_running_loop().sock_recv(
-                    self._channel, ANSWER_LIMIT_BYTES
-                )
-                if not chunk:
-                    return b""
-                self._unread += chunk
-            elif line.startswith(b'"'):
-                self._unread = rest
-                self._live.heard(json.loads(line))
-            elif line.isdigit():
-                self._unread, self._live.shepherd = rest, int(line)
-            else:
-                return line
+    def _dismiss(self, is_surplus: Callable[[Shepherd], bool]) -> None:
+        before, self._idle = self._idle, {}
+        for function, alike in before.items():
+            for shepherd in alike:
+                if is_surplus(shepherd):
+                    shepherd.send(orders.Leave())
+                else:
+                    self._idle.setdefault(function, []).append(shepherd)

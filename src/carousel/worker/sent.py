@@ -8,7 +8,6 @@ from collections.abc import Awaitable, Callable, Mapping
 from contextlib import AsyncExitStack
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 import aiohttp
 
@@ -20,6 +19,7 @@ from carousel.protocol import attachments
 from carousel.protocol.commands import Sent
 from carousel.protocol.sizes import MAX_SENT_BYTES
 from carousel.protocol.worker import Input
+from carousel.waits import in_thread
 from carousel.worker.cache import Cache
 from carousel.worker.folder import unpack_if_sound
 from carousel.worker.job import NoResult
@@ -28,12 +28,10 @@ CACHE_BYTES = 5 * MAX_SENT_BYTES
 PAUSES = Backoff(0.2, 60)  # long, so that the pilots that wait cost few handshakes
 PATIENCE_S = 60  # while no coordinator even says that it is busy
 
-Offload = Callable[[Callable[[], Any]], Awaitable[Any]]
-
 
 class SentFiles:
-    def __init__(self, site: Site, folder: Path, offload: Offload) -> None:
-        self._site, self._folder, self._offload = site, folder, offload
+    def __init__(self, site: Site, folder: Path) -> None:
+        self._site, self._folder = site, folder
         self._cache = Cache[Path](CACHE_BYTES, lambda old: old.unlink(missing_ok=True))
         self._coordinators = [node.name for node in site.cluster.coordinator]
         random.shuffle(self._coordinators)
@@ -66,12 +64,10 @@ class SentFiles:
 
         async with self._cache.hold(wanted, load) as cached:
             if cached:
-                if await self._offload(partial(unpack_if_sound, cached, its.sha256, target)):
+                if await in_thread(partial(unpack_if_sound, cached, its.sha256, target)):
                     return
                 self._cache.reject(wanted, cached)  # it has rotted, or a cleaner has removed it
-        if not await self._offload(
-            partial(unpack_if_sound, await download(own), its.sha256, target)
-        ):
+        if not await in_thread(partial(unpack_if_sound, await download(own), its.sha256, target)):
             raise NoResult("worker", "a sent file changed on the worker's disk")
         own.unlink()
 

@@ -4,38 +4,35 @@ Campaigns that overlap make a file's tasks ready together. Unlike the cache, thi
 """
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
-from pathlib import Path
 
 from carousel.protocol.worker import Input
 
 
 @dataclass(slots=True)
 class _Fetch:
-    arrived: asyncio.Future[Path | None]  # none if it has failed
+    arrived: asyncio.Future[str | None]  # none if it has failed
     followers: list[asyncio.Event] = field(default_factory=list)  # each set once it has its copy
 
 
+Fetch = Callable[[str | None], Awaitable[str]]  # takes the path of another's, and gives its own
+
+
 class SharedFetches:
-    def __init__(self, copy: Callable[[Path, Path], Awaitable[None]]) -> None:
-        self._copy = copy
+    def __init__(self) -> None:
         self._under_way: dict[tuple[str, int], _Fetch] = {}
 
-    async def get(self, wanted: Input, path: Path, fetch: Callable[[], Awaitable[None]]) -> None:
-        """Have the input at `path`, by `fetch` or as a copy of another attempt's."""
-        if wanted.part:
-            return await fetch()
+    async def get(self, wanted: Input, fetch: Fetch) -> None:
+        """Call `fetch` once, with a file to copy if another attempt has just fetched the input."""
         key = wanted.node, wanted.copy
         while key in self._under_way:
-            if await self._follow(self._under_way[key], path):
+            if await self._follow(self._under_way[key], fetch):
                 return
         ours = self._under_way[key] = _Fetch(asyncio.get_running_loop().create_future())
         source = None
         try:
-            await fetch()
-            source = path
+            source = await fetch(None)
         finally:
             del self._under_way[key]
             ours.arrived.set_result(source)
@@ -43,13 +40,11 @@ class SharedFetches:
         for copied in ours.followers:
             await copied.wait()
 
-    async def _follow(self, theirs: _Fetch, path: Path) -> bool:
+    async def _follow(self, theirs: _Fetch, fetch: Fetch) -> bool:
         theirs.followers.append(copied := asyncio.Event())
         try:
             if source := await asyncio.shield(theirs.arrived):
-                with contextlib.suppress(FileNotFoundError):  # that attempt has been cancelled
-                    await self._copy(source, path)
-                    return True
-            return False
+                await fetch(source)
+            return bool(source)
         finally:
             copied.set()

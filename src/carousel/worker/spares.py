@@ -12,27 +12,24 @@ from collections.abc import Callable
 from pathlib import Path
 
 LEAST_BYTES = 4 << 20  # a smaller file is not worth the calls
+NAME = "spare"
 KEEP_S = 2.0
 ROOM_FACTOR = 4  # a spare is kept only if the disk has so many times its size free
 
 
-def set_aside(spent: Path, like: Path, spare: Path) -> int:
-    """It blocks. Returns the size, or 0 if the file is of no use: a command may have linked it into
-    its output, marked it, or put anything in its place. `like` is another file that the worker
-    made.
+def set_aside(spent: Path, like: Path, spare: Path) -> None:
+    """Move a spent input, unless it is of no use: a command may have linked it into its output,
+    marked it, or put anything in its place. `like` is another file that the worker made.
     """
-    try:
+    with contextlib.suppress(OSError):
         info = spent.lstat()
         ours = stat.S_ISREG(info.st_mode) and info.st_nlink == 1 and spent.resolve() == spent
         if not ours or info.st_size < LEAST_BYTES or _marks(spent) != _marks(like):
-            return 0
+            return
         if shutil.disk_usage(spent).free < ROOM_FACTOR * info.st_size:
-            return 0
+            return
         spare.parent.mkdir()
         spent.rename(spare)
-    except OSError:
-        return 0
-    return info.st_size
 
 
 def _marks(path: Path) -> list[object]:
@@ -44,28 +41,30 @@ def _marks(path: Path) -> list[object]:
 
 
 class Spares:
-    def __init__(self, discard: Callable[[Path], None]) -> None:
+    def __init__(self, discard: Callable[[str], None]) -> None:
         self._discard = discard
-        self._kept: dict[Path, tuple[int, asyncio.TimerHandle]] = {}
+        self._kept: dict[str, tuple[int, asyncio.TimerHandle]] = {}
 
-    def add(self, path: Path, size_bytes: int) -> None:
-        self._kept[path] = (
-            size_bytes,
-            asyncio.get_running_loop().call_later(KEEP_S, self._expire, path),
-        )
+    def add(self, folder: str) -> None:
+        """Keep the folder, if a spare has been set aside in it."""
+        with contextlib.suppress(OSError):
+            size_bytes, later = os.stat(f"{folder}/{NAME}").st_size, asyncio.get_running_loop()
+            self._kept[folder] = size_bytes, later.call_later(KEEP_S, self._expire, folder)
 
-    def take(self, size_bytes: int) -> Path | None:
-        """The nearest in size. It is the caller's from now on."""
+    def take(self, size_bytes: int, to: str) -> str:
+        """Move the folder of the nearest in size, and return `to`. Return nothing if none suits."""
         if size_bytes < LEAST_BYTES or not self._kept:
-            return None
-        path = min(self._kept, key=lambda path: abs(self._kept[path][0] - size_bytes))
-        self._kept.pop(path)[1].cancel()
-        return path
+            return ""
+        folder = min(self._kept, key=lambda folder: abs(self._kept[folder][0] - size_bytes))
+        self._kept.pop(folder)[1].cancel()
+        with contextlib.suppress(OSError):
+            os.rename(folder, to)
+        return to
 
     def close(self) -> None:
         for _, timer in self._kept.values():
             timer.cancel()
 
-    def _expire(self, path: Path) -> None:
-        del self._kept[path]
-        self._discard(path)
+    def _expire(self, folder: str) -> None:
+        del self._kept[folder]
+        self._discard(folder)

@@ -8,6 +8,7 @@ import ctypes
 import errno
 import os
 from collections.abc import Callable, Iterator, Sequence
+from io import FileIO
 from pathlib import Path
 
 WAIT_FOR_WRITES_UNDER_WAY = 1
@@ -20,24 +21,27 @@ _libc = ctypes.CDLL(None, use_errno=True)
 _libc.sync_file_range.argtypes = [ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint]
 
 
-def flush(path: Path) -> None:
+def flush(path: str) -> None:
     """Raises OSError unless the disk has taken all of a file."""
-    with path.open("rb", buffering=0) as file:
+    with FileIO(path) as file:
         os.fdatasync(file)
 
 
-def check(path: Path) -> None:
+def check(path: Path | str) -> int:
     """Raises OSError if the disk has refused any of a file so far. It writes nothing, so it suits
     a spent input. The command may have removed that, or put anything in its place.
+    Returns its size.
     """
     try:
         file = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
     except OSError:
-        return
+        return 0
     failed, code = _libc.sync_file_range(file, 0, 0, WAIT_FOR_WRITES_UNDER_WAY), ctypes.get_errno()
+    size_bytes = os.fstat(file).st_size
     os.close(file)
     if failed and code in LOST_WRITE:
         raise OSError(code, os.strerror(code), str(path))
+    return size_bytes
 
 
 def wrote_more(written_bytes: int, sizes: Sequence[int]) -> bool:
@@ -45,22 +49,22 @@ def wrote_more(written_bytes: int, sizes: Sequence[int]) -> bool:
     return written_bytes > sum(sizes) + OVERHEAD_BYTES
 
 
-def watch_for_files(folder: Path) -> Callable[[], bool]:
+def watch_for_files(folder: str) -> Callable[[], bool]:
     """Gives a check of whether anything has been made in a folder since now, even if it is gone."""
-    earlier_ns = folder.stat().st_mtime_ns - CLOCK_STEP_NS
+    earlier_ns = os.stat(folder).st_mtime_ns - CLOCK_STEP_NS
     os.utime(folder, ns=(earlier_ns, earlier_ns))
-    before_ns = folder.stat().st_mtime_ns
+    before_ns = os.stat(folder).st_mtime_ns
 
     def was_used() -> bool:
         with contextlib.suppress(OSError):
-            return folder.stat().st_mtime_ns != before_ns
+            return os.stat(folder).st_mtime_ns != before_ns
         return True
 
     return was_used
 
 
 @contextlib.contextmanager
-def watching(folder: Path) -> Iterator[int]:
+def watching(folder: Path | str) -> Iterator[int]:
     """Gives a descriptor for `check_all`."""
     since = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
     try:
@@ -69,13 +73,13 @@ def watching(folder: Path) -> Iterator[int]:
         os.close(since)
 
 
-def check_disks(folder: Path, since: int, had_files: bool, removed_in: Sequence[bytes]) -> None:
+def check_disks(folder: str, since: int, had_files: bool, removed_in: Sequence[str]) -> None:
     """Check the file systems on which a command has had files that are gone: those of the folders
     `removed_in`, and with `had_files` that of its own `folder`.
     """
     scratch, others = os.fstat(since).st_dev, dict[int, Path]()
     for name in removed_in:
-        path = Path(os.fsdecode(name))
+        path = Path(name)
         # The folder may be gone too, or be one of a container's.
         for place in (path, *path.parents):
             with contextlib.suppress(OSError), watching(place) as opened:
@@ -89,7 +93,7 @@ def check_disks(folder: Path, since: int, had_files: bool, removed_in: Sequence[
             check_all(other, now)
 
 
-def check_all(folder: Path, since: int) -> None:
+def check_all(folder: Path | str, since: int) -> None:
     """Raises OSError if the folder's file system has lost a write to any file since the descriptor
     was opened, even to one that is gone. It is slow: it flushes them all.
     """

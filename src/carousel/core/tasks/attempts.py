@@ -284,17 +284,15 @@ class Pool:
 
 class Worker:
     __slots__ = (
-        "deadline", "detour", "heard_at", "host", "joined_at", "leaving", "left_at", "load", "most",
-        "name", "payloads", "polled_at", "pool", "presence", "resources", "runs", "slots", "taken",
-        "top_up_at", "usable",
+        "deadline", "detour", "extra", "heard_at", "host", "joined_at", "leaving", "left_at",
+        "load", "most", "name", "payloads", "polled_at", "pool", "presence", "resources", "runs",
+        "slots", "taken", "top_up_at", "usable",
     )  # fmt: skip
 
     def __init__(self, hello: WorkerHello, host: Host, pool: Pool, presence: Presence) -> None:
         self.name, self.host, self.pool = hello.worker, host, pool
         self.slots, self.resources = hello.slots, hello.resources
-        self.most = hello.slots + max(hello.slots // SLOTS_PER_WAITING, 1)
-        # Waiting attempts are topped up once half are used, so that one message carries several.
-        self.top_up_at = (self.slots + self.most) // 2
+        self.widen(0)
         self.presence = presence
         self.leaving = False
         self.usable = False  # up, not leaving, and its host is not drained
@@ -313,6 +311,13 @@ class Worker:
     @property
     def last_peer(self) -> Peer:
         return self.presence.last_peer
+
+    def widen(self, extra: int) -> None:
+        """Let it hold so many attempts more than usual."""
+        waiting, self.extra = max(self.slots // SLOTS_PER_WAITING, 1), extra
+        self.most = self.slots + waiting + extra
+        # Waiting attempts are topped up once some are used, so that one message carries several.
+        self.top_up_at = self.slots + waiting // 2 + extra - extra // 4
 
     def on_its_way(self, now: float) -> bool:
         """Whether its link explains why nothing is heard of its attempts."""

@@ -147,7 +147,9 @@ class Workforce:
             self._offered(worker, report.results)
         if report.ended or report.cramped or report.draining:
             self._troubled(worker, report)
-        if worker.load != load or worker.pool.passed:
+        if widened := report.extra != worker.extra:
+            worker.widen(report.extra)
+        if worker.load != load or worker.pool.passed or widened:
             self.file(worker)
 
     def _troubled(self, worker: Worker, report: Report) -> None:

@@ -1,0 +1,200 @@
+"""The processes of one command, as their shepherd starts, follows and ends them."""
+
+import errno
+import fcntl
+import math
+import os
+import resource
+import select
+import signal
+import time
+from collections.abc import Callable
+
+from carousel.worker import proc, reaping, tracer
+from carousel.worker.log import Log
+from carousel.worker.orders import Answer, LogEnd, Order, Setup
+from carousel.worker.spawning import Child
+from carousel.worker.tether import READ_BYTES, Tether
+from carousel.worker.verdict import End
+
+LOG_TAIL_BYTES = 4_096
+LIVE_TAIL_BYTES = 16_384
+LONGEST_POLL_S = 3_600
+EVENTS_AT_ONCE = 100  # then the clock, the log and the worker get their turn
+NAMED_AT_MOST = 10
+CANNOT_TRACE = errno.ENOSYS
+UNTRACEABLE = (
+    "this machine forbids ptrace, so a crash or a signal inside the command would go unseen. Only "
+    "campaigns with `trace_processes = false` can run here"
+)
+# With no trace there is no telling who ended an orphan, so these pass for the command's own doing.
+UNTRACED_STOPS = (0, -signal.SIGTERM, -signal.SIGPIPE, 128 + signal.SIGPIPE)
+LOOK = os.WEXITED | os.WNOHANG | os.WNOWAIT
+
+Reminder = Callable[[], float]  # does what is due, and says when to call it again
+
+
+class Flock:
+    """Making one raises OSError if the command's process cannot be made or traced.
+
+    The processes inherit a tripwire: one end of a pipe whose other end stays open while this
+    shepherd lives. When that closes, the kernel itself kills the command's process group.
+    """
+
+    def __init__(self, order: Order, setup: Setup, tether: Tether, woken: int) -> None:
+        self.status: int | None = None  # the command's own
+        self._tether, self._woken = tether, woken
+        self._orphans: dict[End, None] = {}  # all that is seen with no trace
+        self._signals: set[int] = set()  # that have reached the shepherd
+        self._runs, self._dirtied_before = True, _dirtied_bytes()
+        os.chdir(order.cwd)
+        self._log, self._log_end = os.pipe()
+        self._tripwire, self._taut = os.pipe()
+        os.set_inheritable(self._tripwire, True)
+        self._child = Child(order, setup, self._log_end)
+        self.pid = self._child.pid
+        fcntl.fcntl(self._tripwire, fcntl.F_SETOWN, -self.pid)
+        fcntl.fcntl(self._tripwire, fcntl.F_SETSIG, signal.SIGKILL)
+        fcntl.fcntl(self._tripwire, fcntl.F_SETFL, os.O_ASYNC)
+        self._traced = order.trace and setup.may_trace and tracer.seize(self.pid)
+        if order.trace and not self._traced:
+            self.kill()
+            raise OSError(CANNOT_TRACE, UNTRACEABLE)
+        self._child.release()
+        os.chdir("/")
+        self._tracer, self._printed = tracer.Tracer(self.pid), Log(keep=False)
+        self._sources = select.poll()
+        for source in (woken, self._log, tether.descriptor):
+            self._sources.register(source, select.POLLIN)
+
+    def follow(self, order: Order, remind: Reminder, until: int = -1) -> bool:
+        """Tend the processes until the command is over, or its time is. True instead, once the
+        descriptor `until` is readable.
+        """
+        self._printed = Log(keep=bool(order.keep_log))
+        self._deadline = time.monotonic() + (order.time_limit_s or math.inf)
+        if until < 0:
+            return self.follow_on(order, remind)
+        self._sources.register(until, select.POLLIN)
+        try:
+            return self.follow_on(order, remind)
+        finally:
+            self._sources.unregister(until)
+
+    def follow_on(self, order: Order, remind: Reminder, lingers: bool = False) -> bool:
+        """Go on after `follow`. If it `lingers`, its work is done, and it should end soon."""
+        due, called = 0.0, False
+        while self._runs and not self.status and not called:
+            if (now := time.monotonic()) >= self._deadline:
+                break
+            if self.status == 0 or lingers:
+                self._deadline = min(self._deadline, now + order.linger_s)
+            if now >= due:
+                due = remind()
+            while self._tether.wants_log():
+                self._tether.send(LogEnd(self._printed.end(LIVE_TAIL_BYTES)))
+            wait_s = min(self._deadline - now, max(due - now, 0), LONGEST_POLL_S)
+            for source, _ in self._sources.poll(1_000 * wait_s):
+                if source == self._woken:
+                    self._signals.update(reaping.take_signals(source))
+                    self._runs = self._attend()
+                elif source == self._log:
+                    self._printed.add(os.read(source, READ_BYTES))
+                elif source == self._tether.descriptor:
+                    self._tether.read()
+                else:
+                    called = True
+        return called
+
+    def is_undisturbed(self) -> bool:
+        """Whether the command's own process lives, has left no orphan, and awaits no tracer."""
+        if self.status is not None or os.waitid(os.P_ALL, 0, LOOK):
+            return False
+        return proc.read(me := os.getpid(), f"task/{me}/children").split() == [b"%d" % self.pid]
+
+    def answer(self, order: Order, status: int | None) -> Answer:
+        """Tell what has happened since `follow`."""
+        while ready := [x for x, _ in self._sources.poll(0) if x != self._tether.descriptor]:
+            if self._log in ready:
+                self._printed.add(os.read(self._log, READ_BYTES))
+            if self._woken in ready:
+                self._signals.update(reaping.take_signals(self._woken))
+                self._runs = self._runs and self._attend()
+        # What reaches a shepherd was sent to the whole job. A trace shows if a drain did harm.
+        signals, self._signals = self._signals - {signal.SIGCHLD}, set()
+        if self._traced:
+            signals.discard(signal.SIGUSR1)
+        try:
+            if order.keep_log and status == 0:
+                self._printed.save(order.keep_log)
+        except OSError as error:
+            return Answer(f"the log cannot be kept: {error}", errno=error.errno)
+        removed_in, self._tracer.removed_in = self._tracer.removed_in, set()
+        return Answer(
+            self._printed.end(LOG_TAIL_BYTES),
+            status,
+            traced=self._traced,
+            signalled=self._tracer.signalled or ((min(signals), "the job") if signals else None),
+            ends=self._tracer.ends() or list(self._orphans),
+            removed_in=list(removed_in),
+        )
+
+    def end(self, order: Order) -> Answer:
+        """Kill whatever is left, and tell how the command went."""
+        left: list[str] = []
+        if self._runs:
+            left = [proc.name_of(pid) for pid in proc.children_of(os.getpid())] or ["?"]
+        self.kill()
+        answer = self.answer(order, self.status)
+        answer.left = left[:NAMED_AT_MOST]
+        answer.written_bytes = _dirtied_bytes() - self._dirtied_before
+        if failure := self._child.failure():
+            answer.errno, answer.tail = failure
+        for descriptor in (self._log, self._log_end, self._tripwire):
+            os.close(descriptor)
+        return answer
+
+    def kill(self) -> None:
+        # The group goes at one stroke, which a tree that forks quickly cannot outrun.
+        os.close(self._taut)
+        if self._runs:
+            reaping.kill_descendants()
+        self._runs = False
+
+    def _attend(self) -> bool:
+        """Deal with the processes that have stopped or ended. False once none is left."""
+        try:
+            for _ in range(EVENTS_AT_ONCE):
+                if not (info := os.waitid(os.P_ALL, 0, LOOK)):
+                    return True
+                if info.si_code == os.CLD_TRAPPED:
+                    self._tracer.stopped(info.si_pid, info.si_status)
+                else:
+                    sign = 1 if info.si_code == os.CLD_EXITED else -1
+                    self._ended(info.si_pid, sign * info.si_status)
+        except ChildProcessError:
+            return False
+        signal.raise_signal(signal.SIGCHLD)  # to come back for the rest
+        return True
+
+    def _ended(self, pid: int, status: int) -> None:
+        is_command = self.status is None and pid == self.pid
+        if is_command:
+            self.status = status
+        elif not self._traced and status not in UNTRACED_STOPS:
+            self._orphans[End(proc.name_of(pid), status, "orphan")] = None
+        if self._traced:
+            self._tracer.ended(pid, status)
+        if is_command or not status or not self._traced:
+            os.waitpid(pid, 0)
+            return
+        # A tracer's wait only passes a process on to its parent, unless it has become that parent,
+        # as it may at any moment. Only then is the process's usage added to its children's.
+        before = resource.getrusage(resource.RUSAGE_CHILDREN)
+        os.waitpid(pid, 0)
+        if resource.getrusage(resource.RUSAGE_CHILDREN) != before:
+            self._tracer.orphaned(pid)
+
+
+def _dirtied_bytes() -> int:
+    return 512 * resource.getrusage(resource.RUSAGE_CHILDREN).ru_oublock

@@ -1,0 +1,85 @@
+"""A shepherd's end of the Python process that calls a campaign's `function` for task after task.
+
+That process is started, hidden and traced as any command is. `function_host` is its program.
+"""
+
+import json
+import os
+import socket
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from carousel.protocol.template import Values
+from carousel.worker import function_host
+from carousel.worker.flock import Flock, Reminder
+from carousel.worker.job import NoResult
+from carousel.worker.orders import Answer, Order
+
+# It is passed as text, since the interpreter may be one in a container.
+HOST = Path(function_host.__file__).read_text()
+
+
+def home_of(scratch: str, shepherd: int) -> str:
+    """Give the folder in which a shepherd's function has its sent files, and is imported."""
+    return f"{scratch}/function-{shepherd}"
+
+
+class Resident:
+    def __init__(self, function: str, first_folder: str, start: Callable[[Order], Flock]) -> None:
+        self.size_bytes = 0  # the most memory that the process has had, if it lives
+        self._function, self._start = function, start
+        self._home = home_of(os.path.dirname(first_folder), os.getpid())
+        self._living: tuple[Flock, socket.socket] | None = None
+        os.mkdir(self._home)
+        with suppress(FileNotFoundError):
+            os.rename(f"{first_folder}/sent", f"{self._home}/sent")
+
+    def call(self, order: Order, values: Values, remind: Reminder) -> Answer:
+        if "CAROUSEL_SENT" in order.env:
+            order.env["CAROUSEL_SENT"] = f"{self._home}/sent"
+        if self._living and not self._living[0].is_undisturbed():
+            self._end(*self._living, replace(order, keep_log=None))
+        flock, line = self._living = self._living or self._bring_to_life(order)
+        # A file, since the process reads nothing until its shepherd tends it.
+        with open(request := f"{self._home}/task", "wb", buffering=0) as file:
+            file.write(json.dumps([order.cwd, order.env, values.inputs]).encode())
+        reply = b""
+        with suppress(ConnectionError):
+            line.send(request.encode())
+        called = flock.follow(order, remind, line.fileno())
+        with suppress(ConnectionError, BlockingIOError):
+            reply = line.recv(function_host.REPLY.size, socket.MSG_DONTWAIT)
+        if len(reply) == function_host.REPLY.size and called:
+            written_bytes, self.size_bytes, stays = function_host.REPLY.unpack(reply)
+            if stays and flock.is_undisturbed():
+                answer = flock.answer(order, 0)
+                answer.written_bytes = written_bytes
+                return answer
+        line.shutdown(socket.SHUT_WR)
+        flock.follow_on(order, remind, lingers=bool(reply))
+        answer = self._end(flock, line, order)
+        if reply and answer.status is None and not answer.signalled:
+            advice = "The function has returned, but a thread or process that it started went on"
+            raise NoResult("failed", "processes left running", f"{answer.tail}\n{advice}".lstrip())
+        if answer.status == 0 and not (reply or answer.signalled):
+            raise NoResult("failed", "Python exited before the function returned", answer.tail)
+        return answer
+
+    def _bring_to_life(self, order: Order) -> tuple[Flock, socket.socket]:
+        ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with theirs:
+            theirs.set_inheritable(True)
+            argv = ["python3", "-c", HOST, self._function, str(theirs.fileno())]
+            # What it reads as it is imported must hold for all its tasks.
+            kept = ("PATH", "CAROUSEL_CAMPAIGN", "CAROUSEL_REVISION", "CAROUSEL_SENT")
+            env = {name: value for name, value in order.env.items() if name in kept}
+            env |= {name: self._home for name, value in order.env.items() if value == order.cwd}
+            return self._start(replace(order, argv=argv, cwd=self._home, env=env)), ours
+
+    def _end(self, flock: Flock, line: socket.socket, order: Order) -> Answer:
+        self._living, self.size_bytes = None, 0
+        line.close()
+        return flock.end(order)

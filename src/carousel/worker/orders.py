@@ -1,0 +1,173 @@
+"""What a worker and its shepherds say to each other, each message after its length.
+
+For an attempt the worker sends `Begin`, and `Go` with its slot. The shepherd answers `Fetched`,
+`Freed`, `Made` and `Put`, or `Outcome` at any point. A `terse` one leaves out the first two if they
+come quickly, since the worker's one loop pays for each message.
+"""
+
+import struct
+from typing import Any
+
+import msgspec
+
+from carousel.protocol.storage import OutputKey
+from carousel.protocol.worker import Attempt
+from carousel.storage.survey import Survey
+from carousel.storage.wire import Reply
+from carousel.worker.verdict import End
+
+LINGER_S = 10.0
+LENGTH = struct.Struct("<I")
+
+Target = tuple[str, str]  # a storage node's name and URL
+
+
+class _Message(msgspec.Struct, array_like=True, tag=True, gc=False):
+    pass
+
+
+class Setup(_Message):
+    """The first message to a shepherd."""
+
+    label: str
+    environment: dict[bytes, bytes] = {}
+    slot_cores: int = 1
+    hidden: list[bytes] = []
+    landlock: bool = False  # hides them, in place of mounts
+    may_trace: bool = True
+    access: tuple[bytes | None, str | None] | None = None  # the authority's file, and the proxy
+
+
+class Order(_Message):
+    """One command. Sent by itself, it is answered by an `Outcome` with an `Answer`."""
+
+    argv: list[str]
+    cwd: str
+    env: dict[str, str]
+    stdin: str | None
+    stdout: str | None
+    time_limit_s: float | None
+    trace: bool = True
+    keep_log: str | None = None  # a file for the log, if the command succeeds
+    linger_s: float = LINGER_S  # for the command's other processes to end by themselves after it
+    more_env: tuple[bytes, ...] = ()  # each as NAME=VALUE
+    reads_input: bool = False  # `stdin` is a file that the worker has made
+
+
+class Answer(msgspec.Struct):
+    tail: str
+    status: int | None = None  # negative for a signal; none if it was stopped or never started
+    errno: int | None = None  # why it could not be started
+    traced: bool = False
+    signalled: tuple[int, str] | None = None  # a signal from outside the attempt, and to whom
+    ends: list[End] = []
+    left: list[str] = []  # the processes that the shepherd had to kill
+    removed_in: list[str] = []  # the folders in which it removed files
+    written_bytes: int = 0  # of the pages that its processes dirtied on any disk
+
+
+class Source(msgspec.Struct, array_like=True, gc=False):
+    """Where a shepherd gets an input: from a storage node, or as a copy of a file here."""
+
+    url: str = ""
+    path: str = ""
+    adler32: int | None = None  # that the copy must have
+
+
+class Begin(_Message):
+    """Lay out the attempt's folder, and get the inputs that have a source."""
+
+    attempt: Attempt
+    folder: str
+    sources: list[Source | None] | None = None  # None: another shepherd has done all that
+    payload: bytes = b""  # encoded, unless it is the last that was sent for this campaign
+    token: str = ""
+    spare: str = ""  # a folder with a spent input, for the first to be written over
+    waits: bool = False  # for `Supplied`, as it does anyway if it lacks an input
+    terse: bool = False
+    discarded: list[str] = []  # folders to remove
+
+
+class Supplied(_Message):
+    pass
+
+
+class Go(_Message):
+    targets: list[Target]  # for the output, if that comes soon
+
+
+class Store(_Message):
+    key: OutputKey
+    folder: str
+    output: Survey
+    targets: list[Target]
+
+
+class ShowLog(_Message):
+    pass
+
+
+class Leave(_Message):
+    pass
+
+
+class Born(_Message):
+    pid: int
+
+
+class Fetched(_Message):
+    paths: list[str] = []  # of the inputs, if it waits
+    lacking: list[int] = []
+
+
+class Declined(_Message):
+    """The shepherd is no longer as good as new, and has not started the command."""
+
+
+class LogEnd(_Message):
+    text: str
+
+
+class Freed(_Message):
+    """The command has ended well, and none of its processes needs the slot."""
+
+
+class Made(_Message):
+    output: Survey  # without its data, if it is being stored
+    storing: list[str]  # the nodes for which a `Put` will follow
+    resident_bytes: int  # of a function's process that lives on
+
+
+class Put(_Message):
+    replies: list[Reply]
+
+
+class Outcome(_Message):
+    pickled: bytes
+
+
+ToShepherd = Setup | Order | Begin | Supplied | Go | Store | ShowLog | Leave
+ToWorker = Born | Fetched | Declined | LogEnd | Freed | Made | Put | Outcome
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+def framed(message: ToShepherd | ToWorker) -> bytes:
+    return LENGTH.pack(len(data := _encode(message))) + data
+
+
+class Reader:
+    """Turns the bytes of one direction into messages."""
+
+    def __init__(self, kinds: Any) -> None:
+        self._decode, self._unread = msgspec.msgpack.Decoder(kinds).decode, bytearray()
+
+    def add(self, data: bytes) -> list[Any]:
+        unread, messages = self._unread, []
+        unread += data
+        while len(unread) > LENGTH.size:
+            if len(unread) < (end := LENGTH.size + LENGTH.unpack_from(unread)[0]):
+                break
+            messages.append(self._decode(unread[LENGTH.size : end]))
+            del unread[:end]
+        return messages

@@ -1,0 +1,98 @@
+"""A campaign's payload as a shepherd keeps it, with all that its attempts have in common."""
+
+import errno
+import os
+from pathlib import PurePath
+
+from carousel.errors import BadInput
+from carousel.protocol import shell
+from carousel.protocol.template import Invocation, Template, Values, check_depth
+from carousel.protocol.worker import Attempt, Payload, log_name
+from carousel.worker.folder import SCRIPT_FILE
+from carousel.worker.orders import Order, Setup
+
+# HTCondor sets these to the whole pilot's cores. Others fall back on the first, or on all cores.
+THREAD_COUNTS = (
+    "OMP_NUM_THREADS", "OMP_THREAD_LIMIT", "CUBACORES", "GOMAXPROCS", "JULIA_NUM_THREADS",
+    "MKL_NUM_THREADS", "NUMEXPR_NUM_THREADS", "OPENBLAS_NUM_THREADS", "PYTHON_CPU_COUNT",
+    "ROOT_MAX_THREADS", "TF_LOOP_PARALLEL_ITERATIONS", "TF_NUM_THREADS",
+)  # fmt: skip
+
+
+class Program:
+    """Making one raises BadInput for a command that no task could run."""
+
+    def __init__(self, payload: Payload, setup: Setup) -> None:
+        if payload.unfit:
+            raise BadInput(payload.unfit)
+        self.payload = payload
+        self.template = Template(payload.command, payload.required_outputs, payload.scope)
+        env = {os.fsdecode(name): os.fsdecode(value) for name, value in setup.environment.items()}
+        cores = str(payload.resources.cores or setup.slot_cores)
+        env |= dict.fromkeys({THREAD_COUNTS[0], *env.keys() & THREAD_COUNTS}, cores)
+        self._env = env | payload.env
+        self._folder_names = [name for name in ("PWD", "TMPDIR") if name not in payload.env]
+        self._common_env: tuple[bytes, ...] | None = None
+
+    def values(self, attempt: Attempt, folder: str) -> Values:
+        name_of = self.template.file_name
+        return Values(
+            campaign=self.payload.name,
+            task=attempt.name,
+            attempt=attempt.attempt,
+            input_name=attempt.inputs[0].path,
+            inputs=[f"{folder}/in/{n}/{name_of(x.path)}" for n, x in enumerate(attempt.inputs)],
+            inputs_file=f"{folder}/inputs.json",
+            output=f"{folder}/out",
+            fields=attempt.fields or {},
+        )
+
+    def order(self, folder: str, values: Values, call: Invocation) -> Order:
+        payload, argv = self.payload, call.argv
+        if call.stdout is not None and "/" in call.stdout:
+            _make_folders_for(call.stdout, values.output)
+        if call.script is not None:  # in a file, since one argument holds only 128 KiB
+            with open(path := f"{folder}/{SCRIPT_FILE}", "wb") as file:
+                file.write(shell.script_file(call.script).encode())
+            argv = shell.strict_bash(path, payload.trace_processes)
+        env = dict.fromkeys(self._folder_names, work := f"{folder}/work") | {
+            "CAROUSEL_CAMPAIGN": values.campaign,
+            "CAROUSEL_REVISION": str(payload.revision),
+            "CAROUSEL_TASK": values.task,
+            "CAROUSEL_ATTEMPT": str(values.attempt),
+            "CAROUSEL_INPUT": values.inputs[0],
+            "CAROUSEL_INPUTS_FILE": values.inputs_file,
+            "CAROUSEL_OUTPUT": values.output,
+        }
+        for column in payload.scope.columns:
+            env[f"CAROUSEL_COLUMN_{column}"] = values.fields[column]
+        if payload.sent:
+            env["CAROUSEL_SENT"] = values.sent
+        if "PATH" in self._env:
+            env["PATH"] = self._env["PATH"]
+        if self._common_env is None:
+            others = (f"{name}={value}" for name, value in self._env.items() if name not in env)
+            self._common_env = tuple(map(os.fsencode, others))
+        return Order(
+            argv=argv,
+            cwd=work,
+            env=env,
+            stdin=call.stdin,
+            stdout=None if call.stdout is None else f"{values.output}/{call.stdout}",
+            time_limit_s=payload.time_limit_s,
+            trace=payload.trace_processes,
+            keep_log=f"{values.output}/{log_name(values.attempt)}" if payload.keep_logs else None,
+            more_env=self._common_env,
+            reads_input=call.stdin in values.inputs,
+        )
+
+
+def _make_folders_for(name: str, output: str) -> None:
+    check_depth(name)
+    try:
+        for folder in reversed(PurePath(name).parents[:-1]):
+            os.mkdir(f"{output}/{folder}")
+    except OSError as error:
+        if error.errno == errno.ENAMETOOLONG:
+            raise BadInput(f"{name[:60]!r}... is too long for a file's name") from error
+        raise

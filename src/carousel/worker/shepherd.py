@@ -1,0 +1,211 @@
+"""A shepherd: a process that does one whole attempt at a time, and blocks wherever that waits.
+
+It lays out the folder, fetches the inputs, runs and traces the command, and checks, hashes and
+stores the output. It sees the file system as its commands do, with the cluster's secrets hidden.
+After an attempt with no result it ends, so nothing has to be tidied up on the way out.
+"""
+
+import contextlib
+import math
+import os
+import pickle
+import select
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from carousel import streams
+from carousel.protocol.storage import OutputKey
+from carousel.protocol.template import Values
+from carousel.protocol.worker import Input, Payload, log_name
+from carousel.storage.survey import Survey
+from carousel.storage.wire import SMALL_BYTES
+from carousel.worker import endings, folder, heritage, hiding, orders, reaping, writeback
+from carousel.worker.flock import Flock
+from carousel.worker.function import Resident
+from carousel.worker.orders import Answer, Begin, Order, Setup, Source
+from carousel.worker.program import Program
+from carousel.worker.removal import remove_tree
+from carousel.worker.spawning import CANNOT_HIDE
+from carousel.worker.tether import Dismissed, Tether
+
+if TYPE_CHECKING:
+    from carousel.worker.transfers import Transfers
+
+PARALLEL_FETCHES = 16
+TERSE_S = 0.05  # a command that takes longer is worth every message
+TARGETS_S = 1.0  # for which the worker's choice of nodes holds
+HANG_UP_S = 5.0  # a command that takes longer keeps no connection to a node open
+
+
+def tend(channel: socket.socket) -> None:
+    tether = Tether(channel)
+    with contextlib.suppress(Dismissed):
+        tether.send(orders.Born(os.getpid()))
+        if isinstance(setup := tether.next(), Setup):
+            Shepherd(tether, setup).serve()
+    reaping.kill_descendants()
+
+
+class Shepherd:
+    def __init__(self, tether: Tether, setup: Setup) -> None:
+        self._tether, self._setup = tether, setup
+        self._woken = reaping.adopt_orphans()
+        self._programs: dict[int, Program] = {}  # by campaign
+        self._resident: Resident | None = None
+        self._transfers: Transfers | None = None
+        if setup.access:  # while the authority's file can still be read
+            from carousel.worker import transfers
+
+            authority, proxy = setup.access
+            path = Path(os.fsdecode(authority)) if authority else None
+            self._transfers = transfers.Transfers(path, proxy)
+        hidden, self._cannot_hide = list(map(os.fsdecode, setup.hidden)), ""
+        try:
+            if hidden and not setup.landlock:
+                hiding.cover(hidden, setup.label)
+        except OSError as error:
+            self._cannot_hide = str(error)
+        self._heritage = heritage.Heritage(hidden)
+        self._signals = select.poll()
+        self._signals.register(self._woken, select.POLLIN)
+        self._began, self._has_spoken = 0.0, True  # of the present command
+
+    def serve(self) -> None:
+        try:
+            while not isinstance(message := self._tether.next(), orders.Leave):
+                if isinstance(message, Begin):
+                    self._attempt(message)
+                elif isinstance(message, orders.Store):
+                    self._store(message)
+                elif isinstance(message, Order):
+                    self._check_fitness()
+                    self._tether.send(orders.Outcome(pickle.dumps(self._run(message))))
+        except Exception as error:
+            reaping.kill_descendants()
+            self._tether.send(orders.Outcome(pickle.dumps(error)))
+
+    def _attempt(self, begin: Begin) -> None:
+        attempt, send = begin.attempt, self._tether.send
+        for discarded in begin.discarded:
+            remove_tree(discarded)
+        if begin.payload:
+            payload = msgspec.msgpack.decode(begin.payload, type=Payload)
+            self._programs[attempt.campaign] = Program(payload, self._setup)
+        if self._transfers:
+            self._transfers.token = begin.token
+        program = self._programs[attempt.campaign]
+        values = program.values(attempt, begin.folder)
+        call = program.template.fill(values)
+        targets = self._prepare(begin, values).targets
+        self._check_fitness()
+        order = program.order(begin.folder, values, call)
+        if call.function and not self._resident:
+            self._resident = Resident(call.function, begin.folder, self._flock)
+        output = self._produce(begin, program.payload, values, order, call.required)
+        size, fresh = output.size, time.monotonic() < self._began + TARGETS_S
+        resident_bytes = self._resident.size_bytes if self._resident else 0
+        if not (targets and fresh and (begin.terse or size > SMALL_BYTES)):
+            return send(orders.Made(output, [], resident_bytes))
+        names = [name for name, _ in targets]
+        send(orders.Made(Survey(output.sha256, output.files, b""), names, resident_bytes))
+        key = OutputKey(attempt.campaign, attempt.task, attempt.attempt)
+        self._store(orders.Store(key, values.output, output, targets))
+
+    def _store(self, order: orders.Store) -> None:
+        work = order.key, order.folder, order.output, order.targets
+        self._tether.send(orders.Put(self._transfers.put(*work) if self._transfers else []))
+
+    def _prepare(self, begin: Begin, values: Values) -> orders.Go:
+        """Return once the attempt has all its inputs, and a slot."""
+        lacking: list[int] = []
+        if begin.sources:
+            folder.lay_out(begin.folder, begin.attempt.inputs, values, begin.spare)
+            work = begin.attempt.inputs, begin.sources, values.inputs
+            if len(begin.sources) - begin.sources.count(None) > 1:
+                with ThreadPoolExecutor(PARALLEL_FETCHES) as threads:
+                    came = list(threads.map(self._get, *work))
+            else:
+                came = list(map(self._get, *work))
+            lacking = [place for place, has_come in enumerate(came) if not has_come]
+        waits, go = begin.waits or bool(lacking), None
+        self._has_spoken = waits or not begin.terse
+        if self._has_spoken:
+            self._tether.send(orders.Fetched(list(values.inputs) if waits else [], lacking))
+        while waits or not go:
+            if isinstance(message := self._tether.next(), orders.Go):
+                go = message
+            waits &= not isinstance(message, orders.Supplied)
+        return go
+
+    def _get(self, wanted: Input, source: Source | None, path: str) -> bool:
+        if source and source.url and self._transfers:
+            return self._transfers.fetch(wanted, source.url, path)
+        if source and source.path:
+            # A copy rather than a link: a command may write to its inputs.
+            with contextlib.suppress(OSError):
+                streams.copy_over(Path(source.path), Path(path))
+                sound = source.adler32 is None or streams.adler32_of(path) == source.adler32
+                return sound and os.stat(path).st_size == wanted.size
+        return False
+
+    def _check_fitness(self) -> None:
+        if self._heritage.has_changed():
+            self._tether.send(orders.Declined())
+            raise Dismissed
+        if self._signals.poll(0):  # they came before this command's time
+            reaping.take_signals(self._woken)
+
+    def _produce(
+        self, begin: Begin, payload: Payload, values: Values, order: Order, required: list[str]
+    ) -> Survey:
+        """Run the command, and give its output once the disk is known to have lost nothing."""
+        kept, allowed = [log_name(values.attempt)] * payload.keep_logs, payload.allow_empty_output
+        # An empty file is a fair result of empty inputs.
+        fair = allowed or not any(wanted.size for wanted in begin.attempt.inputs)
+        expected = folder.Expected(required, kept, may_have_no_file=allowed, may_have_no_byte=fair)
+        work_was_used = writeback.watch_for_files(order.cwd)
+        with writeback.watching(begin.folder) as since:
+            endings.judge(answer := self._run(order, values), begin.attempt, payload)
+            if self._has_spoken:
+                self._tether.send(orders.Freed())
+            had_files = work_was_used()
+            output = folder.clear_up(begin.folder, values, expected, answer.tail)
+            sizes = [file.size for file in output.files if file.name not in kept]
+            had_files |= writeback.wrote_more(answer.written_bytes, sizes)
+            if had_files or answer.removed_in:
+                writeback.check_disks(begin.folder, since, had_files, answer.removed_in)
+        return output
+
+    def _flock(self, order: Order) -> Flock:
+        return Flock(order, self._setup, self._tether, self._woken)
+
+    def _run(self, order: Order, values: Values | None = None) -> Answer:
+        if self._cannot_hide:
+            return Answer(self._cannot_hide, errno=CANNOT_HIDE)
+        self._began = time.monotonic()
+        try:
+            if self._resident and values:
+                return self._resident.call(order, values, self._remind)
+            flock = self._flock(order)
+        except OSError as error:
+            return Answer(error.strerror or "", errno=error.errno)
+        flock.follow(order, self._remind)
+        return flock.end(order)
+
+    def _remind(self) -> float:
+        """Do what is due as a command goes on, and say when more will be."""
+        if (took_s := time.monotonic() - self._began) < TERSE_S:
+            return self._began + TERSE_S
+        if not self._has_spoken:
+            self._has_spoken = True
+            self._tether.send(orders.Fetched())
+        if took_s < HANG_UP_S:
+            return self._began + HANG_UP_S
+        if self._transfers:
+            self._transfers.hang_up()
+        return math.inf

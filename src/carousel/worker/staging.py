@@ -1,0 +1,84 @@
+"""Gets an attempt its inputs: it tells the shepherd where each is, and fetches what that lacks."""
+
+import itertools
+import logging
+from collections.abc import Awaitable, Callable
+from contextlib import AsyncExitStack
+from functools import partial
+from pathlib import Path
+
+from carousel import streams
+from carousel.protocol.worker import Input
+from carousel.storage.client import SMALL_BYTES, StorageClient
+from carousel.waits import in_thread
+from carousel.worker.cache import Cache
+from carousel.worker.inputs import for_each
+from carousel.worker.job import INPUT_PATIENCE_S
+from carousel.worker.orders import Fetched, Source
+from carousel.worker.sharing import SharedFetches
+
+WORTH_SHARING_BYTES = 2 << 20  # on a busy worker, a smaller input costs less to fetch twice
+
+log = logging.getLogger(__name__)
+
+Ask = Callable[[list[Source | None]], Awaitable[Fetched]]
+
+
+class Staging:
+    def __init__(self, scratch: Path, cache_bytes: int) -> None:
+        self.cache = Cache[Source](cache_bytes, lambda old: Path(old.path).unlink(missing_ok=True))
+        self._names = (scratch / f"cached-{n}" for n in itertools.count())
+        self._fetches = SharedFetches()
+
+    def is_simple(self, inputs: list[Input]) -> bool:
+        """Whether a busy worker's shepherd may fetch these with no regard to other attempts."""
+        wanted = inputs[0]
+        plain = len(inputs) == 1 and not (wanted.shared or wanted.part)
+        return plain and wanted.size < WORTH_SHARING_BYTES and not self.cache.has(wanted)
+
+    async def stage(self, inputs: list[Input], storage: StorageClient, ask: Ask) -> None:
+        """Return once the inputs are in the attempt's folder, and no other attempt copies them."""
+        # Small ones travel in the client's batches, which need no connection of their own.
+        sources = [
+            Source(storage.url_of(x.node)) if x.size > SMALL_BYTES and not x.part else None
+            for x in inputs
+        ]
+
+        async def hold(place: int) -> None:
+            held = self.cache.hold(inputs[place], partial(self._load, inputs[place], storage))
+            sources[place] = await holds.enter_async_context(held) or sources[place]
+
+        async def fetch(neighbours: str | None) -> str:
+            fetched = await ask([Source(path=neighbours), *sources[1:]] if neighbours else sources)
+            for place in fetched.lacking:
+                if (source := sources[place]) and source.path:
+                    # It may have rotted, or a site's cleaner may have removed it.
+                    log.warning("the cache has lost %r, which is fetched again", inputs[place].path)
+                    self.cache.reject(inputs[place], source)
+            await supply(inputs, storage, fetched)
+            return fetched.paths[0]
+
+        async with AsyncExitStack() as holds:
+            await for_each([n for n, x in enumerate(inputs) if x.shared or self.cache.has(x)], hold)
+            if inputs[0].part or (sources[0] and sources[0].path):
+                await fetch(None)
+            else:
+                await self._fetches.get(inputs[0], fetch)
+
+    async def _load(self, wanted: Input, storage: StorageClient) -> Source:
+        # A site's cleaner may have removed an idle worker's empty folder, and those above it.
+        (path := next(self._names)).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        try:
+            await storage.fetch_to(wanted, path, INPUT_PATIENCE_S)
+            return Source("", str(path), await in_thread(partial(streams.adler32_of, path)))
+        except BaseException:
+            path.unlink(missing_ok=True)
+            raise
+
+
+async def supply(inputs: list[Input], storage: StorageClient, fetched: Fetched) -> None:
+    """Fetch what a shepherd lacks. Raises NoResult."""
+    await for_each(
+        fetched.lacking,
+        lambda n: storage.fetch_to(inputs[n], Path(fetched.paths[n]), INPUT_PATIENCE_S),
+    )

@@ -1,0 +1,106 @@
+"""A shepherd's own transfers. Each is tried once: after any trouble the worker's client takes over,
+which knows the state of the nodes, and how long to wait for them.
+"""
+
+import contextlib
+import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from carousel.errors import CarouselError, Unavailable
+from carousel.net.line import Tls
+from carousel.protocol.storage import OutputKey
+from carousel.protocol.worker import Input
+from carousel.storage import ranges, wire
+from carousel.storage.call import KEEP_S, Call
+from carousel.storage.pipe import Pipe
+from carousel.storage.survey import Survey
+from carousel.worker.orders import Target
+
+SIDE_BY_SIDE_BYTES = 4 << 20  # a larger output goes to its two nodes in a thread each
+
+
+class Transfers:
+    def __init__(self, authority: Path | None, proxy: str | None) -> None:
+        self.token = ""
+        self._tls, self._proxy = Tls.client(authority) if authority else None, proxy
+        self._idle: dict[str, list[tuple[float, Pipe]]] = {}  # by URL
+
+    def hang_up(self) -> None:
+        while self._idle:
+            for _, pipe in self._idle.popitem()[1]:
+                pipe.close()
+
+    def fetch(self, wanted: Input, url: str, path: str) -> bool:
+        """Say whether the input has come, and is sound."""
+
+        def download(get: wire.GetCopy) -> tuple[wire.Reply, int]:
+            with self._calls([(wanted.node, url)]) as (call,):
+                return call.download_copy(get, Path(path), wanted.size)
+
+        try:
+            if len(gets := ranges.of(wanted)) == 1:
+                came = [download(gets[0])]
+            else:
+                with ThreadPoolExecutor(len(gets)) as threads:
+                    came = list(threads.map(download, gets))
+        except CarouselError:
+            return False
+        reply, adler32 = ranges.joined(came)
+        return (reply.size, reply.adler32) == (wanted.size, adler32)
+
+    def put(
+        self, key: OutputKey, folder: str, output: Survey, targets: list[Target]
+    ) -> list[wire.Reply]:
+        """Give a reply for each node, as far as the first that fails."""
+        size, replies = output.size, list[wire.Reply]()
+        small = size <= wire.SMALL_BYTES
+        request = wire.PutOutput(key, size, output.sha256, output.data if small else b"")
+        with contextlib.suppress(CarouselError), self._calls(targets) as calls:
+            for call in calls:
+                call.tell(request)
+            if not small:
+                # Both hold room before either gets a byte: a lone copy would keep others waiting.
+                for call in calls:
+                    call.reply()
+                _send_to_each(calls, [Path(folder, file.name) for file in output.files], size)
+            for call in calls:
+                replies.append(call.reply())
+        return replies
+
+    @contextlib.contextmanager
+    def _calls(self, targets: Sequence[Target]) -> Iterator[list[Call]]:
+        calls: list[Call] = []
+        try:
+            for target in targets:
+                calls.append(Call(self._pipe(*target), self.token))
+            yield calls
+        except BaseException:
+            for call in calls:
+                call.pipe.close()
+            raise
+        for (_, url), call in zip(targets, calls, strict=True):
+            self._idle.setdefault(url, []).append((time.monotonic(), call.pipe))
+
+    def _pipe(self, node: str, url: str) -> Pipe:
+        with contextlib.suppress(LookupError):
+            while True:
+                used_at, pipe = self._idle[url].pop()
+                if time.monotonic() < used_at + KEEP_S and pipe.line.is_quiet():
+                    return pipe
+                pipe.close()
+        if not (address := urlsplit(url)).hostname:
+            raise Unavailable(f"storage node {node} has no known address")
+        peer = f"storage node {node}"
+        return Pipe.dial_and_wait(address.hostname, address.port or 0, self._tls, peer, self._proxy)
+
+
+def _send_to_each(calls: list[Call], paths: list[Path], size: int) -> None:
+    if size < SIDE_BY_SIDE_BYTES:
+        for call in calls:
+            call.send_body(paths, size)
+        return
+    with ThreadPoolExecutor(len(calls)) as threads:
+        list(threads.map(lambda call: call.send_body(paths, size), calls))

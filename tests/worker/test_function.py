@@ -1,0 +1,113 @@
+"""A campaign's `function`, in a Python process that lives on for many tasks."""
+
+import asyncio
+import os
+import signal
+import sys
+import textwrap
+
+import pytest
+
+from carousel.errors import BadInput
+from carousel.protocol import template
+from carousel.protocol.shell import FUNCTION
+from tests.support.payloads import alive
+from tests.support.sites import until
+
+pytestmark = pytest.mark.usefixtures("no_notice")
+
+# Its input is the code that it runs.
+MODULE = """
+import ctypes, os, subprocess, sys, tempfile, threading, time
+kept = []
+def run(task):
+    (task.output / "pid").write_text(str(os.getpid()))
+    names = {**globals(), "task": task}
+    exec(task.input.read_text(), names)
+    returned = names.get("returned")
+    names.clear()
+    return returned
+"""
+
+
+@pytest.fixture(params=[True, False], ids=["traced", "untraced"])
+def call(bench, tmp_path, request):
+    (tmp_path / "reco.py").write_text(MODULE)
+    path = f"{os.path.dirname(sys.executable)}:{os.defpath}"
+    fields = {"env": {"PYTHONPATH": str(tmp_path), "PATH": path}, "trace_processes": request.param}
+
+    def calling(code="", how=bench.run, function="reco:run", **more):
+        inputs = [bench.storage.stage(textwrap.dedent(code).encode() + b"\n")]
+        return how(FUNCTION, function, inputs=inputs, **fields | more)
+
+    return calling
+
+
+async def test_one_process_gives_each_task_its_own_folders_names_and_log(call):
+    code = """
+        print("log of", task.name)
+        assert os.listdir() == [] and tempfile.gettempdir() == os.getcwd()
+        subprocess.run('echo $CAROUSEL_TASK > "$CAROUSEL_OUTPUT/x"; touch t', shell=True)"""
+    first, second = [await call(code, name=name, keep_logs=True) for name in "ab"]
+    assert second == {"carousel-2.log": b"log of b\n", "pid": first["pid"], "x": b"b\n"}
+
+
+async def test_each_way_to_fail_fails_only_that_task_and_ends_the_process(call, bench):
+    for code, cause, told in [
+        ("1 / 0", "exit 1", "ZeroDivisionError"),
+        ("returned = 1", "exit 1", "run returned 1"),
+        ("sys.exit(75)", "exit 75", ""),
+        ("os._exit(0)", "Python exited before the function returned", ""),
+        ("ctypes.string_at(8)", "signal 11 (Segmentation fault)", ""),
+        ("os.system('(sleep 0.2; exit 3) &')", "exit 3 in the background", ""),
+    ]:
+        pid = int((await call())["pid"])
+        why = await call(code, bench.fail)
+        assert (why.outcome, why.cause) == ("failed", cause) and told in why.log_tail
+        assert not alive(pid)
+    assert "No module named 'absent'" in (await call("", bench.fail, "absent:run")).log_tail
+
+
+async def test_the_time_limit_is_each_tasks_own(call, bench):
+    for _ in range(3):
+        await call("time.sleep(0.8)", time_limit_s=2)
+    assert (await call("time.sleep(600)", bench.fail, time_limit_s=2)).exceeded == "time"
+
+
+async def test_what_a_call_leaves_unfinished_is_waited_for_and_reaches_no_other(call):
+    late = "lambda sleep=time.sleep, to=task.output: (sleep(0.2), (to / 'x').write_text('all'))"
+    for code in [
+        "kept.append(open(task.output / 'x', 'w')); kept[0].write('all')",
+        f"threading.Thread(target={late}).start()",
+        "subprocess.Popen('sleep 0.2; printf all > $CAROUSEL_OUTPUT/x', shell=True)",
+        "os.system('(sleep 0.2; printf all > $CAROUSEL_OUTPUT/x) &')",
+        "kept.append(b'x' * 2 * 10**8); (task.output / 'x').write_text('all')",
+    ]:
+        await call()
+        files = await call(code)
+        assert files["x"] == b"all" and not alive(int(files["pid"]))
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+async def test_a_signal_to_an_idle_process_is_nothing_to_the_next_task(call, number):
+    os.kill(int((first := await call())["pid"]), number)
+    await asyncio.sleep(0.3)
+    assert await call() != first
+
+
+async def test_a_cancelled_call_and_a_lack_of_memory_end_the_process(call, bench):
+    pid = int((await call())["pid"])
+    running = asyncio.create_task(call("open(os.environ['PIDS'], 'w'); time.sleep(600)"))
+    await until(bench.pids.exists)
+    running.cancel()
+    await asyncio.wait([running])
+    assert not alive(pid)
+    pid = int((await call())["pid"])
+    assert bench.runner.shed()
+    await until(lambda: not alive(pid) and not list(bench.scratch.glob("*/*")))
+
+
+@pytest.mark.parametrize("text", ["reco", "reco.py:run", "reco:run()", "a/b:run", ":run"])
+def test_a_misspelt_function_is_refused(text):
+    with pytest.raises(BadInput, match="reco:run"):
+        template.check([FUNCTION, text], [])
