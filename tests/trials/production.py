@@ -114,7 +114,7 @@ class Lineages(Checker):
                     rows.sources[rows.keys[task]] = []
             case r.Committed():
                 for result in record.results:
-                    self._check_inputs(result.attempt)
+                    self._check_inputs(accounts[result.campaign], result.attempt)
                     self._weigh(accounts[result.campaign])
             case r.OutputsDeleted():
                 self._removed(accounts[record.campaign], record.tasks, record.intermediate)
@@ -165,22 +165,24 @@ class Lineages(Checker):
         size_bytes = sum(file.size for attempt in kept for file in files_of(attempt))
         self.peak_bytes[root] = max(self.peak_bytes[root], size_bytes)
 
-    def _check_inputs(self, attempt: int) -> None:
-        datasets = set()
+    def _check_inputs(self, account: Account, attempt: int) -> None:
+        files, reading = set(), account.declared.spec.outputs_of
         for part in self._read[attempt]:
             maker = self.books.accounts[part.campaign]
             valid = maker.states[part.task] == TaskState.COMMITTED
             valid &= maker.winners.get(part.task) == part.attempt
             require(valid, "made from an output that does not stand", f"attempt {attempt}")
-            datasets.add(self._dataset(maker, self.key(maker, part.task)))
-        require(len(datasets) <= 1, "datasets mixed", f"attempt {attempt}")
+            files.add(self._first_file(maker, self.key(maker, part.task)))
+        datasets, by = {file // FILES_PER_DATASET for file in files}, reading and reading.group_by
+        require(len(datasets) <= 1 or by == "all", "datasets mixed", f"attempt {attempt}")
+        require(len(files) <= 1 or by != "input", "inputs mixed", f"attempt {attempt}")
 
-    def _dataset(self, account: Account, key: int) -> int:
+    def _first_file(self, account: Account, key: int) -> int:
         if reading := account.declared.spec.outputs_of:
             first = self.rows[self.books.accounts.index(account)].sources[key][0]
-            return self._dataset(self.books.account(reading.campaign), first)
+            return self._first_file(self.books.account(reading.campaign), first)
         root = self.books.account(account.declared.root or account.declared.spec.name)
-        return root.declared.inputs[key][0] // FILES_PER_DATASET
+        return root.declared.inputs[key][0]
 
     def _readers(self, step: Account, key: int) -> list[TaskState]:
         rows = self.rows[self.books.accounts.index(step)]
@@ -218,7 +220,7 @@ class Lineages(Checker):
     def check_what_stands(self) -> None:
         for step, _ in self.steps_on():
             for attempt in self.standing(step.declared.spec.name).values():
-                self._check_inputs(attempt)
+                self._check_inputs(step, attempt)
 
     def check_each_is_read_once(self) -> None:
         for step, reading in self.steps_on():
@@ -268,6 +270,7 @@ class ProductionTrial(Trial):
         **options: bool,
     ) -> None:
         rng = self._rng = Random(f"production {seed}")
+        self._kinds = Random(f"kinds of step {seed}")
         later = FAULTS.index("tape_lost") + 1  # those are drawn apart, so a seed keeps its site
         usable = [fault for fault in FAULTS[:later] if fault != "releases"]
         drawn = rng.sample(usable, rng.choice([0, 1, 2, 4, 8]))
@@ -311,6 +314,7 @@ class ProductionTrial(Trial):
             files=rng.choice([[], ["*.dat"], ["a.*", "c.*"]]),
             files_per_task=rng.choice([None, 2, 3, 8]),
             bytes_per_task=rng.choice([None, None, 7]),
+            group_by=self._kinds.choice([None, None, None, "input", "dataset", "all"]),
         )
         spec = c.CampaignSpec(
             name=name, command=["merge"], outputs_of=reading, intermediate=rng.random() < 0.3

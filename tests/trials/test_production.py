@@ -61,7 +61,7 @@ def outputs_go_at_their_first_reader_s_commit(patch):
 
 
 def datasets_are_not_told_apart(patch):
-    patch.setattr(Datasets, "take", lambda datasets, rows: ["d0"] * len(rows))
+    patch.setattr(Datasets, "numbers", lambda datasets, rows: np.zeros(len(rows), int))
 
 
 def a_new_leader_does_not_look_for_outputs(patch):

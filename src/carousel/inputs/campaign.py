@@ -5,7 +5,7 @@ import os
 import re
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, get_args
 
 import msgspec
 import polars as pl
@@ -25,6 +25,7 @@ from carousel.protocol.commands import (
     MAX_INPUTS_PER_TASK,
     CampaignSpec,
     Destination,
+    GroupBy,
     Name,
     Reading,
     Route,
@@ -68,6 +69,7 @@ class _Inputs(Strict, frozen=True, kw_only=True):
     open: bool = False
     files_per_task: FilesPerTask | None = None
     bytes_per_task: BytesPerTask | None = None
+    group_by: GroupBy | None = None
 
 
 def read(path: Path, pools: Collection[str] | None = None) -> tuple[CampaignSpec, pa.Table]:
@@ -89,6 +91,7 @@ def read(path: Path, pools: Collection[str] | None = None) -> tuple[CampaignSpec
             files_per_task=inputs.files_per_task,
             bytes_per_task=inputs.bytes_per_task,
             shared=_shared_by_all(document, inputs),
+            group_by=inputs.group_by,
         )
         return replace(spec, outputs_of=reading), chosen
     return spec, chosen
@@ -291,8 +294,12 @@ def _read_inputs(document: Document) -> _Inputs:
     for key in needless.get(given[0], ()):
         if key in table:
             raise document.error(("inputs", key), f"{key!r} does not go with {given[0]!r}")
-    if "columns" in table and given != ["tasks"]:
-        raise document.error(("inputs", "columns"), "'columns' goes only with 'tasks'")
+    for key, source in {"columns": "tasks", "group_by": "outputs_of"}.items():
+        if key in table and given != [source]:
+            raise document.error(("inputs", key), f"{key!r} goes only with {source!r}")
+    if table.get("group_by", "all") not in (groupings := get_args(GroupBy)):
+        cause = f"group_by is one of {', '.join(map(repr, groupings))}"
+        raise document.error(("inputs", "group_by"), cause)
     for key in ("datasets", "files", "shared", "columns"):
         if isinstance(table.get(key), str):
             table[key] = [table[key]]

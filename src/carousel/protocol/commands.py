@@ -85,6 +85,9 @@ class DestinationChange(Strict, frozen=True, kw_only=True):
         return (self.url, self.path, self.routes) != (None, None, None)
 
 
+GroupBy = Literal["input", "dataset", "all"]
+
+
 class Reading(Strict, frozen=True, kw_only=True):
     """What makes a campaign a step: its inputs are the outputs of another."""
 
@@ -94,6 +97,7 @@ class Reading(Strict, frozen=True, kw_only=True):
     bytes_per_task: Annotated[int, Meta(ge=1, le=2**62)] | None = None
     sample: Annotated[int, Meta(ge=1)] | None = None  # it is a trial, of about so many tasks
     shared: Annotated[list[str], Meta(max_length=MAX_INPUTS_PER_TASK - 1)] = []  # files on tape
+    group_by: GroupBy | None = None  # None: by dataset, and one file a task unless more are asked
 
 
 SUPPLIER_SUFFIX = ".shared"  # after a step's name: the campaign that stages its shared files

@@ -52,3 +52,43 @@ def test_a_dataset_passes_all_steps_while_another_has_not_passed_the_first(skim)
     assert site.status("reco").committed == 5
     site.settle()
     assert site.status("merge").tasks == 2
+
+
+def ranges_of_four_files(**spec):
+    """Each file has two tasks, and the last file is a dataset by itself."""
+    site = Works(table=tidy(4).append_column("dataset", [["early"] * 3 + ["late"]]))
+    site.head("reco", [[file] for file in (0, 1, 2, 3) * 2], **spec)
+    return site
+
+
+@pytest.mark.parametrize(
+    ("reading", "groups"),
+    [
+        ({"group_by": "input"}, ["04", "15", "26", "37"]),
+        ({"group_by": "dataset"}, ["012456", "37"]),
+        ({"group_by": "all"}, ["01234567"]),
+    ],
+)
+def test_a_task_reads_a_whole_group(reading, groups):
+    site = ranges_of_four_files()
+    site.step("sum", "reco", reading)
+    site.until(lambda: site.status("reco").committed)
+    site.restart()
+    site.settle()
+    read = ["".join(path.split("/")[1][1:] for path in paths) for paths in site.given("sum")]
+    assert sorted(read) == groups
+
+
+def test_a_limit_cuts_a_group_that_spans_datasets():
+    site = ranges_of_four_files()
+    site.step("sum", "reco", {"group_by": "all", "files_per_task": 7})
+    site.settle()
+    assert list(map(len, site.given("sum"))) == [7, 1]
+
+
+def test_a_dataset_is_summed_early_after_a_step_that_groups_by_input():
+    site = ranges_of_four_files(seconds=[30] * 7 + [130], estimate_s=130)
+    site.step("join", "reco", {"group_by": "input"})
+    site.step("sum", "join", {"group_by": "dataset"})
+    site.until(lambda: site.status("sum").committed)
+    assert (site.status("reco").committed, len(site.given("sum")[0])) == (7, 3)

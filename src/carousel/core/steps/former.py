@@ -1,6 +1,6 @@
 """Forms a step's tasks from its parent's outputs, in the order in which those commit.
 
-Only tasks are durable. Each leader finds again the outputs that wait for others of their dataset.
+Only tasks are durable. Each leader finds again the outputs that wait for others of their group.
 """
 
 from dataclasses import dataclass, field
@@ -24,27 +24,33 @@ SCAN_KEYS = 1 << 17
 FIRST_LOOK_KEYS = 64
 MAX_UNSORTED_KEYS = 1 << 14
 GATHERED, PASSED = 1, 2  # an output is in a group; it has no file for this step
+FILE_BITS = 31
+WIDTHS = {"input": 1, "dataset": 1 << FILE_BITS, "all": 1 << 62}  # of a span, by `group_by`
+
+Span = range  # the labels of the outputs that may share a task
 
 
 @dataclass(slots=True)
 class _Group:
-    """Outputs of one dataset that do not yet fill a task."""
+    """Outputs of one span that do not yet fill a task."""
 
     keys: list[int] = field(default_factory=list)
     files: int = 0
     size_bytes: int = 0
 
 
-class _Datasets:
-    """The parent's keys by dataset. Building this is slow and pure."""
+def _labels(datasets: Datasets, first_files: Ints) -> Ints:
+    """Give each output a number that sorts by its dataset, and then by its first file on tape."""
+    return np.asarray(datasets.numbers(first_files).astype(np.int64) << FILE_BITS | first_files)
+
+
+class _Index:
+    """The parent's keys in the order of their labels. Building this is slow and pure."""
 
     def __init__(self, datasets: Datasets, first_files: Ints) -> None:
-        numbers = datasets.numbers(first_files)
-        self.keys = np.argsort(numbers, kind="stable").astype(np.int32)
-        counts = np.bincount(numbers)
-        ends, present = np.cumsum(counts), np.flatnonzero(counts)
-        spans = zip((ends - counts)[present].tolist(), ends[present].tolist(), strict=True)
-        self.spans = dict(zip(map(datasets.names.__getitem__, present), spans, strict=True))
+        labels = _labels(datasets, first_files)
+        self.keys = np.argsort(labels, kind="stable").astype(np.int32)
+        self.labels = labels[self.keys]
 
 
 class Former:
@@ -58,11 +64,13 @@ class Former:
         self._arrived: list[int] = []  # keys of outputs that may be new
         self._cursor: int | None = 0  # the next key of a search for those that did not arrive
         self._search_again = self._reading = self.indexing = False
-        self._groups: dict[str, _Group] = {}
-        self._names = context.catalog.files.datasets  # by which those were gathered
-        self._datasets: _Datasets | None = None
-        self._awaited: dict[str, int] = {}  # by dataset: a place in its keys, all before it settled
-        self._stirred: dict[str, None] = {}  # datasets that may be complete
+        self._groups: dict[Span, _Group] = {}
+        self._datasets = context.catalog.files.datasets  # by which those were gathered
+        self._sorted: _Index | None = None
+        self._unsorted: dict[int, Ints] = {}  # by mark, for one look: labels due of the newer keys
+        # By span and mark: a place in the index, before which all have reached that mark.
+        self._awaited: dict[tuple[Span, int], int] = {}
+        self._stirred: dict[Span, None] = {}  # groups that may be complete
         self._formed: list[tuple[list[int], int, int]] = []  # keys, pieces and size of each task
         self._above: Former | None = None  # the parent's, if that is a step too
         self._below: list[Former] = []
@@ -133,15 +141,15 @@ class Former:
 
     def flush(self) -> None:
         """Room is short, so the fullest groups become tasks as they are."""
-        groups = sorted(self._groups, key=lambda name: -self._groups[name].size_bytes)
-        for name in groups[: len(groups) // 2 + 1]:
-            self._close(name)
+        groups = sorted(self._groups, key=lambda span: -self._groups[span].size_bytes)
+        for span in groups[: len(groups) // 2 + 1]:
+            self._close(span)
         self._record()
 
     def advance(self) -> None:
         context, campaign, parent = self._context, self._campaign, self._step.parent
-        if self._names is not context.catalog.files.datasets:
-            self._names, self._datasets = context.catalog.files.datasets, None
+        if self._datasets is not context.catalog.files.datasets:
+            self._datasets, self._sorted = context.catalog.files.datasets, None
             self._scatter()
         more = not all(member.ended for member in parent.family)
         if more and not (campaign.facts.growing or self._full):
@@ -159,9 +167,9 @@ class Former:
                 context.wake(context.now)
         last = not more and self.caught_up
         if last and not any(redo.left_undone for redo in parent.family[1:]):
-            for name in list(self._groups):
-                self._close(name)
-        elif self._groups and (last or self._above or not self._parent_grows):
+            for span in list(self._groups):
+                self._close(span)
+        elif self._groups:
             self._close_complete(last)
         self._record()
         if self._full or (last and not self._groups):
@@ -205,14 +213,15 @@ class Former:
             self._listings.known,
             self._seen.reach(self._versions.count),
         )
-        names = [""] * len(keys)
+        width, starts = WIDTHS[selection.group_by], [0] * len(keys)
         if selection.most_files > 1:
-            first_files = self._versions.first_files(keys).tolist()
-            names = self._context.catalog.files.datasets.take(first_files)
-        for key, name in zip(keys.tolist(), names, strict=True):
+            labels = _labels(self._datasets, self._versions.first_files(keys))
+            starts = (labels - labels % width).tolist()
+        for key, start in zip(keys.tolist(), starts, strict=True):
+            span = range(start, start + width)
             chosen = selection.of(known[key])
             files, size_bytes = len(chosen), size_of(chosen)
-            self._stirred[name] = None
+            self._stirred[span] = None
             if not files:
                 seen[key], self.passed = PASSED, self.passed + 1
                 self.newly_passed.append(key)
@@ -223,84 +232,90 @@ class Former:
                 seen[key] = GATHERED
             else:
                 seen[key] = GATHERED
-                self._add(name, key, files, size_bytes)
+                self._add(span, key, files, size_bytes)
         for former in self._below if self.newly_passed else ():
             former._stir()
 
-    def _add(self, name: str, key: int, files: int, size_bytes: int) -> None:
-        selection, group = self._selection, self._groups.get(name)
+    def _add(self, span: Span, key: int, files: int, size_bytes: int) -> None:
+        selection, group = self._selection, self._groups.get(span)
         if group and not selection.fits(group.files + files, group.size_bytes + size_bytes):
-            self._close(name)
+            self._close(span)
             group = None
         if group is None:
-            group = self._groups[name] = _Group()
+            group = self._groups[span] = _Group()
         group.keys.append(key)
         group.files, group.size_bytes = group.files + files, group.size_bytes + size_bytes
         if group.files >= selection.most_files or group.size_bytes >= selection.most_bytes:
-            self._close(name)
+            self._close(span)
 
-    def _close(self, name: str) -> None:
-        group = self._groups.pop(name)
+    def _close(self, span: Span) -> None:
+        group = self._groups.pop(span)
         self._formed.append((sorted(group.keys), 1, group.size_bytes))
 
     def _close_complete(self, last: bool) -> None:
-        """A dataset's last task need not wait for the end of the parent."""
+        """A group's last task need not wait for the end of the parent."""
         stirred, self._stirred = self._stirred, {}
-        for name in stirred:
+        former: Former | None = self
+        while former:
+            former._unsorted, former = {}, former._above
+        for span in stirred:
             if (
-                name in self._groups
-                and (last or self._parent_has_all(name))
-                and self._has_seen(name)
+                span in self._groups
+                and (last or self._parent_has_all(span))
+                and self._has_reached(span, GATHERED)
             ):
-                self._close(name)
+                self._close(span)
 
-    def _parent_has_all(self, name: str) -> bool:
-        """Whether the parent will get no further task of this dataset."""
-        above = self._above
-        if not (self._parent_grows and above):
-            return not self._parent_grows
-        return name not in above._groups and above._parent_has_all(name) and above._has_seen(name)
+    def _parent_has_all(self, span: Span) -> bool:
+        """Say whether the parent will get no further task with these labels."""
+        if not self._parent_grows:
+            return True
+        if above := self._above:
+            return above._parent_has_all(span) and above._has_reached(span, PASSED)
+        return len(span) == 1  # an open campaign takes each file in only once
 
-    def _index(self) -> _Datasets | None:
-        """Give the parent's keys by dataset, but for a few of the newest, or have them sorted."""
+    def _index(self) -> _Index | None:
+        """Give the parent's keys by label, but for a few of the newest, or have them sorted."""
         count = self._versions.count
-        if self._datasets and count - len(self._datasets.keys) <= MAX_UNSORTED_KEYS:
-            return self._datasets
+        if self._sorted and count - len(self._sorted.keys) <= MAX_UNSORTED_KEYS:
+            return self._sorted
         if not self.indexing:
-            self.indexing, versions, names = True, self._versions, self._names
+            self.indexing, versions, datasets = True, self._versions, self._datasets
             self._context.run(
-                lambda: _Datasets(names, versions.first_files(np.arange(count, dtype=np.int32))),
-                partial(self._indexed, self._names),
+                lambda: _Index(datasets, versions.first_files(np.arange(count, dtype=np.int32))),
+                partial(self._indexed, datasets),
             )
         return None
 
-    def _indexed(self, names: Datasets, datasets: _Datasets) -> None:
-        self._datasets, self.indexing = datasets if names is self._names else None, False
+    def _indexed(self, datasets: Datasets, index: _Index) -> None:
+        self._sorted, self.indexing = index if datasets is self._datasets else None, False
         self.parent_changed()
 
-    def _has_seen(self, name: str) -> bool:
-        """Whether no output of this dataset is still to come from the parent's present tasks."""
-        if not (datasets := self._index()):
+    def _has_reached(self, span: Span, mark: int) -> bool:
+        """Say whether each of the parent's present tasks with these labels is in a task here, was
+        given up, or has at least this mark.
+        """
+        if not (index := self._index()):
             return False
-        start, end = datasets.spans.get(name, (0, 0))
-        at, look = self._awaited.get(name, start), FIRST_LOOK_KEYS
-        seen = self._seen.reach(self._versions.count)
-        if name in self._awaited and at < end and not seen[datasets.keys[at]]:
-            return False
-        while at < end:
-            if (due := self._due(datasets.keys[at : min(at + look, end)])).any():
-                self._awaited[name] = at + int(due.argmax())
-                return False
+        start, end = index.labels.searchsorted([span.start, span.stop]).tolist()
+        at, look = self._awaited.get((span, mark), start), FIRST_LOOK_KEYS
+        while at < end and not (due := self._due(index.keys[at:end][:look], mark)).any():
             at, look = at + look, min(4 * look, SCAN_KEYS)
-        self._awaited[name] = end
-        newest = np.arange(len(datasets.keys), self._versions.count, dtype=np.int32)
-        files = self._versions.first_files(newest[self._due(newest)])
-        return name not in self._names.take(files.tolist())
+        if end - start > FIRST_LOOK_KEYS:
+            self._awaited[span, mark] = at + int(due.argmax()) if at < end else end
+        if at < end or len(index.keys) == self._versions.count:
+            return bool(at >= end)
+        if mark not in self._unsorted:
+            newest = np.arange(len(index.keys), self._versions.count, dtype=np.int32)
+            files = self._versions.first_files(newest[self._due(newest, mark)])
+            self._unsorted[mark] = np.sort(_labels(self._datasets, files))
+        start, end = self._unsorted[mark].searchsorted([span.start, span.stop]).tolist()
+        return bool(start == end)
 
-    def _due(self, keys: Ints) -> NDArray[np.bool_]:
-        unseen = self._seen.reach(self._versions.count)[keys] == 0
+    def _due(self, keys: Ints, mark: int) -> NDArray[np.bool_]:
+        unseen = self._seen.reach(self._versions.count)[keys] < mark
         unread = unseen & (self._step.first_readers(keys) == NONE)
-        return np.asarray(unread & ~self._versions.given_up(keys))
+        return np.asarray(unread & ~self._versions.given_up(keys) if unread.any() else unread)
 
     def _record(self) -> None:
         formed, self._formed = self._formed, []

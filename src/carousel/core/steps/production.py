@@ -265,5 +265,5 @@ class Production:
 
 _CHANGES = (
     r.PhaseChanged | r.TasksChanged | r.TasksRepeated | r.Growing | r.OutputsDeleted
-    | r.DestinationChanged | r.Reconfigured
+    | r.DestinationChanged | r.Reconfigured | r.Closed | r.TasksAdded
 )  # fmt: skip

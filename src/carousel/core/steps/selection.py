@@ -17,9 +17,10 @@ class Chosen(NamedTuple):
 class Selection:
     def __init__(self, reading: Reading) -> None:
         self._matches = matcher(reading.files)
-        by_size = reading.bytes_per_task is not None
+        several = reading.bytes_per_task or reading.group_by
+        self.group_by = reading.group_by or "dataset"
         room = MAX_INPUTS_PER_TASK - len(reading.shared)
-        self.most_files = min(reading.files_per_task or (room if by_size else 1), room)
+        self.most_files = min(reading.files_per_task or (room if several else 1), room)
         self.most_tasks = reading.sample or 2**63
         self.most_bytes = reading.bytes_per_task or 2**63
 
