@@ -148,6 +148,7 @@ class CampaignSpec(Strict, frozen=True, kw_only=True):
     time_growth: Growth = 1
     group: Name | None = None  # whose share of the site it uses
     max_running: Count = 0  # attempts at a time; 0 for no limit
+    in_place: bool = False  # inputs are read-only, and not copied where a worker sees the buffer
 
 
 class SettingsChange(Strict, frozen=True, kw_only=True):

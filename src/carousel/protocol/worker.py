@@ -42,6 +42,7 @@ class Payload(Message):
     unfit: str = ""  # why no attempt can start
     scope: Scope = Scope()
     sent: dict[str, Sent] = {}
+    in_place: bool = False
 
     def sendable(self) -> "Payload":
         """An earlier release stored settings of any size, even more than a frame holds."""

@@ -171,6 +171,7 @@ class CommandRunner:
                 if isinstance(message, orders.Freed):
                     job.free_slot()
                 elif message.paths:
+                    self._staging.note_lacking(job.attempt.inputs, begin.sources or [], message)
                     await supply(job.attempt.inputs, storage, message)
                     shepherd.send(orders.Supplied())
                 job.fetched = True
@@ -212,10 +213,12 @@ class CommandRunner:
             return message
 
         if begin.terse and not sent and self._staging.is_simple(inputs):
-            begin.sources = [orders.Source(storage.url_of(inputs[0].node))]
+            begin.sources = [self._staging.source(inputs[0], storage, payload.in_place)]
             self._send(job, shepherd, begin, storage)
             return shepherd
-        await (self._staging.stage(inputs, storage, ask) if is_first else ask(None))
+        await (
+            self._staging.stage(inputs, storage, ask, payload.in_place) if is_first else ask(None)
+        )
         if sent and self._sent and not (target := Path(begin.folder, "sent")).exists():
             await self._sent.lay_out(sent, target)
         shepherd.send(orders.Supplied())

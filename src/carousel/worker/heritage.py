@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import select
+from collections.abc import Iterator
 
 from carousel.worker.seccomp import CALLS
 
@@ -27,6 +28,16 @@ class Heritage:
 
     def has_changed(self) -> bool:
         return bool(self._mounts.poll(0)) or self._look() != self._at_first
+
+    @contextlib.contextmanager
+    def mounting(self) -> Iterator[None]:
+        """The shepherd's own mounts in this block are no change."""
+        if self._mounts.poll(0):
+            self._at_first = []
+        try:
+            yield
+        finally:
+            self._mounts.poll(0)
 
     def _look(self) -> list[object]:
         found: list[object] = [

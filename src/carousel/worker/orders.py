@@ -72,6 +72,7 @@ class Source(msgspec.Struct, array_like=True, gc=False):
     url: str = ""
     path: str = ""
     adler32: int | None = None  # that the copy must have
+    in_place: bool = False  # link to the node's own file, or else do without
 
 
 class Begin(_Message):

@@ -27,6 +27,7 @@ from carousel.storage.wire import SMALL_BYTES
 from carousel.worker import endings, folder, heritage, hiding, orders, reaping, writeback
 from carousel.worker.flock import Flock
 from carousel.worker.function import Resident
+from carousel.worker.in_place import InPlace
 from carousel.worker.orders import Answer, Begin, Order, Setup, Source
 from carousel.worker.program import Program
 from carousel.worker.removal import remove_tree
@@ -71,6 +72,8 @@ class Shepherd:
         except OSError as error:
             self._cannot_hide = str(error)
         self._heritage = heritage.Heritage(hidden)
+        has_own_mounts = bool(hidden) and not (setup.landlock or self._cannot_hide)
+        self._in_place = InPlace(self._heritage, has_own_mounts)
         self._signals = select.poll()
         self._signals.register(self._woken, select.POLLIN)
         self._began, self._has_spoken = 0.0, True  # of the present command
@@ -132,6 +135,8 @@ class Shepherd:
             else:
                 came = list(map(self._get, *work))
             lacking = [place for place, has_come in enumerate(came) if not has_come]
+        elif self._programs[begin.attempt.campaign].payload.in_place:
+            self._in_place.take_over(begin.attempt.inputs, values.inputs)
         waits, go = begin.waits or bool(lacking), None
         self._has_spoken = waits or not begin.terse
         if self._has_spoken:
@@ -144,6 +149,9 @@ class Shepherd:
 
     def _get(self, wanted: Input, source: Source | None, path: str) -> bool:
         if source and source.url and self._transfers:
+            if source.in_place:
+                found = self._transfers.find(wanted, source.url)
+                return bool(found and self._in_place.link(wanted, found, path))
             return self._transfers.fetch(wanted, source.url, path)
         if source and source.path:
             # A copy rather than a link: a command may write to its inputs.
@@ -170,7 +178,9 @@ class Shepherd:
         expected = folder.Expected(required, kept, may_have_no_file=allowed, may_have_no_byte=fair)
         work_was_used = writeback.watch_for_files(order.cwd)
         with writeback.watching(begin.folder) as since:
-            endings.judge(answer := self._run(order, values), begin.attempt, payload)
+            answer = self._run(order, values)
+            self._in_place.check()
+            endings.judge(answer, begin.attempt, payload)
             if self._has_spoken:
                 self._tether.send(orders.Freed())
             had_files = work_was_used()

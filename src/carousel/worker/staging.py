@@ -2,6 +2,7 @@
 
 import itertools
 import logging
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack
 from functools import partial
@@ -18,6 +19,7 @@ from carousel.worker.orders import Fetched, Source
 from carousel.worker.sharing import SharedFetches
 
 WORTH_SHARING_BYTES = 2 << 20  # on a busy worker, a smaller input costs less to fetch twice
+OUT_OF_SIGHT_S = 60.0  # for which a node's copies are fetched, once one could not be read in place
 
 log = logging.getLogger(__name__)
 
@@ -29,6 +31,26 @@ class Staging:
         self.cache = Cache[Source](cache_bytes, lambda old: Path(old.path).unlink(missing_ok=True))
         self._names = (scratch / f"cached-{n}" for n in itertools.count())
         self._fetches = SharedFetches()
+        self._out_of_sight_until: dict[str, float] = {}  # by storage node
+
+    def source(self, wanted: Input, storage: StorageClient, in_place: bool) -> Source:
+        """Return the input's storage node as its source."""
+        in_sight = time.monotonic() > self._out_of_sight_until.get(wanted.node, 0)
+        in_place &= in_sight and wanted.size > SMALL_BYTES
+        return Source(storage.url_of(wanted.node), in_place=in_place)
+
+    def note_lacking(
+        self, inputs: list[Input], sources: list[Source | None], fetched: Fetched
+    ) -> None:
+        for place in fetched.lacking:
+            if (source := sources[place]) and source.path:
+                # It may have rotted, or a site's cleaner may have removed it.
+                log.warning("the cache has lost %r, which is fetched again", inputs[place].path)
+                self.cache.reject(inputs[place], source)
+            elif source and source.in_place:
+                if (node := inputs[place].node) not in self._out_of_sight_until:
+                    log.info("an input on %s cannot be read in place, and is fetched", node)
+                self._out_of_sight_until[node] = time.monotonic() + OUT_OF_SIGHT_S
 
     def is_simple(self, inputs: list[Input]) -> bool:
         """Whether a busy worker's shepherd may fetch these with no regard to other attempts."""
@@ -36,11 +58,13 @@ class Staging:
         plain = len(inputs) == 1 and not (wanted.shared or wanted.part)
         return plain and wanted.size < WORTH_SHARING_BYTES and not self.cache.has(wanted)
 
-    async def stage(self, inputs: list[Input], storage: StorageClient, ask: Ask) -> None:
+    async def stage(
+        self, inputs: list[Input], storage: StorageClient, ask: Ask, in_place: bool
+    ) -> None:
         """Return once the inputs are in the attempt's folder, and no other attempt copies them."""
         # Small ones travel in the client's batches, which need no connection of their own.
         sources = [
-            Source(storage.url_of(x.node)) if x.size > SMALL_BYTES and not x.part else None
+            self.source(x, storage, in_place) if x.size > SMALL_BYTES and not x.part else None
             for x in inputs
         ]
 
@@ -50,17 +74,15 @@ class Staging:
 
         async def fetch(neighbours: str | None) -> str:
             fetched = await ask([Source(path=neighbours), *sources[1:]] if neighbours else sources)
-            for place in fetched.lacking:
-                if (source := sources[place]) and source.path:
-                    # It may have rotted, or a site's cleaner may have removed it.
-                    log.warning("the cache has lost %r, which is fetched again", inputs[place].path)
-                    self.cache.reject(inputs[place], source)
+            self.note_lacking(inputs, sources, fetched)
             await supply(inputs, storage, fetched)
             return fetched.paths[0]
 
         async with AsyncExitStack() as holds:
-            await for_each([n for n, x in enumerate(inputs) if x.shared or self.cache.has(x)], hold)
-            if inputs[0].part or (sources[0] and sources[0].path):
+            linked = {n for n, source in enumerate(sources) if source and source.in_place}
+            hot = [n for n, x in enumerate(inputs) if x.shared or self.cache.has(x)]
+            await for_each([n for n in hot if n not in linked], hold)
+            if inputs[0].part or 0 in linked or (sources[0] and sources[0].path):
                 await fetch(None)
             else:
                 await self._fetches.get(inputs[0], fetch)

@@ -51,6 +51,12 @@ class Transfers:
         reply, adler32 = ranges.joined(came)
         return (reply.size, reply.adler32) == (wanted.size, adler32)
 
+    def find(self, wanted: Input, url: str) -> wire.Reply | None:
+        """Ask where the input lies on its node's disk."""
+        with contextlib.suppress(CarouselError), self._calls([(wanted.node, url)]) as (call,):
+            return call.ask(wire.FindCopy(wanted.copy))
+        return None
+
     def put(
         self, key: OutputKey, folder: str, output: Survey, targets: list[Target]
     ) -> list[wire.Reply]:

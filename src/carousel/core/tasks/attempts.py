@@ -270,6 +270,7 @@ class Pool:
     def __init__(self, name: str) -> None:
         self.name = name
         self.workers: dict[str, Worker] = {}
+        self.machines: dict[str, dict[Worker, None]] = {}  # the same, by `nearness.machine_of`
         self.slots = 0
         # These two have each worker's connection.
         self.idle: dict[Worker, Peer] = {}  # those with a free slot

@@ -218,10 +218,13 @@ class Backlog:
         places += [len(ready) - 1] * (len(failed) % 2)  # by turns, the last to be staged
         places += [(start + n) % len(ready) for n in range(min(len(ready), MAX_PROBES_EXAMINED))]
         for place in places:
-            if (entry := ready[place])[1] not in failed:
-                del ready[place]
-                ready.appendleft(entry)
-                return
+            if ready[place][1] not in failed:
+                return self.put_first(place)
+
+    def put_first(self, place: int) -> None:
+        entry = self.ready[place]
+        del self.ready[place]
+        self.ready.appendleft(entry)
 
     def _move(self, task: int, to: Place) -> None:
         if to not in MOVES[self.place_at[task]]:

@@ -16,6 +16,7 @@ from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers import domains
 from carousel.core.tasks.attempts import DEADLINE_MARGIN, NOT_STARTED, Pool, Run, TaskQueue, Worker
+from carousel.core.tasks.nearness import Nearness
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.runtimes import OVERDUE_FACTOR, RunTimes
 from carousel.core.tasks.slot_shares import (
@@ -49,6 +50,7 @@ class Dispatcher:
     ) -> None:
         self._context, self._buffer = context, buffer
         self._queues, self._workforce = queues, workforce
+        self._nearness = Nearness(buffer)
         self._allowance = 0
         self._room_bytes: dict[
             str, RoomLeft
@@ -290,7 +292,8 @@ class Dispatcher:
         choosy = any(queue.has_needs or queue.breaker.spared for queue in queues)
         queues.sort(key=urgency)
         refusals = 0
-        turns: list[Worker] = []
+        self._nearness.look_at(pool, queues)
+        turns = self._nearness.first_turns(pool, queues, workers)
         while queues and backlog > 0 and refusals < len(workers) and self._allowance > floor:
             # To find its first, a dict steps over all that have left it. So take many at a time.
             if not turns:
@@ -341,6 +344,8 @@ class Dispatcher:
             if not (most and ready):
                 turn += 1
                 continue
+            if not probing and self._nearness.bring_forward(queue, worker, self._context.now):
+                most = 1
             if given := self._attempts(queue, worker, most):
                 attempts += given
                 if kept_s < math.inf:
@@ -455,4 +460,5 @@ def _payload(queue: TaskQueue) -> Payload:
         trace_processes=spec.trace_processes,
         keep_logs=spec.keep_logs,
         may_fail=spec.may_fail,
+        in_place=spec.in_place,
     )

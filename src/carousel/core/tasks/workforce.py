@@ -15,6 +15,7 @@ from carousel.core.tasks.attempts import (
     Worker,
 )
 from carousel.core.tasks.capacity import Census
+from carousel.core.tasks.nearness import machine_of
 from carousel.core.tasks.queues import TaskQueues
 from carousel.locality import prefetch
 from carousel.protocol.worker import Cancel, Ended, Report, Result, WorkerHello
@@ -84,6 +85,7 @@ class Workforce:
                 hello, host, pool, context.presences.at[peer]
             )
             pool.workers[worker.name] = worker
+            pool.machines.setdefault(machine_of(host.name), {})[worker] = None
             pool.slots += worker.slots
             self.last_hello_at = context.now  # one that merely changes its link brings no news
             host.workers += 1
@@ -376,6 +378,9 @@ class Workforce:
             else:
                 self.run_again(run)
         del self._by_name[worker.name], worker.pool.workers[worker.name]
+        del worker.pool.machines[machine := machine_of(worker.host.name)][worker]
+        if not worker.pool.machines[machine]:
+            del worker.pool.machines[machine]
         worker.pool.slots -= worker.slots
         worker.host.workers -= 1
         if not worker.host.workers and not worker.host.breaker.tripped:

@@ -1,0 +1,85 @@
+"""Commands read staged copies where they lie, and can harm none."""
+
+import asyncio
+import hashlib
+import os
+
+import pytest
+
+from carousel.protocol.storage import Delete, MayUnlink, Removed, Unlink
+from tests.support.bench import AS_ROOT, AS_USER, needs_namespaces
+from tests.support.pilot import CONTENT
+from tests.support.sites import until
+from tests.support.storage import flip
+
+pytestmark = needs_namespaces
+
+HARM = 'echo x >> "$f"; true > "$f"; chmod 0 "$f"; ln -L "$f" own && true > own'
+HARM += '; mount -o remount,rw "$d"; umount -l "$d"; mv "$c" moved; rm -f "$c"; touch "$d/stray"'
+
+
+def copy_in(site):
+    (path,) = (site.data("s1") / "buffer").iterdir()
+    return path
+
+
+def assign(pilot, script, count=1):
+    script = f'f="$1"; c=$(readlink -f "$f"); d=$(dirname "$c"); {script}'
+    words = "sh", "-c", script, str(pilot.folder), "{input}", ">", "x"
+    pilot.assign(*words, count=count, in_place=True)
+
+
+async def outcomes(pilot, count=1):
+    await until(lambda: len(pilot.told("results") + pilot.told("ended")) == count)
+    return [one.sha256 for one in pilot.told("results")] + [e.outcome for e in pilot.told("ended")]
+
+
+@pytest.mark.parametrize("wrapper", [[], AS_USER, AS_ROOT], ids=["as it is", "user", "root"])
+async def test_no_command_can_change_the_copy_that_it_reads(pilot, site):
+    before = (copy := copy_in(site)).stat()
+    assign(pilot, f'[ "$c" = "{copy}" ] || exit 9; {HARM}; cat "$f"', count=2)
+    assert await outcomes(pilot, 2) == [hashlib.sha256(CONTENT).digest()] * 2
+    assert copy_in(site).stat().st_ctime_ns == before.st_ctime_ns and copy.read_bytes() == CONTENT
+
+
+@pytest.mark.parametrize("flags", [["--slots", "4"]])
+async def test_a_busy_worker_reads_in_place_too(pilot):
+    pilot.assign(
+        "find", "{input}", "-type", "l", "-printf", "1", ">", "x", count=200, in_place=True
+    )
+    assert await outcomes(pilot, 200) == [hashlib.sha256(b"1").digest()] * 200
+
+
+async def test_a_shepherd_that_takes_an_attempt_over_guards_its_copy(pilot, site):
+    assign(pilot, f'renice -n 3 $PPID >&2; [ -L "$f" ] || exit 9; {HARM}; cat "$f"', count=4)
+    assert await outcomes(pilot, 4) == [hashlib.sha256(CONTENT).digest()] * 4
+    assert copy_in(site).read_bytes() == CONTENT
+
+
+@pytest.mark.parametrize("flags", [["--no-hide-secrets"]])
+async def test_a_worker_that_cannot_guard_a_copy_fetches_its_own(pilot, site):
+    assign(pilot, 'cat "$f"; : > "$f"', count=2)
+    assert await outcomes(pilot, 2) == [hashlib.sha256(CONTENT).digest()] * 2
+    assert copy_in(site).read_bytes() == CONTENT
+
+
+async def test_a_rotten_copy_is_given_to_no_command_and_is_removed(pilot, site):
+    flip(copy_in(site))
+    assign(pilot, 'cat "$f"')
+    assert await outcomes(pilot) == ["input"]
+    await until(lambda: pilot.leader.of(Removed))
+
+
+@pytest.mark.parametrize("end", ["echo", "exit 1"])
+async def test_a_deleted_copy_keeps_no_room_and_voids_the_attempt_that_reads_it(pilot, site, end):
+    wait = 'exec 3< "$f"; touch "$0/open"; until [ -e "$0/go" ]; do sleep 0.01; done'
+    assign(pilot, f"{wait}; cat <&3; {end}")
+    await until((pilot.folder / "open").exists)
+    with await asyncio.to_thread(copy_in(site).open) as held:
+        pilot.leader.broadcast(Delete([1]))
+        (asked,) = await until(lambda: pilot.leader.of(MayUnlink))
+        pilot.leader.broadcast(Unlink(asked.turn))
+        await until(lambda: len(pilot.leader.of(Removed)) == len(pilot.directory.nodes))
+        assert not os.fstat(held.fileno()).st_blocks
+    (pilot.folder / "go").touch()
+    assert await outcomes(pilot) == ["input"]
