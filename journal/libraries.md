@@ -68,3 +68,10 @@ A cap on the room held by tasks that wait for any one library was planned, and d
 ## With one library
 
 `bench/digests.py 200` gives the same 200 lines before and after, once the old tree's `SetShare` and `TapeRelieved` have the two new fields at their defaults.
+
+## A name is no proof
+
+A model tester scanned two libraries on a running cluster. Each had its own `/raw/a`, of one size and with no checksum. The scan took one for a copy of the other, and with `main` down, a task committed the wrong bytes.
+And where a mirror had an older version, the correction that its scan printed gave that size to the first copy, which could then not be read.
+
+A copy now needs what a repack needs: a checksum in the entry, which every read checks, or the operator's word. Comparing times would not do, as mirrors seldom keep them. A scan offers corrections only for the files whose first copy it has listed.

@@ -24,20 +24,20 @@ class Cluster:
         self._path.write_text("\n".join([*lines, ""]))
         return self.offer(inventory.read(self._path), correct)
 
-    def offer(self, table, correct=False):
+    def offer(self, table, correct=False, unchanged=False):
         archive = Archive.of(*self._changes)
         shape = unplaced.Shape(self.sites, sum(self["size"]))
-        changes = comparison.compare(archive, table, correct)
+        changes = comparison.compare(archive, table, correct, unchanged)
         self._changes += [comparison.placed(it, shape, archive) for it in changes if len(it)]
         return tuple(map(len, changes))
 
-    def scan(self, *rows, library="main"):
+    def scan(self, *rows, library="main", vouched=False):
         found = pl.DataFrame(rows, ["file", "size", "adler32"], orient="row")
         table = inventory.of_scan(found.with_columns(modified=0, dataset=pl.lit("d")), library)
-        news, differing = comparison.sift(
-            Archive.of(*self._changes), table, unplaced.Shape(self.sites)
+        news, differing, *self.left_out = comparison.sift(
+            Archive.of(*self._changes), table, unplaced.Shape(self.sites), vouched
         )
-        return self.offer(news), differing["file"].to_list()
+        return self.offer(news, unchanged=vouched), differing["file"].to_list()
 
     def retire(self, name):
         changes = comparison.retire(Archive.of(*self._changes), pa.table({"file": [name]}))
@@ -152,11 +152,28 @@ def test_a_scan_of_another_library_finds_second_copies(cluster):
     cluster.add("file,cartridge,order,size", "/a,robot:T,1,5")
     assert cluster.scan(("/a", 5, -1)) == ((0, 0, 0), [])
     found = ("/a", 5, 7), ("/b", 5, -1)
-    assert cluster.scan(*found, library="east") == ((1, 1, 0), [])
-    assert cluster.scan(*found, library="east") == ((0, 0, 0), [])
+    assert cluster.scan(*found, library="east", vouched=True) == ((1, 1, 0), [])
+    assert cluster.scan(*found, library="east", vouched=True) == ((0, 0, 0), [])
     assert cluster.add("file,size", "/b,6", correct=True) == (0, 0, 1)
     assert cluster["cartridge"] == ["robot:T", "east:unknown#1"]
     assert cluster["second_cartridge"] == ["east:unknown#1", None]
+
+
+def test_a_name_and_a_size_do_not_show_that_another_library_has_the_same_file(cluster):
+    cluster.sites["east"] = cluster.sites["main"]
+    cluster.scan(("/a", 5, -1), ("/b", 5, 7))
+    cluster.scan(("/a", 5, 7), ("/b", 5, -1), library="east")
+    assert (cluster["second_cartridge"], cluster.left_out) == ([None, "east:unknown#1"], [1, 0])
+    with pytest.raises(Conflict, match="--second-copies"):
+        cluster.add("file,cartridge,size", "/a,east:unknown#,5")
+    assert cluster.add("file,cartridge,size,copy", "/a,east:unknown#,5,2") == (0, 1, 0)
+
+
+def test_a_scan_offers_no_correction_of_another_librarys_file(cluster):
+    cluster.sites["east"] = cluster.sites["main"]
+    cluster.scan(("/a", 5, -1))
+    assert cluster.scan(("/a", 3, -1), library="east") == ((0, 0, 0), [])
+    assert cluster.left_out == [0, 1]
 
 
 def test_a_scenario_must_know_every_place(tmp_path):

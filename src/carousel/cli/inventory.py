@@ -69,6 +69,13 @@ def scan(
         Path | None,
         typer.Option(metavar="FILE", help="Add nothing, and write a .csv or .parquet listing."),
     ] = None,
+    second_copies: Annotated[
+        bool,
+        typer.Option(
+            "--second-copies",
+            help="Your word that a file with the name and size of another library's is its copy.",
+        ),
+    ] = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
@@ -87,13 +94,23 @@ def scan(
             common.warn(f"{units.count(found, 'file')} so far")
 
     with common.connect(cluster) as client:
-        done = client.scan_inventory(url, dataset, to, progress)
+        done = client.scan_inventory(url, dataset, to, progress, second_copies)
     for name, why in list(done.skipped.items())[:SHOWN_ROWS]:
         common.warn(f"Skipped {name}: {why}")
     if done.skipped_count > SHOWN_ROWS:
         common.warn(f"Skipped {done.skipped_count - SHOWN_ROWS:,} more; see --json.")
     if done.differing:
         _tell_of_differing(done, cluster / DIFFERING_FILE)
+    if done.unproven:
+        common.warn(
+            f"Left out {units.count(done.unproven, 'file')} with the name and size of another "
+            "library's, and no checksum. If the content is the same, scan with --second-copies."
+        )
+    if done.namesakes:
+        common.warn(
+            f"Left out {units.count(done.namesakes, 'file')} with the name of another library's, "
+            "but not its size or checksum."
+        )
     common.emit(done, as_json, done.message)
     if done.unlisted_folders:
         common.warn(f"{units.count(done.unlisted_folders, 'folder')} could not be listed.")

@@ -257,11 +257,13 @@ class AsyncClient:
         dataset: str | None = None,
         to: Path | str | None = None,
         progress: Callable[[int], None] | None = None,
+        second_copies: bool = False,
     ) -> api.Scanned:
         """List a folder of one of the cluster's libraries, from here, and add its new files.
 
         By default a file's folder is its dataset. With `to`, the listing is only written there.
-        `progress` is told how many files have been found.
+        `progress` is told how many files have been found. `second_copies` is the word that a file
+        with the name and size of another library's is a copy of it, though it has no checksum.
         """
         from carousel.client import exports, scanning
         from carousel.tape import scan
@@ -271,7 +273,9 @@ class AsyncClient:
                 table,
                 "/v1/inventory",
                 api.InventoryOutcome,
-                lambda upload: api.InventoryRequest(upload=upload, verb="scan"),
+                lambda upload: api.InventoryRequest(
+                    upload=upload, verb="scan", unchanged=second_copies
+                ),
             )
 
         if target := Path(to) if to else None:

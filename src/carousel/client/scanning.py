@@ -128,6 +128,8 @@ async def _offer_all(
         done.moved += outcome.moved
         done.differing_count += outcome.differing_count
         done.differing += outcome.differing[: MAX_DIFFERING - len(done.differing)]
+        done.unproven += outcome.unproven
+        done.namesakes += outcome.namesakes
         done.notes += outcome.notes
     facts = [f"{done.added:,} added"] + [f"{done.moved:,} got a second copy"] * bool(done.moved)
     done.message = "; ".join([done.message, *facts, *done.notes])

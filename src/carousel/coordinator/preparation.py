@@ -32,7 +32,8 @@ def compare_inventory(
     if request.verb == "scan" or (request.verb == "add" and all(shape.sites.values())):
         offered = comparison.under_known_names(archive, offered)
     if request.verb == "scan":
-        offered, differing = comparison.sift(archive, offered, shape)
+        sifted = comparison.sift(archive, offered, shape, request.unchanged)
+        offered, differing, found.unproven, found.namesakes = sifted
         found.differing_count, found.differing = len(differing), differing[:MAX_DIFFERING].rows()
     if request.verb == "retire":
         changes = comparison.retire(archive, offered)

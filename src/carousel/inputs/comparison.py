@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 import polars as pl
@@ -48,10 +49,19 @@ def under_known_names(archive: Archive, offered: pa.Table) -> pa.Table:
     return offered.set_column(offered.column_names.index("file"), "file", column)
 
 
-def sift(archive: Archive, found: pa.Table, shape: Shape) -> tuple[pa.Table, pl.DataFrame]:
-    """Return what a scan has found that may be added, and the known files that differ now.
+class Sifted(NamedTuple):
+    """What a scan has found."""
 
-    A known file keeps its entry, retired or not. It can only gain a copy in another library.
+    news: pa.Table  # that may be added
+    differing: pl.DataFrame  # known files whose first copy has changed
+    unproven: int  # files that may be copies of another library's
+    namesakes: int  # files that differ from another library's of their name
+
+
+def sift(archive: Archive, found: pa.Table, shape: Shape, vouched: bool = False) -> Sifted:
+    """Sort out what a scan has found. A known file keeps its entry, retired or not.
+
+    It gains a copy in another library if a checksum will catch a wrong one, or that is `vouched`.
     """
     inventory.require_columns(found)
     files = pl.DataFrame(found).with_row_index("row")
@@ -62,13 +72,14 @@ def sift(archive: Archive, found: pa.Table, shape: Shape) -> tuple[pa.Table, pl.
     summed = pl.min_horizontal("adler32", "old_adler32") != NO_CHECKSUM
     differs = pl.col("size") != pl.col("old_size")
     differs |= summed & (pl.col("adler32") != pl.col("old_adler32"))
-    copies = both.filter(
-        ~differs, ~in_same_library(shape.sites), pl.col("old_second_cartridge").is_null()
-    )
+    others = both.filter(~(own := in_same_library(shape.sites)))
+    alike = others.filter(~differs, pl.col("old_second_cartridge").is_null())
+    copies = alike.filter((pl.col("old_adler32") != NO_CHECKSUM) | vouched)
     bare = copies.with_columns(dataset=pl.lit(""), adler32=pl.lit(NO_CHECKSUM, pl.Int64))
     more = bare.select(found.column_names).to_arrow().cast(found.schema)
     news = pa.concat_tables([found.filter(ids == ABSENT), more])
-    return news, both.filter(differs).select("file", "size", "adler32")
+    differing = both.filter(differs, own).select("file", "size", "adler32")
+    return Sifted(news, differing, len(alike) - len(copies), len(others.filter(differs)))
 
 
 def placed(files: pa.Table, shape: Shape, archive: Archive | None = None) -> pa.Table:

@@ -410,6 +410,7 @@ def compare(
     new = offer.filter(ids == ABSENT)
     offer = offer.with_columns(ids).filter(ids != ABSENT)
     both = offer.hstack(held.select(pl.exclude("file").name.prefix("old_"))[offer["id"]])
+    both = both.with_columns(lone=pl.col("second_cartridge").is_null())
     both = unplaced.with_known_places(both.with_columns(values.look(both["old_dataset"])), correct)
     stays = listed(known)
     other = ~stays[both["id"].to_numpy()]
@@ -451,6 +452,12 @@ def _refuse_unproven(both: pl.DataFrame) -> None:
     def has_first(prefix: str) -> pl.Expr:
         return pl.col(f"{prefix}cartridge").ne_missing(pl.col(f"{prefix}second_cartridge"))
 
+    guessed = both.filter("lone", pl.col("second_cartridge").is_not_null())["file"]
+    if len(guessed):
+        raise Conflict(
+            f"{shown(guessed[0])} is in another library already, and its entry has no checksum to "
+            "show that this is the same file. If it is, add it with --second-copies"
+        )
     seconds = pl.col("second_cartridge", "old_second_cartridge").is_not_null()
     moves = (has_first("") & has_first("old_") & _elsewhere("")) | (
         pl.all_horizontal(seconds) & _elsewhere("second_")

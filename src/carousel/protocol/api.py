@@ -45,6 +45,9 @@ class InventoryOutcome(Outcome, kw_only=True):
     # Of a scan: the known files that have another size or checksum now, and some of them.
     differing_count: int = 0
     differing: list[tuple[str, int, int]] = []  # file, size, adler32 or NO_CHECKSUM
+    # It leaves out these, which have the name of another library's file:
+    unproven: int = 0  # with its size, but no checksum shows that they are copies
+    namesakes: int = 0  # with another size or checksum
     notes: list[str] = []  # with which the message ends
 
 
