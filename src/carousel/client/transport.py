@@ -7,6 +7,7 @@ import math
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Collection, Iterator
+from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
 import aiohttp
@@ -36,6 +37,9 @@ RETRY_S = 0.2
 DETOUR_AFTER_S = 1.5  # past TCP's second try at a connection
 DETOUR_KEPT_S = 10
 LEADER_KEPT_S = 60  # each search also tells where the other coordinators are now
+HEAD_START_S = 0.1  # in a new client's first search, for the leader that this process found last
+
+_last_found: dict[Path, str] = {}  # the leader's name, by the cluster's folder
 
 
 class _Answer(NamedTuple):
@@ -154,12 +158,16 @@ class Transport:
         """
         answers: dict[str, CoordinatorStatus | CarouselError] = {}
         hearing_since: dict[str, float] = {}
+        likely = None if self._has_answered else _last_found.get(self._site.folder)
 
         async def poll(name: str) -> str:
+            if likely not in (None, name):  # which mostly spares the others a TLS handshake
+                await asyncio.sleep(HEAD_START_S)
             while True:
                 url = self._members[name]
                 answer, hint, hears = await self._member(url)
                 if isinstance(answer, CoordinatorStatus) and answer.role == "leader":
+                    _last_found[self._site.folder] = name
                     return url
                 if hint and hint not in self._members.values():  # moved since cluster.toml was read
                     moved = (await self._member(hint)).said

@@ -441,7 +441,7 @@ async def _submit(leading: LeaderContext, request: web.Request) -> object:
     check = partial(
         access.check_submission, request, leading.catalog, leading.site.folder, submission.spec
     )
-    await calls.begin(leading, request, access.signature(request, f"submit {name}", name), check)
+    calls.sign(leading, request, access.signature(request, f"submit {name}", name), check)
     async with sent.secured(leading.blobs, submission.spec):
         with _uploaded(leading, submission) as submission:
             return await changes.submit(leading, submission, Caller(request))

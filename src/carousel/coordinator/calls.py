@@ -28,8 +28,16 @@ async def begin(
     signature: Signature,
     check: Callable[[], None] = lambda: None,
 ) -> None:
-    """For a request that may change the catalog. `check` raises unless its caller may make it, and
-    is called again just before the change.
+    """Do all that must come before a request may change the catalog."""
+    sign(leading, request, signature, check)
+    await prove_wanted(leading, Caller(request))
+
+
+def sign(
+    leading: LeaderContext, request: web.Request, signature: Signature, check: Callable[[], None]
+) -> None:
+    """Note whose request this is. `check` raises unless its caller may make it, and is called again
+    just before the change.
     """
 
     def require_right() -> None:
@@ -53,11 +61,18 @@ async def begin(
         _refuse_if_overtaken(leading, request, signature)
     signature.require_right = require_right
     SIGNATURE.set(signature)
-    leading.leader.feed(lambda _: leading.engine.signer.note_repeat(signature))
-    # A request that was held up on its way has the end of its connection right behind it.
-    await leading.leader.confirm()
-    Caller(request).require_present()
+    if signature.copy_number > 1:
+        leading.leader.feed(lambda _: leading.engine.signer.note_repeat(signature))
     leading.engine.signer.admit(signature)
+
+
+async def prove_wanted(leading: LeaderContext, caller: Caller) -> None:
+    """Wait for an append, since a request that was held up on its way has the end of its
+    connection right behind it.
+    """
+    await leading.leader.confirm()
+    caller.require_present()
+    leading.engine.signer.admit(SIGNATURE.get())
 
 
 def _is_plain(request: web.Request) -> bool:

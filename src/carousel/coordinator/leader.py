@@ -165,6 +165,8 @@ class Leader:
                 call(now, request, *arguments)
 
         self.feed(signed)
+        if self.engine.context.ready.records:  # the next append steps the core, ahead of its pace
+            self._append_due.set()
         return await self._unless_ended(reply)
 
     async def confirm(self) -> None:

@@ -171,6 +171,12 @@ def _fits_whole(demand: Demand, sizes: Ints) -> bool:
     return bool(sizes.sum() + max(gaps) <= 0)
 
 
+def fits_at_once(demand: Demand) -> bool:
+    """Say whether all of a campaign's inputs fit the buffer together, which spares it a review."""
+    sizes = demand.size[demand.wants[0].tasks.inputs]
+    return bool(len(sizes) and sizes.max() <= max(demand.shares) and _fits_whole(demand, sizes))
+
+
 def misfit(name: str, demand: Demand, file_name: Callable[[int], str]) -> Misfit | None:
     """Why a campaign's open tasks could not finish even with the whole buffer to themselves."""
     want, total_bytes = demand.wants[0], sum(demand.shares)

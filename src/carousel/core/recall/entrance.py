@@ -229,18 +229,17 @@ class Entrance:
             self._unseated[queue.id] = queue
 
     def _is_small(self, queue: TaskQueue) -> bool:
-        campaign, limit_bytes = queue.campaign, self._catalog.site.buffer_limit_bytes
-        room_bytes = min(self._context.settings.cap_bytes, limit_bytes or np.inf)
-        if (
-            campaign.facts.growing
-            or campaign.waiting
-            or len(campaign.tasks.inputs) > self._limits.request_inputs
-        ):
+        campaign = queue.campaign
+        return not (campaign.facts.growing or campaign.waiting) and self.is_request(campaign.tasks)
+
+    def is_request(self, tasks: TaskBatch) -> bool:
+        """Say whether these tasks read so little that they need no seat."""
+        if len(tasks.inputs) > self._limits.request_inputs:
             return False
-        if campaign.facts.input_bytes <= self._limits.request_fraction * room_bytes:
-            return True
-        size_bytes = self._catalog.files.bytes_of(distinct(campaign.tasks.inputs))
-        return bool(size_bytes <= self._limits.request_fraction * room_bytes)
+        limit_bytes, bytes_of = self._catalog.site.buffer_limit_bytes, self._catalog.files.bytes_of
+        room_bytes = min(self._context.settings.cap_bytes, limit_bytes or np.inf)
+        most = self._limits.request_fraction * room_bytes
+        return bool(bytes_of(tasks.inputs) <= most or bytes_of(distinct(tasks.inputs)) <= most)
 
     def _admit(self, queue: TaskQueue) -> None:
         queues, campaign, seated = self._queues, queue.campaign, queue.id in self._queues.seats

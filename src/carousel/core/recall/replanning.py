@@ -19,7 +19,7 @@ from carousel.core.peers import shares
 from carousel.core.plan.demand import Demand, Ints, Want
 from carousel.core.plan.guard import Guard, surplus
 from carousel.core.plan.planner import Plan
-from carousel.core.plan.proposals import Proposal, propose, refusal
+from carousel.core.plan.proposals import Proposal, fits_at_once, propose, refusal
 from carousel.core.plan.sources import sourced
 from carousel.core.plan.splits import Choice
 from carousel.core.recall.additions import Additions
@@ -215,6 +215,10 @@ class Replanner:
             Demand([want], *columns, split, drives, replaced=files.replaced)
             for split in sorted(set(map(self._limited, ideals)))
         ]
+        small = self.entrance.is_request(tasks)
+        if small and all(map(fits_at_once, demands)):  # a job might wait behind the site's plan
+            then(None)
+            return
         reasons = (refusal(spec.name, demand, files.names.__getitem__) for demand in demands)
         self._context.run(lambda: next(filter(None, reasons), None), then, is_review=True)
 

@@ -30,7 +30,7 @@ class Sharing:
             [self._widest_gap_bytes(split) < gap_bytes for split in reach],
             [tuple(split.values()) or (0,) for split in reach] if out else None,
             in_force,
-            {campaign.id: campaign.name for campaign in catalog.campaigns},
+            {it.campaign: catalog.campaigns[it.campaign].name for it in demand.wants + waiting},
             catalog.files.names.__getitem__,
         )
         self.choice = Choice(in_force)
