@@ -33,8 +33,8 @@ class ArchiveStore:
     def tidy(self) -> None:
         """Remove what no blob stands behind. Call this before the first use."""
         for path in self._folder.glob("*"):
-            blob = path.name.removesuffix(_SUFFIX)
-            if len(blob) != 64 or not self._blobs.path(blob).exists():
+            blob = path.stem.partition("+")[0]
+            if path.suffix != _SUFFIX or len(blob) != 64 or not self._blobs.path(blob).exists():
                 path.unlink()
 
     def load(self, blob: str) -> FileBatch:

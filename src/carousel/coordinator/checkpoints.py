@@ -29,6 +29,7 @@ log = logging.getLogger(__name__)
 
 MAX_TAIL_BYTES = 32 * 2**20
 MAX_TAIL_ENTRIES = 20_000
+MAX_TAIL_FILES = 10_000_000  # a checkpoint's inventories load side by side, and the log's in turn
 RETRY_S = 5
 
 _decode_facts = msgspec.msgpack.Decoder(Facts).decode
@@ -65,8 +66,10 @@ class Checkpoints:
     def offer(self, sequence: int) -> None:
         """The catalog is just as the batch that will end at `sequence` leaves it."""
         replica = self._replica
-        due = replica.ledger.tail_bytes > MAX_TAIL_BYTES or (
-            sequence - replica.checkpointed > MAX_TAIL_ENTRIES
+        due = (
+            replica.ledger.tail_bytes > MAX_TAIL_BYTES
+            or sequence - replica.checkpointed > MAX_TAIL_ENTRIES
+            or len(replica.catalog.files) - replica.files_checkpointed > MAX_TAIL_FILES
         )
         if due and self._cut is None:
             taken = Snapshot(replica.catalog, whole=self._whole)

@@ -137,7 +137,9 @@ class Coordinator:
         count = 0
         while True:
             await asyncio.sleep(INDEX_EVERY_S)
-            if count != len(changes := self._replica.catalog.site.inventory):
+            changes = self._replica.catalog.site.inventory
+            # While it catches up, each look would merge runs that the next one replaces.
+            if count != len(changes) and not self.log.waiting_for():
                 blobs = [record.blob for record in changes]
                 with suppress(Unavailable, OSError):  # a request would be told of it
                     await asyncio.to_thread(self._archives.at, blobs)

@@ -82,7 +82,7 @@ class Replica:
         self.catalog = Catalog()
         self.ledger = Ledger(blobs, [])
         self.sequence = 0  # of the last entry known to be durable
-        self.checkpointed = 0
+        self.checkpointed = self.files_checkpointed = 0  # a sequence, and the files there were
         # For each campaign, the batches that opened and closed its active spans, in turn.
         self.span_sequences: dict[int, list[int]] = {}
         self._redone: dict[int, int] = {}  # for `Entry.redone_before`
@@ -131,7 +131,7 @@ class Replica:
         self.ledger.add(sequence, data, campaigns)
         for segment in batch.sealed:
             self.ledger.seal(segment)
-            self.checkpointed = segment.through
+            self.checkpointed, self.files_checkpointed = segment.through, len(self.catalog.files)
 
     async def _begin(self, term: Term) -> None:
         """An empty batch, which settles for good what earlier leaders did and did not append."""
@@ -183,4 +183,4 @@ class Replica:
             for campaign in self.catalog.campaigns
             if campaign.redone_total
         }
-        self.checkpointed = checkpoint.sequence
+        self.checkpointed, self.files_checkpointed = checkpoint.sequence, len(self.catalog.files)

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
+from hashlib import sha256
 from itertools import repeat
 from pathlib import Path
 from typing import Any
@@ -121,7 +122,8 @@ def find(runs: Sequence[Run], texts: pl.Series, kind: int) -> tuple[NDArray[Any]
 def merged(runs: Sequence[Run], most_keys: int, folder: Path | None) -> tuple[Run, ...]:
     """Merge neighbours of like size, up to `most_keys`, so that small additions leave few runs.
 
-    A merged run's file is removed when the run is no longer used.
+    A run that is full is never merged again, and its file is kept for the next start. Any other's
+    is removed when the run is no longer used.
     """
     groups: list[tuple[int, list[Run]]] = []
     full: list[tuple[int, list[Run]]] = []
@@ -132,19 +134,31 @@ def merged(runs: Sequence[Run], most_keys: int, folder: Path | None) -> tuple[Ru
             count, members = count + earlier, its + members
         (full if 2 * count > most_keys else groups).append((count, members))
     with ThreadPoolExecutor(THREADS) as pool:
-        return tuple(pool.map(lambda group: _merge(group[0], group[1], folder), full + groups))
+        merge = partial(_merge, most_keys=most_keys, folder=folder)
+        return tuple(pool.map(merge, [members for _, members in full + groups]))
 
 
-def _merge(count: int, members: list[Run], folder: Path | None) -> Run:
+def _merge(members: list[Run], most_keys: int, folder: Path | None) -> Run:
     if len(members) == 1:
         return members[0]
     leaves = tuple(leaf for run in members for leaf in run.leaves or (run,))
-    path = folder and folder / f"merged-{secrets.token_hex(8)}"
+    count = sum(leaf.count for leaf in leaves)
+    lasting = _lasting_path(leaves) if 2 * count > most_keys else None
+    path = lasting or (folder and folder / f"merged-{secrets.token_hex(8)}")
     sheet = Derived(path, Keyed, partial(_merged_sheet, leaves))
-    if path:
+    if path and not lasting:
         weakref.finalize(sheet, _remove, path)
-    sheet.use(lambda _: None)
+    sheet.use(Sheet.read_through)
     return Run(sheet, 0, count, leaves=leaves)
+
+
+def _lasting_path(leaves: tuple[Run, ...]) -> Path | None:
+    """Name a merged run after its last leaf's sheet, and a hash of all that it is made from."""
+    paths = [leaf.sheet.path for leaf in leaves if leaf.sheet.path]
+    if len(paths) < len(leaves):
+        return None
+    parts = [(path.name, it.number, it.first_id) for path, it in zip(paths, leaves, strict=True)]
+    return paths[-1].with_stem(f"{paths[-1].stem}+{sha256(repr(parts).encode()).hexdigest()}")
 
 
 def _remove(path: Path) -> None:
