@@ -64,3 +64,14 @@ async def test_a_question_about_a_campaign_reads_only_the_segments_that_it_is_in
         assert (await client.manifest("done"))["sha256"].null_count == 0
         await client.manifest("reco")
     assert [len(each.segments) for each in read] == [1, 0]
+
+
+async def test_many_new_files_make_a_checkpoint_due(tmp_path, monkeypatch):
+    done, record = asyncio.Queue(), term.BaseTerm.checkpoint
+    monkeypatch.setattr(checkpoints, "MAX_TAIL_FILES", 4)
+    monkeypatch.setattr(term.BaseTerm, "checkpoint", lambda *it: done.put_nowait(0) or record(*it))
+    async with playing(tmp_path) as (rig, client), rig.coordinator():
+        await prepare(rig, client)
+        await asyncio.wait_for(done.get(), 30)
+        await client.command(PAUSE)
+        assert done.empty()

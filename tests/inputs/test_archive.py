@@ -213,3 +213,18 @@ def test_on_a_full_disk_the_index_is_kept_in_memory(tmp_path, monkeypatch):
     table = listing(range(200))
     check_answers(on_disk(tmp_path, table[:100], table[100:]), table)
     assert not list(tmp_path.iterdir())
+
+
+def test_a_full_run_of_keys_is_merged_once_for_all_starts(tiny, tmp_path):
+    tables = listing(range(40)), listing(range(40, 80))
+    on_disk(tmp_path, *tables)
+    gc.collect()
+    (kept,) = tmp_path.glob("*+*")
+    inode, names = kept.stat().st_ino, pl.Series(tables[1]["file"])
+    assert on_disk(tmp_path, *tables).rows_of(names).tolist() == list(range(40, 80))
+    assert kept.stat().st_ino == inode
+    kept.write_bytes(bytes(64) + kept.read_bytes()[64:])
+    assert on_disk(tmp_path, *tables).rows_of(names).tolist() == list(range(40, 80))
+    sheets_now = [Segment(table.slice, tmp_path / str(n)) for n, table in enumerate(tables)]
+    restored = Archive(tmp_path).plus([Segment(listing(range(80, 180)).slice), *sheets_now])
+    assert restored.rows_of(names).tolist() == list(range(140, 180))

@@ -107,6 +107,7 @@ class Leader:
         self._replies: dict[int, asyncio.Future[Outcome]] = {}
         self._step_due = False
         self._step_begun = False  # some of its records are in the batch already
+        self._left_undone = False  # the last step asked for another at once
         self._pacer = Pacer(self.now())
         self._alarm_at = 0.0
         self._alarm: asyncio.TimerHandle | None = None
@@ -252,7 +253,8 @@ class Leader:
         self._outbox.carry_out(ready)
         if self._outbox.append_due:
             self._append_due.set()
-        if ready.wake_at <= self.now():  # it has left work undone
+        self._left_undone = ready.wake_at <= self.now()
+        if self._left_undone:
             self._step_soon(paced=False)
         elif ready.wake_at < (self._alarm_at if self._alarm else float("inf")):
             if self._alarm:
@@ -315,6 +317,8 @@ class Leader:
             # The batch must have all that the catalog has, and only whole steps.
             if self._step_begun or self.engine.context.ready.records:
                 self._guarded(self._step)
+                if self._replies and self._left_undone:  # a request is settled in its second step
+                    self._guarded(self._step)
             if self.ended.done():
                 await self.ended
             self._append_due.clear()

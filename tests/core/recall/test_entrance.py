@@ -36,3 +36,13 @@ def test_an_owner_whose_requests_hold_all_that_they_may_is_answered_at_once():
     for number in range(50):
         answer = site.submit(f"w{number}", [list(range(number, FILES, PER_CARTRIDGE))])
     assert "queued" in answer.message and site.now == began
+
+
+def test_a_request_waits_for_no_job_beside_a_large_campaign_with_several_inputs_a_task():
+    site = Site(tidy(FILES, PER_CARTRIDGE), (BUFFER,))
+    site.submit("pairs", groups(range(1_000), 2))
+    site.wait(1)
+    site.planning_s, began = 10, site.now
+    assert site.submit("wide", WIDE).message == "wide is accepted, with 2 tasks"
+    assert site.submit("plain", [[5], [3_000]]).message == "plain is accepted, with 2 tasks"
+    assert site.now == began

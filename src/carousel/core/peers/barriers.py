@@ -54,8 +54,6 @@ class Barriers:
                 if node.facts.standing == "good" and (named or (wait.fence and not node.fenced)):
                     node.waits[token] = wait
                     self._send(node, token)
-            if wait.fence and not any(token in node.waits for node in context.nodes):
-                self._waits.pop(token).then()  # now, so that a request takes only one append
             context.wake(context.now)
 
     def _send(self, node: LiveNode, token: int) -> None:
