@@ -3,10 +3,13 @@
 Record a new archive when a format changes. Never record an old one again.
 """
 
+import gzip
 import shutil
 import sys
 import tempfile
 from pathlib import Path
+
+import polars as pl
 
 from tests.support.clusters import GZIP, Shell, write_files
 from tests.support.sites import eventually
@@ -44,6 +47,28 @@ def record(carousel: Shell) -> None:
         carousel("submit", carousel.campaign("paused", GZIP, {"files": ["/raw/f01*"]}))
         carousel("pause", "paused")
         carousel("outputs", "done", "--manifest", "manifest.csv")
+
+
+def carry_on(carousel: Shell) -> None:
+    """Start what `record` has kept, finish its work, and check all of it."""
+    raw = write_files((folder := carousel.folder) / "raw", FILES, MOST_BYTES)
+    with carousel.cluster():
+        states = {row["name"]: row["state"] for row in carousel.json("status")["campaigns"]}
+        assert states == {"done": "done", "large": "done", "held": "held", "paused": "paused"}
+        assert "exit 1" in carousel("story", "held", "0")
+        assert "submitted before" in carousel("submit", "done.toml")  # its list has another form
+        carousel("resume", "paused")
+        carousel("wait", "paused")
+        for name in ("done", "large", "paused"):
+            carousel("outputs", name, "--fetch", name, "--path", "{file}")
+        carousel("outputs", "done", "--manifest", "now.csv")
+        assert carousel.json("audit")["problems"] == []
+    before = pl.read_csv(folder / "manifest.csv")
+    assert pl.read_csv(folder / "now.csv").select(before.columns).equals(before)
+    for name, count in (("done", FILES), ("paused", 10)):
+        fetched = {p.stem: gzip.decompress(p.read_bytes()) for p in (folder / name).iterdir()}
+        assert len(fetched) == count and fetched.items() <= raw.items()
+    assert (folder / "large" / "f001.dat").read_bytes() == raw["f001.dat"] + bytes(70_000)
 
 
 if __name__ == "__main__":

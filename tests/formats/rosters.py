@@ -43,6 +43,16 @@ def record(carousel: Shell, coordinators: int) -> None:
         carousel("backup", "late.tar")
 
 
+def finish(carousel: Shell, campaigns: list[str], raw: dict[str, bytes]) -> None:
+    with carousel.cluster():
+        assert [row["name"] for row in carousel.json("status")["campaigns"]] == campaigns
+        carousel("wait", *campaigns, "--timeout", "2m")
+        for name in campaigns:
+            shutil.rmtree(folder := carousel.folder / name, ignore_errors=True)
+            carousel("outputs", name, "--fetch", name, "--path", "{file}")
+            assert {path.name: path.read_bytes() for path in folder.iterdir()} == raw
+
+
 if __name__ == "__main__":
     archive = Path(__file__).resolve().with_name(sys.argv[1])
     with tempfile.TemporaryDirectory() as name:

@@ -5,19 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from tests.formats.rosters import FILES, MOST_BYTES, name_witnesses
+from tests.formats.rosters import FILES, MOST_BYTES, finish, name_witnesses
 from tests.support.clusters import Shell, move_to_free_ports, write_files
 from tests.support.logs import needs_etcd
-
-
-def finish(carousel: Shell, campaigns: list[str], raw: dict[str, bytes]) -> None:
-    with carousel.cluster():
-        assert [row["name"] for row in carousel.json("status")["campaigns"]] == campaigns
-        carousel("wait", *campaigns, "--timeout", "2m")
-        for name in campaigns:
-            shutil.rmtree(folder := carousel.folder / name, ignore_errors=True)
-            carousel("outputs", name, "--fetch", name, "--path", "{file}")
-            assert {path.name: path.read_bytes() for path in folder.iterdir()} == raw
 
 
 @pytest.mark.parametrize("coordinators", [1, pytest.param(3, marks=needs_etcd)])

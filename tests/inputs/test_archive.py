@@ -219,11 +219,12 @@ def test_a_full_run_of_keys_is_merged_once_for_all_starts(tiny, tmp_path):
     tables = listing(range(40)), listing(range(40, 80))
     on_disk(tmp_path, *tables)
     gc.collect()
-    (kept,) = tmp_path.glob("*+*")
-    inode, names = kept.stat().st_ino, pl.Series(tables[1]["file"])
+    kept = {path: path.stat().st_mtime_ns for path in tmp_path.glob("*+*")}
+    names = pl.Series(tables[1]["file"])
     assert on_disk(tmp_path, *tables).rows_of(names).tolist() == list(range(40, 80))
-    assert kept.stat().st_ino == inode
-    kept.write_bytes(bytes(64) + kept.read_bytes()[64:])
+    assert kept and kept == {path: path.stat().st_mtime_ns for path in tmp_path.glob("*+*")}
+    for path in kept:
+        path.write_bytes(bytes(64) + path.read_bytes()[64:])
     assert on_disk(tmp_path, *tables).rows_of(names).tolist() == list(range(40, 80))
     sheets_now = [Segment(table.slice, tmp_path / str(n)) for n, table in enumerate(tables)]
     restored = Archive(tmp_path).plus([Segment(listing(range(80, 180)).slice), *sheets_now])
