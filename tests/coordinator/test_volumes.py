@@ -4,6 +4,7 @@ import asyncio
 
 from carousel.consensus import blobs, term
 from carousel.coordinator import checkpoints, ledger, volumes
+from carousel.core.catalog import columns
 from carousel.protocol import commands as c
 from tests.support.leaders import playing
 from tests.support.requests import PAUSE, RESUME, campaign, prepare
@@ -32,6 +33,7 @@ async def checkpoint(client, monkeypatch) -> list[list[int]]:
 
 async def test_a_long_life_costs_a_checkpoint_only_what_has_changed(tmp_path, monkeypatch):
     monkeypatch.setattr(volumes, "VOLUME_CAMPAIGNS", 4)
+    monkeypatch.setattr(columns, "MOST_PACKED_TASKS", 2)
     monkeypatch.setattr(volumes, "MOST_ENCLOSED_ROWS", 4)
     monkeypatch.setattr(term, "MAX_NAMED_BLOBS", 6)
     monkeypatch.setattr(blobs, "READ_GRACE_S", 0)

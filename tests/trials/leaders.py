@@ -12,6 +12,7 @@ import pyarrow as pa
 from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.bulk import Bulk, EnclosedTasks, TaskBatch
+from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
 from carousel.core.engine import Engine
 from carousel.core.interface import Job, Lookup, Peer, Settings
@@ -40,6 +41,10 @@ def listed(table: pa.Table) -> TaskBatch:
     return EnclosedTasks(file.getvalue().to_pybytes())
 
 
+def _stored(campaign: Campaign) -> bytes:
+    return msgspec.msgpack.encode(campaign.facts) + campaign.packed
+
+
 class Log:
     """Records are kept as bytes, so that a leader can leave its successor nothing else."""
 
@@ -63,7 +68,7 @@ class Log:
             position, facts, pages = self._checkpoint
             catalog = snapshot.restore(facts, pages.items(), self.blobs.__getitem__)
         count = catalog.changes.count
-        before = [msgspec.msgpack.encode(campaign.facts) for campaign in catalog.campaigns]
+        before = list(map(_stored, catalog.campaigns))
         for entry in self._entries[position:]:
             record = _DECODER.decode(entry)
             for blob in r.blobs_of(record):
@@ -72,7 +77,7 @@ class Log:
         changed = set(catalog.changes.since(count))
         for number in set(range(len(before))) - changed:  # which a checkpoint would not write again
             campaign = catalog.campaigns[number]
-            assert msgspec.msgpack.encode(campaign.facts) == before[number]
+            assert _stored(campaign) == before[number]
             assert not campaign.changed_pages
         assert catalog.unfinished == {c.id: c for c in catalog.campaigns if not c.ended}
         return catalog

@@ -2,12 +2,13 @@
 
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from itertools import takewhile
-from typing import cast
+from typing import Any, TypeVar, cast
 
 from aiohttp import web
 
+from carousel import waits
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.leader import SIGNATURE
@@ -16,6 +17,8 @@ from carousel.errors import BadInput, Forbidden, Unavailable
 from carousel.net import http, security
 from carousel.protocol import commands as c
 from carousel.protocol.people import CALL_HEADER
+
+T = TypeVar("T")
 
 _CALL = re.compile(r"([\w-]{16,64})\.([1-9]\d{0,8})", re.ASCII)
 _ON_SOME_TASKS = ("retry", "abandon", "defer")
@@ -73,6 +76,12 @@ async def prove_wanted(leading: LeaderContext, caller: Caller) -> None:
     await leading.leader.confirm()
     caller.require_present()
     leading.engine.signer.admit(SIGNATURE.get())
+
+
+async def proving_wanted(leading: LeaderContext, caller: Caller, work: Coroutine[Any, Any, T]) -> T:
+    """Do `prove_wanted` beside some work that changes nothing, and return the work's result."""
+    both: list[Coroutine[Any, Any, Any]] = [prove_wanted(leading, caller), work]
+    return cast(T, (await caller.awaits(waits.together(both)))[1])
 
 
 def _is_plain(request: web.Request) -> bool:

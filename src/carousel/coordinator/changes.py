@@ -8,13 +8,11 @@ import asyncio
 import difflib
 from dataclasses import replace
 from pathlib import Path
-from typing import Any
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 
-from carousel import waits
 from carousel.coordinator import calls, growth, preparation, steps, superseding, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
@@ -132,15 +130,11 @@ async def _as_first_submitted(leading: LeaderContext, name: str, tasks: TaskBatc
 
 async def submit(leading: LeaderContext, submission: Submission, caller: Caller) -> Submitted:
     """Accept a campaign, for a request that has been through `calls.sign`."""
-    answer: Submitted
     supplier = await _supplier(leading, submission.spec)
     version = (await leading.archive()).version
     with leading.scratch() as tasks, leading.scratch() as left:
-        works: list[Any] = [
-            calls.prove_wanted(leading, caller),
-            _resolve(leading, submission, tasks, left),
-        ]
-        _, (answer, patterns) = await caller.awaits(waits.together(works))
+        work = _resolve(leading, submission, tasks, left)
+        answer, patterns = await calls.proving_wanted(leading, caller, work)
         if not answer.accepted:
             return answer
         blob, batch = await leading.publish_tasks(tasks)

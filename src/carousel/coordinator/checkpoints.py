@@ -145,7 +145,9 @@ class Checkpoints:
             stored.span_sequences = cut.span_sequences.get(campaign, [])
             for page in taken.pages[campaign]:
                 table = taken.page(key := (campaign, page))
-                if len(table) <= volumes.MOST_ENCLOSED_ROWS:
+                if isinstance(table, bytes):
+                    stored.packed = table
+                elif len(table) <= volumes.MOST_ENCLOSED_ROWS:
                     stored.enclose(page, table)
                 else:
                     tables.write(table, long_pages.setdefault(key, blobs.scratch()), "zstd")

@@ -11,6 +11,7 @@ import pyarrow as pa
 
 from carousel.consensus import checked
 from carousel.coordinator import tables
+from carousel.core.catalog.snapshot import Page
 
 VOLUME_CAMPAIGNS = 256
 MOST_ENCLOSED_ROWS = 4_096  # a longer page of tasks is a blob of its own
@@ -20,6 +21,7 @@ class StoredCampaign(msgspec.Struct):
     facts: bytes = b""
     facts_blobs: list[str] = []  # those that its facts name
     span_sequences: list[int] = []
+    packed: bytes = b""  # its columns, if it is small and cannot grow. Any other has pages
     enclosed_pages: dict[int, bytes] = {}  # each as an Arrow stream
     page_blobs: dict[int, str] = {}
 
@@ -33,8 +35,10 @@ class StoredCampaign(msgspec.Struct):
         self.enclosed_pages.pop(number, None)  # pages grow, and never shrink
         self.page_blobs[number] = blob
 
-    def pages(self, path_of: Callable[[str], Path]) -> Iterator[tuple[int, pa.Table]]:
+    def pages(self, path_of: Callable[[str], Path]) -> Iterator[tuple[int, Page]]:
         """Yield its pages in order."""
+        if self.packed:
+            yield 0, self.packed
         for number in sorted({*self.enclosed_pages, *self.page_blobs}):
             if number in self.page_blobs:
                 yield number, tables.read(path_of(self.page_blobs[number]))

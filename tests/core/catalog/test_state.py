@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from carousel.core.catalog import bulk, snapshot
+from carousel.core.catalog import bulk, columns, snapshot
 from carousel.core.catalog import records as r
 from carousel.core.catalog.files import Files
 from carousel.core.catalog.state import Catalog
@@ -13,6 +13,11 @@ from carousel.protocol.worker import Receipt, Result
 from tests.support.core import inventory, task_table
 
 FILES = 40
+
+
+@pytest.fixture(params=[0, columns.MOST_PACKED_TASKS], ids=["in pages", "packed"])
+def either_form(request, monkeypatch):
+    monkeypatch.setattr(columns, "MOST_PACKED_TASKS", request.param)
 
 
 def prepare(table):
@@ -95,7 +100,7 @@ def test_claims_follow_from_task_states(seed):
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_pages_of_successive_snapshots_restore_the_catalog(seed):
+def test_pages_of_successive_snapshots_restore_the_catalog(either_form, seed):
     history, pages = History(seed), {}
     for _ in range(10):
         for _ in range(15):
@@ -111,7 +116,7 @@ def test_pages_of_successive_snapshots_restore_the_catalog(seed):
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_a_snapshot_stays_as_it_was_while_the_catalog_goes_on(seed, monkeypatch):
+def test_a_snapshot_stays_as_it_was_while_the_catalog_goes_on(either_form, seed, monkeypatch):
     for module in ("snapshot", "state", "campaign"):
         monkeypatch.setattr(f"carousel.core.catalog.{module}.PAGE_SHIFT", 3)
     history = History(seed)

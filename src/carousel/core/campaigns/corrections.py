@@ -92,7 +92,9 @@ class Corrections:
         chosen[_rewritten(batch)] = True
         found = []
         for campaign in catalog.campaigns:
-            tasks = np.unique(campaign.tasks.tasks_at(chosen[campaign.tasks.inputs]))
+            if not (read := chosen[campaign.tasks.inputs]).any():
+                continue
+            tasks = np.unique(campaign.tasks.tasks_at(read))
             state = campaign.state[tasks]
             unfinished = tasks[(state <= TaskState.DEFERRED) & bool(campaign.unfinished)]
             committed = int(np.count_nonzero(state == TaskState.COMMITTED))

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from carousel.core.catalog import columns
 from carousel.core.catalog.bulk import TaskBatch, extended
 from carousel.core.catalog.files import PART_ROWS
 from carousel.core.catalog.records import (
@@ -114,16 +115,9 @@ class Campaign:
     """Only the catalog writes here. The arrays are replaced only by `fit_columns`."""
 
     def __init__(self, id: int, facts: Facts, tasks: TaskBatch) -> None:
-        self.id, self.facts, self.tasks = id, facts, tasks
-        self.spec = facts.spec or facts.declared.spec
-        self.name = self.spec.name
-        facts.revisions = facts.revisions or list(range(1, len(facts.commands) + 1))
+        self._identify(id, facts, tasks)
         self.revisions = facts.revisions
-        self.root = self  # the campaign that it redoes, however many redos lie between
-        self.family = [self]  # its root and all redos of that, in order; they share this list
-        self.versions = Versions(self)  # this and the next are for a root
-        self.readers: list[Campaign] = []  # the steps that read its outputs
-        self.supplies: Campaign | None = None  # the step whose shared files are its outputs
+        self.versions = Versions(self)  # for a root
         self.step = tasks if isinstance(tasks, Step) else None
         self.state: NDArray[np.uint8] = np.zeros(0, np.uint8)  # a TaskState
         self.failures: NDArray[np.uint8] = np.zeros(0, np.uint8)  # that count
@@ -135,7 +129,22 @@ class Campaign:
         self.changed_pages: set[int] = set()  # since the last snapshot
         self.used_pages: set[int] = set()  # before it
         self.waiting: TaskBatch | None = None  # a longer list, whose further tasks wait
+        for name in columns.LAYOUT if self.packed else ():
+            setattr(self, name, columns.view(self.packed, name))
         self.fit_columns()
+
+    def _identify(self, id: int, facts: Facts, tasks: TaskBatch) -> None:
+        """Set up the part that it keeps when it is dormant."""
+        self.id, self.facts, self.tasks = id, facts, tasks
+        self.spec = facts.spec or facts.declared.spec
+        self.name = self.spec.name
+        facts.revisions = facts.revisions or list(range(1, len(facts.commands) + 1))
+        self.root = self  # the campaign that it redoes, however many redos lie between
+        self.family = [self]  # its root and all redos of that, in order; they share this list
+        self.readers: list[Campaign] = []  # of a root: the steps that read its outputs
+        self.supplies: Campaign | None = None  # the step whose shared files are its outputs
+        small = columns.are_packed(facts.declared, tasks.count)
+        self.packed = bytearray(small * tasks.count * columns.TASK_BYTES)  # its columns, if so
 
     def fit_columns(self) -> None:
         """Call this when `tasks` has grown. The new rows are OPEN."""

@@ -2,19 +2,20 @@
 
 from collections.abc import Callable, Collection, Iterable
 from contextlib import closing
-from typing import Any
+from typing import Any, TypeAlias
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from carousel.core.catalog import records
+from carousel.core.catalog import columns, dormant, records
 from carousel.core.catalog.bulk import Bulk, EnclosedTasks, TaskBatch
 from carousel.core.catalog.campaign import PAGE_SHIFT, Campaign, Facts
 from carousel.core.catalog.state import Catalog, SiteFacts
 
 PageKey = tuple[int, int]  # campaign, page
+Page: TypeAlias = pa.Table | bytes  # the second is all of a campaign's packed columns
 Columns = dict[str, NDArray[Any]]
 
 SUPERSEDED = records.TaskState.SUPERSEDED
@@ -26,19 +27,21 @@ class _Small(msgspec.Struct):
     campaigns: list[Facts]
 
 
-def _columns(campaign: Campaign) -> Columns:
-    return {
-        "state": campaign.state,
-        "failures": campaign.failures,
-        "flags": campaign.flags,
-        "attempt": campaign.attempt,
-        "first_holder": campaign.holders[:, 0],
-        "second_holder": campaign.holders[:, 1],
-    }
+def _columns(source: Campaign | bytes | bytearray) -> Columns:
+    def read(name: str) -> Any:
+        return getattr(source, name) if isinstance(source, Campaign) else columns.view(source, name)
+
+    found = {name: read(name) for name in ("state", "failures", "flags", "attempt")}
+    return found | {"first_holder": read("holders")[:, 0], "second_holder": read("holders")[:, 1]}
 
 
 def _rows(page: int) -> slice:
     return slice(page << PAGE_SHIFT, (page + 1) << PAGE_SHIFT)
+
+
+def _due_pages(campaign: Campaign, whole: bool) -> list[int]:
+    campaign.used_pages |= campaign.changed_pages
+    return sorted(campaign.used_pages if whole else campaign.changed_pages)
 
 
 class Snapshot:
@@ -59,8 +62,7 @@ class Snapshot:
         self._counts: dict[int, int] = {}
         for number in self.campaigns:
             campaign = catalog.campaigns[number]
-            campaign.used_pages |= campaign.changed_pages
-            self.pages[number] = sorted(campaign.used_pages if whole else campaign.changed_pages)
+            self.pages[number] = [0] if campaign.packed else _due_pages(campaign, whole)
             campaign.changed_pages.clear()
             self._counts[number] = campaign.tasks.count
         self._facts: dict[int, bytes] = {}
@@ -73,21 +75,27 @@ class Snapshot:
         encoded = encoded or msgspec.msgpack.encode(self._catalog.campaigns[campaign].facts)
         return self._facts.setdefault(campaign, encoded)
 
-    def page(self, key: PageKey) -> pa.Table:
+    def page(self, key: PageKey) -> Page:
         """Any thread may call this."""
-        campaign, rows = self._catalog.campaigns[key[0]], _rows(key[1])
+        campaign = self._catalog.campaigns[key[0]]
+        rows = slice(0, campaign.tasks.count) if campaign.packed else _rows(key[1])
         rows = slice(rows.start, min(rows.stop, self._counts[key[0]]))  # it may have grown since
-        page = {name: column[rows].copy() for name, column in _columns(campaign).items()}
+        packed = campaign.packed.copy()
+        page = (
+            {} if packed else {name: its[rows].copy() for name, its in _columns(campaign).items()}
+        )
         # Listed after the copying, so that it has every change that the copy may have seen.
         if earlier := self._earlier.get(campaign.id, []).copy():
             tasks = np.concatenate([values["task"] for values in earlier])
             here = np.flatnonzero((rows.start <= tasks) & (tasks < rows.stop))
             changed, first = np.unique(tasks[here] - rows.start, return_index=True)
-            for name, column in page.items():
+            for name, column in (page or _columns(packed)).items():
                 column[changed] = np.concatenate([values[name] for values in earlier])[here[first]]
+        if packed:
+            return bytes(packed)
         return pa.table(page | (campaign.step.stored(rows) if campaign.step else {}))
 
-    def everything(self) -> tuple[bytes, dict[PageKey, pa.Table]]:
+    def everything(self) -> tuple[bytes, dict[PageKey, Page]]:
         """Return the facts of the site and of all its campaigns, and its pages, all at once."""
         facts = joined(self.site, map(self.facts, range(self._known)))
         keys = [(number, page) for number, pages in self.pages.items() for page in pages]
@@ -101,12 +109,12 @@ class Snapshot:
             self.facts(campaign)
         for campaign, tasks in records.tasks_of(record):
             if self.pages.get(campaign):
-                columns = _columns(self._catalog.campaigns[campaign])
-                values = {name: column[tasks] for name, column in columns.items()}
+                its = _columns(self._catalog.campaigns[campaign])
+                values = {name: column[tasks] for name, column in its.items()}
                 self._earlier.setdefault(campaign, []).append(values | {"task": tasks})
 
 
-def take(catalog: Catalog, *, whole: bool) -> tuple[bytes, dict[PageKey, pa.Table]]:
+def take(catalog: Catalog, *, whole: bool) -> tuple[bytes, dict[PageKey, Page]]:
     """A snapshot with all its pages at once."""
     with closing(Snapshot(catalog, whole=whole)) as snapshot:
         return snapshot.everything()
@@ -138,6 +146,8 @@ def _task_list(blob: str, load: Callable[[str], Bulk]) -> TaskBatch:
 
 def task_lists(facts: Facts, load: Callable[[str], Bulk]) -> tuple[TaskBatch, TaskBatch | None]:
     """Return a campaign's tasks, and the longer list if further ones wait to be let in."""
+    if facts.declared.enclosed and dormant.may_be_dormant(facts):
+        return dormant.DormantTasks(facts), None
     if facts.waiting_blob and not facts.pieces:  # it was stored whole
         facts.grown_blob = facts.waiting_blob
     if facts.declared.enclosed and not facts.grown_blob:
@@ -149,9 +159,24 @@ def task_lists(facts: Facts, load: Callable[[str], Bulk]) -> tuple[TaskBatch, Ta
     return (longest.head(sum(facts.counts)), longest) if facts.waiting_blob else (longest, None)
 
 
+def _fill(campaign: Campaign, number: int, page: Page) -> None:
+    if isinstance(page, bytes):
+        if campaign.packed:
+            memoryview(campaign.packed)[:] = page
+            return
+        page = pa.table(_columns(page))
+    if not campaign.packed:
+        campaign.used_pages.add(number)
+    if campaign.step:  # its pages come in order
+        campaign.step.restore(page)
+        campaign.fit_columns()
+    for name, column in _columns(campaign).items():
+        column[_rows(number)][: len(page)] = page[name].to_numpy()  # it may have grown since
+
+
 def restore(
     facts: bytes,
-    pages: Iterable[tuple[PageKey, pa.Table]],
+    pages: Iterable[tuple[PageKey, Page]],
     load: Callable[[str], Bulk],
     load_inventory: Callable[[list[str]], Iterable[Bulk]] | None = None,
 ) -> Catalog:
@@ -167,15 +192,11 @@ def restore(
     catalog.node_ids = {node.name: node.id for node in small.site.nodes}
     for campaign_facts in small.campaigns:
         tasks, waiting = task_lists(campaign_facts, load)
-        catalog.add_campaign(campaign_facts, tasks).waiting = waiting
-    for (campaign_id, page), table in pages:
-        campaign = catalog.campaigns[campaign_id]
-        campaign.used_pages.add(page)
-        if campaign.step:  # its pages come in order
-            campaign.step.restore(table)
-            campaign.fit_columns()
-        for name, column in _columns(campaign).items():
-            column[_rows(page)][: len(table)] = table[name].to_numpy()  # it may have grown since
+        campaign = catalog.add_campaign(campaign_facts, tasks)
+        if waiting:
+            campaign.waiting = waiting
+    for (campaign_id, number), page in pages:
+        _fill(catalog.campaigns[campaign_id], number, page)
     for campaign in catalog.campaigns:  # a checkpoint may be from before this sum was kept
         if campaign.facts.counts[SUPERSEDED] and not campaign.facts.superseded_input_bytes:
             inputs = campaign.tasks.inputs_of(np.flatnonzero(campaign.state == SUPERSEDED))

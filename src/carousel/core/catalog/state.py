@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from carousel import units
-from carousel.core.catalog import deliveries, failure_groups, history, notes
+from carousel.core.catalog import deliveries, dormant, failure_groups, history, notes
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import Bulk, EnclosedTasks, FileBatch, TaskBatch
 from carousel.core.catalog.campaign import (
@@ -179,7 +179,9 @@ class Catalog:
         self.changes.note(campaigns)
         for number in campaigns:
             campaign = self.campaigns[number]
-            _set_or_clear(self.unfinished, number, None if campaign.ended else campaign)
+            if ended := campaign.ended:
+                dormant.make_dormant(campaign)
+            _set_or_clear(self.unfinished, number, None if ended else campaign)
             _set_or_clear(
                 self.half_redone, number, campaign if campaign.facts.half_redone else None
             )
@@ -225,7 +227,7 @@ class Catalog:
         """Claims from first principles. `files.claims` always equals this."""
         claims = np.zeros(len(self.files), np.int32)
         for campaign in self.campaigns:
-            if campaign.active:
+            if campaign.active and campaign.unfinished:
                 count_into(claims, campaign.claimed_inputs())
         return claims
 
@@ -239,7 +241,8 @@ class Catalog:
     def add_campaign(self, facts: Facts, tasks: TaskBatch) -> Campaign:
         if reading := facts.declared.spec.outputs_of:
             tasks = Step(tasks, self.campaign(reading.campaign))
-        campaign = Campaign(len(self.campaigns), facts, tasks)
+        kind = dormant.Dormant if dormant.may_be_dormant(facts) else Campaign
+        campaign = kind(len(self.campaigns), facts, tasks)
         if campaign.step:
             campaign.step.parent.readers.append(campaign)
         if (parent := facts.declared.parent) is not None:
@@ -279,7 +282,8 @@ class Catalog:
         resized = np.zeros(len(self.files), np.bool_)
         resized[before.ids] = changes = batch.size != before.size
         for campaign in self.campaigns if changes.any() else ():
-            chosen = resized[campaign.tasks.inputs]
+            if not (chosen := resized[campaign.tasks.inputs]).any():
+                continue
             state, facts = campaign.state[campaign.tasks.tasks_at(chosen)], campaign.facts
             more_bytes = growth[campaign.tasks.inputs[chosen]]
             facts.input_bytes += int(more_bytes.sum())

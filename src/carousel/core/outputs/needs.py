@@ -87,13 +87,17 @@ def pages(campaign: Campaign) -> Iterator[slice]:
             yield slice(start, start + PAGE_TASKS)
 
 
+def _length(campaign: Campaign, page: slice) -> int:
+    return len(range(campaign.tasks.count)[page])
+
+
 def stretches(campaigns: Iterable[Campaign]) -> Iterator[Stretch]:
     """Their pages, about a full one's worth at a time: small campaigns go together."""
     stretch, rows = [], 0
     for campaign in campaigns:
         for page in pages(campaign):
             stretch.append((campaign, page))
-            rows += max(len(campaign.state[page]), LEAST_PAGE_TASKS)
+            rows += max(_length(campaign, page), LEAST_PAGE_TASKS)
             if rows >= PAGE_TASKS:
                 yield stretch
                 stretch, rows = [], 0
@@ -112,7 +116,7 @@ def _end_to_end(stretch: Stretch) -> tuple[NDArray[np.int16], NDArray[np.bool_]]
 def _by_campaign(stretch: Stretch, chosen: NDArray[np.bool_]) -> Bundle:
     """Turn a choice among the rows of `_end_to_end` into the tasks of each page that has any."""
     rows = np.flatnonzero(chosen)
-    starts = np.cumsum([0, *(len(campaign.state[page]) for campaign, page in stretch)])
+    starts = np.cumsum([0, *(_length(campaign, page) for campaign, page in stretch)])
     cuts = np.searchsorted(rows, starts).tolist()
     return [
         (campaign, rows[first:end] + (page.start - start))
