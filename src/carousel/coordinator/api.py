@@ -177,6 +177,8 @@ class Api:
                 if not isinstance(refusal, Unavailable):  # it is final, so it must not be stale
                     await leading.leader.confirm()
                 raise
+            finally:
+                calls.end()
             return answer if isinstance(answer, web.StreamResponse) else _json(answer)
 
         return handle

@@ -69,6 +69,18 @@ def sign(
     leading.engine.signer.admit(signature)
 
 
+def end() -> None:
+    """Void the request's signature. A connection that it opened keeps that, and so would keep this
+    term's catalog in memory.
+    """
+    if signature := SIGNATURE.get():
+        signature.require_right = _refuse_ended
+
+
+def _refuse_ended() -> None:
+    raise Unavailable("the request has ended")
+
+
 async def prove_wanted(leading: LeaderContext, caller: Caller) -> None:
     """Wait for an append, since a request that was held up on its way has the end of its
     connection right behind it.

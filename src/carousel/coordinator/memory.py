@@ -11,13 +11,15 @@ import re
 import sys
 import time
 from pathlib import Path
+from typing import NoReturn
+from weakref import WeakSet
 
 import pyarrow as pa
 
 # Those objects form no cycles, so a search for cycles waits until this many more have been made
 # than freed. In a steady state only real garbage adds up to that.
 GC_THRESHOLDS = (2_000_000, 2**30, 2**30)
-FULL_GC_S = 3_600
+FULL_GC_S, FIRST_GC_PAUSE_S = 3_600, 1
 
 COLLAPSE_S, LATEST_COLLAPSE_S = 2, 60
 GROWTH = 1.1
@@ -40,6 +42,16 @@ async def collect_garbage() -> None:
     while True:
         await asyncio.sleep(FULL_GC_S)
         gc.collect()
+
+
+async def collect_while_any(unwanted: WeakSet[object]) -> NoReturn:
+    """Search for cycles, less and less often, for as long as some of these have not been freed."""
+    pause_s = FIRST_GC_PAUSE_S
+    while True:
+        await asyncio.sleep(pause_s)
+        if unwanted:
+            gc.collect()
+        pause_s = min(2 * pause_s, FULL_GC_S) if unwanted else FIRST_GC_PAUSE_S
 
 
 async def keep_pages_huge() -> None:

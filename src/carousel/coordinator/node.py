@@ -9,6 +9,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import NoReturn
+from weakref import WeakSet
 
 import aiohttp
 from aiohttp import web
@@ -63,6 +64,7 @@ class Coordinator:
         self._uploads, self._offload = Uploads(data / "uploads"), Offload()
         self._archives = ArchiveStore(self.log.blobs, data / "index")
         self._replica = Replica(self.log.blobs, self._archives)
+        self._old_catalogs = WeakSet[object]()  # that work from an earlier term still holds
 
     def member(self) -> CoordinatorStatus:
         waiting = self.log.waiting_for()
@@ -123,12 +125,16 @@ class Coordinator:
 
     async def take_part(self) -> None:
         self._archives.tidy()
+        await first(self._take_terms(), memory.collect_while_any(self._old_catalogs))
+
+    async def _take_terms(self) -> NoReturn:
         while True:
             chores = self.watch.copy_history(), self.relay.run(), self._keep_indexed()
             try:
                 await self._lead(await first(self._replica.follow(self.log), *chores))
             except Lost as lost:
                 log.warning("reading the log again", extra={"cause": str(lost)})
+            self._old_catalogs.add(self._replica.catalog)
             self._replica = Replica(self.log.blobs, self._archives)
             gc.collect()  # the old catalog goes before the new one is read
 
