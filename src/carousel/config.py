@@ -4,6 +4,7 @@ import ipaddress
 import logging
 from collections import Counter
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 from typing import Annotated, Literal, get_args
 
@@ -411,20 +412,23 @@ def _read_sizes(table: object) -> None:
             _read_sizes(value)
 
 
+@lru_cache(maxsize=8)  # for a program that makes a client for each request
+def _parsed(path: Path, text: str) -> Cluster:
+    keys = msgspec.toml.decode(text)
+    if isinstance(keys.get("format"), int) and keys["format"] != FORMAT:
+        raise VersionMismatch(f"{path} has format {keys['format']}; this release reads {FORMAT}")
+    _read_sizes(keys)
+    for key in RETIRED_TAPE_KEYS if isinstance(keys.get("tape"), dict) else ():
+        keys["tape"].pop(key, None)
+    for name, table in keys["library"].items() if isinstance(keys.get("library"), dict) else ():
+        if isinstance(table, dict) and table.get("kind") == "library":
+            table.setdefault("path", shelf_of(name))
+    return msgspec.convert(keys, Cluster)
+
+
 def _load(path: Path) -> Cluster:
     try:
-        keys = msgspec.toml.decode(path.read_text("utf-8-sig"))
-        if isinstance(keys.get("format"), int) and keys["format"] != FORMAT:
-            raise VersionMismatch(
-                f"{path} has format {keys['format']}; this release reads {FORMAT}"
-            )
-        _read_sizes(keys)
-        for key in RETIRED_TAPE_KEYS if isinstance(keys.get("tape"), dict) else ():
-            keys["tape"].pop(key, None)
-        for name, table in keys["library"].items() if isinstance(keys.get("library"), dict) else ():
-            if isinstance(table, dict) and table.get("kind") == "library":
-                table.setdefault("path", shelf_of(name))
-        cluster = msgspec.convert(keys, Cluster)
+        cluster = _parsed(path, path.read_text("utf-8-sig"))
         cluster.check()
         return cluster
     except (FileNotFoundError, NotADirectoryError):

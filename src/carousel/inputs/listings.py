@@ -19,6 +19,8 @@ _RUCIO_COMMANDS = "`rucio --robot list-files --csv` or `rucio did content list -
 
 def read_plain(path: Path) -> tuple[Source, pl.DataFrame]:
     source, lines = read_lines(path)
+    if lines.height <= values.FEW_CELLS and '"' not in "".join(lines["text"].to_list()):
+        return source, pl.DataFrame({"line": lines["line"], "name": lines["text"]})  # no query
     return source, lines.select("line", name=_unquoted(pl.col("text")))
 
 
