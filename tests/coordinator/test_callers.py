@@ -20,7 +20,7 @@ from carousel.coordinator.context import LeaderContext
 from carousel.inputs import inventory
 from carousel.protocol.forecast import Forecast
 from tests.support.leaders import FILES, playing
-from tests.support.requests import campaign
+from tests.support.requests import campaign, small
 from tests.support.sites import running, until
 
 
@@ -82,7 +82,7 @@ async def test_an_audit_stops_asking_once_its_caller_has_left(tmp_path, monkeypa
             asking.remove(node.facts.name)
 
     monkeypatch.setattr(audit, "_buffer", unanswered)
-    async with playing(tmp_path) as (rig, client), rig.coordinator():
+    async with small(tmp_path) as (_, client):  # whose storage nodes have joined
         async with running(client.audit()):
             await until(lambda: asking)
         await until(lambda: not asking)

@@ -35,3 +35,14 @@ def test_the_totals_follow_corrections_and_retirements():
     ):
         files.correct(changed(table, ids, **columns), floor=1)
         assert (files.total_bytes, files.largest_bytes) == (total_bytes, largest_bytes)
+
+
+def test_a_large_batch_is_filled_in_by_threads(monkeypatch):
+    monkeypatch.setattr("carousel.core.catalog.files.LARGE_ROWS", 4)
+    known, tables = Files(), (tidy(3), tidy(101))
+    for table in tables:
+        known.add(FileBatch(table))
+    whole = pa.concat_tables(tables)
+    for column in "size", "position", "adler32":
+        assert getattr(known, column).tolist() == whole[column].to_pylist()
+    assert [known.cartridge_names[n] for n in known.cartridge] == whole["cartridge"].to_pylist()

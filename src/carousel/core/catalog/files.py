@@ -1,18 +1,27 @@
 """The inventory, as columns indexed by file id."""
 
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from copy import copy
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from carousel.core.catalog.bulk import NO_CARTRIDGE, FileBatch, Places, TaskBatch, extended
+from carousel.core.catalog.bulk import (
+    LARGE_ROWS,
+    NO_CARTRIDGE,
+    FileBatch,
+    Places,
+    TaskBatch,
+    extended,
+)
 from carousel.core.catalog.datasets import Datasets
 from carousel.core.catalog.texts import Texts
 from carousel.protocol.tape import cartridges_text, count_places, is_tranche
 
 PART_ROWS = 2**16  # at a time: a thread gives up the interpreter lock in between
+FILLING_THREADS = 4
 TALLIED_FRACTION = (
     1 / 4
 )  # of the files: a list with fewer inputs is not worth a count for each file
@@ -25,6 +34,16 @@ def parts_of(files: NDArray[np.int32]) -> Iterator[NDArray[np.int32]]:
 def count_into(counts: NDArray[np.int32], files: NDArray[np.int32]) -> None:
     for part in parts_of(files):
         np.add.at(counts, part, np.int32(1))
+
+
+def _fill(column: NDArray[Any], rows: slice | NDArray[Any], values: NDArray[Any]) -> None:
+    """Set these rows. Many new ones go by threads, since fresh pages cost more than the copying."""
+    if isinstance(rows, slice) and len(values) > LARGE_ROWS:
+        parts = (np.array_split(it, FILLING_THREADS) for it in (column[rows], values))
+        with ThreadPoolExecutor(FILLING_THREADS) as pool:
+            list(pool.map(np.copyto, *parts))
+    else:
+        column[rows] = values
 
 
 def _copied(column: NDArray[Any]) -> NDArray[Any]:
@@ -127,7 +146,7 @@ class Files:
         grown._second_position = extended(self._second_position, rows.stop)
         grown.floor = extended(self.floor, rows.stop)
         grown.corrected = extended(self.corrected, rows.stop)
-        grown.size[rows] = batch.size
+        _fill(grown.size, rows, batch.size)
         grown.total_bytes += int(batch.size.sum())
         grown.largest_bytes = int(batch.size.max(initial=self.largest_bytes))
         grown._place(rows, batch)
@@ -183,13 +202,13 @@ class Files:
         return largest_bytes
 
     def _place(self, rows: slice | NDArray[Any], batch: FileBatch) -> None:
-        self.adler32[rows] = batch.adler32
-        self.cartridge[rows] = self._numbered(batch.first)
-        self.position[rows] = batch.first.position
+        _fill(self.adler32, rows, batch.adler32)
+        _fill(self.cartridge, rows, self._numbered(batch.first))
+        _fill(self.position, rows, batch.first.position)
         if batch.second:
             self.has_seconds = True
-            self._second_cartridge[rows] = self._numbered(batch.second) + 1
-            self._second_position[rows] = batch.second.position
+            _fill(self._second_cartridge, rows, self._numbered(batch.second) + 1)
+            _fill(self._second_position, rows, batch.second.position)
         elif self._second_cartridge[rows].any():  # writing zeros over zeros would take memory
             self._second_cartridge[rows] = 0
 

@@ -206,5 +206,5 @@ def restore(
     while catalog.site.notes:
         catalog.apply(records.Noted(0, *catalog.site.notes.popitem()))
     catalog.note_changed(range(len(catalog.campaigns)))
-    catalog.files.claims[:] = catalog.derive_claims()
+    catalog.count_claims(catalog.files.claims)
     return catalog

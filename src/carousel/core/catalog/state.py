@@ -225,11 +225,16 @@ class Catalog:
 
     def derive_claims(self) -> NDArray[np.int32]:
         """Claims from first principles. `files.claims` always equals this."""
-        claims = np.zeros(len(self.files), np.int32)
-        for campaign in self.campaigns:
-            if campaign.active and campaign.unfinished:
-                count_into(claims, campaign.claimed_inputs())
+        self.count_claims(claims := np.zeros(len(self.files), np.int32))
         return claims
+
+    def count_claims(self, claims: NDArray[np.int32]) -> None:
+        """Add every task's claims to these counts. It goes by parts, to need no large copy."""
+        for campaign in self.campaigns:
+            count = campaign.tasks.count if campaign.active and campaign.unfinished else 0
+            for first in range(0, count, PART_ROWS):
+                tasks = np.arange(first, min(first + PART_ROWS, count))
+                count_into(claims, campaign.claimed_inputs(tasks))
 
     def onlookers(self, root: Campaign) -> list[int]:
         """Its steps whose owners would not be let to read it, were it intermediate."""
