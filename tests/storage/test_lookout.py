@@ -4,9 +4,10 @@ import asyncio
 
 import pytest
 
-from carousel.errors import Unavailable
+from carousel.errors import Forbidden, Unavailable
 from carousel.protocol.storage import Address, Complaints, Directory
 from carousel.storage import lookout as module
+from carousel.storage.channel import Distrusted
 from carousel.storage.lookout import Lookout
 from carousel.storage.race import LEAST_PATIENCE_S
 from tests.support.expected_failures import known, need
@@ -17,7 +18,8 @@ NAMES = ["s1", "s2", "s3", "s4", "s5"]
 class Rig:
     """The test makes the ticks, and each node's probes take so many of them."""
 
-    def __init__(self, doubted=()):
+    def __init__(self, doubted=(), failure=Unavailable):
+        self.failure = failure
         self.ticks, self.took, self.probed, self.changes = 0, dict.fromkeys(NAMES, 0), [], []
         self.loses, self.raced = dict.fromkeys(NAMES, False), []
         self.lookout = lookout = Lookout(self.probe, self.race)
@@ -27,7 +29,7 @@ class Rig:
     async def probe(self, name):
         self.probed.append(name)
         if self.took[name] is None:
-            raise Unavailable("refused")
+            raise self.failure("refused")
         due = self.ticks + self.took[name]
         while self.ticks < due:
             await asyncio.sleep(0)
@@ -58,6 +60,17 @@ async def test_calls_that_end_in_time_cost_no_probe():
         rig.lookout.watch("s1", lambda began=rig.ticks: rig.ticks > began)
         await rig.run(1)
     assert not rig.probed
+
+
+@pytest.mark.parametrize("failure", [Unavailable, Forbidden, Distrusted])
+async def test_a_complaint_says_whether_a_token_or_certificate_is_its_cause(failure):
+    rig = Rig(NAMES, failure)
+    rig.took = dict.fromkeys(NAMES)
+    await rig.run(10)
+    assert rig.lookout.complaints == Complaints(NAMES, distrust=failure is not Unavailable)
+    rig.took = dict.fromkeys(NAMES, 0)
+    await rig.run(10)
+    assert rig.lookout.complaints == Complaints([])
 
 
 async def test_a_long_transfer_from_a_sound_node_is_no_fault():

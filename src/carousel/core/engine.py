@@ -412,5 +412,5 @@ class Engine(Generic[S]):
 
     def _complaints(self, peer: Peer, complaints: storage.Complaints) -> None:
         self.context.presences.complain(
-            peer, complaints.nodes, self.context.now, complaints.own_disk
+            peer, complaints.nodes, self.context.now, complaints.own_disk, complaints.distrust
         )

@@ -14,7 +14,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from carousel import errors, protocol, units
+from carousel import errors, protocol
 from carousel.config import ROLES, Listener, Role, Site
 from carousel.errors import BadInput, CarouselError, Forbidden, Internal, TooFast, VersionMismatch
 from carousel.net import accept_queue, acks, renewal, security
@@ -212,12 +212,8 @@ def application(
             identity = Identity(role)
         elif person and offered.startswith(security.PERSONAL_PREFIX):
             identity = person(request, offered)
-        elif ended_at := known.ended_at(offered):
-            raise Forbidden(
-                f"the token was replaced, and expired at {units.moment(ended_at)}: get a new bundle"
-            )
         else:
-            raise Forbidden("the token is missing, or is not one of this cluster's")
+            raise known.refusal(offered)
         if identity.role not in allowed:
             whose = f"the {identity.role} {identity.person or 'token'}"
             raise Forbidden(f"{whose} may not {request.method} {request.path}")

@@ -9,9 +9,9 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Generic, Self, TypeVar, cast
 
-from carousel import files
+from carousel import files, units
 from carousel.config import ROLES, Role, Site
-from carousel.errors import CarouselError
+from carousel.errors import CarouselError, Forbidden
 from carousel.net import security
 
 log = logging.getLogger(__name__)
@@ -112,9 +112,12 @@ class Roles:
         role, until = known or (None, -math.inf)
         return role if time.time() < until else None
 
-    def ended_at(self, token: str) -> float:
-        """Return when the overlap of a token that is refused came to its end, or 0."""
-        return self._known().get(security.digest(token), (None, 0))[1]
+    def refusal(self, token: str) -> Forbidden:
+        """Return the error for a token that has no role."""
+        if known := self._known().get(security.digest(token)):
+            end = units.moment(known[1])
+            return Forbidden(f"the token was replaced, and expired at {end}: get a new bundle")
+        return Forbidden("the token is missing, or is not one of this cluster's")
 
     def overlaps(self) -> dict[Role, float]:
         """Return the Unix time at which each role's earlier token ends, if one is still good."""

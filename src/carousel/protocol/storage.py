@@ -59,6 +59,7 @@ class Complaints(Message):
 
     nodes: list[str]
     own_disk: bool = False  # hangs
+    distrust: bool = False  # with most of those nodes, a token or a certificate is refused
 
 
 class OutOfReach(Message):

@@ -11,6 +11,7 @@ from typing import Any, Protocol
 import aiohttp
 
 from carousel.errors import CarouselError, Forbidden, Unavailable, VersionMismatch, from_code
+from carousel.net import http
 from carousel.net.acks import Acks
 from carousel.storage import probe, wire
 
@@ -19,6 +20,10 @@ SILENT_TICKS = 10  # counted, not timed, so that a pause of this process condemn
 STUCK_TICKS = 60  # for one request, on a node whose disk hangs while it answers others
 CUT_TICKS = 4  # in which the node's machine has acknowledged nothing
 DIAL_S = 30.0  # for a node that has a crowd of handshakes to make
+
+
+class Distrusted(Unavailable):
+    """The node's certificate is refused here. A renewed file at either end can cure that."""
 
 
 class _Socket(Protocol):
@@ -178,6 +183,8 @@ class Channel:
             failure = kinds.get(error.status, Unavailable)(
                 f"storage node {self._name} refused the connection (HTTP {error.status})"
             )
+        except aiohttp.ClientConnectorCertificateError as error:
+            failure = Distrusted(str(http.explain(f"storage node {self._name}", error)))
         except (aiohttp.ClientError, OSError) as error:
             failure = self._unavailable(f"is out of reach: {error}")
         finally:

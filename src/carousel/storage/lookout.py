@@ -19,9 +19,10 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from carousel.backoff import Backoff
-from carousel.errors import CarouselError
+from carousel.errors import CarouselError, Forbidden
 from carousel.net import fair_clock
 from carousel.protocol.storage import OUTPUT_COPIES, Complaints, Directory, is_most
+from carousel.storage.channel import Distrusted
 
 log = logging.getLogger(__name__)
 
@@ -56,6 +57,7 @@ class _Node:
     misses: int = 0  # in a row
     passes: int = 0
     faulted: bool = False
+    distrust: bool = False  # its last probe failed for a token or a certificate
     race: asyncio.Task[None] | None = None
     race_at: float = 0  # the earliest tick for the next
     race_gap_ticks: float = 0
@@ -139,7 +141,9 @@ class Lookout:
         if self.probe_own_disk:
             self._judge_stutter()
             self._review(OWN_DISK, self._own_disk, doubted=True)
-        complaints = Complaints(self._faulted(), self._own_disk.faulted or self._stutters)
+        faulted = self._faulted()
+        distrust = 2 * sum(self._nodes[name].distrust for name in faulted) > len(faulted)
+        complaints = Complaints(faulted, self._own_disk.faulted or self._stutters, distrust)
         if complaints != self.complaints:
             self.complaints = complaints
             for tell in list(self.watchers):
@@ -218,9 +222,13 @@ class Lookout:
         try:
             own = self.probe_own_disk if node is self._own_disk else None
             await (own() if own else self._probe(name))
-        except CarouselError:
+        except CarouselError as error:
+            before, node.distrust = node.distrust, isinstance(error, Forbidden | Distrusted)
+            if node.distrust and not before:
+                log.warning("a token or certificate is refused", extra={"cause": str(error)})
             self._missed(name, node)
         else:
+            node.distrust = False
             node.took_ticks, node.unanswered_since = self._ticks - began, math.inf
             node.misses, node.passes = 0, node.passes + 1
             node.faulted &= node.passes < PASSES_TO_CLEAR

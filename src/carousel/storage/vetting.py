@@ -51,8 +51,8 @@ class Vetting:
             if opening.token.startswith(security.PERSONAL_PREFIX):
                 self._readers.identify(opening.token)
                 role = "operator"
-        if role is None:
-            raise Forbidden("the token is not one of this cluster's")
+            if role is None:
+                raise self._roles.refusal(opening.token)
         if opening.protocol != protocol.VERSION:
             raise VersionMismatch(
                 f"the storage node speaks protocol {protocol.VERSION} and the caller "

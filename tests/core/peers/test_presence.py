@@ -208,6 +208,15 @@ def test_a_node_that_is_slow_only_under_load_is_named_and_tried_ever_more_seldom
     assert not states(site) and not alarms_of(site)
 
 
+@pytest.mark.parametrize("who", ["worker", "tape"])
+def test_a_caller_whose_secrets_are_refused_is_not_said_to_meet_slow_nodes(who):
+    site = busy_site()
+    caller = site.nodes.workers[0] if who == "worker" else site.nodes.tape
+    caller.send(Complaints([node.name for node in site.catalog.site.nodes], distrust=True))
+    site.wait(30)
+    assert "token or certificate" in alarms_of(site) and "too slow" not in alarms_of(site)
+
+
 def test_a_worker_whose_disk_hangs_is_named_and_gets_no_tasks():
     site = busy_site()
     worker, began = site.nodes.workers[0], site.now

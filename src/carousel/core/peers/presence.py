@@ -53,6 +53,7 @@ class Presence:
     unheard_since: float = math.inf  # with no connection, or silent
     complaints: frozenset[str] = frozenset()  # its own, of storage nodes
     disk_hangs: bool = False  # by its own word
+    distrust: bool = False  # it says that a refused token or certificate causes its complaints
     complaining_since: float = math.inf
     cut_off: bool = False  # it complains of most of them, or of its own disk
     standby: bool = False  # a tape service that is not on duty
@@ -180,9 +181,15 @@ class Presences:
             self._question(presence)
 
     def complain(
-        self, peer: Peer, nodes: Collection[str], now: float, own_disk: bool = False
+        self,
+        peer: Peer,
+        nodes: Collection[str],
+        now: float,
+        own_disk: bool = False,
+        distrust: bool = False,
     ) -> None:
         caller = self.at[peer]
+        caller.distrust = distrust
         if (caller.complaints, caller.disk_hangs) != (frozenset(nodes), own_disk):
             most = own_disk or is_most(len(nodes), len(self.of[Kind.STORAGE]))
             if caller.cut_off and not most:

@@ -83,12 +83,21 @@ def alarms(context: Context, workers: Iterable[Presence]) -> Iterator[Alarm]:
         message = f"the scratch disk hangs for {_named(hung)}"
         yield Alarm("node_out_of_reach", "scratch", message, HELPS)
     stuck += [w for w in workers if w.flaps(now, durations) and w.first_strike_at < before]
-    if cut_off := [each for each in stuck if not each.disk_hangs]:
+    if refused := [each for each in stuck if each.distrust]:
+        yield Alarm("node_out_of_reach", "secrets", _distrust(refused), HELPS)
+    if cut_off := [each for each in stuck if not (each.disk_hangs or each.distrust)]:
         message = f"most storage nodes are too slow for {_named(cut_off)}, or cut off"
         yield Alarm("node_out_of_reach", "callers", message, HELPS)
     if lost := [each for each in workers if each.unheard_since < before]:
         message = f"the leader hears nothing from {_named(lost)}"
         yield Alarm("node_out_of_reach", "leader", message, HELPS)
+
+
+def _distrust(callers: list[Presence]) -> str:
+    return (
+        f"a token or certificate between most storage nodes and {_named(callers)} has expired or "
+        "is refused: see the log there, and after a renewal give it a new bundle"
+    )
 
 
 def of_follower(context: Context, name: str) -> Iterator[Alarm]:
@@ -106,6 +115,8 @@ def _of_tape(context: Context, services: list[Presence], before: float) -> Itera
             message = f"most storage nodes are too slow for {_named([service])}, or cut off"
             if service.disk_hangs:
                 message = f"the disk of {_named([service])} hangs"
+            elif service.distrust:
+                message = _distrust([service])
         elif unheard_since < before and (service.peer is not None or len(services) > 1):
             message = f"the leader hears nothing from {_named([service])}"
         else:
