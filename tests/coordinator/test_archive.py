@@ -2,13 +2,16 @@
 
 import multiprocessing
 
+import numpy as np
 import polars as pl
+import pyarrow as pa
 import pytest
 
 from carousel.coordinator import tables
 from carousel.core.forecast import proposal, request_proposal
 from carousel.inputs import inventory, selection
 from carousel.inputs.archive import Archive
+from carousel.inputs.archive.segment import Segment
 from carousel.protocol.commands import CampaignSpec, Limit
 from carousel.protocol.forecast import Forecast
 from tests.support.leaders import FILES, playing
@@ -91,3 +94,15 @@ async def test_on_a_large_site_a_request_is_planned_by_itself(tmp_path, monkeypa
         for fact in "tasks", "files", "input_bytes", "cartridges", "least_buffer_bytes", "refusal":
             assert getattr(alone, fact) == getattr(played, fact)
         assert alone.shared_bytes == alone.input_bytes == 3 * 10**9  # `reco` has yet to read them
+
+
+@pytest.mark.parametrize("labels", [1, 7, 300])
+def test_the_index_numbers_cartridges_and_datasets_as_the_blob_does(tmp_path, labels):
+    table, texts = listing(tmp_path, 0, 700), [f"L{-n * 11 % labels}" for n in range(700)]
+    for name in "cartridge", "dataset", "second_cartridge":
+        cells = pa.array(texts, table[name].type)
+        table = table.set_column(table.column_names.index(name), name, cells)
+    tables.write(table, path := tmp_path / "blob")
+    plain, indexed = tables.load_files(path), tables.load_files(path, Segment(table.slice))
+    for part in "first", "second", "datasets":
+        np.testing.assert_equal(vars(getattr(indexed, part)), vars(getattr(plain, part)))

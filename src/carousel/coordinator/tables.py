@@ -12,9 +12,9 @@ import pyarrow.parquet as pq
 
 from carousel.consensus import checked
 from carousel.core.catalog import bulk
-from carousel.core.catalog.texts import Chunk
 from carousel.errors import BadInput, NotFound, TooLarge
 from carousel.inputs import other_cells
+from carousel.inputs.archive.segment import Segment
 from carousel.inputs.values import MAX_FILE_NAME_BYTES
 from carousel.protocol.api import MAX_ROWS, UPLOAD_GONE
 
@@ -60,13 +60,16 @@ def _mapped(path: Path) -> MappedTasks:
     return MappedTasks(path, read(path))
 
 
-def load_files(path: Path, names: Chunk | None = None) -> bulk.FileBatch:
-    """Read a change of the inventory. With `names`, its own column of them is left unread."""
-    data = checked.read(path)
+def load_files(path: Path, index: Segment | None = None) -> bulk.FileBatch:
+    """Read a change of the inventory. With its `index`, the columns of text are taken from that."""
+    data, texts = checked.read(path), {} if index is None else index.encoded()
+    unread = [] if index is None else ["file", *texts]
     columns = pa.ipc.open_file(data).schema.names
-    wanted = [place for place, name in enumerate(columns) if names is None or name != "file"]
-    options = pa.ipc.IpcReadOptions(included_fields=wanted)
-    return bulk.FileBatch(pa.ipc.open_file(data, options=options).read_all(), names)
+    wanted = [place for place, name in enumerate(columns) if name not in unread]
+    table = pa.ipc.open_file(data, options=pa.ipc.IpcReadOptions(included_fields=wanted)).read_all()
+    for name, column in texts.items():
+        table = table.append_column(name, column)
+    return bulk.FileBatch(table, index)
 
 
 @contextmanager

@@ -71,7 +71,9 @@ class Ranges:
     """Rows with the same label. Range `n` begins at row `starts[n]`, and has `names[labels[n]]`."""
 
     def __init__(self, column: pa.ChunkedArray) -> None:
-        encoded = _whole(column.fill_null("").dictionary_encode())
+        encoded = _whole(
+            (column.fill_null("") if column.null_count else column).dictionary_encode()
+        )
         labels = encoded.indices.to_numpy()
         self.count, self.names = len(labels), decoded(encoded.dictionary)
         self.starts = np.flatnonzero(np.r_[self.count > 0, labels[1:] != labels[:-1]])

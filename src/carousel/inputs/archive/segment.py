@@ -93,6 +93,22 @@ class Segment:
         )
         return numbers if stored.labels is None else self.labels(name).take(numbers)
 
+    def encoded(self) -> dict[str, pa.Array]:
+        """Return its whole columns of text that have no null, as `dictionary_encode` made them."""
+        found = {}
+        for name, stored in self.sheet.meta.columns.items():
+            if stored.labels and not stored.nullable:
+                places = self.sheet.use(partial(_whole, stored, self._count))
+                found[name] = pa.DictionaryArray.from_arrays(places, self.labels(name))
+        return found
+
+
+def _whole(column: _Column, count: int, sheet: Sheet[Meta]) -> NDArray[np.int32]:
+    if not column.width:
+        return np.zeros(count, np.int32)
+    lines = sheet.lines(column.line + np.arange(-(-count * column.width // LINE_BYTES)))
+    return lines.ravel().view(f"u{column.width}")[:count].astype(np.int32)
+
 
 def _excess(column: _Column, rows: NDArray[Any], sheet: Sheet[Meta]) -> NDArray[Any]:
     if not (column.width and len(rows)):
