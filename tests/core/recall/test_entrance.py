@@ -46,3 +46,17 @@ def test_a_request_waits_for_no_job_beside_a_large_campaign_with_several_inputs_
     assert site.submit("wide", WIDE).message == "wide is accepted, with 2 tasks"
     assert site.submit("plain", [[5], [3_000]]).message == "plain is accepted, with 2 tasks"
     assert site.now == began
+
+
+def test_a_rush_of_requests_does_not_count_all_the_others_for_each():
+    site = Site(tidy(FILES, PER_CARTRIDGE), (10 * BUFFER,))
+    site.command(Limit(drives=0))
+    requests, counts = site.engine.scheduler.admission.requests, []
+    for number in range(130):
+        site.submit(f"w{number}", [[number, number + PER_CARTRIDGE]])
+        counts.append(requests.counts)
+    assert counts[-1] == counts[110]
+    site.wait(1)
+    assert requests.counts > counts[-1]
+    site.command(Limit(lift=True))
+    site.finish()

@@ -27,6 +27,7 @@ from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.readers import WIDE_READERS
 from carousel.protocol.tape import Read, Timing
 
+COUNT_PAUSE_S = 0.03  # for each 100 campaigns that a count goes through: twenty times their cost
 LONG_TOLLS = 2  # an errand is ended early only with so many tolls' worth left
 CLEAN_FRACTION = 1 / 8  # of the buffer: no file that a crowded campaign would keep may take this
 MAX_STOPS_PER_STEP = 256
@@ -61,6 +62,7 @@ class Errands:
         self._open: dict[int, Visit] = {}  # by cartridge
         self._closed: frozenset[int] = frozenset()
         self._seen: object = None  # how things stood when `waiting` was last cleared
+        self._next_count_at, self._count_put_off = context.now, False
         self._used_bytes = 0  # of the buffer, when a line last found no room
         self._allowance = 0
         self._moved = False  # an errand has begun or ended in this step
@@ -136,7 +138,7 @@ class Errands:
         seen = requests.barring, sweep.budgets.hard, sweep.proof, sweep.guard
         freed = bool(self.cramped) and self._buffer.used_bytes < self._used_bytes
         due = bool(self.cramped or requests.holds_any) and seen != self._seen
-        if due or requests.is_stale(visits.read_bytes, self._buffer.used_bytes):
+        if self._may_count(due) or requests.is_stale(visits.read_bytes, self._buffer.used_bytes):
             errands = self.by_visit.values()
             on_order = [(e.line, e.visit.pending_bytes) for e in errands if not e.booked]
             requests.recount(on_order, visits.read_bytes, self._buffer.used_bytes)
@@ -148,6 +150,21 @@ class Errands:
             self.waiting.clear()
             self.shut_by.clear()
             requests.offer_again(self._stops.unpark())
+
+    def _may_count(self, due: bool) -> bool:
+        """Say whether to count the accounts now. Among many requests, that may be put off."""
+        context, queues = self._context, self._queues
+        if not (due or self._count_put_off):
+            return False
+        if context.now < self._next_count_at:
+            self._count_put_off = True
+            context.wake(self._next_count_at)
+            return False
+        if self._count_put_off:  # lines have since been turned away on the strength of the old one
+            self._count_put_off, self._seen = False, None
+        hundreds = (len(queues.running) + len(queues.booked)) // 100
+        self._next_count_at = context.now + hundreds * COUNT_PAUSE_S
+        return True
 
     def _offer(self, library: Library, *, first: bool) -> None:
         """Begin errands in their lanes' order, for as long as one finds a drive."""
