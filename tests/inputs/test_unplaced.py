@@ -186,3 +186,15 @@ def test_files_that_have_grown_keep_their_positions_only_as_guesses(cluster):
     cluster.add("file,cartridge,position,size", "/a,T,0,5", "/b,T,5,5", "/c,T,10,5")
     assert cluster.add("file,size", "/a,9", "/b,9", "/c,5", correct=True) == (0, 0, 2)
     assert cluster["order"] == [unplaced.GUESSED, unplaced.GUESSED, None]
+
+
+IMPLIED = pytest.mark.xfail(strict=True, reason="a row in main looks like one with no library")
+
+
+@pytest.mark.parametrize("prefix", ["west:", pytest.param("", marks=IMPLIED)])
+def test_a_correction_moves_a_file_with_no_cartridge_to_another_library(cluster, prefix):
+    cluster.sites |= dict.fromkeys(["east", "west"], cluster.sites["main"])
+    cluster.scan(("/a", 5, -1), ("/b", 5, -1), ("/c", 5, 10), library="east")
+    rows = (f"{row},{prefix}unknown#" for row in ("/a,6,", "/b,5,", "/c,5,0000000a"))
+    assert cluster.add("file,size,adler32,cartridge", *rows, correct=True) == (0, 1, 2)
+    assert all(it.startswith(f"{prefix}unknown#") for it in cluster["cartridge"])

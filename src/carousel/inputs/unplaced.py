@@ -120,7 +120,7 @@ def with_known_places(both: pl.DataFrame, correct: bool) -> pl.DataFrame:
     """Give each offered copy with no position the place that its entry, in `old_*`, has for it.
 
     A file that is only said to be somewhere in another library has a second copy there, unless
-    the listing is to `correct` it.
+    the listing is to `correct` it. It then moves, but not to `main`, which a row may only imply.
     """
     if not (both["position"].has_nulls() or both["second_position"].has_nulls()):
         return both
@@ -133,9 +133,10 @@ def with_known_places(both: pl.DataFrame, correct: bool) -> pl.DataFrame:
     sole = pl.col("second_cartridge").is_null() & pl.col("position").is_null()
     known = covers("", "old_") | covers("", "old_second_")
     further = sole & in_tranche("cartridge") & ~known
+    moves = _library(pl.col("cartridge")).is_not_null() & correct
     both = both.with_columns(
         *take("second_", "", further & pl.col("old_second_cartridge").is_null() & (not correct)),
-        *take("", "old_", further | (sole & known)),
+        *take("", "old_", (further & ~moves) | (sole & known)),
     )
     for copy in COPIES:
         for old in ("old_", "old_second_"):

@@ -579,6 +579,6 @@ async def test_a_few_files_that_keep_failing_are_no_trouble_of_the_site(tmp_path
         rig.remote.stage = refuse
         for visit in 1, 2:
             assert set(await rig.outcomes(rig.recall(visit, "T0"))) == {"media"}
-        assert "in a row" not in caplog.text
+        assert "the site" not in caplog.text
         await rig.outcomes(rig.recall(3, "T1"))
         assert "in a row" in caplog.text
