@@ -128,3 +128,16 @@ def test_a_backup_has_the_sent_files(carousel):
     carousel.local.wait_ready()
     carousel("redo", "saved", "--revision", 1, "--name", "saved-2", "--yes")
     assert said(carousel, "saved") == ["restored"] * 4
+
+
+def test_a_function_is_imported_from_the_sent_files_of_its_revision(carousel):
+    module = "def run(task):\n    (task.output / 'said').write_text(%r)\n"
+    (carousel.folder / "reco.py").write_text(module % "old")
+    keys = 'name = "py"\nfunction = "reco:run"\nsend = ["reco.py"]\ninputs.datasets = ["raw"]'
+    (carousel.folder / "py.toml").write_text(keys)
+    carousel("submit", "py.toml")
+    assert said(carousel, "py") == ["old"] * 4
+    (carousel.folder / "reco.py").write_text(module % "new")
+    (carousel.folder / "py.toml").write_text(keys.replace('"py"', '"py2"'))
+    carousel("submit", "py.toml")
+    assert said(carousel, "py2") == ["new"] * 4

@@ -42,7 +42,7 @@ _WITH_UNITS: dict[str, tuple[str, Callable[[str], float]]] = {
     "scratch": ("scratch_bytes", units.parse_size),
 }
 _SPEC_KEYS = [key for key in CampaignSpec.__struct_fields__ if key not in ("outputs_of", "sent")]
-_TOP_KEYS = (*_SPEC_KEYS, *_WITH_UNITS, "script", "inputs")
+_TOP_KEYS = (*_SPEC_KEYS, *_WITH_UNITS, "script", "function", "inputs")
 _FILE_READERS = {
     "list": listings.read_plain,
     "rucio": listings.read_rucio,
