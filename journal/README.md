@@ -71,7 +71,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 
 | entry | about |
 | --- | --- |
-| [real-bytes](real-bytes.md) | large files, from tape to committed outputs |
+| [real-bytes](real-bytes.md) | large files, from tape to committed outputs. Its pool of processes is **Replaced** by [one-process-an-attempt](one-process-an-attempt.md) |
 | [large-transfers](large-transfers.md) | a thread for each large transfer. **Replaced**, in its decrypting processes, by [real-bytes](real-bytes.md) |
 | [tiny-outputs](tiny-outputs.md) | batches and rows for tiny files |
 | [custody](custody.md) | keeping two copies of 60 million outputs |
@@ -106,6 +106,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [containing-commands](containing-commands.md) | leaving no process behind |
 | [hiding-secrets](hiding-secrets.md) | hiding the cluster's secrets from a payload |
 | [cost-of-the-workers-guards](cost-of-the-workers-guards.md) | what tracing and flushing cost a task. **Replaced** for tracing by [statuses-alone](statuses-alone.md) |
+| [one-process-an-attempt](one-process-an-attempt.md) | shepherds that fetch and store, the native spawner, and Python functions |
 | [bad-hosts](bad-hosts.md) | keeping the sound host busy when most hosts fail everything |
 | [greedy-tasks](greedy-tasks.md) | stopping a task before the batch system kills its pilot |
 | [parting-suspects](parting-suspects.md) | finding the task that kills its pilots, without holding its neighbours |
