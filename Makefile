@@ -30,10 +30,10 @@ etcd: $(VENV)/bin/pip
 $(VENV)/bin/pip:
 	scripts/make-venv $(PYTHON) $(VENV)
 
-$(VENV)/installed: pyproject.toml | $(VENV)/bin/pip
-	$(VENV)/bin/pip install --quiet --disable-pip-version-check --editable .
+$(VENV)/installed: pyproject.toml requirements.lock | $(VENV)/bin/pip
+	$(VENV)/bin/pip install --quiet --disable-pip-version-check --constraint requirements.lock --editable .
 	touch $@
 
-$(VENV)/installed-dev: pyproject.toml | $(VENV)/bin/pip
-	$(VENV)/bin/pip install --quiet --disable-pip-version-check --editable '.[dev]'
+$(VENV)/installed-dev: pyproject.toml requirements.lock | $(VENV)/bin/pip
+	$(VENV)/bin/pip install --quiet --disable-pip-version-check --constraint requirements.lock --editable '.[dev]'
 	touch $@ $(VENV)/installed
