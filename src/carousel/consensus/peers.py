@@ -2,7 +2,6 @@
 
 import asyncio
 import errno
-import logging
 from collections.abc import Awaitable, Callable, Iterable
 from enum import StrEnum
 from typing import TypeVar
@@ -21,7 +20,6 @@ from carousel.errors import CarouselError, Unavailable, VersionMismatch
 from carousel.files import FORMAT
 from carousel.net import fair_clock, http
 
-log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 ANSWER_TIMEOUT_S = 1.0

@@ -107,10 +107,7 @@ class CommandsAdapter:
             await _interrupt(ours)
 
     async def locality(self, path: str) -> tuple[str | None, str | None]:
-        news = (await self._look([path]))[path]
-        if news.state == "failed":
-            return None, news.error
-        return "DISK" if news.state == "on_disk" else "TAPE", None
+        return (await self._look([path]))[path].locality
 
     async def size(self, path: str) -> int | None:
         return None

@@ -124,10 +124,7 @@ class S3Adapter(Door):
         """The store never knew of it."""
 
     async def locality(self, path: str) -> tuple[str | None, str | None]:
-        news = (await self.poll("", [path]))[path]
-        if news.state == "failed":
-            return None, news.error
-        return "DISK" if news.state == "on_disk" else "TAPE", None
+        return (await self.poll("", [path]))[path].locality
 
     async def size(self, path: str) -> int | None:
         return None

@@ -93,10 +93,7 @@ class XrootdAdapter(Door):
         self._made_s.pop(request, None)
 
     async def locality(self, path: str) -> tuple[str | None, str | None]:
-        news = (await self.poll(str(uuid.uuid4()), [path]))[path]
-        if news.state in ("failed", "unlisted"):
-            return None, news.error or None
-        return "DISK" if news.state == "on_disk" else "TAPE", None
+        return (await self.poll(str(uuid.uuid4()), [path]))[path].locality
 
     async def _xrdfs(self, verb: str, *words: str) -> bytes:
         if cut := [word for word in words if "?" in word]:

@@ -42,6 +42,13 @@ class News(NamedTuple):
     named: bool = False
     bad_cartridge: bool = False  # it has failed, and the site says that its cartridge is at fault
 
+    @property
+    def locality(self) -> tuple[str | None, str | None]:
+        """Gives this news as an answer of `Adapter.locality`."""
+        if self.state in ("failed", "unlisted"):
+            return None, self.error or None
+        return "DISK" if self.state == "on_disk" else "TAPE", None
+
 
 class Entry(NamedTuple):
     """A file in a listing."""
