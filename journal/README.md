@@ -12,7 +12,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | entry | about |
 | --- | --- |
 | [steering](steering.md) | steering each drive by shares, windows and debts, with no fixed plan |
-| [requests](requests.md) | small campaigns outside the plan: errands, bookings, and one rule for shares |
+| [requests](requests.md) | small campaigns outside the plan: errands, bookings, and one rule for shares. Its head start is **Replaced** in its last section |
 | [groups](groups.md) | whose campaign, whose slot and whose room: membership, shares of slots, and limits |
 | [yielding](yielding.md) | a sick campaign beside healthy ones, unattended: how much it may pin, and when it gives up claims |
 | [fresh-sites](fresh-sites.md) | what made the steered scheduler late on sites that it had not seen, kind by kind |

@@ -87,3 +87,17 @@ before these changes, and 18 to 44% after. We did not trace why. In five of seve
 - **Chance** (2001, 2186). One task of five times the mean starts late, and nothing tells it from the others beforehand.
 
 The policy has more constants than before, not fewer. Each new rule mended one kind, and two of them made a new kind. A design that prices room, slots and mounts in one currency might replace several.
+
+## After requests came in
+
+On seed 9402, 21 of the 22 tables held. `scattered` took 73.43 days and 61,342 mounts, where 0.3.0 took 71.75 and 48,069. A campaign with one input a task now came in at once, and so counted as older
+than those submitted before it, which waited for a plan. The main pass then rode with a small skim. Ranking by submission gives 71.74.
+
+Of sites 2200 to 2254, seven were misses against the release and the model.
+
+| change | result |
+| --- | --- |
+| Never treat mounts as free because of requests | No change on 2212, 2233 or 2236. A wrong guess. |
+| **Backlogs shrink with the stakes' limit, when a full buffer idles drives** | 2204: 1.057 to 1.027. 2233: 1.062 to 1.002. 2202: 1.119 to 1.093. Of 54 sites, six gained over 1% and none lost over 1%. |
+
+That leaves five, so the count is not halved, and the rule was chosen on those same sites. 2207 and 2236 are bound by slots with half the buffer empty, so a larger backlog while room is spare is the next thing to try.

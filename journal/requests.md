@@ -75,3 +75,21 @@ Forgiving a light group its use against the sweep altogether was rejected: it re
 - A stop on a resting cartridge was looked at again only in a round, and no round comes while nothing moves. A test on real processes hung under load; 350 trials had not.
 - Dividing the unlisted share among the groups that want drives *now* gave a flood all of it as its due. On `deluge` the light teams then came after it: their p99 was 525 minutes.
 - Loading 4,000 small task tables one by one took 60 s of Polars' overhead. They are now grouped together.
+
+## One rule again
+
+The head start of short queues and the forgiving of light groups are gone. Both said that a small demand should not wait. So a party now counts as having had what it asks for, up to about an hour of all drives.
+That decides whether it may have a drive. It did not do for the order among requests, so that is the slots' rule, with ageing. Seed 12; waits are p99 and largest, in minutes.
+
+| order among requests | `picks` | `monday` |
+| --- | --- | --- |
+| the rival | 45.5, 85.7 | 184, 197 |
+| before | 53.1, 106 | 202, 231 |
+| by the same key | 72.6, 126 | |
+| fewest drives held now | 51.7, 110 | 202, 231 |
+| **less one for each visit's time that it is overdue, up to four** | 38.1, 63.6 | 190, 214 |
+
+The gain on `monday` is not the order's. In its burst 509 of 2,247 mounts read nothing, since errands ended one another before their cartridges were in. An errand now has a turn first. With the same key as order, that gave 191 and 211.
+The last row of `picks` has that change too. We had guessed at the seeks between groups' files on one cartridge, and now serve those by position; no gain from that was seen.
+
+Still missed: `calib` of `picks` on two fresh seeds of three, and its stretch of 2. Neither was worked on.

@@ -9,7 +9,7 @@ Only a default could change: `pause` could claim just what is staged, or `may_st
 
 **Ways round that were weighed.**
 
-- *Claim only what is staged when the campaign stalls.* The promise is about a file that is staged and a task that reads it, whenever the file came. Deleting such a file is the remount that it forbids. `suspend` and `may_step_aside` do this with the owner's consent.
+- *Claim only what is staged when the campaign stalls.* The promise is about a file that is staged and a task that reads it, whenever the file came. Deleting such a file is the remount that it forbids. `suspend` and `may_step_aside` do this with the owner's consent, and [`--yield-after`](../yielding.md) by an operator's decision.
 - *Stream the file to the worker, past the buffer.* That only renames the copy. It would be outside the cap, and each retry would need a mount.
 - *Read on until the buffer is full.* That gains at most one buffer, once, and takes the room of campaigns that share nothing.
 

@@ -3,6 +3,7 @@
 from functools import partial
 from random import Random
 
+import numpy as np
 import pytest
 
 from carousel.protocol.commands import HoldCartridge
@@ -94,3 +95,17 @@ def test_a_newcomer_runs_whose_task_is_larger_than_the_room_that_the_sick_have_l
     site.tell("sick", "pause")
     site.submit("wide", groups(range(60, 100), 20))
     site.until(lambda: 60 in site.reads and 79 in site.reads, within_s=8_000)
+
+
+def test_a_backlog_gets_less_room_while_the_drives_lack_it():
+    site = Site(tidy(4_000, 20), (200,), 4, {"grid": (20, 20), "own": (1, 2)})
+    site.submit("long", each(range(3_000)), seconds=1_000, pools=["grid"])
+    site.submit("narrow", each(range(3_000, 4_000)), seconds=100, pools=["own"])
+    site.wait(5_000)
+    admission = site.engine.scheduler.admission
+    limits = []
+    for cramp in (0, 1):
+        admission.outlook.cramp = cramp
+        admission.budgets.update(admission.progress, np.zeros(2), 100, spill=True)
+        limits.append(admission.budgets.accounts[1].soft_limit)
+    assert limits[1] < limits[0] / 2

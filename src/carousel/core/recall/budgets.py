@@ -255,6 +255,7 @@ class Budgets:
         room_bytes = self._buffer.room_bytes - self._running_bytes - held_bytes
         sick_bytes = held_bytes + sum([a.charge for a in accounts if a.queue.stalled])
         left_bytes = max(self._buffer.room_bytes - min(sick_bytes, used_bytes), 0)
+        room_bytes *= self._outlook.leeway
         limits = [
             backlog_limits(room_bytes, total_bytes, running, stalled=s) for s in (False, True)
         ]

@@ -23,9 +23,7 @@ CHURN_FRACTION = 1 / 32  # of the buffer: the budgets are worked out again after
 RECOUNT_FRACTION = 1 / 4  # and the charges, which are estimated in between, are counted afresh
 WHOLE_FRACTION = 0.8  # of the room that is not running or sick: for reading cartridges whole
 STAKE_FRACTION = 0.6  # of the same room: past this, stakes are settled before new tasks start
-# When a full buffer keeps drives idle, mounts are free and stakes are dear. If it always does, the
-# limit on stakes falls by this much. If it often does, a debt starts its tasks as a visit would.
-CRAMP_FRACTION, OFTEN = 0.7, 1 / 4
+OFTEN = 1 / 4  # if a full buffer idles drives so often, a debt starts its tasks as a visit would
 BATCH_FRACTION = 1 / 8  # of the buffer: what may be owed meanwhile
 SLACK_FRACTION = 0.1  # of the buffer: reading early leaves this much for the sweep itself
 # A file is read early if its bytes times its wait are below a price that falls as the stakes near
@@ -286,7 +284,7 @@ class Course:
         spare_bytes = min(fallback.least_spare_bytes, room_bytes) if fallback else room_bytes
         self._least_stakes_bytes = min(fallback.need_bytes, spare_bytes) if fallback else 0
         self._stakes_bytes = float(starter.stakes_by_kind @ ~self.filters.stalled)
-        fraction = STAKE_FRACTION * (1 - CRAMP_FRACTION * self._outlook.cramp)
+        fraction = STAKE_FRACTION * self._outlook.leeway
         untied_bytes = max(spare_bytes - self._budgets.tied_bytes, 0)
         limit_bytes = self._least_stakes_bytes / 2 + fraction * untied_bytes
         self.spare_stakes_bytes = limit_bytes - self._stakes_bytes

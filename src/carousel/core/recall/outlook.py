@@ -15,6 +15,7 @@ from carousel.protocol.tape import Timing
 
 SLOW_FACTOR = 3  # times its usual run time for each byte: a slower campaign is sick
 SLOW_GROWTH = 16  # times the tasks that set its usual pace: after those, a slower pace is usual
+CRAMP_FRACTION = 0.7  # of the limits on waiting files: lost if a full buffer always idles drives
 LEAST_UPTIME = 1 / 4  # a pool that has mostly been down is still counted on for this much
 
 
@@ -43,6 +44,11 @@ class Outlook:
         survey = Survey(progress, timing, self._longest_s, self._favours_s)
         self._longest_s = survey.longest_s
         return survey
+
+    @property
+    def leeway(self) -> float:
+        """The part of their limits that stakes and backlogs get. Room is dear if drives lack it."""
+        return 1 - CRAMP_FRACTION * self.cramp
 
     def note_cramp(self, cramped: bool, weight: float) -> None:
         self.cramp += weight * (cramped - self.cramp)
