@@ -63,6 +63,8 @@ The figures above are single runs on a machine with a load of 50 to 150, and are
 
 ## Not shown
 
+[A later run](many-campaigns.md#a-site-of-200-million-files) has shown it. Full runs of keys are now kept across starts.
+
 One attempt to build a site of 200 million files, on a quiet machine of 32 cores, was stopped at its limit of 620 s, and its progress was lost with it.
 The guess had been eight minutes. On the busy machine 20 million took 98 s, which would make 16. So it is not known whether anything is wrong at that size.
 A follower's columns take 35 bytes a file and the leader's 48, which would be 7 and 10 GB before any plan or bulk job.

@@ -59,7 +59,7 @@ A model tester showed these on real processes. In each, something that had been 
 
 ## What was missed
 
-[The figures](../docs/performance.md#many-campaigns) are short of two aims.
+[The figures](../docs/performance.md#many-campaigns) were short of two aims. [The last part](#a-site-of-200-million-files) has what was done about them since.
 
 **200 submits a second, with a p99 of 0.1 s.** Eight clients get 90, with 0.15 s, and eight threads of one process that each make a new client get 24 to 39. A submit alone takes 50 ms, so eight that wait for their answers cannot pass 160.
 It waits in turn for several appends: one proves that the caller is still there, and others carry `Declared`, the change of phase and `Settled`. Between those come two jobs in threads and a barrier to the nodes. The leader's 5.8 ms for each would also fill
@@ -93,3 +93,80 @@ some 20 a second, and the leader once gave up its lead as slow. Five searches pa
 
 In the core alone, with 3,000 such requests on 100 slots and a busy machine, a submission fell from 11.8 to 1.1 ms of CPU, and a minute's running from 10.1 to 3.8 s.
 The price is that among 10,000, stragglers and probes are looked at every 5 s. Up to 128, rounds come as before.
+
+## A site of 200 million files
+
+### What was open
+
+The index and the volumes had been measured at 20 million files only. Three aims were open: the figures at 200 million, 200 submits a second, and ended campaigns that cost nothing.
+All times here are from a shared VM whose load went from 20 to 110, on which a fresh page of memory is unusually dear. So CPU times and counts say more than seconds.
+
+### The first run
+
+A run at 20 million gave 56 bytes of disk a file, and 65 of memory on a follower. That predicted 11.2 GB of disk for each coordinator, and the run at 200 million took 11.9.
+The guess that it would meet some hard wall was wrong: the earlier attempt had only been stopped too soon, since adding the files takes 17 minutes.
+[performance.md](../docs/performance.md#a-large-inventory) has its figures. It ran before any of the changes below.
+
+### A deposed leader kept its catalog
+
+The leader changed once during that run. The old one then had 14.2 GB, and the other follower 9.9. There were two causes, and the test has both.
+
+- The search for cycles ran once, at the term's end, while an `inventory add` still held the catalog. It is now repeated, at growing intervals, until the catalog has gone.
+- A connection keeps the context variables of the request that opened it. One of those is the request's signature, whose check of rights held the catalog. A signature is now voided when its request ends.
+
+The cure is shown by the test. It was not measured again at that size.
+
+### Restart
+
+It took 55 s of the 60 allowed.
+
+| change | what it gains by itself |
+| --- | --- |
+| A full run of merged keys is kept on disk, under a name made from its parts | Merging took 2.8 CPU-s for 20 million files at each start, and a submit waited for it |
+| No merging while a coordinator catches up | Not measured. Each second's look merged runs that the next replaced |
+| Ten million new files make a checkpoint due | Not measured. The log's blobs load in turn, and a checkpoint's four at a time |
+| Cartridges and datasets come from the index, already numbered | A blob of 5 million files loads in 0.31 to 0.36 CPU-s, from 0.53 to 0.71 |
+| Four threads fill the columns | One thread had spent 34 s on that, nearly all in page faults. The gain by itself was not measured |
+| Claims are counted by parts | Not measured. It spares two copies of 0.8 GB |
+
+**The whole was not shown to be quicker.** With the first three changes, a restart that had yet to make the kept runs took 64 s at a load of 25. With the threads too it took 59 s at a load of 50. With all of them, at 77,
+there was a leader only after about 60 s, when a follower had used 15 s of user time and 36 of system time. That run has no time to a commit, since its probe waited for slots behind a thousand other requests.
+
+### Submits
+
+- A request whose inputs all fit the buffer at once is accepted without a job. The job could also wait behind a plan of the whole site.
+- The append that proves that the caller is still there runs beside the preparation.
+- A request's records start an append at once, and the leader steps twice before it. So `Declared`, the change of phase and `Settled` share one entry, and the pace of the steps does not delay them.
+  Settling within one step of the core worked too, but it moved every simulated answer by a step, and a forecast's test relied on that.
+- A new client first asks the leader that its process last found: one TLS handshake, not three. It also parses an unchanged `cluster.toml` only once, which had been a quarter of its profile.
+
+The first three were measured only together. At 20 million files and a load of 26, eight processes got 159 a second, with a p99 of 0.085 s and 4.5 ms of the leader's CPU for each, and 110 while the residents were starting.
+The best before was 90. One alone took 25 ms, from 50. Eight threads with a new client each got 63 a second before the parsing was cached, and their own process was the limit. At 200 million and a load of 70, both kinds got about 40. **So 200 has not been shown.**
+
+With several inputs a task, a request cost the leader 44 to 60 ms, against 18 to 21 with one at the same load. Each booking had all requests' accounts counted again, which was 53% of the profile.
+Past 100 campaigns, such counts are now spaced by 0.03 s for each hundred. A test counts them, and the rate was not measured again.
+
+### Ended campaigns
+
+[Sealing](#what-was-missed) needs a second path for listings, repair and late results, in the code that decides which outputs are removed. A smaller design was built, which has no second path.
+
+A campaign of up to 4,096 tasks that cannot grow has its columns in one buffer from its birth. Once it has finished for good it becomes *dormant*: its class is swapped for one that derives the views of that buffer, and parses its task list, when asked.
+Nothing moves, so a column that somebody holds stays right, and a record changes it in place. A checkpoint stores the buffer as it is, and a restart parses nothing.
+Every trial meets dormant campaigns in its redos, deliveries, repairs and restores, since they become so with their last commit.
+
+| `bench.ended 10000` | before | after |
+| --- | --- | --- |
+| catalog, MB | 123 | 58 |
+| opening a checkpoint, CPU-s | 0.92 | 0.24 |
+| a whole checkpoint | 0.40 | 0.20 |
+| a new leader, and its first `status` | 0.21 | 0.28 |
+| finding what a lost node had | 0.57 | 0.83 |
+
+Compressing the buffer, or keeping it on disk, would save at most 1.7 of the 5.8 kB, and needs the opening and closing that this design avoids.
+
+### What is left
+
+- **History still takes memory**: 6.5 kB for a request of 100 tasks, and 20 bytes a task for a larger campaign, which is 4 GB for a pass over 200 million files. Only sealing removes that.
+- A new leader looks at each ended campaign once, which adds 2.4 s for 100,000.
+- `Stalls.observe` passes over all campaigns that have something staged, for each question about any one.
+- The forecast's replay took half of a new leader's samples, with a million files on each cartridge.
