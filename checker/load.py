@@ -115,6 +115,8 @@ class Load:
         runs = f"command = {json.dumps([*words, '{inputs}'])}"
         if script := WRAPPERS[zlib.crc32(name.encode()) % len(WRAPPERS)]:
             runs = f"script = {json.dumps(script % (shlex.join(words) + ' {inputs}'))}"
+        if len(tasks) % 2:
+            runs += "\nin_place = true"
         with tempfile.TemporaryDirectory() as folder:
             pairs = [f"{task},{archive.name(n)}" for task, files in tasks.items() for n in files]
             Path(folder, "tasks.csv").write_text("\n".join(["task,file", *pairs]))
