@@ -23,7 +23,6 @@ from carousel.core.catalog.records import (
     unpack,
 )
 from carousel.core.catalog.steps import Column, FormedTasks, Ints
-from carousel.locality import prefetch
 from carousel.protocol.braces import Scope
 from carousel.protocol.commands import CampaignSpec, Destination, Redo, Sent
 from carousel.protocol.location import manifest_folder, place_of
@@ -264,22 +263,10 @@ class Campaign:
             return (self._input_at[task],)
         return self._input_at[self._offset_at[task] : self._offset_at[task + 1]]
 
-    def prefetch(self, tasks: list[int]) -> None:
-        """The rows that a commit of these tasks needs."""
-        inputs = self._input_at if self.single else self._offset_at
-        prefetch.rows(tasks, self.state_at, self.attempt_at, self.holders, inputs)
-
     def all_inputs(self, tasks: list[int]) -> list[int]:
         if self.single:
             return [self._input_at[task] for task in tasks]
         return [file for task in tasks for file in self.inputs(task)]
-
-    def first_inputs(self, tasks: list[int]) -> list[int]:
-        inputs, offsets = self._input_at, self._offset_at
-        if self.single:
-            prefetch.rows(tasks, inputs)
-            return [inputs[task] for task in tasks]
-        return [] if self.step else [inputs[offsets[task]] for task in tasks]
 
     def can_win(self, task: int, attempt: int) -> bool:
         """Once this is false for an attempt that has been assigned, it is false for good."""
