@@ -29,12 +29,21 @@ Room is now set aside before the GET. A download that fails before its first byt
 | CPU-ms a file of 0.5 MB | nodes | tape | coordinators | files a second |
 | --- | --- | --- | --- | --- |
 | `f013c15` | 14.1 | 2.1 | 8.3 | 125 |
-| the first four changes, with the old worker, half an hour earlier | 9.8 | 1.2 | 7.0 | 171 |
+| the first four changes, with the old worker, 40 minutes earlier | 9.8 | 1.2 | 7.0 | 171 |
 | all, with the new worker, just before the first row | 8.5 | 1.0 | 4.7 | 236 |
 
 With 10 MB the job went from 0.45 GB/s at 14.5 CPU-seconds a GB to 0.85 at 11.7, the new worker included. Larger files were not compared.
 
-COSTS
+## What it costs elsewhere
+
+Files of 0.5 MB, the new worker included. Every output was right.
+
+| files a second | `f013c15` | now |
+| --- | --- | --- |
+| on tmpfs | 125 | 236 |
+| on ext4, where a copy now waits for its fsync before it is served | 121 | 220 |
+| with a proxy that adds 50 ms to each round trip to a storage node, but not to its downloads | 93 | 133 |
+| with a storage node killed after 2.5 s, and started 2 s later | 109 | 273 |
 
 ## What did not work
 
@@ -61,5 +70,5 @@ the pinned run says that a third goes to moving between cores. The next step is 
 | prefetching alone | 0.66, 0.66 |
 | the allocator alone | 0.62, 0.61 |
 
-So the core no longer prefetches, and the allocator stays, for 3 to 8%. The leader's pacing damps any difference at this load. The simulator
-[had gained](leader-throughput.md#waiting-for-memory) 10 to 16% from prefetching, which it loses.
+So the core no longer prefetches, and the allocator stays, for 3 to 8%. The leader's pacing damps any difference at this load. Outside a real leader,
+prefetching [had gained](leader-throughput.md#waiting-for-memory) 10 to 16%, which the simulator probably loses. That was not measured again.
