@@ -113,8 +113,9 @@ class TaskQueues:
         self.readers.add(runs, counts)
         for campaign, fraction in distinct.items():
             self.all[campaign].distinct = fraction
-        for campaign in counts.keys() - self.on_tape.keys():
-            self.readers.finished(campaign)
+        for campaign in counts:
+            if campaign not in self.on_tape:
+                self.readers.finished(campaign)
 
     def await_nodes(self, nodes: dict[int, list[int]]) -> None:
         """Set every queue's `awaited`: these have some, and the others none."""
