@@ -3,10 +3,14 @@
 import asyncio
 from contextlib import asynccontextmanager
 
+import msgspec
 import pytest
+from aiohttp import web
 
 from carousel.client import transport
 from carousel.errors import Unavailable
+from carousel.net import http, wire
+from carousel.protocol.relay import Coordinators
 
 
 @pytest.mark.parametrize("failures", [3, 1_000])
@@ -29,6 +33,18 @@ async def test_each_failover_of_a_long_call_gets_the_whole_patience(site, monkey
             with pytest.raises(Unavailable):
                 await way.with_leader(attempt)
             assert len(tries) == transport.MAX_OUTAGES + 1
+
+
+async def test_any_answer_can_tell_of_a_coordinator_that_has_moved(site):
+    async def answer(_):
+        told = msgspec.json.encode(Coordinators({"c1": ("127.0.0.9", 9)})).decode()
+        return web.json_response(1, headers={wire.ADDRESSES_HEADER: told})
+
+    app, node = web.Application(), site.coordinator("c1")
+    app.add_routes([web.get("/v1/status", answer)])
+    async with http.serve(app, site, node), impatient(site) as way:
+        await way.json("GET", f"{site.url(node)}/v1/status", int)
+    assert site.coordinator("c1").host == "127.0.0.9"
 
 
 @asynccontextmanager

@@ -58,6 +58,7 @@ def test_a_pilot_and_a_client_with_their_first_bundles_work_through_it_all(tmp_p
             local.wipe(name)
             local.start(name)
             settles()
+            assert client.site.coordinator(name).port == port
         carousel("pause", "all")
         carousel("submit", late)
         carousel("wait", "late", "--timeout", "50s")

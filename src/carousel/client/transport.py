@@ -36,7 +36,7 @@ MAX_OUTAGES = 5  # in one call, each with all its patience: the call itself may 
 RETRY_S = 0.2
 DETOUR_AFTER_S = 1.5  # past TCP's second try at a connection
 DETOUR_KEPT_S = 10
-LEADER_KEPT_S = 60  # each search also tells where the other coordinators are now
+LEADER_KEPT_S = 60  # a search tells where the coordinators are now, which a stream does not
 HEAD_START_S = 0.1  # in a new client's first search, for the leader that this process found last
 
 _last_found: dict[Path, str] = {}  # the leader's name, by the cluster's folder
@@ -121,6 +121,8 @@ class Transport:
             options.setdefault("timeout", NO_TIMEOUT)
             async with self._session.request(method, url, **options) as response:
                 await http.check(response)
+                if told := response.headers.get(wire.ADDRESSES_HEADER):
+                    take_up_addresses(self._site, _decode(url, told.encode(), Coordinators))
                 return await read(response)
         except http.UNREACHABLE as error:
             raise http.explain(url.partition("/v1/")[0], error) from error
@@ -142,8 +144,6 @@ class Transport:
             found = _decode(url, await response.read(), CoordinatorStatus)
             self._has_answered = True
             headers = response.headers
-            if found.role == "leader" and (told := headers.get(wire.ADDRESSES_HEADER)):
-                take_up_addresses(self._site, _decode(url, told.encode(), Coordinators))
             return _Answer(found, headers.get(wire.LEADER_HEADER), wire.HEARS_HEADER in headers)
 
         try:

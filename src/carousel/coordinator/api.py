@@ -179,7 +179,11 @@ class Api:
                 raise
             finally:
                 calls.end()
-            return answer if isinstance(answer, web.StreamResponse) else _json(answer)
+            return (
+                answer
+                if isinstance(answer, web.StreamResponse)
+                else self._with_addresses(_json(answer))
+            )
 
         return handle
 
@@ -219,11 +223,17 @@ class Api:
         return self._not_leader()
 
     async def _member(self, request: web.Request) -> web.Response:
-        response = _json(self._host.member())
+        response = _json(me := self._host.member())
         response.headers.update(hub.leader_header(self._host.site, self._host.log.leader()))
+        if me.role == "leader":
+            self._with_addresses(response)
+        return self._offer_detour(response)
+
+    def _with_addresses(self, response: web.Response) -> web.Response:
+        """Add where the coordinators are now, so that a client follows their moves."""
         addresses = msgspec.json.encode(search.addresses(self._host.site))
         response.headers[wire.ADDRESSES_HEADER] = addresses.decode()
-        return self._offer_detour(response)
+        return response
 
     async def _own_history(self, request: web.Request) -> web.Response:
         return _json(self._host.watch.history)
