@@ -33,6 +33,8 @@ SEEDS_SHOWN = 12
 
 def trial(args: argparse.Namespace, seed: int) -> Trial:
     kind = ProductionTrial if args.steps else ChangingTrial if args.changing else Trial
+    if args.with_raw:
+        kind = partial(ProductionTrial, raw_odds=0.8)
     made = kind(seed, args.traits, args.faults, requests=args.requests)
     return with_yielding(made) if args.yielding else made
 
@@ -54,6 +56,7 @@ def main() -> int:
     )
     parser.add_argument("count", type=int)
     parser.add_argument("--steps", action="store_true", help="add steps, and redos of them")
+    parser.add_argument("--with-raw", action="store_true", help="add steps that read tape too")
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--traits", nargs="*", choices=TRAITS, help="default: drawn for each seed")
     parser.add_argument("--faults", nargs="*", choices=FAULTS, help="default: drawn for each seed")

@@ -123,6 +123,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [open-campaigns](open-campaigns.md) | campaigns that grow |
 | [redo](redo.md) | a redo that holds, and one account of it |
 | [steps](steps.md) | campaigns that read other campaigns' outputs |
+| [with-raw](with-raw.md) | a step that also reads its parent's files in the same pass; `group_by` |
 | [sent-files](sent-files.md) | shipping code and configuration with a campaign; refusing unknown placeholders |
 | [inventories-that-ask](inventories-that-ask.md) | refusing a listing that could be read two ways |
 

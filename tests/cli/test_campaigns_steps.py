@@ -244,3 +244,29 @@ def test_outputs_that_grow_all_at_once_leave_the_step_its_room(cramped):
     step(carousel, "merge", "reco", ["sh", "-c", bulky, "sh", "{inputs}"], files="line.txt")
     carousel("wait", "reco", "merge", "--timeout", "150s")
     assert len(lines(merged(carousel, "merge"))) == 60
+
+
+def test_a_calibration_and_a_reconstruction_take_one_pass_over_tape(carousel):
+    def files_read():
+        return carousel.json("status")["tape"]["read_files"]
+
+    def applied(word):
+        return [f"{name}{name} {word}" for name in NAMES]
+
+    before, raw = files_read(), {"with_raw": True, "files": "*.txt"}
+    carousel("limit", "--drives", 0)
+    parent(carousel, "calib", reco("old"))
+    assert "with 8 tasks" in step(carousel, "apply", "calib", **raw)
+    step(carousel, "by-run", "calib", group_by="dataset", shared="/b/b0", **raw)
+    step(carousel, "total", "apply", group_by="all")
+    assert "reads tape" in step(carousel, "no", "total", status=2, with_raw=True)
+    assert "set files_per_task" in step(carousel, "no", "calib", status=2, files_per_task=2, **raw)
+    assert "is one of" in step(carousel, "no", "calib", status=2, group_by="run")
+    carousel("limit", "--lift")
+    carousel("wait", "total", "by-run")
+    assert merged(carousel, "total") == {"0": applied("old")}
+    assert merged(carousel, "by-run")["1"] == ["b0b1b2b0 old", "b1 old", "b2 old", "b0"]
+    assert files_read() == before + len(NAMES)
+    carousel("redo", "calib", "--name", "recalib", "--revision", 1, "--yes", "--", *reco("new"))
+    carousel("wait", "total")
+    assert merged(carousel, "total") == {"0": applied("new")}

@@ -11,6 +11,7 @@ from carousel.core.catalog.account import fold
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.interface import Commit
+from carousel.core.steps import raw
 from carousel.protocol import commands as c
 from carousel.protocol.worker import OutputFile
 from carousel.sim.scenario import Work
@@ -34,7 +35,7 @@ class Works(Site):
     def started(self, run):
         super().started(run)
         self._runs[run.attempt.attempt] = run
-        self._paths[run.attempt.attempt] = [one.path for one in run.attempt.inputs]
+        self._paths[run.attempt.attempt] = [x.path or f"/raw/{x.file}" for x in run.attempt.inputs]
 
     def _store(self, records):
         self.batches.append(records)
@@ -82,8 +83,12 @@ class Works(Site):
         self._script(name, MAX_ROWS, seconds, fails)
         reading = c.Reading(campaign=of, **(reading or {}))
         spec = c.CampaignSpec(name=name, command=["stand-in"], outputs_of=reading, **spec)
-        self._blobs[name] = task_table([])
-        return self._answer(self._ask(self.engine.submit, spec, name, TaskBatch(task_table([]))))
+        table = task_table([])
+        if reading.with_raw:
+            parent = raw.parent_tasks(self.catalog.campaign(of))
+            table = raw.task_list(parent, reading, self.catalog.files.datasets)
+        self._blobs[name] = table
+        return self._answer(self._ask(self.engine.submit, spec, name, TaskBatch(table)))
 
     def redo(self, name, keys, called="fix", seconds=20, fails=None):
         engine, root = self.engine, self.catalog.campaign(name)

@@ -189,7 +189,9 @@ class Checker(Observer):
             if isinstance(message, Directory):
                 self._silent[epoch] = {node.name for node in message.nodes if node.silent}
             elif isinstance(message, Assign):
-                self._inputs |= {a.attempt: [i.copy for i in a.inputs] for a in message.attempts}
+                self._inputs |= {
+                    a.attempt: [i.copy for i in a.inputs if not i.part] for a in message.attempts
+                }
             elif isinstance(message, Delete) and not message.unless_whole:
                 self._judge_spares(self._told[epoch], message.copies, linked - self._silent[epoch])
 

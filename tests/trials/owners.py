@@ -209,10 +209,10 @@ class Owners:
             if campaign.facts.paused or account.phase == Phase.SUSPENDED:
                 order(c.ChangeCampaign(campaign=campaign.name, verb="resume"))
             held = campaign.state == int(TaskState.HELD)
-            if campaign.step:  # tape must free the others by itself
+            if not campaign.reads_tape:  # tape must free the others by itself
                 held |= campaign.state == int(TaskState.UNREADABLE)
             if states[campaign.name] == "held":  # its deferred tasks have had their later sweep
-                held |= campaign.state == int(TaskState.DEFERRED)
+                held |= (campaign.state == int(TaskState.DEFERRED)) & ~campaign.follows()
             doomed = account.declared.work.fails[: len(held)] == FOR_GOOD
             if (tasks := np.flatnonzero(held & doomed)).size:
                 order(c.ChangeTasks(campaign=campaign.name, verb="abandon"), tasks.tolist())

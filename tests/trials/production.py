@@ -18,6 +18,7 @@ from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.interface import Commit, Lookup, Ready
 from carousel.core.outputs import deletion
+from carousel.core.steps import raw
 from carousel.errors import CarouselError
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol import commands as c
@@ -67,6 +68,7 @@ class Lineages(Checker):
     def __init__(self, site: RandomSite) -> None:
         super().__init__(site)
         self.rows: dict[int, _Rows] = {}  # by step
+        self.declared_sources: dict[str, list[list[int]]] = {}  # by blob, of steps with raw files
         self.peak_bytes: Counter[str] = Counter()  # of each campaign's outputs that are kept
         self._read: dict[int, list[OutputPart]] = {}  # by attempt
         self._intermediate: dict[str, bool] = {}
@@ -82,11 +84,6 @@ class Lineages(Checker):
         super().started(run)
         run.attempt.inputs = parts
 
-    def _check_commit(self, account: Account, task: int, attempt: int) -> None:
-        if account.declared.spec.outputs_of:  # it was given no staged copy
-            self._inputs[attempt] = []
-        super()._check_commit(account, task, attempt)
-
     def _oversee(self, epoch: int, ready: Ready, deposed: bool) -> None:
         for _, message in ready.eager + ready.sends:
             for attempt in message.attempts if isinstance(message, Assign) else ():
@@ -99,7 +96,8 @@ class Lineages(Checker):
                 self._intermediate[record.spec.name] = record.spec.intermediate
                 self._discards[record.spec.name] = record.spec.discard_unread
                 if isinstance(record, r.Declared) and record.spec.outputs_of:
-                    self.rows[len(accounts) - 1] = _Rows()
+                    sources = self.declared_sources.get(record.blob, [])
+                    self.rows[len(accounts) - 1] = _Rows(list(range(len(sources))), list(sources))
             case r.TasksFormed():
                 ends, rows = np.cumsum(r.unpack(record.counts)), self.rows[record.campaign]
                 for sources in np.split(r.unpack(record.sources), ends[:-1]):
@@ -124,8 +122,10 @@ class Lineages(Checker):
     def _add_row(self, campaign: int, key: int) -> None:
         account = self.books.accounts[campaign]
         self.rows[campaign].keys.append(key)
-        account.states.append(TaskState.OPEN)
-        account.declared.inputs.append([])
+        with_raw, inputs = account.declared.spec.outputs_of.with_raw, account.declared.inputs
+        inputs.append(inputs[key] if with_raw else [])
+        account.take_in(account.declared)
+        account.states[-1] = TaskState.DEFERRED if with_raw else TaskState.OPEN
 
     def family(self, root: str) -> list[Account]:
         return [a for a in self.books.accounts if root in (a.declared.root, a.declared.spec.name)]
@@ -173,9 +173,20 @@ class Lineages(Checker):
             valid &= maker.winners.get(part.task) == part.attempt
             require(valid, "made from an output that does not stand", f"attempt {attempt}")
             files.add(self._first_file(maker, self.key(maker, part.task)))
+        if reading and reading.with_raw:
+            self._check_raw(account, attempt)
         datasets, by = {file // FILES_PER_DATASET for file in files}, reading and reading.group_by
         require(len(datasets) <= 1 or by == "all", "datasets mixed", f"attempt {attempt}")
         require(len(files) <= 1 or by != "input", "inputs mixed", f"attempt {attempt}")
+
+    def _check_raw(self, step: Account, attempt: int) -> None:
+        """The attempt was given just the files on tape that its outputs were made from."""
+        accounts, task = self.books.accounts, self._runs[attempt].attempt.task
+        parts = self._read[attempt]
+        files = [file for p in parts for file in accounts[p.campaign].declared.inputs[p.task]]
+        same = list(dict.fromkeys(files)) == step.declared.inputs[task]
+        require(same, "raw files of other outputs", f"attempt {attempt}")
+        self.seen["with raw files"] += 1
 
     def _first_file(self, account: Account, key: int) -> int:
         if reading := account.declared.spec.outputs_of:
@@ -267,6 +278,7 @@ class ProductionTrial(Trial):
         faults: Collection[Fault] | None = None,
         redos: bool = True,
         discards: bool = True,
+        raw_odds: float = 0,
         **options: bool,
     ) -> None:
         rng = self._rng = Random(f"production {seed}")
@@ -289,6 +301,7 @@ class ProductionTrial(Trial):
         inventory = site.inventory.append_column("dataset", pa.array(datasets))
         object.__setattr__(site, "inventory", inventory)
         first = site.campaigns[0]
+        self._raw_odds, self._on_tape = raw_odds, {first.spec.name}
         spec = replace(first.spec, intermediate=rng.random() < 0.6, discard_unread=discards)
         site.campaigns[0] = checker.books.declarations[spec.name] = with_fields(first, spec=spec)
         for script in self.nodes.farm.scripts.values():
@@ -316,6 +329,9 @@ class ProductionTrial(Trial):
             bytes_per_task=rng.choice([None, None, 7]),
             group_by=self._kinds.choice([None, None, None, "input", "dataset", "all"]),
         )
+        if self._kinds.random() < self._raw_odds and parent in self._on_tape:
+            reading = replace(reading, with_raw=True, files_per_task=None, bytes_per_task=None)
+            self._on_tape.add(name)
         spec = c.CampaignSpec(
             name=name, command=["merge"], outputs_of=reading, intermediate=rng.random() < 0.3
         )
@@ -333,17 +349,32 @@ class ProductionTrial(Trial):
         script.files = files_of
 
     def _submit(self, declared: Declaration) -> None:
-        spec, empty = declared.spec, TaskBatch(TASKS_SCHEMA.empty_table())
-        self.council.log.blobs[spec.name] = empty
+        spec, blobs = declared.spec, self.council.log.blobs
 
         def make(term: Term, request: int) -> None:
-            term.engine.submit(self.clock.now, request, spec, spec.name, empty)
+            try:
+                if spec.name not in blobs:
+                    blobs[spec.name] = TaskBatch(self._tasks(declared, term))
+            except CarouselError as error:
+                term.engine.context.ready.replies.append((request, error))
+            else:
+                term.engine.submit(self.clock.now, request, spec, spec.name, blobs[spec.name])
 
         def then(answer: object) -> None:
             if isinstance(answer, CarouselError) and self.clock.now < self.site.span_s:
                 self.clock.after(20, partial(self._submit, declared))  # its parent is yet to come
 
         self.owners.ask(make, then)
+
+    def _tasks(self, declared: Declaration, term: Term) -> pa.Table:
+        reading, catalog = declared.spec.outputs_of, term.engine.context.catalog
+        if not reading.with_raw:
+            return TASKS_SCHEMA.empty_table()
+        parent = raw.parent_tasks(catalog.campaign(reading.campaign))
+        table = raw.task_list(parent, reading, catalog.files.datasets)
+        declared.inputs[:] = table["files"].to_pylist()
+        self.checker.declared_sources[declared.spec.name] = table["sources"].to_pylist()
+        return table
 
     def _act(self) -> None:
         rng, accounts = self._rng, self.checker.books.accounts
@@ -449,14 +480,17 @@ class ProductionTrial(Trial):
         order = partial(self.owners.command, self.council)
         for row in self._check_status(leader).campaigns:
             campaign = leader.engine.context.catalog.campaign(row.name)
-            if campaign.step and row.unreadable and row.state != "cancelled":
+            rows = np.flatnonzero(campaign.state == TaskState.UNREADABLE).tolist()
+            if campaign.step and campaign.reads_tape:  # its others must come back by themselves
+                reader = leader.engine.scheduler.production.readers[campaign.id]
+                rows = reader.follower.hopeless().tolist()
+            if campaign.step and rows and row.state != "cancelled":
                 redo = c.Redo(
                     campaign=row.name, name=f"redo{next(self._names)}", missing_inputs=True
                 )
                 if leader.engine.redos.select(redo, None):
                     self._redo(redo, None)
                 else:  # what they read was given up
-                    rows = np.flatnonzero(campaign.state == TaskState.UNREADABLE).tolist()
                     order(c.ChangeTasks(campaign=row.name, verb="abandon"), rows)
             elif (
                 any("--no-intermediate" in command for command in row.why.commands)
@@ -471,7 +505,7 @@ class ProductionTrial(Trial):
                 order(c.Amend(campaign=keeper, settings=c.SettingsChange(discard_unread=True)))
             elif row.reads and row.state == "held" and "a cancelled redo" in row.why.message:
                 self.redo_as_advised(row.why.commands[0])
-            elif campaign.step and row.deferred and row.state != "cancelled":
+            elif not campaign.reads_tape and row.deferred and row.state != "cancelled":
                 order(c.ChangeTasks(campaign=row.name, verb="retry"))
 
     def redo_as_advised(self, command: str) -> None:

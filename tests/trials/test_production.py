@@ -26,6 +26,12 @@ def test_each_output_is_read_once_under_faults_and_redos(first, discards):
     assert seen["TasksFormed"] and seen["commits"]
 
 
+@pytest.mark.parametrize("first", range(0, 30, 5))
+def test_steps_get_their_raw_files_under_faults_and_redos(first):
+    trials = (ProductionTrial(seed, raw_odds=0.8) for seed in range(first, first + 5))
+    assert sum((trial.run() for trial in trials), Counter())["with raw files"]
+
+
 def test_a_redo_reaches_as_far_in_small_slices(monkeypatch):
     """The turns are far enough apart for faults to fall between them."""
     monkeypatch.setattr(cascade, "SLICE", 2)

@@ -108,9 +108,11 @@ def _from_files(
     from msgspec.structs import replace
 
     from carousel.core.catalog.bulk import FileBatch, TaskBatch
+    from carousel.core.catalog.datasets import Datasets
     from carousel.core.forecast import step_proposal
     from carousel.core.forecast.proposal import Picture, forecast
     from carousel.core.plan.demand import Demand
+    from carousel.core.steps import raw
     from carousel.inputs import campaign, comparison, inventory, resolve
     from carousel.inputs.archive import Archive
     from carousel.inputs.unplaced import Shape
@@ -133,21 +135,29 @@ def _from_files(
         time.time(), timing_of(library), {ANY_POOL: slots}, demand, files.names.__getitem__
     )
     supplies: dict[str, step_proposal.Supply] = {}
+    on_tape, datasets = dict[str, TaskBatch](), Datasets()
+    datasets.extend(files.datasets)
     for place, (spec, selection) in enumerate(read, 1):
         spec, number, last = replace(spec, pools=[]), picture.next_number, place == len(read)
-        if reading := spec.outputs_of:
-            if reading.campaign not in supplies:
-                raise BadInput(f"name the file of {reading.campaign} first, with --beside")
+        if (reading := spec.outputs_of) and reading.campaign not in supplies:
+            raise BadInput(f"name the file of {reading.campaign} first, with --beside")
+        if reading and not reading.with_raw:
             step = picture, spec, reading, supplies[reading.campaign]
             if last:
                 return step_proposal.forecast(*step)
             picture = step_proposal.with_step(*step)
             supplies[spec.name] = step_proposal.Supply(number, 0, picture.steps[number].unstarted)
             continue
-        resolved = resolve.resolve_parts(iter([selection]), archive, skip_unknown)
-        if len(resolved.unknown) and not skip_unknown:
-            raise BadInput(resolve.describe_unknown(resolved.unknown))
-        tasks = TaskBatch(resolved.tasks)
+        if reading:
+            if reading.campaign not in on_tape:
+                raise raw.reads_no_tape(reading.campaign)
+            listed = raw.task_list(on_tape[reading.campaign], reading, datasets)
+        else:
+            resolved = resolve.resolve_parts(iter([selection]), archive, skip_unknown)
+            if len(resolved.unknown) and not skip_unknown:
+                raise BadInput(resolve.describe_unknown(resolved.unknown))
+            listed = resolved.tasks
+        tasks = on_tape[spec.name] = TaskBatch(listed)
         if not last:
             picture = picture.with_campaign(spec, tasks)
             supplies[spec.name] = step_proposal.Supply(number, 0, tasks.count)

@@ -69,7 +69,7 @@ async def _resolve(
     if spec.outputs_of:
         await asyncio.to_thread(preparation.check_payload, spec, (), lenient)
         await _check_reading(leading, spec.name, spec.outputs_of)
-        tables.write(TASKS_SCHEMA.empty_table(), tasks)
+        await steps.write_tasks(leading.catalog, spec.outputs_of, tasks)
         return Submitted(accepted=True, outcome=Outcome(changed=False, message="")), None
     upload, unknown = leading.uploads.path(submission.upload), leading.uploads.fresh()
     try:
@@ -171,13 +171,13 @@ async def plan(leading: LeaderContext, submission: Submission) -> Forecast:
         spec, tasks = submission.spec, await asyncio.to_thread(tables.MappedTasks, path)
         engine = leading.leader.engine_now()
         context, parts = engine.context, engine.scheduler
-        if not spec.outputs_of and request_proposal.suits(context, tasks):
+        if tasks.count and request_proposal.suits(context, tasks):
             site = request_proposal.of_cluster(
                 context, parts, parts.figures.forecaster, spec, tasks
             )
             return await leading.offload.run(0, request_proposal.forecast, site, spec)
         picture = proposal.of_cluster(context, parts, parts.figures.forecaster.measures)
-        if reading := spec.outputs_of:
+        if (reading := spec.outputs_of) and not tasks.count:
             return await _plan_step(leading, picture, spec, reading)
         rows = len(leading.catalog.files) + len(tasks.inputs)
         return await leading.offload.run_large(rows, proposal.forecast, picture, spec, tasks)

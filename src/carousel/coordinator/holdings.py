@@ -39,7 +39,7 @@ async def write(leading: LeaderContext, query: InventoryQuery, path: Path) -> No
     readers = []
     if query.campaign is not None:
         campaign = leading.catalog.campaign(query.campaign)
-        if campaign.step:
+        if not campaign.reads_tape:
             raise BadInput(
                 f"{campaign.name} is a step, and reads no file from tape: `carousel outputs "
                 f"{campaign.name} --remainder FILE` lists what has not got through it"

@@ -359,9 +359,10 @@ def _add_names(catalog: Catalog, sends: list[tuple[Peer, Message]]) -> None:
         if type(message) is Assign:
             for attempt in message.attempts:
                 attempts[attempt.campaign].append(attempt)
-                if attempt.inputs[0].part is None:  # the core names a step's inputs itself
-                    files += attempt.inputs
-                    for one in attempt.inputs:  # a restore may give an id and a name other bytes
+                for one in attempt.inputs:
+                    if one.part is None:  # the core names outputs itself
+                        files.append(one)
+                        # A restore may give an id and a name other bytes
                         one.edition = max(one.edition, catalog.site.restored_floor)
         elif type(message) is Recall:
             files += message.reads

@@ -3,27 +3,40 @@
 import asyncio
 import math
 from dataclasses import dataclass
+from pathlib import Path
 
 import numpy as np
 import polars as pl
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from carousel.coordinator import tables
 from carousel.coordinator.ledger import Pages
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import Ints, ranges
 from carousel.core.catalog.succession import chain_of, through
+from carousel.core.steps import raw
 from carousel.core.steps.cascade import SLICE, head_of
 from carousel.core.steps.selection import Selection
 from carousel.errors import BadInput, NotFound
+from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol.commands import Reading
 from carousel.protocol.worker import LOG_NAME, log_name
 
 MAX_EXAMPLES = 3
 NAMES_AT_ONCE = 100_000
 OUTPUTS_MEASURED = 10_000
+
+
+async def write_tasks(catalog: Catalog, reading: Reading, path: Path) -> None:
+    """Write the tasks that a step declares: none, unless it reads tape too."""
+    table = TASKS_SCHEMA.empty_table()
+    if reading.with_raw and reading.campaign in catalog.campaign_ids:  # the core refuses others
+        parent = raw.parent_tasks(catalog.campaign(reading.campaign).root)
+        table = await asyncio.to_thread(raw.task_list, parent, reading, catalog.files.datasets)
+    await asyncio.to_thread(tables.write, table, path)
 
 
 def require_a_match(pages: Pages, reading: Reading) -> None:

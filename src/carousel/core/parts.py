@@ -41,11 +41,11 @@ class Parts:
         self.dispatcher = Dispatcher(context, buffer, queues, self.workforce)
         parts = buffer, queues, visits, admission
         recall = buffer, queues, admission, self.replanner, self.errands
-        holdups = Holdups(recall, self.workforce, self.dispatcher)
+        holdups = Holdups(context.catalog, recall, self.workforce, self.dispatcher)
         self.preemption = Preemption(context, parts, self.entrance, holdups)
         self.yielding = Yielding(context, parts, holdups, self.preemption)
         self.giving_way = GivingWay(context, queues, self.workforce, self.dispatcher)
-        self.production = Production(context, queues, self.giving_way.stop)
+        self.production = Production(context, queues, self.entrance, self.giving_way.stop)
         # Until the workers are back, a task whose inputs an earlier leader staged may be running.
         self.awaits_workers = any(
             c.active and c.unfinished for c in context.catalog.unfinished.values()

@@ -131,6 +131,7 @@ class Scheduler(Observed):
         self.giving_way.advance()  # after dispatch, so that only what is left over counts
         if not self.buffer.taking_in:
             self.mover.advance()  # before admission, which would take the room
+        self.production.review_parents()
         self._recall()
         self.visits.send_take_backs()
         if kept := self.buffer.send_deletes():  # last, so that each is judged on this step's claims
@@ -149,7 +150,7 @@ class Scheduler(Observed):
         self.replanner.review_buffer_limit(buffer_bytes, node_bytes)
 
     def retry(self, campaign: Campaign, tasks: NDArray[np.int32], then: Callable[[], None]) -> None:
-        if campaign.step:  # it needs no room in the buffer
+        if not campaign.reads_tape:  # it needs no room in the buffer
             if len(tasks):
                 self._context.set_tasks(
                     campaign.id, tasks, TaskState.OPEN, "by the owner", r.Cause.OWNER
@@ -187,7 +188,7 @@ class Scheduler(Observed):
         readers, queue = self.queues.readers, self.queues.all[campaign]
         nodes: set[int] = set()
         for copy in (
-            self.buffer.doomed() if queue.campaign.unfinished and not queue.campaign.step else ()
+            self.buffer.doomed() if queue.campaign.unfinished and queue.campaign.reads_tape else ()
         ):
             node = copy.store.node.facts.id
             if node not in nodes and (not readers or readers.may_read(campaign, copy.file)):
@@ -375,10 +376,7 @@ class Scheduler(Observed):
             case r.Paused() | r.Amended():
                 self._amended(record)
             case r.TasksFormed() | r.TasksRepeated() | r.Growing():
-                queue = self.queues.all[record.campaign]
-                queue.fit_columns()
-                if not isinstance(record, r.TasksFormed):
-                    self.workforce.recount()
+                self._step_grew(record)
             case r.Reconfigured():
                 self.workforce.reconfigured(self.queues.all[record.campaign])
                 self._mended(self.queues.all[record.campaign])
@@ -411,6 +409,15 @@ class Scheduler(Observed):
                 self.visits.spare_the_others(record.library)
             case r.HostDrained():
                 self.workforce.review_host(record.host)
+
+    def _step_grew(self, record: r.TasksFormed | r.TasksRepeated | r.Growing) -> None:
+        queue = self.queues.all[record.campaign]
+        queue.fit_columns()
+        if not isinstance(record, r.TasksFormed):
+            self.workforce.recount()
+        if queue.campaign.reads_tape:
+            self.queues.bring_back(queue)
+            self.entrance.consider(queue)
 
     def _inventory_changed(self) -> None:
         self.media.forget()
@@ -468,8 +475,9 @@ class Scheduler(Observed):
             self.replanner.tasks_withdrawn()
         if few is None:
             self._changed(queue)
-        if record.state == TaskState.DEFERRED and not queue.campaign.step:
-            self.preemption.deferred(queue, by_owner=record.cause is not r.Cause.OTHER)
+        if record.state == TaskState.DEFERRED and queue.campaign.reads_tape:
+            by_owner = record.cause not in (r.Cause.OTHER, r.Cause.PARENT)
+            self.preemption.deferred(queue, by_owner=by_owner)
 
     def _voided(self, queue: TaskQueue, tasks: list[int]) -> None:
         self.workforce.cancel_hopeless(queue, tasks)
@@ -479,12 +487,14 @@ class Scheduler(Observed):
 
     def _reopened(self, record: r.TasksChanged) -> None:
         queue, tasks = self.queues.all[record.campaign], r.unpack(record.tasks)
-        if record.cause is not r.Cause.READABLE:
+        if record.cause is r.Cause.PARENT:
+            self.media.check_again()
+        elif record.cause is not r.Cause.READABLE:
             self.blame.reset(queue)
-            if not queue.campaign.step:
+            if queue.campaign.reads_tape:
                 self.media.forget(queue.campaign.tasks.inputs_of(tasks))
         self.workforce.recount()
-        self.queues.reopen(queue, tasks)
+        self.queues.reopen(queue, tasks, suspect=record.cause is not r.Cause.PARENT)
         self.admission.requests.relist([queue])
         if record.cause is r.Cause.LATER_SWEEP:
             self.preemption.sweep_begun(queue)
@@ -519,7 +529,7 @@ class Scheduler(Observed):
         return any(
             q.at_work and not (q.stalled or q.stuck)
             for q in self.queues.running.values()
-            if not q.campaign.step
+            if q.campaign.reads_tape
         )
 
     def _set_round(self) -> None:

@@ -49,6 +49,7 @@ _FILE_READERS = {
     "dirac": listings.read_dirac,
 }
 _SOURCES = (*_FILE_READERS, "tasks", "datasets", "files", "outputs_of")
+_ONLY_WITH = {"columns": "tasks", "group_by": "outputs_of", "with_raw": "outputs_of"}
 _NO_ROWS = pa.table({"name": pa.array([], pa.string())})
 ANY_FOLDER = "*/"
 # An earlier number is a date without its dashes, or a count of days.
@@ -70,6 +71,7 @@ class _Inputs(Strict, frozen=True, kw_only=True):
     files_per_task: FilesPerTask | None = None
     bytes_per_task: BytesPerTask | None = None
     group_by: GroupBy | None = None
+    with_raw: bool = False
 
 
 def read(path: Path, pools: Collection[str] | None = None) -> tuple[CampaignSpec, pa.Table]:
@@ -92,6 +94,7 @@ def read(path: Path, pools: Collection[str] | None = None) -> tuple[CampaignSpec
             bytes_per_task=inputs.bytes_per_task,
             shared=_shared_by_all(document, inputs),
             group_by=inputs.group_by,
+            with_raw=inputs.with_raw,
         )
         return replace(spec, outputs_of=reading), chosen
     return spec, chosen
@@ -294,7 +297,7 @@ def _read_inputs(document: Document) -> _Inputs:
     for key in needless.get(given[0], ()):
         if key in table:
             raise document.error(("inputs", key), f"{key!r} does not go with {given[0]!r}")
-    for key, source in {"columns": "tasks", "group_by": "outputs_of"}.items():
+    for key, source in _ONLY_WITH.items():
         if key in table and given != [source]:
             raise document.error(("inputs", key), f"{key!r} goes only with {source!r}")
     if table.get("group_by", "all") not in (groupings := get_args(GroupBy)):

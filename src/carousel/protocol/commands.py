@@ -98,6 +98,7 @@ class Reading(Strict, frozen=True, kw_only=True):
     sample: Annotated[int, Meta(ge=1)] | None = None  # it is a trial, of about so many tasks
     shared: Annotated[list[str], Meta(max_length=MAX_INPUTS_PER_TASK - 1)] = []  # files on tape
     group_by: GroupBy | None = None  # None: by dataset, and one file a task unless more are asked
+    with_raw: bool = False  # a task first gets the files on tape that its outputs were made from
 
 
 SUPPLIER_SUFFIX = ".shared"  # after a step's name: the campaign that stages its shared files

@@ -6,10 +6,12 @@ import numpy as np
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog.records import TaskState
+from carousel.core.catalog.state import Catalog
 from carousel.core.recall.admission import Admission
 from carousel.core.recall.errands import Errands
 from carousel.core.recall.orders import Lack
 from carousel.core.recall.replanning import Replanner
+from carousel.core.steps.raw import read_together
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.dispatch import Dispatcher
 from carousel.core.tasks.queues import TaskQueues
@@ -22,12 +24,13 @@ HARMLESS_FRACTION = 1 / 32  # of the buffer: idle claims on less delay nobody wh
 class Holdups:
     def __init__(
         self,
+        catalog: Catalog,
         parts: tuple[Buffer, TaskQueues, Admission, Replanner, Errands],
         workforce: Workforce,
         dispatcher: Dispatcher,
     ) -> None:
         self._buffer, self._queues, self._admission, self._replanner, self._errands = parts
-        self._pools, self._dispatcher = workforce.pools, dispatcher
+        self._catalog, self._pools, self._dispatcher = catalog, workforce.pools, dispatcher
 
     def find(self) -> tuple[set[int], set[int]]:
         """Return those that keep another campaign or its files out, and those with idle room."""
@@ -72,6 +75,9 @@ class Holdups:
         """Return whether the campaign would run more tasks if it had their files."""
         if queue.id in self._queues.waiting or queue.id in self._admission.budgets.standing:
             return False
+        crowded = (self._queues.all[other].campaign for other in self._admission.budgets.soft)
+        if any(read_together(self._catalog, queue.campaign, other) for other in crowded):
+            return False  # to go on alone would cost a second pass over tape
         if not any(self._pools[name].idle for name in queue.pools & self._pools.keys()):
             rivals = sum([bool(it.pools & queue.pools) for it in self._queues.swept.values()])
             if 2 * queue.load * rivals >= queue.slots:  # it has half its part of a full pool
@@ -103,7 +109,7 @@ class Holdups:
         idle_bytes = {
             queue.id: size_bytes
             for queue in self._queues.running.values()
-            if not queue.campaign.step and (hungry != [queue] or admission.requests.lack_room)
+            if queue.campaign.reads_tape and (hungry != [queue] or admission.requests.lack_room)
             if (size_bytes := self.idle_bytes(queue))
         }
         harmful = sum(idle_bytes.values()) > HARMLESS_FRACTION * self._buffer.room_bytes

@@ -82,16 +82,21 @@ class Intake:
 
         if not self._answered_as_repeat(request, record):
             self._check(record, tasks)
-            if record.spec.outputs_of:  # it takes no room in the buffer
-                reviewed(None)
-            else:
-                self._scheduler.review(record.spec, tasks, reviewed)
+            self._review(record, tasks, reviewed)
+
+    def _review(
+        self, record: r.Declared, tasks: TaskBatch, then: Callable[[CarouselError | None], None]
+    ) -> None:
+        if tasks.count:
+            self._scheduler.review(record.spec, tasks, then)
+        else:  # it is a step that takes no room in the buffer
+            then(None)
 
     def declare_supplied(self, request: int, both: list[Declaration]) -> None:
         """Accept a step and its supplier in one batch, or neither. A stored step may lack it."""
         signature, sign = self.signer.current, self.signer.for_later()
         catalog = self._context.catalog
-        (step, _), (supplier, copies) = both
+        (step, raw), (supplier, copies) = both
 
         def still_new() -> list[Declaration]:
             if (taken := self._known(supplier)) and not taken.supplies:
@@ -114,11 +119,18 @@ class Intake:
             if new:
                 sign()
             outcome = (_accepted if new else _repeated)(catalog.campaign(step.spec.name))
-            self.answer_when_settled(request, catalog.campaign(supplier.spec.name), outcome)
+            claimant = step if raw.count else supplier
+            self.answer_when_settled(request, catalog.campaign(claimant.spec.name), outcome)
+
+        def review_supplier(refusal: CarouselError | None) -> None:
+            if refusal:
+                reviewed(refusal)
+            else:
+                self._review(supplier, copies, reviewed)
 
         self._known(step)  # its refusal says more than that of its supplier
         still_new()
-        self._scheduler.review(supplier.spec, copies, reviewed)
+        self._review(step, raw, review_supplier)
 
     def try_out(self, request: int, record: r.Declared, tasks: TaskBatch) -> None:
         def reviewed(refusal: CarouselError | None) -> None:
@@ -264,12 +276,20 @@ def _repeated(campaign: Campaign) -> Outcome:
 def _accepted(campaign: Campaign) -> Outcome:
     message = f"{campaign.name} is accepted, with {count(campaign.tasks.count, 'task')}"
     if campaign.step:
-        message = _accepted_step(campaign.name, campaign.step.parent)
+        message = _accepted_step(campaign, campaign.step.parent)
     return Outcome(changed=True, message=message, tasks=campaign.tasks.count)
 
 
-def _accepted_step(name: str, parent: Campaign) -> str:
+def _accepted_step(step: Campaign, parent: Campaign) -> str:
+    name = step.name
     message = f"{name} is accepted, and forms its tasks from the outputs of {parent.name}"
+    if step.reads_tape:
+        tasks = count(step.tasks.count, "task")
+        message = f"{name} is accepted, with {tasks} on the inputs and outputs of {parent.name}"
+        if made := sum(member.facts.counts[r.TaskState.COMMITTED] for member in parent.family):
+            message += (
+                f", which has committed {count(made, 'task')} already, whose inputs are read again"
+            )
     dropped = np.uint8(r.TaskFlag.DROPPED)
     gone = sum(
         np.count_nonzero((member.flags & dropped > 0) & (member.state == r.TaskState.COMMITTED))

@@ -117,6 +117,10 @@ class Preemption:
         """The sweep is over once the campaigns that were in it have read all that they can."""
         if queue.open_tasks or queue.stalled or self.swept(queue):
             return
+        campaign = queue.campaign
+        if campaign.step and campaign.follows(campaign.state == TaskState.DEFERRED).all():
+            self.sweep_begun(queue)  # they need none, since they come back with the parent's
+            return
         earlier = self._sweeping.get(queue.id, self._inherited)
         sweeping = any(
             other.id < earlier

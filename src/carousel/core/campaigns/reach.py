@@ -96,11 +96,11 @@ def _blocked(catalog: Catalog, root: Campaign, keys: Tasks) -> tuple[Flags, str]
     """Which of these tasks cannot run for a reason of their own, and one such reason."""
     if spent(root):
         return np.ones(len(keys), np.bool_), why_spent(root)
-    tasks = ((root.step and root.step.supplier) or root).tasks
-    retired = np.isin(tasks.inputs, catalog.files.retired, kind="table")
-    if root.step:  # each task reads every shared file
-        blocked, files = np.full(len(keys), retired.any()), tasks.inputs[retired]
-    else:
+    tasks, supplier = root.tasks, root.step and root.step.supplier
+    files = np.intersect1d(supplier.tasks.inputs if supplier else [], catalog.files.retired)
+    blocked = np.full(len(keys), len(files) > 0)  # each task reads every shared file
+    if root.reads_tape and not len(files):
+        retired = np.isin(tasks.inputs, catalog.files.retired, kind="table")
         blocked = np.isin(keys, tasks.tasks_at(retired), kind="table")
         files = np.intersect1d(tasks.inputs_of(keys[blocked][:1]), catalog.files.retired)
     return blocked, f"{catalog.files.names[int(files[0])]} has been retired" if len(files) else ""

@@ -157,6 +157,8 @@ def _fold_step(step: Step, row: CampaignStatus, parent: CampaignStatus, campaign
     repeated = step.count - step.keys
     row.tasks, row.superseded, row.redone = step.keys, row.superseded - repeated, repeated
     row.tasks, row.abandoned = row.tasks - step.dissolved, row.abandoned - step.dissolved
+    if step.raw and repeated:
+        row.input_bytes -= campaign.facts.superseded_input_bytes
     row.reads, row.forming = parent.name, campaign.facts.growing and not campaign.ended
     if is_final(step.parent) and not _is_sample(campaign):
         missing = parent.tasks - parent.committed + parent.inputs_missing

@@ -125,6 +125,7 @@ class TaskBatch:
     """
 
     enclosed = b""  # see EnclosedTasks
+    latest: NDArray[Any] | None = None  # if later rows repeat tasks: each declared one's last row
 
     def __init__(self, table: pa.Table) -> None:
         self.count = len(table)
@@ -135,6 +136,8 @@ class TaskBatch:
         }
         # For a redo: each task's row in its root.
         self.origins = _numbers(table["origin"]) if "origin" in table.column_names else None
+        # For a step that reads tape: the parent's tasks that each reads.
+        self.reads = _whole(table["sources"]) if "sources" in table.column_names else None
         self.numbered = "task" not in table.column_names
         numerals = Numerals(range(self.count) if self.origins is None else self.origins)
         self.names = Texts([numerals] if self.numbered else table["task"].chunks)

@@ -137,6 +137,7 @@ class Campaign:
         self.id, self.facts, self.tasks = id, facts, tasks
         self.spec = facts.spec or facts.declared.spec
         self.name = self.spec.name
+        self.reads_tape = self.spec.outputs_of is None or self.spec.outputs_of.with_raw
         facts.revisions = facts.revisions or list(range(1, len(facts.commands) + 1))
         self.root = self  # the campaign that it redoes, however many redos lie between
         self.family = [self]  # its root and all redos of that, in order; they share this list
@@ -147,7 +148,7 @@ class Campaign:
 
     def fit_columns(self) -> None:
         """Call this when `tasks` has grown. The new rows are OPEN."""
-        tasks = self.tasks
+        tasks = self.tasks = (self.step and self.step.raw) or self.tasks
         self.state, self.failures, self.flags, self.attempt, self.holders = (
             extended(column, tasks.count)
             for column in (self.state, self.failures, self.flags, self.attempt, self.holders)
@@ -156,7 +157,7 @@ class Campaign:
         self.state_at = self.state.data
         self.attempt_at = self.attempt.data
         self.holder_at = self.holders.reshape(-1).data
-        self.single = tasks.single and not self.step  # each task has one input
+        self.single = tasks.single and self.reads_tape  # each task has one input
         self._input_at = tasks.inputs.data
         self._offset_at = self._input_at[:0] if self.single else tasks.offsets.data
 
@@ -268,6 +269,11 @@ class Campaign:
             return [self._input_at[task] for task in tasks]
         return [file for task in tasks for file in self.inputs(task)]
 
+    def follows(self, tasks: NDArray[Any] | slice = slice(None)) -> NDArray[np.bool_]:
+        """Say which of a step's tasks are held, deferred or abandoned for its parent's sake."""
+        flagged = self.flags[tasks] & np.uint16(TaskFlag.FOLLOWS) > 0
+        return np.asarray(flagged & (self.state[tasks] < TaskState.COMMITTED))
+
     def can_win(self, task: int, attempt: int) -> bool:
         """Once this is false for an attempt that has been assigned, it is false for good."""
         return (
@@ -345,8 +351,8 @@ class Campaign:
 
 
 class Step(FormedTasks):
-    def __init__(self, empty: TaskBatch, parent: Campaign) -> None:
-        super().__init__(empty)
+    def __init__(self, declared: TaskBatch, parent: Campaign) -> None:
+        super().__init__(declared)
         self.parent = parent  # a root
         self.supplier: Campaign | None = None  # if it has shared files, once that is declared
 

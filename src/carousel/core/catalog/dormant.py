@@ -48,6 +48,7 @@ class DormantTasks(TaskBatch):
 
 class Dormant(Campaign):
     step = waiting = None
+    reads_tape = True
     state = _derived(lambda self: columns.view(self.packed, "state"))
     failures = _derived(lambda self: columns.view(self.packed, "failures"))
     flags = _derived(lambda self: columns.view(self.packed, "flags"))

@@ -1,5 +1,6 @@
 """Keeps a campaign's history, and the facts that follow each decision about it."""
 
+import numpy as np
 from msgspec.structs import replace
 
 from carousel import units
@@ -13,10 +14,21 @@ MAX_DECISIONS = 200
 def opened(campaign: Campaign, count: int) -> None:
     """A step has so many further rows."""
     campaign.fit_columns()
-    campaign.facts.counts[TaskState.OPEN] += count
+    campaign.facts.counts[TaskState.DEFERRED if campaign.reads_tape else TaskState.OPEN] += count
+    if campaign.reads_tape:
+        campaign.state[-count:], campaign.flags[-count:] = TaskState.DEFERRED, r.TaskFlag.FOLLOWS
     campaign.facts.finished_at = None
     first, last = campaign.tasks.count - count, campaign.tasks.count - 1
     campaign.changed_pages.update(range(first >> PAGE_SHIFT, (last >> PAGE_SHIFT) + 1))
+
+
+def note_cause(campaign: Campaign, record: r.TasksChanged) -> None:
+    """Mark the tasks that follow a parent's. One that yields goes on doing so."""
+    tasks, flag = r.unpack(record.tasks), np.uint16(r.TaskFlag.FOLLOWS)
+    if record.cause == r.Cause.PARENT and record.state != TaskState.OPEN:
+        campaign.flags[tasks] |= flag
+    elif campaign.step and record.cause != r.Cause.YIELDED:
+        campaign.flags[tasks] &= ~flag
 
 
 def changed(campaign: Campaign, record: r.TasksChanged, tasks: int) -> None:

@@ -63,6 +63,7 @@ class Cause(IntEnum):
     DISSOLVED = 3  # ABANDONED for good: a step's tasks whose outputs form new ones
     READABLE = 4  # OPEN again: none of their inputs is failing any more
     YIELDED = 5  # DEFERRED: see `Yielded`
+    PARENT = 6  # a step's tasks follow its parent's: see core/steps/raw.py
 
 
 class TaskFlag(IntFlag):
@@ -84,6 +85,7 @@ class TaskFlag(IntFlag):
     # It was delivered, though the present manifests may not say so. With no copy, it is looked for
     # and not called lost. With DROPPED, no redo of a release before 0.4.0 can have replaced it.
     ONCE_DELIVERED = 16384
+    FOLLOWS = 32768  # it is not open by the Cause PARENT, and comes back by itself
 
 
 def pack(ids: ArrayLike) -> bytes:
@@ -179,7 +181,9 @@ class TasksFormed(Record):
 
 
 class TasksRepeated(Record):
-    """Each of these superseded tasks of a step gets a new row, which is OPEN."""
+    """Each of these superseded tasks of a step gets a new row, which is OPEN. If the step
+    reads tape, the row is DEFERRED until it has been let in.
+    """
 
     campaign: int
     tasks: bytes  # no repeats, and their keys rise

@@ -168,7 +168,7 @@ def _fill(campaign: Campaign, number: int, page: Page) -> None:
     if not campaign.packed:
         campaign.used_pages.add(number)
     if campaign.step:  # its pages come in order
-        campaign.step.restore(page)
+        campaign.step.restore(page, number << PAGE_SHIFT)
         campaign.fit_columns()
     for name, column in _columns(campaign).items():
         column[_rows(number)][: len(page)] = page[name].to_numpy()  # it may have grown since

@@ -218,7 +218,7 @@ class Catalog:
         return self.campaigns[number] if reading and reading.shared else None
 
     def input_bytes_of(self, campaign: Campaign, rows: Ints) -> int:
-        if step := campaign.step:
+        if (step := campaign.step) and not step.raw:
             return int(step.size.values[step.key.values[rows]].sum())
         return self.files.bytes_of(campaign.tasks.inputs_of(rows))
 
@@ -365,6 +365,7 @@ class Catalog:
     def _tasks_repeated(self, record: r.TasksRepeated) -> None:
         (campaign, step), tasks = self._step(record.campaign), r.unpack(record.tasks)
         step.repeat(step.key.values[tasks])
+        campaign.facts.input_bytes += self.files.bytes_of(campaign.tasks.inputs_of(tasks))
         self.site.hooks.reopened(campaign.name)
         history.opened(campaign, len(tasks))
 
@@ -512,9 +513,10 @@ class Catalog:
         campaign.facts.counts[state] += len(tasks)
         campaign.state[tasks] = state
         campaign.touch(tasks)
+        history.note_cause(campaign, record)
         if state == TaskState.OPEN:
             campaign.failures[tasks] = 0
-        elif state == TaskState.DEFERRED:
+        elif state == TaskState.DEFERRED and record.cause != r.Cause.PARENT:
             flag = np.uint8(TaskFlag.WAS_DEFERRED)
             # A task that is deferred for the first time has had no later sweep.
             campaign.facts.swept &= bool((campaign.flags[tasks] & flag).all())
@@ -583,7 +585,7 @@ class Catalog:
                 unclaimed.append(file)
         if step := campaign.step:
             step.output_bytes.values[tasks] = [result.size for result in results]
-            input_bytes = int(step.size.values[step.key.values[tasks]].sum())
+            input_bytes += int(step.size.values[step.key.values[tasks]].sum())
         for result in results if facts.shortfalls else ():
             facts.shortfalls.pop(result.task, None)
         facts.counts[0] -= opened

@@ -67,14 +67,15 @@ class _Numbers(Texts):
 
 
 class FormedTasks(TaskBatch):
-    """A step's task list. No task reads a file from tape.
+    """A step's task list. If its tasks read files from tape too, `raw` lists those by row.
 
     A task reads whole outputs, or one piece of an output that is too large for one task. The pieces
     of one output have consecutive keys.
     """
 
-    def __init__(self, empty: TaskBatch) -> None:
-        vars(self).update(vars(empty))
+    def __init__(self, declared: TaskBatch) -> None:
+        vars(self).update(vars(declared.head(0)))
+        self.raw: TaskBatch | None = None
         self._zeros = Column(np.int64, 1)
         # By row.
         self.key, self.output_bytes = Column(np.int32), Column(np.int64)
@@ -86,6 +87,23 @@ class FormedTasks(TaskBatch):
         self.is_dissolved, self.dissolved = Column(np.bool_), 0  # and how many are
         self._first_reader = Column(np.int32)  # by the parent's key: its key here, plus one
         self.names = _Numbers(self.key)
+        if declared.reads is not None:
+            self._declare(declared.reads)
+            self.raw = declared
+
+    def _declare(self, reads: pa.LargeListArray) -> None:
+        """Do what `form` would for a whole list, which at millions of tasks takes it seconds."""
+        count = self.count = len(reads)
+        keys, starts = np.arange(count, dtype=np.int32), reads.offsets.to_numpy()
+        self.starts.values = starts - starts[0] if starts[0] else starts
+        self.sources.values = sources = reads.flatten().to_numpy()
+        self.key.values, self.row.values = keys, keys.copy()
+        self.pieces.values = np.ones(count, np.int32)
+        self.previous.values = np.full(count, NONE, np.int32)
+        for column in (self.size, self.is_dissolved, self.output_bytes):
+            column.reach(count)
+        readers = keys if len(sources) == count else np.repeat(keys, np.diff(starts))
+        self._first_reader.reach(int(sources.max()) + 1)[sources] = readers + 1
 
     @property
     def keys(self) -> int:
@@ -119,6 +137,9 @@ class FormedTasks(TaskBatch):
         self.count += len(keys)
         self.output_bytes.reach(self.count)
         self.offsets = self._zeros.reach(self.count + 1)
+        if self.raw:  # a plan may be at work on the old list, so this is a new one
+            self.raw = self.raw.plus(TaskBatch(self.raw.table(keys, names=False)))
+            self.raw.names, self.raw.latest = self.names, self.row.values.copy()
 
     def dissolve(self, keys: Ints) -> None:
         """These must be all the readers of what they read."""
@@ -168,12 +189,16 @@ class FormedTasks(TaskBatch):
             "sources": pa.LargeListArray.from_arrays(np.cumsum(offsets), sources),
         }
 
-    def restore(self, page: pa.Table) -> None:
-        """Add the rows of a checkpoint's next page."""
+    def restore(self, page: pa.Table, first: int) -> None:
+        """Take in a checkpoint's next page, which begins at this row."""
+        if first + len(page) > self.count:
+            self._add_rows(page.slice(self.count - first))
+        self.output_bytes.values[first : first + len(page)] = page["output_bytes"].to_numpy()
+
+    def _add_rows(self, page: pa.Table) -> None:
         keys, pieces, sizes = (page[name].to_numpy() for name in ("key", "pieces", "size"))
         counts = pc.list_value_length(page["sources"]).to_numpy()
         sources, ends = pc.list_flatten(page["sources"]).to_numpy(), np.cumsum(counts)
-        first = self.count
         edges = [0, *(np.flatnonzero(np.diff(counts > 0)) + 1).tolist(), len(keys)]
         for start, end in pairwise(edges):
             if counts[start]:
@@ -186,4 +211,3 @@ class FormedTasks(TaskBatch):
                 ):
                     self.repeat(run)
         self.size.values[keys] = sizes  # the page with a task's latest row has its present size
-        self.output_bytes.values[first:] = page["output_bytes"].to_numpy()

@@ -47,7 +47,7 @@ class Forecaster:
         queues = [
             queue
             for queue in self.played()
-            if queue.id in course.progress.column or queue.campaign.step
+            if queue.id in course.progress.column or not queue.campaign.reads_tape
         ]
         timed = [(q.id, q.campaign.facts.priority, not q.times.done_bytes) for q in queues]
         basis, asked = (timed, of.drives), frozenset(queue.id for queue in queues)

@@ -88,13 +88,13 @@ class Measures:
             slots=slots / width,
             lengths=model,
             size=waiting,
-            task_bytes=0 if campaign.step else queue.task_bytes,
+            task_bytes=queue.task_bytes * campaign.reads_tape,
             unready=max(unstarted - ready, 0),
             ready=ready,
             running=lengths.Tasks(running, age_s, each),
             width=width,
             deadline_s=math.inf if deadline is None else deadline - now,
-            parent=campaign.step.parent.id if campaign.step else None,
+            parent=campaign.step.parent.id if campaign.step and not campaign.reads_tape else None,
             reserve_bytes=account.reserve if account else 0,
         )
 
@@ -138,7 +138,7 @@ class Measures:
         tasks = tasks[campaign.state[tasks] == TaskState.OPEN]
         tasks = tasks[[task not in queue.runs for task in tasks.tolist()]] if len(tasks) else tasks
         size = np.array([facts.input_bytes / max(batch.count, 1) + 1])
-        if step := campaign.step:
+        if (step := campaign.step) and not step.raw:
             keys = step.key.values[tasks] if len(tasks) else slice(-MAX_EXAMINED, None)
             return step.size.values[keys] + 1.0 if batch.count else size
         if len(tasks):
@@ -163,7 +163,7 @@ class Measures:
             mean_s = facts.committed_seconds / done if done else queue.campaign.spec.estimate_s
             if not done and len(running[1]):  # they are as likely to be past half-way as not
                 mean_s = max(mean_s or 2 * float(running[1].max()), float(running[1].max()))
-            if queue.campaign.step:
+            if not queue.campaign.reads_tape:
                 return lengths.Lengths(mean_s or 0, power=0)
             mean_bytes = (
                 facts.committed_input_bytes / done

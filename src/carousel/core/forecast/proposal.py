@@ -147,7 +147,8 @@ def of_cluster(context: Context, of: Parts, measures: Measures) -> Picture:
         steps={
             queue.id: measures.work(queue)
             for queue in of.queues.running.values()
-            if queue.campaign.step and (queue.open_tasks or queue.forming) and not queue.stalled
+            if not (queue.campaign.reads_tape or queue.stalled)
+            if queue.open_tasks or queue.forming
         },
     )
 

@@ -30,6 +30,10 @@ class Want:
     def joined(self) -> bool:
         return len(self.tasks.inputs) > self.tasks.count
 
+    def open_among(self, count: int) -> Flags:
+        """Return `open` for so many tasks. The campaign's list may be shorter, or longer by now."""
+        return np.pad(self.open[:count], (0, max(count - len(self.open), 0)))
+
 
 @dataclass(frozen=True, slots=True)
 class Demand:

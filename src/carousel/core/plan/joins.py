@@ -147,13 +147,16 @@ def _declared(demand: Demand) -> tuple[Ints, Ints, Flags, Flags, Ints, Ints]:
     counts, inputs, is_open, held, campaign, task = [], [], [], [], [], []
     for want in sorted(demand.wants + demand.past, key=lambda want: want.campaign):
         if want.joined:
-            count = np.diff(want.tasks.offsets)
+            tasks = want.tasks
+            rows = np.arange(tasks.count, dtype=np.int32) if tasks.latest is None else tasks.latest
+            offsets = tasks.offsets[: len(rows) + 1]  # a task that runs again keeps its place
+            count = np.diff(offsets)
             several = count > 1
             counts.append(count[several])
-            inputs.append(want.tasks.inputs[np.repeat(several, count)])
-            is_open.append(want.open[several])
-            held.append(np.zeros_like(is_open[-1]) if want.held is None else want.held[several])
-            task.append(np.flatnonzero(several).astype(np.int32))
+            inputs.append(tasks.inputs[: offsets[-1]][np.repeat(several, count)])
+            task.append(rows := rows[several])
+            is_open.append(want.open[rows])
+            held.append(np.zeros_like(is_open[-1]) if want.held is None else want.held[rows])
             campaign.append(np.full_like(task[-1], want.campaign))
     join = np.concatenate
     return join(counts), join(inputs), join(is_open), join(held), join(campaign), join(task)

@@ -7,7 +7,9 @@ list. The fixed orders of the guard depend on the whole list, so any leader find
 import numpy as np
 
 from carousel.core.catalog import records as r
+from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.context import Context
+from carousel.core.plan.demand import Ints
 from carousel.core.tasks import readers
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
@@ -21,7 +23,10 @@ class Additions:
     ) -> None:
         self._context, self._queues, self._size = context, queues, context.catalog.files.size
         indexed = queues.readers.indexed if queues.readers else {}
-        self._new = {q.id: q.campaign.tasks for q in asked if q.id not in indexed}
+        self._new = {
+            q.id: q.campaign.tasks for q in asked if indexed.get(q.id, 0) < q.campaign.tasks.count
+        }
+        self._first = {campaign: indexed.get(campaign, 0) for campaign in self._new}
         self._longer = {
             queue.id: (blob, longer, queue.campaign.tasks.count)
             for queue in growing
@@ -36,8 +41,9 @@ class Additions:
         """Do the slow part, which may be beside the loop. With `only`, no others are to grow."""
         self._longer = {c: its for c, its in self._longer.items() if only is None or c in only}
         for campaign, tasks in self._new.items():
-            self._runs.append(run := readers.index(campaign, tasks))
-            self._distinct[campaign] = readers.distinct_fraction(tasks, run, self._size)
+            self._runs.append(run := readers.index(campaign, tasks, self._first[campaign]))
+            if not self._first[campaign]:
+                self._distinct[campaign] = _distinct_fraction(tasks, run, self._size)
         for campaign, (_, tasks, before) in self._longer.items():
             self._runs.append(readers.index(campaign, tasks, before))
             if len(tasks.inputs) > tasks.count:
@@ -51,8 +57,20 @@ class Additions:
         counts = {campaign: tasks.count for campaign, tasks in self._new.items()}
         counts |= {campaign: tasks.count for campaign, (_, tasks, _) in self._longer.items()}
         queues.index(self._runs, counts, self._distinct)
+        for campaign, tasks in self._new.items():
+            if queues.all[campaign].live:  # it is a step that has been redone
+                rows = np.arange(self._first[campaign], tasks.count, dtype=np.int32)
+                queues.offer(queues.all[campaign], rows)
         for campaign, (blob, tasks, before) in self._longer.items():
             context.catalog.attach(blob, tasks)
             context.record(r.TasksAdded(context.now, campaign, blob, context.next_id))
             queues.all[campaign].fit_columns()
             queues.offer(queues.all[campaign], np.arange(before, tasks.count, dtype=np.int32))
+
+
+def _distinct_fraction(tasks: TaskBatch, run: readers.Run, size: Ints) -> float:
+    """A task that runs again shares no read with its earlier run."""
+    if tasks.latest is not None:
+        tasks = tasks.head(len(tasks.latest))
+        run = readers.index(0, tasks)
+    return readers.distinct_fraction(tasks, run, size)

@@ -23,7 +23,11 @@ from carousel.core.recall.turnstile import Turnstile
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import HELD_STATES, TaskQueues
 
-REOPENED = {Cause.OWNER: "by the owner", Cause.LATER_SWEEP: "a later sweep has begun"}
+REOPENED = {
+    Cause.OWNER: "by the owner",
+    Cause.LATER_SWEEP: "a later sweep has begun",
+    Cause.PARENT: "their parent's tasks have run, or can",
+}
 
 
 class Entrance:
@@ -112,6 +116,26 @@ class Entrance:
         self.retried[queue.id] = distinct(np.concatenate([earlier, tasks]))
         self.consider(queue)
 
+    def follow(self, queue: TaskQueue, tasks: Ints) -> None:
+        """Open these tasks of a step, which waited for its parent. Joined ones may lack room."""
+        state, why = queue.campaign.state[tasks], REOPENED[Cause.PARENT]
+        waits = (state > LAST_CLAIMING) & (not queue.single)
+        abandoned = waits & (state == TaskState.ABANDONED)
+        for chosen, new in ((~waits, TaskState.OPEN), (abandoned, TaskState.DEFERRED)):
+            if chosen.any():
+                self._context.set_tasks(queue.id, tasks[chosen], new, why, Cause.PARENT)
+        if waits.any():
+            self.retry(queue, tasks[waits])
+
+    def note_parent(self, queue: TaskQueue, *, is_sick: bool) -> None:
+        if is_sick != queue.parent_is_sick:
+            self._queues.note_parent(queue, is_sick=is_sick)
+            self._requests.relist([queue])
+
+    def is_indexed(self, queue: TaskQueue) -> bool:
+        indexed = self._queues.readers.indexed if self._queues.readers else {}
+        return indexed.get(queue.id, 0) >= queue.campaign.tasks.count
+
     def set_returning(self, queue: TaskQueue, returning: bool) -> None:
         """Whether a campaign that stands aside should come back, if there is room."""
         if not returning:
@@ -195,7 +219,7 @@ class Entrance:
 
     def _reopen(self, queue: TaskQueue, want: Want) -> None:
         state = queue.campaign.state
-        wanted = want.open[: len(state)]
+        wanted = want.open_among(len(state))
         left = (state == TaskState.DEFERRED) & ~wanted
         tasks = np.flatnonzero((state == TaskState.DEFERRED) & wanted)
         swept = queue.id in self.second_sweep and not left.any()
@@ -203,9 +227,10 @@ class Entrance:
             self.second_sweep.remove(queue.id)
         if not left[self.retried.get(queue.id, tasks)].any():
             self.retried.pop(queue.id, None)
-        if len(tasks):
-            cause = Cause.LATER_SWEEP if swept else Cause.OWNER
-            self._context.set_tasks(queue.id, tasks, TaskState.OPEN, REOPENED[cause], cause)
+        follows, other = queue.campaign.follows(tasks), Cause.LATER_SWEEP if swept else Cause.OWNER
+        for its, cause in ((tasks[~follows], other), (tasks[follows], Cause.PARENT)):
+            if len(its):
+                self._context.set_tasks(queue.id, its, TaskState.OPEN, REOPENED[cause], cause)
 
     def _find_seat(self, queue: TaskQueue) -> None:
         queues, campaign = self._queues, queue.campaign
@@ -244,7 +269,7 @@ class Entrance:
     def _admit(self, queue: TaskQueue) -> None:
         queues, campaign, seated = self._queues, queue.campaign, queue.id in self._queues.seats
         grows = campaign.waiting and _stays_single(queue) and self.waits(queue)
-        if not queues.readers or queue.id not in queues.readers.indexed or grows:
+        if grows or not self.is_indexed(queue):
             self._unindexed[queue.id] = queue
             return
         if campaign.active and not queue.live:

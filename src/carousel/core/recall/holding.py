@@ -54,9 +54,11 @@ class Holding:
         """Open every task that is held for an input, unless it reads one of these files."""
         for queue in list(self._queues.troubled.values()):
             campaign = queue.campaign
-            if campaign.step or not campaign.facts.counts[TaskState.UNREADABLE]:
+            if not (campaign.reads_tape and campaign.facts.counts[TaskState.UNREADABLE]):
                 continue
             tasks = np.flatnonzero(campaign.state == int(TaskState.UNREADABLE)).astype(np.int32)
+            if not len(tasks := tasks[~campaign.follows(tasks)]):
+                continue
             counts = campaign.tasks.offsets[tasks + 1] - campaign.tasks.offsets[tasks]
             lacks = np.isin(campaign.tasks.inputs_of(tasks), lacking)
             if len(tasks := tasks[~np.logical_or.reduceat(lacks, np.cumsum(counts) - counts)]):

@@ -102,7 +102,7 @@ class Outlook:
                 self._deadline_s(queue),
             )
             for queue in self._queues.running.values()
-            if queue.campaign.step
+            if not queue.campaign.reads_tape
         }
 
     def _deadline_s(self, queue: TaskQueue) -> float:

@@ -463,7 +463,7 @@ class Replanner:
         joined = [want for want in plan.demand.wants if want.joined]
         states = [self._queues.all[want.campaign].campaign.state for want in joined]
         return not any(
-            ((state <= LAST_CLAIMING) & ~want.open[: len(state)]).any()
+            ((state <= LAST_CLAIMING) & ~want.open_among(len(state))).any()
             for state, want in zip(states, joined, strict=True)
         )
 

@@ -189,7 +189,13 @@ def void_attempts(context: Context, campaign: Campaign, keys: Ints, reason: str)
     if step is None or not any(campaign.facts.counts[: TaskState.DEFERRED]) or campaign.ended:
         return
     rows = step.row.values[keys]
-    if len(rows := np.sort(rows[campaign.state[rows] <= TaskState.UNREADABLE])):
+    rows = np.sort(rows[campaign.state[rows] <= TaskState.UNREADABLE])
+    if len(rows) and step.raw:  # whose staged files must stay
+        floors = [context.next_id] * len(rows)
+        context.record(r.AttemptsVoided(context.now, campaign.id, r.pack(rows), floors))
+        if len(held := rows[campaign.state[rows] == TaskState.HELD]):
+            context.set_tasks(campaign.id, held, TaskState.OPEN, reason)
+    elif len(rows):
         # Deferring a task is what raises its floor.
         for state in (TaskState.DEFERRED, TaskState.OPEN):
             context.set_tasks(campaign.id, rows, state, reason)

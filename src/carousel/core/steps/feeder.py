@@ -7,7 +7,7 @@ Any other is dissolved, and its outputs form tasks as they would in a first run.
 """
 
 from collections import deque
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -20,6 +20,7 @@ from carousel.core.catalog.steps import Ints, any_in_runs
 from carousel.core.context import Context
 from carousel.core.interface import Commit
 from carousel.core.steps.listings import BATCH_OUTPUTS, Listings
+from carousel.core.steps.raw import Follower
 from carousel.core.steps.selection import Chosen, Selection
 from carousel.core.steps.shared_files import SharedFiles
 from carousel.core.tasks.attempts import TaskQueue
@@ -213,7 +214,7 @@ class Feeder:
         return np.asarray(rows[~hopeless & ~any_in_runs(states != TaskState.COMMITTED, counts)])
 
     def _feed(self, rows: Ints) -> None:
-        step, campaign = self._step, self._campaign
+        step = self._step
         new = np.array([row for row in rows.tolist() if row not in self._sources], np.int64)
         now = self._listings.at_hand(*step.sources_of(step.key.values[new]), self._read)
         if now is None:
@@ -222,15 +223,19 @@ class Feeder:
             return
         if not now.all():
             self._offered.appendleft(new[~now])
-        misfits = np.array(self._note_sources(new[now]), np.int64)
-        self.dissolve(misfits, f"{step.parent.name} has made other files for them to read")
-        self._note_sizes(np.setdiff1d(new[now], misfits))
+        self._take_in(new[now])
         self._requeue(rows)
+
+    def _take_in(self, rows: Ints) -> None:
+        """Put these tasks, whose outputs' files are known, in the window."""
+        misfits = np.array(self._note_sources(rows), np.int64)
+        self.dissolve(misfits, f"{self._step.parent.name} has made other files for them to read")
+        self._note_sizes(np.setdiff1d(rows, misfits))
         # Only a catalog of an earlier release has such a piece beside one that has committed.
-        left = misfits[campaign.state[misfits] == TaskState.OPEN].tolist()
+        left = misfits[self._campaign.state[misfits] == TaskState.OPEN].tolist()
         if empty := [row for row in left if row not in self._sources]:
             reason = "the outputs that were made again have no file for it"
-            self._context.set_tasks(campaign.id, empty, TaskState.ABANDONED, reason)
+            self._context.set_tasks(self._campaign.id, empty, TaskState.ABANDONED, reason)
 
     def _requeue(self, rows: Ints) -> None:
         for row in rows.tolist():
@@ -281,3 +286,36 @@ class Feeder:
 
     def _read(self) -> None:
         self._reading = False
+
+
+class RawFeeder(Feeder):
+    """Feeds a step that reads tape too. A task is queued by whichever comes last, its files or its
+    outputs. The window takes only tasks that have both, so it cannot fill with some that wait.
+    """
+
+    def __init__(self, follower: Follower, *feeding: Any) -> None:
+        super().__init__(*feeding)
+        self._follower = follower
+
+    def offer(self, rows: Ints) -> None:
+        super().offer(self._queues.with_files(self._queue, rows))
+
+    def inputs(self, row: int) -> list[Input] | None:
+        if not len(self._queues.with_files(self._queue, np.array([row]))):
+            self.forget([row])
+        return super().inputs(row)
+
+    def _usable(self, rows: Ints) -> Ints:
+        step, rows = self._step, rows[self._campaign.state[rows] == TaskState.OPEN]
+        sources, counts = step.sources_of(step.key.values[rows])
+        lacking = (step.parent.versions.states(sources) != COMMITTED) | gone(step.parent, sources)
+        waits = any_in_runs(lacking, counts)
+        self._follower.consider(rows[waits])  # an output may have been lost
+        return np.asarray(rows[~waits])
+
+    def _take_in(self, rows: Ints) -> None:
+        misfits, most = set(self._note_sources(rows)), self._selection.most_files
+        for row in rows.tolist():
+            if len(self._sources.get(row, ())) + len(self._campaign.inputs(row)) > most:
+                misfits.add(row)
+        self._follower.hold(sorted(misfits))

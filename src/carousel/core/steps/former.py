@@ -44,6 +44,12 @@ def _labels(datasets: Datasets, first_files: Ints) -> Ints:
     return np.asarray(datasets.numbers(first_files).astype(np.int64) << FILE_BITS | first_files)
 
 
+def first_labels(datasets: Datasets, first_files: Ints, group_by: str) -> Ints:
+    """Return the first label of each output's span."""
+    labels = _labels(datasets, first_files)
+    return np.asarray(labels - labels % WIDTHS[group_by])
+
+
 class _Index:
     """The parent's keys in the order of their labels. Building this is slow and pure."""
 
@@ -88,7 +94,8 @@ class Former:
 
     @property
     def _full(self) -> bool:
-        return self._step.keys - self._step.dissolved >= self._selection.most_tasks
+        step = self._step
+        return bool(step.raw) or step.keys - step.dissolved >= self._selection.most_tasks
 
     def follow(self, above: "Former") -> None:
         self._above = above
@@ -215,8 +222,8 @@ class Former:
         )
         width, starts = WIDTHS[selection.group_by], [0] * len(keys)
         if selection.most_files > 1:
-            labels = _labels(self._datasets, self._versions.first_files(keys))
-            starts = (labels - labels % width).tolist()
+            first_files = self._versions.first_files(keys)
+            starts = first_labels(self._datasets, first_files, selection.group_by).tolist()
         for key, start in zip(keys.tolist(), starts, strict=True):
             span = range(start, start + width)
             chosen = selection.of(known[key])

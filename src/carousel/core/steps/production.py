@@ -12,6 +12,7 @@ from carousel.core.catalog.claims import passes_through
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.context import Context
 from carousel.core.interface import Commit, Peer
+from carousel.core.recall.entrance import Entrance
 from carousel.core.steps.cascade import source_of
 from carousel.core.steps.reader import Reader
 from carousel.core.steps.turnover import NODES_FRACTION, Turnover
@@ -24,9 +25,13 @@ from carousel.protocol.worker import Result
 
 class Production:
     def __init__(
-        self, context: Context, queues: TaskQueues, cancel: Callable[[list[Run]], None]
+        self,
+        context: Context,
+        queues: TaskQueues,
+        entrance: Entrance,
+        cancel: Callable[[list[Run]], None],
     ) -> None:
-        self._cancel = cancel
+        self._entrance, self._cancel = entrance, cancel
         self._told: dict[Peer, tuple[list[list[int]], list[int]]] = {}  # what each node paces
         self._undelivered = Undelivered(context, queues)
         self._context, self._queues, self._campaigns = context, queues, context.catalog.campaigns
@@ -37,7 +42,7 @@ class Production:
         self._backed_up: set[Campaign] = set()  # roots that were last held back for a destination
         for campaign in self._campaigns:
             self._add(campaign)
-            if campaign.step and campaign.active:
+            if campaign.active and not campaign.reads_tape:
                 queues.start(queues.all[campaign.id])
 
     def spare(self, root: Campaign, until: float) -> None:
@@ -90,6 +95,10 @@ class Production:
             count = len(r.unpack(record.counts))
             reader.feeder.offer(np.arange(reader.step.count - count, reader.step.count))
             self._parent_changed(reader.campaign)
+        elif isinstance(record, r.AttemptsVoided) and record.campaign in self.readers:
+            feeder, rows = self.readers[record.campaign].feeder, r.unpack(record.tasks)
+            feeder.forget(rows.tolist())  # their outputs may be about to be superseded
+            feeder.offer(rows)
         elif isinstance(record, r.OutputsDeleted) and record.intermediate:
             pass
         elif isinstance(record, r.OutputsAccepted):
@@ -107,7 +116,7 @@ class Production:
             campaign = reader.campaign
             if campaign.id not in self._busy:
                 continue
-            if campaign.facts.phase == Phase.QUEUED:
+            if campaign.facts.phase == Phase.QUEUED and not campaign.reads_tape:
                 context.set_phase(campaign.id, Phase.ACTIVE)
             if campaign.facts.phase != Phase.CANCELLED:
                 reader.former.advance()
@@ -115,9 +124,11 @@ class Production:
                     reader.former.newly_passed = []
                     self._consider(reader.step.parent, np.array(passed))
             if reader.queue.live and workers_known and not self._is_halted(campaign):
+                if reader.follower and self._entrance.is_indexed(reader.queue):
+                    reader.follower.advance()
                 reader.feeder.advance()
             reader.listings.trim()
-            if campaign.ended:
+            if campaign.ended and not self._may_revive(reader):
                 del self._busy[campaign.id]
         turnovers = list(self._turnovers.values())
         paced = [t for t in turnovers if not all(member.ended for member in t.root.family)]
@@ -136,6 +147,21 @@ class Production:
         for reader in self.readers.values() if self._halts else ():
             if self._is_halted(reader.campaign):
                 reader.queue.allow(0)
+
+    def review_parents(self) -> None:
+        """Tell each step that reads tape whether its parent can run. Call this before recalls."""
+        for reader in self._busy.values():
+            if reader.follower:
+                live = filter(
+                    None, (self._queues.live.get(m.id) for m in reader.step.parent.family)
+                )
+                is_sick = any(queue.open_tasks and (queue.stalled or queue.stuck) for queue in live)
+                self._entrance.note_parent(reader.queue, is_sick=is_sick)
+
+    def _may_revive(self, reader: Reader) -> bool:
+        """Say whether a step has yet to see if its parent has taken abandoned tasks up again."""
+        waits = reader.campaign.active and reader.campaign.facts.counts[TaskState.ABANDONED]
+        return bool(waits and reader.follower and not reader.follower.caught_up)
 
     def holds_back(self, root: Campaign) -> bool:
         return root in self._backed_up
@@ -169,7 +195,8 @@ class Production:
 
     def _add(self, campaign: Campaign) -> None:
         if campaign.step and (reading := campaign.spec.outputs_of):
-            reader = Reader(self._context, self._queues, campaign, campaign.step, reading)
+            parts = self._queues, self._entrance
+            reader = Reader(self._context, parts, campaign, campaign.step, reading)
             self.readers[campaign.id] = self._busy[campaign.id] = reader
             if above := self.readers.get(campaign.step.parent.id):
                 reader.former.follow(above.former)
@@ -216,7 +243,9 @@ class Production:
             if not reader.campaign.ended:
                 reader.listings.learn(commits)
                 reader.former.arrived(list(commits))
-                reader.feeder.offer(reader.step.row.values[reader.step.readers_of(keys)[1]])
+                reader.feeder.offer(its := reader.rows_reading(keys))
+                if reader.follower:
+                    reader.follower.consider(its[reader.campaign.follows(its)])
 
     def _flagged(self, campaign: Campaign, record: r.OutputsFlagged) -> None:
         if record.flags & TaskFlag.DELIVERED and campaign.root.id in self._turnovers:
@@ -234,6 +263,7 @@ class Production:
         if own:
             self._busy[campaign.id] = own
             self._own_change(own, record)
+        self._tell_followers(campaign, record)
         if root.supplies and (shared := self.readers[root.supplies.id].feeder.shared):
             shared.forget()
         if state in (TaskState.HELD, TaskState.UNREADABLE, TaskState.DEFERRED):
@@ -251,6 +281,21 @@ class Production:
         for near in (root, own.step.parent) if own else (root,):
             if turnover := self._turnovers.get(near.id):
                 turnover.search()
+
+    def _tell_followers(self, campaign: Campaign, record: r.Record) -> None:
+        root, own = campaign.root, self.readers.get(campaign.id)
+        for reader in filter(None, (own, *self._readers_of(root))):
+            if not (follower := reader.follower):
+                continue
+            if not isinstance(record, r.TasksChanged):
+                follower.search()
+            elif reader is own:
+                follower.consider(r.unpack(record.tasks))
+            else:
+                keys = root.versions.keys(campaign, r.unpack(record.tasks))
+                follower.consider(reader.rows_reading(keys))
+                if record.state == TaskState.SUPERSEDED:
+                    follower.superseded()
 
     def _own_change(self, own: Reader, record: r.Record) -> None:
         if isinstance(record, r.TasksChanged) and record.state == TaskState.OPEN:

@@ -1,10 +1,16 @@
 """One step's soft state."""
 
+import numpy as np
+
 from carousel.core.catalog.campaign import Campaign, Step
+from carousel.core.catalog.records import Phase
+from carousel.core.catalog.steps import Ints
 from carousel.core.context import Context
-from carousel.core.steps.feeder import Feeder
+from carousel.core.recall.entrance import Entrance
+from carousel.core.steps.feeder import Feeder, RawFeeder
 from carousel.core.steps.former import Former
 from carousel.core.steps.listings import Listings
+from carousel.core.steps.raw import Follower
 from carousel.core.steps.selection import Selection
 from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.commands import Reading
@@ -12,20 +18,34 @@ from carousel.protocol.commands import Reading
 
 class Reader:
     def __init__(
-        self, context: Context, queues: TaskQueues, campaign: Campaign, step: Step, reading: Reading
+        self,
+        context: Context,
+        parts: tuple[TaskQueues, Entrance],
+        campaign: Campaign,
+        step: Step,
+        reading: Reading,
     ) -> None:
+        queues, entrance = parts
         self.campaign, self.step, self.queue = campaign, step, queues.all[campaign.id]
         self.takes_every_file = not reading.files
         self.listings = Listings(context, step.parent)
         self.selection = selection = Selection(reading)
         self.former = Former(context, campaign, step, selection, self.listings)
-        self.feeder = Feeder(context, queues, self.queue, step, selection, self.listings)
+        self.follower = Follower(context, entrance, self.queue, step) if step.raw else None
+        feeding = context, queues, self.queue, step, selection, self.listings
+        self.feeder = RawFeeder(self.follower, *feeding) if self.follower else Feeder(*feeding)
         self.queue.find_inputs_with(self.feeder.inputs)
+
+    def rows_reading(self, keys: Ints) -> Ints:
+        """Return the latest rows of the tasks that read these outputs of the parent."""
+        return np.asarray(self.step.row.values[self.step.readers_of(keys)[1]])
 
     @property
     def starved(self) -> bool:
         """Whether it can do nothing more until its parent commits, or its owner acts."""
         queue = self.queue
         at_work = queue.runs or queue.ready_tasks() or queue.resting or queue.parked
+        if self.follower and not queue.live:  # it waits for room, which the parent may have to make
+            return self.campaign.facts.phase != Phase.SUSPENDED
         fed = not queue.open_tasks or (queue.live and self.feeder.caught_up)
         return self.former.caught_up and fed and not (at_work or self.former.indexing)

@@ -17,7 +17,7 @@ class Chosen(NamedTuple):
 class Selection:
     def __init__(self, reading: Reading) -> None:
         self._matches = matcher(reading.files)
-        several = reading.bytes_per_task or reading.group_by
+        several = reading.bytes_per_task or reading.group_by or reading.with_raw
         self.group_by = reading.group_by or "dataset"
         room = MAX_INPUTS_PER_TASK - len(reading.shared)
         self.most_files = min(reading.files_per_task or (room if several else 1), room)

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.claims import claimed, consumed_by, consumers, live_readers
+from carousel.core.catalog.claims import claimed, claimed_by, consumed_by, consumers, live_readers
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.steps import Column, Ints
 from carousel.core.catalog.succession import unreplaced, unvouched
@@ -223,6 +223,8 @@ class Turnover:
         cramped = sum([len(queue.cramped) for queue in queues])
         wanting = [queue for queue in queues if queue.ready_tasks()]
         starved, kept = all(reader.starved for reader in readers), self._count_kept()
+        # One that reads tape may lack files for which only this campaign's commits make room.
+        readers = [reader for reader in readers if not reader.follower]
         gathered = any(reader.former.gathered for reader in readers)
         awaited = root.spec.intermediate and not consumers(root, root.facts.onlookers)
         self._unwanted = min(self._unwanted, kept)
@@ -295,7 +297,11 @@ class Turnover:
                     for m in self.root.family
                 ]
             )
-            self._claims = when, keys[self._claimed(keys)]
+            wanted = (
+                claimed_by(by.campaign, by.step, keys, by.former.passed_among(keys))
+                for by in readers
+            )
+            self._claims = when, keys[np.logical_or.reduce(list(wanted))]
         return self._claims[1]
 
     def _regroup(self, readers: list[Reader]) -> bool:

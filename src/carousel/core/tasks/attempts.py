@@ -45,6 +45,7 @@ class TaskQueue(Backlog):
         self.find_inputs: Callable[[int], list[Input] | None] | None = None
         self.frees_room = False  # its commits remove outputs, so it may use the nodes' reserve
         self.allowance: int | None = None  # if its outputs wait for a step: attempts it may start
+        self.parent_is_sick = False  # of a step that reads tape, and then keeps its files
         self.single = campaign.single
         self.live = False  # it is active, and its files can be traced to its tasks
         self.distinct = 1.0  # see Readers.distinct
@@ -151,7 +152,7 @@ class TaskQueue(Backlog):
     @property
     def stalled(self) -> bool:
         """One whose breaker has tripped must go on reading until it has a task to probe with."""
-        if not self.slots or self.campaign.facts.paused:
+        if not self.slots or self.campaign.facts.paused or (self.parent_is_sick and not self.runs):
             return True
         return self.only_probed and (
             not self.live or any((self.ready, self.again, self.runs, self.resting))

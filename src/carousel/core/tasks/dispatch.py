@@ -406,9 +406,9 @@ class Dispatcher:
                 least_s.setdefault(task, 0)
                 self._queues.rest(queue, task)
                 continue
-            inputs = find_inputs(task) if find_inputs else []
-            if inputs is None:
+            if (outputs := find_inputs(task) if find_inputs else ()) is None:
                 continue
+            inputs: list[Input] = []
             for file in campaign.inputs(task):
                 if not servable[file]:
                     break
@@ -416,6 +416,7 @@ class Dispatcher:
                 copy = store.table.get(file)
                 inputs.append(Input(file, copy[0], store.name, copy[2], shared, "", floors[file]))
             else:
+                inputs += outputs
                 worker.take(attempt, queue, task, size)
                 attempts.append(
                     Attempt(attempt, queue.id, task, revision, number, inputs, "", *grown)

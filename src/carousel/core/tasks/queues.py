@@ -78,10 +78,10 @@ class TaskQueues:
     def add_new(self) -> None:
         campaigns = self._context.catalog.campaigns
         for campaign in campaigns[self.known :]:
-            if campaign.step:
-                self.all[campaign.id] = self._make(campaign.id)
-            elif _may_read(campaign):
+            if campaign.reads_tape and _may_read(campaign):
                 self.all[campaign.id] = self.on_tape[campaign.id] = self._make(campaign.id)
+            elif campaign.step:
+                self.all[campaign.id] = self._make(campaign.id)
         self.known = len(campaigns)
 
     def _make(self, number: int) -> TaskQueue:
@@ -131,7 +131,7 @@ class TaskQueues:
         queue.live, self.running[queue.id] = True, queue
         if queue.troubled:
             self.note_trouble(queue)
-        if not queue.campaign.step:
+        if queue.campaign.reads_tape:
             self.live[queue.id] = queue
             self._file(queue)
             self.let_sleep(queue)
@@ -179,10 +179,26 @@ class TaskQueues:
         self.stop(queue)
         self.unseat(queue)
         del self.on_tape[queue.id]
-        self.all.let_go(queue.id)
+        if not queue.campaign.step:
+            self.all.let_go(queue.id)
         if self.readers and queue.id in self.readers.indexed:
             self.readers.finished(queue.id)
         return True
+
+    def bring_back(self, queue: TaskQueue) -> None:
+        """A redo has given further tasks to a step that reads tape, which may have finished."""
+        self.on_tape[queue.id] = queue
+
+    def note_parent(self, queue: TaskQueue, *, is_sick: bool) -> None:
+        queue.parent_is_sick = is_sick
+        self.upset(queue)
+
+    def with_files(self, queue: TaskQueue, tasks: Ints) -> Ints:
+        """Return those of these tasks whose files from tape are all staged."""
+        staged = self._buffer.servable[queue.campaign.tasks.inputs_of(tasks)]
+        if len(staged) > len(tasks):
+            staged = np.logical_and.reduceat(staged, _starts(queue, tasks))
+        return np.asarray(tasks[staged])
 
     def stop(self, queue: TaskQueue) -> None:
         queue.live, queue.held_bytes = False, 0
@@ -237,7 +253,7 @@ class TaskQueues:
         """Queue every task of these campaigns whose inputs are staged already. If those are very
         many, that takes several steps.
         """
-        chosen = [queue for queue in queues if queue.live and not queue.campaign.step]
+        chosen = [queue for queue in queues if queue.live and queue.campaign.reads_tape]
         if not (self.readers and chosen):
             return
         for queue in chosen:
@@ -385,10 +401,10 @@ class TaskQueues:
         self.note_trouble(queue)
         self._unweighed.add(queue)
 
-    def reopen(self, queue: TaskQueue, tasks: Ints) -> None:
+    def reopen(self, queue: TaskQueue, tasks: Ints, *, suspect: bool = True) -> None:
         queue.missing.clear()
-        queue.suspect[tasks] = True
-        if not queue.campaign.step:  # whose feeder queues them
+        queue.suspect[tasks] |= suspect
+        if queue.campaign.reads_tape:  # or else its feeder queues them
             self.offer(queue, tasks)
 
     def close(self, queue: TaskQueue, tasks: Ints) -> None:
@@ -418,7 +434,7 @@ class TaskQueues:
             self.waiting.pop(queue.id, None)
 
     def input_bytes(self, queue: TaskQueue, task: int) -> int:
-        if step := queue.campaign.step:
+        if (step := queue.campaign.step) and not step.raw:
             return int(step.size.values[step.key.values[task]])
         size = self._files.size.data
         return sum([size[file] for file in queue.campaign.inputs(task)])
@@ -434,7 +450,7 @@ class TaskQueues:
         """With repeats, and at least those that are on disk."""
         state, nothing = queue.campaign.state, np.zeros(0, np.int32)
         parts = self._maybe_held.pop(queue, None)
-        if not (queue.live and queue.held and self.readers) or queue.campaign.step:
+        if not (queue.live and queue.held and self.readers and queue.campaign.reads_tape):
             return nothing
         if queue.held <= max(FEW_HELD, len(self._buffer.by_file)):
             tasks = np.concatenate(parts) if parts else np.flatnonzero(_is_held(state))

@@ -177,6 +177,7 @@ class Readers:
     def add(self, runs: list[Run], counts: dict[int, int]) -> None:
         """Take in these runs, after which so many tasks of each campaign are indexed."""
         self.indexed |= counts
+        self._finished -= counts.keys()  # a step's redo brings it back
         found = [*self._runs, *runs]
         small = sorted(filter(_may_merge, found), key=lambda run: -len(run.tasks))
         while len(small) > 1 and len(small[-2].tasks) <= 2 * len(small[-1].tasks):

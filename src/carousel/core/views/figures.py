@@ -30,6 +30,7 @@ from carousel.core.views.libraries import outage
 from carousel.core.views.observed import Observed, Ranking
 from carousel.core.views.peers import tape_services
 from carousel.core.views.stalls import Stalls, committed
+from carousel.core.views.steps import stopped_by_parent
 from carousel.core.views.unknowns import why_unknown
 from carousel.core.views.why import why
 from carousel.protocol import status as s
@@ -423,7 +424,7 @@ class Figures:
             return PHASES[facts.phase]
         if facts.paused:
             return "paused"
-        if queue.campaign.step:  # it has no later sweep
+        if queue.campaign.step:
             feeder = self._of.production.readers[queue.id].feeder
             unsupplied = feeder.lacks_shared and not queue.campaign.step.supplier
             stuck = unsupplied or (feeder.shared and feeder.shared.needs_owner)
@@ -433,7 +434,10 @@ class Figures:
                 )
             if stuck and queue.open_tasks and not queue.runs:
                 return "held"
-            return "running" if queue.open_tasks or forming else "held"
+            if not queue.campaign.reads_tape:  # it has no later sweep
+                return "running" if queue.open_tasks or forming else "held"
+            if not queue.open_tasks and (reason := stopped_by_parent(self._of.production, queue)):
+                return "held" if reason.blocked else "running"
         sweep_due = facts.counts[TaskState.DEFERRED] and not self._of.preemption.swept(queue)
         goes_on = queue.open_tasks or sweep_due or self._of.media.may_clear_soon(queue)
         return "running" if goes_on else "held"

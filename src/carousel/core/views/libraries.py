@@ -58,7 +58,7 @@ def outages(context: Context, of: Observed, queue: TaskQueue) -> dict[Library, W
     """Return what is wrong with each library that a campaign needs, if anything is with any."""
     found = {library: outage(context, of, library) for library in of.libraries}
     staged = queue.ready_tasks() + len(queue.runs) >= queue.open_tasks
-    if staged or queue.campaign.step or not any(found.values()):
+    if staged or not queue.campaign.reads_tape or not any(found.values()):
         return {}
     unread = of.entrance.lacks_a_library(queue) or of.admission.cartridges_left(queue) != set()
     return {it: found[it] for it in needed(of, queue)} if unread or of.visits.reading else {}

@@ -61,7 +61,8 @@ class Stalls:
             self._pulse(queue)
         self._reads.feel(of.visits.read_files, now)
         if not of.visits.reading and any(
-            q.runs and not q.campaign.step and self._working(q) for q in of.queues.running.values()
+            q.runs and q.campaign.reads_tape and self._working(q)
+            for q in of.queues.running.values()
         ):
             self._reads.at = now  # the drives wait for tasks, so their silence means nothing
 

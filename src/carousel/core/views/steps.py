@@ -10,6 +10,7 @@ from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.steps.production import Production
 from carousel.core.steps.shared_files import SharedFiles
 from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.status import Why
 from carousel.units import count
 
@@ -31,11 +32,42 @@ def waiting_for_parent(production: Production, queue: TaskQueue) -> Why:
         return Why(limit="none", message="its last tasks are running")
     if not (reader.starved or queue.runs or queue.ready_tasks()):
         return Why(limit="none", message=f"it is making tasks ready from the outputs of {parent}")
-    message = f"it goes at the pace of {parent}, whose outputs it reads"
+    message = ""
     if gathered := reader.former.gathered:
         message += f"; {gathered:,} of them wait for others of their datasets"
     if held := counts[TaskState.HELD] + counts[TaskState.UNREADABLE] + counts[TaskState.DEFERRED]:
         message += f"; {count(held, 'task')} of its own wait for `carousel retry {name}`"
+    return _at_the_pace_of(parent, message)
+
+
+def stopped_by_parent(
+    production: Production, queue: TaskQueue, *, is_crowded: bool = False
+) -> Why | None:
+    """For a step that reads tape, and can do nothing with its files."""
+    campaign, reader = queue.campaign, production.readers.get(queue.id)
+    if not (reader and reader.follower) or queue.runs or queue.failing:
+        return None
+    parent, feeder = reader.step.parent, reader.feeder
+    waits = _at_the_pace_of(parent.name)
+    if (is_crowded or not queue.open_tasks) and len(reader.follower.hopeless()):
+        return _for_its_owner(campaign, parent.name)
+    if not queue.open_tasks:
+        return waits if (campaign.state[campaign.follows()] < TaskState.ABANDONED).any() else None
+    if reader.listings.trouble or feeder.lacks_shared or feeder.out_of_reach:
+        return waiting_for_parent(production, queue)
+    return waits if queue.parent_is_sick and queue.slots and not queue.ready_tasks() else None
+
+
+def behind_parent(queues: TaskQueues, queue: TaskQueue) -> Why | None:
+    """For a step that reads tape, and whose parent has yet to run on the files that are staged."""
+    step = queue.campaign.step
+    if step and any(queues.all[member.id].at_work for member in step.parent.family):
+        return _at_the_pace_of(step.parent.name)
+    return None
+
+
+def _at_the_pace_of(parent: str, more: str = "") -> Why:
+    message = f"it goes at the pace of {parent}, whose outputs it reads{more}"
     return Why(limit="parent", message=message, blockers=[parent])
 
 

@@ -49,7 +49,7 @@ def why(context: Context, of: Observed, queue: TaskQueue) -> Why:
 
 
 def _limit(context: Context, of: Observed, queue: TaskQueue) -> Why:
-    if queue.campaign.step:
+    if not queue.campaign.reads_tape:
         return (
             _by_barrier(context, of, queue)
             or _by_phase(context, of, queue)
@@ -66,6 +66,9 @@ def _limit(context: Context, of: Observed, queue: TaskQueue) -> Why:
         or (None if queue.runs else room.too_large(context, of, queue))
         or _by_phase(context, of, queue)
         or _by_resting(context, queue)
+        or steps.stopped_by_parent(
+            of.production, queue, is_crowded=queue.id in of.admission.budgets.soft
+        )
         or _by_owner(context, of, queue)
         or _by_outputs(context, queue)
         or _by_storage(context, queue)
@@ -73,6 +76,7 @@ def _limit(context: Context, of: Observed, queue: TaskQueue) -> Why:
         or steps.waiting_for_readers(of.production, queue)
         or _by_hung(context, of, queue)
         or _by_workers(context, of, queue)
+        or steps.behind_parent(of.queues, queue)
         or tape_obstacle(context, of, queue)
         or _by_others(context, of, queue)
         or _by_tape(context, of, queue)

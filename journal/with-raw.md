@@ -1,0 +1,75 @@
+# Calibrate, then reconstruct, in one pass
+
+A step could read only its parent's outputs. A reconstruction that needs the raw file and its calibration therefore cost a
+second pass over tape: a model that tried the product as a new user read 10.0 MB for 5.0 MB.
+
+## Options
+
+Only the last was built. The others were dropped on paper, for these reasons.
+
+| Option | Why not |
+| --- | --- |
+| A supplier copies each raw file to the output area, as for `shared` | It reuses most, but writes every byte twice more and reads it once more, and the output area becomes a second buffer with no guard. |
+| A parent's commit hands its claims to the step | A claim would no longer follow from one task's state. A lost copy, a late step and a redo each need a read that no plan has. |
+| A hidden campaign that never runs holds the claims | Its tasks must end with no output, and budgets earn their windows by commits. Run times, sickness and yielding would all have to be mirrored. |
+| **The step is itself a campaign that reads tape** | Chosen. |
+
+## The design
+
+The step declares all its tasks at submission. Each lists the parent's keys that it reads, and their files. From then on:
+
+- **Claims, the cap, budgets, failover and restore need no new rule.** Two campaigns that share files already get one read.
+  A late step simply finds some files on tape. A group that is too large meets the usual review.
+- **Outputs need none either.** It is still a step, so claims on outputs, intermediates, lineage and the cascade of a redo apply.
+  Code that asked "is it a step?" to mean "does it read no tape?" now asks `reads_tape`.
+- **A task is queued by whichever comes last**, its files or its outputs. Dispatch already drops a task that lacks either.
+
+Groups are fixed at submission, and not formed in the order of commits. Otherwise the guard could not know them, and half-filled
+groups could fill the buffer.
+
+### Why it cannot gridlock
+
+The guard assumes that a task finishes once its files are staged. The parent's tasks read a subset of those files, so that holds
+while they can run. Four cases break it, and each has a rule.
+
+| Case | Rule |
+| --- | --- |
+| The parent's task has no claims: deferred, suspended, aside, or a queued redo. To come back it may need the room that the step's waiting files take. | The step's task is deferred with it. This is a recorded change of state, which the owner chose with `with_raw`. |
+| The parent's task is held, or the parent is paused, tripped or hung. | The step's task is held, or the step counts as stalled. So the guard puts it last, and budgets keep room for others. |
+| An intermediate parent is paced by a step that lacks files, for which only the parent's commits make room. | A step with raw files that has nothing to run does not pace its parent. |
+| A redo adds rows, and the fixed order depends on the whole list. | A new row takes its key's place in the order. It starts deferred, and is let in like a retried task. |
+
+One flag, `FOLLOWS`, tells these states from the owner's and from tape's. Without it the two would reopen each other's held tasks.
+
+A reconstruction is far slower than its calibration, so by the rules of yielding it would stand aside for it, and cost the second pass.
+So campaigns that one owner has tied together do not count as holding each other up. The first version left out "one owner", and
+would have let a stranger's paused step stop a production for good.
+
+## What went wrong
+
+- Whether the parent is sick was first noted before the workers were counted. After a failover the step stayed stalled, barred its
+  parent, and no further step of the core came to correct it (seed 44 of `bench/trials.py --with-raw`).
+- A task whose output has no matching file was held with advice about tape. The trials' owners waited for ever, as a person might.
+  `why` now names the redo.
+- An intermediate step with no reader paced its parent, which then looked hung, so `why` sent the owner from each to the other.
+  A step with ready tasks no longer names its parent.
+- Declaring 20 million tasks through `form` took 6.9 s of CPU on the loop. Setting the columns directly takes 0.17 s. Making the list takes
+  1.8 s, in a thread.
+
+## On real processes
+
+200 files of 10.2 MB in all went through a buffer of 3 MB, with an intermediate parent and a destination for the step. All three coordinators were killed
+a fifth of the way in. The library's journal has 200 reads of 200 files. Then the parent was redone, and the catalog restored from a backup
+in mid-run. 15 tasks were held for intermediates that had gone since the backup, and `--missing-inputs` finished them. Both times, all 200 outputs
+paired the right raw file with the right calibration, and were delivered.
+
+## `group_by`
+
+Each output has a label: its dataset's number, then its first file's. A group is a span of labels, of width one, one dataset, or all.
+So one sorted index answers "is this group complete?" for a chain of steps that group differently, which an index by name could not.
+
+## Left out
+
+- An open parent. The step's list would have to grow with it, under one proof.
+- One merged calibration for many raw files. Each output is still read by one task.
+- The parent's columns as the step's placeholders.

@@ -1,0 +1,178 @@
+"""Steps with `with_raw`, whose tasks get their parent's files from tape beside its outputs.
+
+Such a step declares all its tasks at submission, each with the files of the parent's tasks that it
+reads. So the buffer, the budgets and the guard see an ordinary campaign that shares every file with
+another.
+
+The guard counts on a task to finish once its files are staged. That holds here only while the
+parent's tasks can run, which need no other files. So each task *follows* them: it is held, deferred
+or abandoned for as long as one of them is.
+"""
+
+from collections import deque
+
+import numpy as np
+import polars as pl
+import pyarrow as pa
+
+from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.catalog.campaign import Campaign, Step
+from carousel.core.catalog.claims import gone
+from carousel.core.catalog.datasets import Datasets
+from carousel.core.catalog.records import Cause, Phase, TaskState
+from carousel.core.catalog.state import Catalog
+from carousel.core.catalog.steps import Ints, any_in_runs
+from carousel.core.context import Context
+from carousel.core.plan.demand import distinct
+from carousel.core.recall.entrance import Entrance
+from carousel.core.steps.cascade import head_of
+from carousel.core.steps.former import first_labels
+from carousel.core.tasks.attempts import TaskQueue
+from carousel.errors import BadInput
+from carousel.protocol.commands import MAX_INPUTS_PER_TASK, Reading
+from carousel.protocol.listing import among
+
+SCAN_OUTPUTS = 1 << 17  # in one step of the core
+OPEN, HELD, UNREADABLE, DEFERRED, ABANDONED, COMMITTED, _ = TaskState
+
+
+def reads_no_tape(parent: str) -> BadInput:
+    return BadInput(f"with_raw needs a parent that reads tape, and {parent} does not")
+
+
+def parent_tasks(parent: Campaign) -> TaskBatch:
+    """Return the parent's files on tape, by key. Refuse a parent whose files are not all known."""
+    if not parent.reads_tape:
+        raise reads_no_tape(parent.name)
+    if parent.facts.growing or parent.waiting_tasks:
+        raise BadInput(f"with_raw needs all the tasks of {parent.name}, which is open: close it")
+    return parent.tasks.head(parent.versions.count)
+
+
+def read_together(catalog: Catalog, one: Campaign, other: Campaign) -> bool:
+    """Say whether one owner has tied these two campaigns, which read tape, to one pass over it."""
+    tied = one.root is not other.root and head_of(one) is head_of(other)
+    return tied and catalog.owner_of(one) == catalog.owner_of(other)
+
+
+def task_list(parent: TaskBatch, reading: Reading, datasets: Datasets) -> pa.Table:
+    """Return the step's tasks: the `files` of each, and the parent's keys that are its `sources`.
+    This is slow and pure.
+    """
+    if reading.files_per_task or reading.bytes_per_task:
+        raise BadInput(
+            f"with_raw gives a task for each task of {reading.campaign}, or for each group: "
+            "set files_per_task and bytes_per_task there"
+        )
+    keys, starts = np.arange(parent.count, dtype=np.int32), np.arange(parent.count + 1)
+    if reading.group_by:
+        labels = first_labels(datasets, parent.inputs[parent.offsets[:-1]], reading.group_by)
+        keys = np.argsort(labels, kind="stable").astype(np.int32)
+        starts = np.flatnonzero(np.diff(labels[keys], prepend=-1, append=-1))
+    starts = starts[: reading.sample and reading.sample + 1]
+    keys = keys[: starts[-1]]
+    ends = np.r_[0, np.cumsum(parent.offsets[keys + 1] - parent.offsets[keys])]
+    files = pl.Series(pa.LargeListArray.from_arrays(ends[starts], parent.inputs_of(keys)))
+    if reading.group_by:
+        files = files.list.unique(maintain_order=True)
+    most = (files.list.len().to_numpy() + np.diff(starts)).max() + len(reading.shared)
+    if most > MAX_INPUTS_PER_TASK:
+        raise BadInput(
+            f"with the raw files of {reading.campaign}, a task would have {most:,} inputs, and the "
+            f"limit is {MAX_INPUTS_PER_TASK:,}: make its groups, or the parent's tasks, smaller"
+        )
+    sources = pa.LargeListArray.from_arrays(starts, keys)
+    return pa.table({"files": files.to_arrow(), "sources": sources})
+
+
+class Follower:
+    """Keeps the states of a step's tasks in line with those of the parent's tasks."""
+
+    def __init__(self, context: Context, entrance: Entrance, queue: TaskQueue, step: Step) -> None:
+        self._context, self._entrance, self._queue, self._step = context, entrance, queue, step
+        self._due: deque[Ints] = deque()  # rows that may be out of line
+        self._cursor: int | None = 0  # the next row of a search for such rows
+        self._unsuited: set[int] = set()  # rows that cannot use the present outputs
+
+    @property
+    def caught_up(self) -> bool:
+        return not self._due and self._cursor is None
+
+    def consider(self, rows: Ints) -> None:
+        if len(rows) and self._cursor != 0:
+            self._due.append(rows)
+
+    def search(self) -> None:
+        self._due.clear()
+        self._cursor = 0
+
+    def superseded(self) -> None:
+        """Some outputs are to be made again, and may then suit their tasks."""
+        self._unsuited.clear()
+
+    def hold(self, rows: list[int]) -> None:
+        """These tasks would get no file of some output, or too many."""
+        self._unsuited.update(rows)
+        self._move(np.array(rows), UNREADABLE, "has no file that it reads, or too many")
+
+    def hopeless(self) -> Ints:
+        """Return the rows that are held until an output is made again."""
+        campaign, step = self._queue.campaign, self._step
+        rows = np.flatnonzero(campaign.state == int(UNREADABLE) if self._queue.held else [])
+        sources, counts = step.sources_of(step.key.values[rows])
+        lost = any_in_runs(gone(step.parent, sources), counts)
+        return np.asarray(rows[lost | among(rows, self._unsuited)])
+
+    def advance(self) -> None:
+        step, batch = self._step, list[Ints]()
+        room = max(SCAN_OUTPUTS * step.keys // len(step.sources.values), 1)
+        if self._cursor is not None:
+            end = min(self._cursor + room, step.count)
+            batch.append(np.arange(self._cursor, end))
+            self._cursor = end if end < step.count else None
+        while self._due and room:
+            if len(rows := self._due.popleft()) > room:
+                self._due.appendleft(rows[room:])
+            batch.append(rows[:room])
+            room -= len(batch[-1])
+        if batch:
+            self._follow(distinct(np.concatenate(batch)))
+        if not self.caught_up:
+            self._context.wake(self._context.now)
+
+    def _follow(self, rows: Ints) -> None:
+        campaign, step = self._queue.campaign, self._step
+        rows = rows[(campaign.state[rows] <= UNREADABLE) | campaign.follows(rows)]
+        if not len(rows):
+            return
+        sources, counts = step.sources_of(step.key.values[rows])
+        theirs = np.maximum.reduceat(self._prospects(sources), np.cumsum(counts) - counts)
+        own, follows = campaign.state[rows], campaign.follows(rows)
+        lost = any_in_runs(gone(step.parent, sources), counts)
+        self._move(rows[(theirs == ABANDONED) & (own != ABANDONED)], ABANDONED, "was given up")
+        unclaimed = (theirs == DEFERRED) | ((theirs == HELD) & (own == ABANDONED))
+        self._move(rows[unclaimed & (own != DEFERRED)], DEFERRED, "has given up its claims")
+        self._move(rows[(theirs == HELD) & (own == OPEN)], UNREADABLE, "is held")
+        self._move(rows[(theirs == OPEN) & (own == OPEN) & lost], UNREADABLE, "has lost its output")
+        stays_held = (own == UNREADABLE) & (lost | among(rows, self._unsuited))
+        if len(back := rows[(theirs == OPEN) & follows & ~stays_held]):
+            self._entrance.follow(self._queue, back.astype(np.int32))
+
+    def _prospects(self, sources: Ints) -> Ints:
+        """For each of the parent's tasks: OPEN if it has run or can, or else why it cannot."""
+        versions = self._step.parent.versions
+        found = np.zeros(len(sources), np.uint8)
+        for member, at, rows in versions.locate(sources):
+            states = member.state[rows]
+            # A redo with one input a task waits for no room, so its claims are a moment away.
+            at_once = member.single and member is not member.root
+            claims = member.active or (at_once and member.facts.phase == Phase.QUEUED)
+            cases = states == COMMITTED, (states >= DEFERRED) | (not claims), states > OPEN
+            found[at] = np.select(cases, (OPEN, DEFERRED, HELD), OPEN)
+        found[versions.given_up(sources)] = ABANDONED
+        return found
+
+    def _move(self, rows: Ints, state: TaskState, what: str) -> None:
+        if len(rows):
+            reason = f"its task in {self._step.parent.name} {what}"
+            self._context.set_tasks(self._queue.id, rows, state, reason, Cause.PARENT)
