@@ -157,6 +157,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [promises-compared](promises-compared.md) | which promises of 0.2.0 the manual had narrowed, and which known issues lacked a test |
 | [checking-the-fixes](checking-the-fixes.md) | the lab, the trials and the testers' scripts on the fixed code |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | release 0.2.0 against 0.3.0, on a quiet machine |
+| [dependencies](dependencies.md) | ranges, the lock, and the versions that were run |
 
 ## Past runs and releases
 
