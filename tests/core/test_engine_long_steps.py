@@ -10,6 +10,7 @@ from carousel.core.catalog.records import Failed, Failure, TasksChanged, TaskSta
 from carousel.core.recall import holding, media
 from carousel.core.tasks import queues
 from carousel.core.tasks.readers import Readers
+from carousel.core.validate import validate
 from carousel.protocol.commands import Limit
 from carousel.protocol.tape import ReadFailure
 from carousel.protocol.worker import WorkerHello
@@ -28,6 +29,13 @@ def most_in_a_step(site, monkeypatch):
     def counted_of(*arguments):
         return [(campaign, files, counted(tasks)) for campaign, files, tasks in of(*arguments)]
 
+    def uncounted_validate(engine):
+        """The rig's own check goes through everything, and is no part of a step."""
+        before = counts[-1]
+        validate(engine)
+        counts[-1] = before
+
+    monkeypatch.setattr("tests.support.scheduler.validate", uncounted_validate)
     monkeypatch.setattr(TaskBatch, "inputs_of", lambda *given: counted(inputs_of(*given)))
     monkeypatch.setattr(Readers, "of", counted_of)
     monkeypatch.setattr(site, "_step", lambda: (counts.append(0), step()))
