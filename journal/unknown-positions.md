@@ -72,3 +72,8 @@ A size that adapts to the measured rate might mend that, and was not tried.
 - A scan added files again that the inventory knew without their leading slash. A tester found it, and also the next.
 - A correction with no position kept the old one, so two files that had grown overlapped. The old position now stays only as a guess.
 - A row that gave the place of a guessed second copy was at first kept as the second. The same listing then meant something else the next time, so that was taken out.
+
+## A small archive still falls short
+
+A model tester's script has 24 cartridges of 400 files on 24 drives, and gives only names. In its first half hour the site reads 3.31 of 7 GB/s, in two runs, where
+the script asks for half and its control with positions passes. The suspect is `TRANCHES_PER_DRIVE`, which cuts so small an archive into tranches of half a cartridge. That has not been tried.

@@ -1,0 +1,15 @@
+# A pilot that outlives its token fails every task
+
+Found by a model tester on real processes, once: 72 failures in 35 s after the overlap of `renew worker` had ended. No task was held.
+
+**Cause.** Its link to the leader stays, and only the storage nodes refuse it. A refusal starts no probe, so the leader hears no complaint.
+
+**Not tried yet.** On `Forbidden`, close the channel and have the node probed. `test_a_refused_transfer_has_the_node_probed` is expected to fail.
+
+The same tester found five more, each seen once and now fixed with a test:
+
+- A leader that a renewal had missed called every renewed node refused, and did not name itself.
+- Neither an intermediate's nor a root's expiry raised an alarm.
+- A `--fetch` kept its old token past the overlap's end.
+- A pilot's expired secrets showed as storage nodes that were "too slow".
+- A client that stayed with one leader never learned the others' new addresses, and was stranded when that one moved too.
