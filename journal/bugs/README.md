@@ -15,7 +15,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [lowered-cap-stops-all-work](lowered-cap-stops-all-work.md) | A cap that is lowered below what half-read tasks hold stops all work |
 | [one-input-waits-behind-wide-tasks](one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
 | [paused-step-paces-anothers-campaign](paused-step-paces-anothers-campaign.md) | Another owner's paused step paces a campaign that is later made intermediate, or given `drop` |
-| [pilot-outlives-its-token](pilot-outlives-its-token.md) | A pilot that outlives its token fails every task |
 | [r03-old-disk-copies-deleted](r03-old-disk-copies-deleted.md) | Claimed copies that an old disk brings back are deleted |
 | [r04-queued-campaign-has-no-claims](r04-queued-campaign-has-no-claims.md) | A queued campaign is accepted with no claims, and its staged inputs are deleted |
 | [r18-forecasts-are-early](r18-forecasts-are-early.md) | Forecasts can be far too early |
@@ -42,6 +41,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | entry | about |
 | --- | --- |
 | [cursor-misses-a-forgotten-place](cursor-misses-a-forgotten-place.md) | A cursor passed over a destination that a restore had forgotten |
+| [pilot-outlives-its-token](pilot-outlives-its-token.md) | A pilot that outlived its token failed every task. A refusal now has the node probed on a new connection |
 | [abandon-takes-more-than-asked](abandon-takes-more-than-asked.md) | `abandon` gave up tasks that were held while it asked |
 | [add-omits-what-is-taken-in](add-omits-what-is-taken-in.md) | `inventory add` now and then did not say what an open campaign took in |
 | [alarm-names-no-such-command](alarm-names-no-such-command.md) | An alarm advised `carousel node undrain`, which is no command |

@@ -4,7 +4,8 @@ Found by a model tester on real processes, once: 72 failures in 35 s after the o
 
 **Cause.** Its link to the leader stays, and only the storage nodes refuse it. A refusal starts no probe, so the leader hears no complaint.
 
-**Not tried yet.** On `Forbidden`, close the channel and have the node probed. `test_a_refused_transfer_has_the_node_probed` is expected to fail.
+**Cure.** On `Forbidden` the client closes its channel, which was opened while the token was good and would pass every probe, and has the node probed.
+`test_a_pilot_that_outlives_its_token_complains` shows it against real nodes.
 
 The same tester found five more, each seen once and now fixed with a test:
 

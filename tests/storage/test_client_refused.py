@@ -1,19 +1,30 @@
 """A caller whose token a storage node no longer takes."""
 
-from unittest.mock import Mock
+import shutil
 
 import pytest
 
-from carousel.errors import Forbidden
+from carousel.config import Site
+from carousel.errors import Forbidden, NotFound
+from carousel.net import renewal
+from carousel.protocol.storage import Address, Complaints, Directory
+from carousel.site import credentials
 from carousel.storage.client import StorageClient
-from tests.support.expected_failures import known
+from tests.support.sites import until
+from tests.support.storage import input_of, rig_of
 
 
-@known("journal/bugs/pilot-outlives-its-token.md")
-async def test_a_refused_transfer_has_the_node_probed(site):
-    """Only a failed probe tells the leader, which then gives the pilot no more tasks."""
-    async with StorageClient(site, "worker") as client:
-        client.lookout.worry = Mock()
-        with pytest.raises(Forbidden), client._watched("s1"):
-            raise Forbidden("the token has expired")
-        client.lookout.worry.assert_called_with("s1")
+async def test_a_pilot_that_outlives_its_token_complains(site, tmp_path_factory, monkeypatch):
+    """The leader then gives it no more tasks. Its open connection would pass every probe."""
+    monkeypatch.setattr(renewal, "LOOK_S", 0)
+    bundle = Site(shutil.copytree(site.folder, tmp_path_factory.mktemp("pilot") / "cluster"))
+    wanted = input_of(1, b"absent")
+    async with rig_of(site), StorageClient(bundle, "worker") as pilot:
+        pilot.lookout.watchers.append(lambda: None)
+        pilot.lookout.hear(Directory([Address("s1", pilot.url_of("s1"), 0, True, True)]))
+        with pytest.raises(NotFound):
+            await pilot.fetch(wanted)
+        credentials.renew(site, "worker")
+        with pytest.raises(Forbidden):
+            await pilot.fetch_into(wanted, bytearray().extend)
+        await until(lambda: pilot.lookout.complaints == Complaints(["s1"], distrust=True))

@@ -39,6 +39,7 @@ from carousel.errors import (
     CarouselError,
     Conflict,
     Corrupt,
+    Forbidden,
     NoRoom,
     NotFound,
     TooLarge,
@@ -446,6 +447,12 @@ class StorageClient:
         try:
             yield
         except Unavailable:
+            self.lookout.worry(node)
+            raise
+        except Forbidden:
+            # A connection that was opened while the token was good would pass every probe.
+            if channel := self._channels.get(node):
+                channel.close("has refused the token")
             self.lookout.worry(node)
             raise
         finally:
