@@ -82,7 +82,9 @@ was `done` though one of its files had been collected.
 
 "The one before" is the latest that the leader knows to be there, so an unrecorded manifest is a side branch, whose lines the next leader writes again. A restored leader writes while it still reads, so each page tells it the folder's last number.
 A page ends before a gap, and only the next one fails. Thus a listing that races with new manifests gives no error.
-Nothing names the newest manifests, and a restore has lost the only other record of them. That is now a stated assumption.
+Nothing names the newest manifests, and a restore has lost the only other record of them. That is now a stated assumption, since no fix exists.
+Take two histories. In one, the cluster dies after manifest 5. In the other it writes manifest 6, dies, and the destination falls back to how it was after 5. Both are restored from the same backup,
+onto empty disks. Every byte that the cluster can then read is the same, so it must answer the same. A pointer to the newest manifest, or a second copy of it, lies at the destination too, and goes with it.
 
 ## Names are claimed wherever they are in a path
 

@@ -73,7 +73,8 @@ A size that adapts to the measured rate might mend that, and was not tried.
 - A correction with no position kept the old one, so two files that had grown overlapped. The old position now stays only as a guess.
 - A row that gave the place of a guessed second copy was at first kept as the second. The same listing then meant something else the next time, so that was taken out.
 
-## A small archive still falls short
+## A small archive
 
-A model tester's script has 24 cartridges of 400 files on 24 drives, and gives only names. In its first half hour the site reads 3.31 of 7 GB/s, in two runs, where
-the script asks for half and its control with positions passes. The suspect is `TRANCHES_PER_DRIVE`, which cuts so small an archive into tranches of half a cartridge. That has not been tried.
+A model tester's script has 24 cartridges of 400 files on 24 drives, and gives only names. In its first half hour the site read 3.31 of 7 GB/s.
+A small archive was cut into two tranches a drive, so the 24 that were open lay on 12 cartridges. With one a drive it reads 6.61, as with positions.
+The table above had already shown that half a cartridge is too little. Helix hid it, since its stripe is eight wide.

@@ -53,10 +53,17 @@ def cluster(tmp_path):
     return Cluster(tmp_path)
 
 
-def test_files_are_cut_into_tranches_in_the_order_of_their_names(cluster):
+def test_files_are_cut_into_tranches_in_the_order_of_their_names(tmp_path):
+    cluster = Cluster(tmp_path, drives=2)
     cluster.add("path,bytes", "/run10/a,5", "/run9/b,5", "/run9/a,5", "/run100/a,5", "/run11/a,5")
     assert cluster["cartridge"] == [*["unknown#1"] * 3, *["unknown#2"] * 2]
     assert cluster["position"] == [10, 5, 0, 5, 0]
+
+
+def test_a_small_archive_is_all_in_reach_of_the_drives_at_once(tmp_path):
+    cluster = Cluster(tmp_path, drives=24)
+    cluster.add("file,size", *(f"/{n},{TB // 4}" for n in range(96)))
+    assert cluster["cartridge"] == [f"unknown#{n // 4 + 1}" for n in range(96)]
 
 
 @pytest.mark.parametrize(

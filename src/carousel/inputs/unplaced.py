@@ -23,7 +23,6 @@ PLACE = ("cartridge", "position", "order")
 # A tranche holds as much as a cartridge, so those that are open reach one or more for each drive.
 CARTRIDGE_BYTES = 10**13  # at full scale, unless the library says
 TRANCHE_FILES = 2**17  # the most, roughly
-TRANCHES_PER_DRIVE = 2  # the least, in a small archive
 _DIGITS = 12  # to which a number in a name is padded, so that 9 comes before 10
 _ISO_TIME = r"^\d{4}-\d\d-\d\d"
 
@@ -54,7 +53,8 @@ class Shape(NamedTuple):
                 "that: give it in a column 'cartridge'. If [tape] has just become a site's, "
                 "restart the coordinators"
             )
-        even_bytes = (self.known_bytes + new_bytes) // (TRANCHES_PER_DRIVE * tape.drives)
+        # A small archive has a tranche for each drive, so that all its cartridges are in reach.
+        even_bytes = max(self.known_bytes + new_bytes - 1, 0) // tape.drives
         return min((tape.cartridge_bytes or CARTRIDGE_BYTES) // tape.size_scale, even_bytes) + 1
 
 
