@@ -18,7 +18,9 @@ pytestmark = pytest.mark.usefixtures("no_notice")
 
 # Its input is the code that it runs.
 MODULE = """
-import ctypes, os, subprocess, sys, tempfile, threading, time
+import atexit, ctypes, os, subprocess, sys, tempfile, threading, time
+os.environ["PATH"] += ":/release"
+libc = ctypes.CDLL(None)
 kept = []
 def run(task):
     (task.output / "pid").write_text(str(os.getpid()))
@@ -34,7 +36,8 @@ def run(task):
 def call(bench, tmp_path, request):
     (tmp_path / "reco.py").write_text(MODULE)
     path = f"{os.path.dirname(sys.executable)}:{os.defpath}"
-    fields = {"env": {"PYTHONPATH": str(tmp_path), "PATH": path}, "trace_processes": request.param}
+    env = {"PYTHONPATH": str(tmp_path), "PATH": path, "PYTHONUNBUFFERED": "", "FIELD": "on"}
+    fields = {"env": env, "trace_processes": request.param}
 
     def calling(code="", how=bench.run, function="reco:run", **more):
         inputs = [bench.storage.stage(textwrap.dedent(code).encode() + b"\n")]
@@ -45,7 +48,7 @@ def call(bench, tmp_path, request):
 
 async def test_one_process_gives_each_task_its_own_folders_names_and_log(call):
     code = """
-        print("log of", task.name)
+        libc.printf(b"log of %s\\n", task.name.encode())
         assert os.listdir() == [] and tempfile.gettempdir() == os.getcwd()
         subprocess.run('echo $CAROUSEL_TASK > "$CAROUSEL_OUTPUT/x"; touch t', shell=True)"""
     first, second = [await call(code, name=name, keep_logs=True) for name in "ab"]
@@ -57,6 +60,7 @@ async def test_each_way_to_fail_fails_only_that_task_and_ends_the_process(call, 
         ("1 / 0", "exit 1", "ZeroDivisionError"),
         ("returned = 1", "exit 1", "run returned 1"),
         ("sys.exit(75)", "exit 75", ""),
+        ("sys.exit('')", "exit 1", ""),
         ("os._exit(0)", "Python exited before the function returned", ""),
         ("ctypes.string_at(8)", "signal 11 (Segmentation fault)", ""),
         ("os.system('(sleep 0.2; exit 3) &')", "exit 3 in the background", ""),
@@ -79,6 +83,8 @@ async def test_what_a_call_leaves_unfinished_is_waited_for_and_reaches_no_other(
     for code in [
         "kept.append(open(task.output / 'x', 'w')); kept[0].write('all')",
         f"threading.Thread(target={late}).start()",
+        f"atexit.register({late})",
+        "with open(task.output / 'x', 'w') as x: os.dup2(x.fileno(), 1); libc.printf(b'all')",
         "subprocess.Popen('sleep 0.2; printf all > $CAROUSEL_OUTPUT/x', shell=True)",
         "os.system('(sleep 0.2; printf all > $CAROUSEL_OUTPUT/x) &')",
         "kept.append(b'x' * 2 * 10**8); (task.output / 'x').write_text('all')",
@@ -86,6 +92,35 @@ async def test_what_a_call_leaves_unfinished_is_waited_for_and_reaches_no_other(
         await call()
         files = await call(code)
         assert files["x"] == b"all" and not alive(int(files["pid"]))
+
+
+async def test_work_that_is_handed_to_a_thread_of_the_import_is_waited_for(call, tmp_path):
+    (tmp_path / "pooled.py").write_text(
+        "from reco import *\nfrom concurrent.futures import ThreadPoolExecutor\n"
+        "kept.append(ThreadPoolExecutor(1)); kept[0].submit(int).result()"
+    )
+    code = "kept[0].submit(time.sleep, 0.2); kept[0].submit((task.output / 'x').write_text, 'all')"
+    assert (await call(code, function="pooled:run"))["x"] == b"all"
+
+
+async def test_each_call_finds_the_process_as_the_import_left_it(call):
+    show = "os.system('echo $FIELD $NEW ${PATH##*:} $(umask) > $CAROUSEL_OUTPUT/x'); print()"
+    first = (await call(show))["x"]
+    assert first.startswith(b"on /release 0")
+    for code, lives_on in [
+        ("os.environ.update(FIELD='off', NEW='1', PATH='')", True),
+        ("import logging; tempfile.TemporaryDirectory().cleanup()", True),
+        ("libc.setenv(b'FIELD', b'off', 1)", False),
+        ("os.umask(0o017)", False),
+        ("sys.stdout.close()", False),
+    ]:
+        changed, after = await call(code), await call(show)
+        assert (after["x"], after["pid"] == changed["pid"]) == (first, lives_on), code
+
+
+async def test_a_request_may_be_longer_than_a_message(call):
+    code = "(task.output / 'x').write_text(task.name)"
+    assert (await call(code, name="n" * 50_000))["x"] == b"n" * 50_000
 
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])

@@ -43,12 +43,13 @@ class Resident:
         if self._living and not self._living[0].is_undisturbed():
             self._end(*self._living, replace(order, keep_log=None))
         flock, line = self._living = self._living or self._bring_to_life(order)
-        # A file, since the process reads nothing until its shepherd tends it.
-        with open(request := f"{self._home}/task", "wb", buffering=0) as file:
-            file.write(json.dumps([order.cwd, order.env, values.inputs]).encode())
-        reply = b""
+        request, reply = json.dumps([order.cwd, order.env, values.inputs]).encode(), b""
+        # Sending must not block, since the process reads nothing until its shepherd tends it.
+        if len(request) > function_host.MESSAGE_BYTES:
+            (path := Path(self._home, "task")).write_bytes(request)
+            request = bytes(path)
         with suppress(ConnectionError):
-            line.send(request.encode())
+            line.send(request)
         called = flock.follow(order, remind, line.fileno())
         with suppress(ConnectionError, BlockingIOError):
             reply = line.recv(function_host.REPLY.size, socket.MSG_DONTWAIT)
@@ -72,7 +73,7 @@ class Resident:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             theirs.set_inheritable(True)
-            argv = ["python3", "-c", HOST, self._function, str(theirs.fileno())]
+            argv = ["python3", "-c", HOST, self._home, self._function, str(theirs.fileno())]
             # What it reads as it is imported must hold for all its tasks.
             kept = ("PATH", "CAROUSEL_CAMPAIGN", "CAROUSEL_REVISION", "CAROUSEL_SENT")
             env = {name: value for name, value in order.env.items() if name in kept}

@@ -1,13 +1,16 @@
 """The program of the process that calls a campaign's `function`, once for each task.
 
 It runs under the user's own Python, 3.8 or later, and so imports only the standard library.
-A call may leave something behind that could still change its output: a thread, a process or an
-open file. The process then ends as a script would, and is judged as one.
+A call must give what a script would give that imports the module and makes that one call. So the
+process lives on only if it is as the import left it, and if its exit would have nothing to finish.
+Otherwise it ends as a script does, and is judged as one.
 """
 
 from __future__ import annotations
 
+import atexit
 import contextlib
+import ctypes
 import functools
 import gc
 import importlib
@@ -17,10 +20,12 @@ import resource
 import struct
 import sys
 import threading
+import weakref
 from pathlib import Path
 
 REPLY = struct.Struct("qq?")  # bytes written, the most bytes of memory, and whether it stays
 SLACK_BYTES = 64 << 20  # it ends once it holds this and twice what it did after its first task
+MESSAGE_BYTES = 1 << 15  # a longer request comes as the path of a file
 COLUMN = "CAROUSEL_COLUMN_"
 
 
@@ -36,21 +41,76 @@ class Task:
         self.columns = {key[len(COLUMN) :]: env[key] for key in env if key.startswith(COLUMN)}
 
 
-def has_open_file(folder: str) -> bool:
-    for descriptor in os.listdir("/proc/self/fd")[3:]:
+class Process:
+    """The state that all calls share, apart from modules' globals. Make it before the import."""
+
+    def __init__(self, home: str) -> None:
+        self._home, self._libc = home, ctypes.CDLL(None)
+        self._c_environ = ctypes.POINTER(ctypes.c_char_p).in_dll(self._libc, "environ")
+        self._environ: dict[bytes, bytes] = vars(os.environ)["_data"]  # quick to compare
+        self._has_exit_work = False
+        weakref.finalize(self, int)  # the first of these registers an exit function for all
+        self._register, atexit.register = atexit.register, self._note_exit_work  # type: ignore[assignment]
+
+    def note_import(self) -> None:
+        self._imported_env = dict(os.environ)
+        # A script's exit waits for any other thread, which may have been handed some work.
+        self._threads = {threading.main_thread(), *(x for x in threading.enumerate() if x.daemon)}
+
+    def enter(self, cwd: str, env: dict[str, str]) -> None:
+        """Set up a call. A variable that the import or a wrapper has set keeps its value."""
+        os.chdir(cwd)
+        for name, value in env.items():
+            if self._imported_env.get(name, self._home) == self._home:
+                os.environ[name] = value
+        if "tempfile" in sys.modules:  # it remembers the folder of an earlier task
+            sys.modules["tempfile"].tempdir = None  # type: ignore[attr-defined]
+        self._folder, self._env = os.path.dirname(cwd) + "/", self._environ.copy()
+        self._settings_before = self._settings()
+
+    def leave(self) -> bool:
+        """Finish a call, and return whether the process is fit for another."""
+        for stream in filter(None, {sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__}):
+            if getattr(stream, "closed", False):
+                return False
+            stream.flush()
+        self._libc.fflush(None)
+        with contextlib.suppress(ChildProcessError):
+            os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+            return False
+        if self._has_exit_work or not self._threads.issuperset(threading.enumerate()):
+            return False
+        if self._has_open_file() and (not gc.collect() or self._has_open_file()):
+            return False
+        if self._environ != self._env:
+            for name in self._environ.keys() - self._env.keys():
+                del os.environb[name]
+            os.environb.update(self._env.items() - self._environ.items())
+        return self._settings() == self._settings_before
+
+    def _settings(self) -> list[object]:
+        os.umask(umask := os.umask(0o077))
+        found: list[object] = [umask, sys.stdin, sys.stdout, sys.stderr]
+        if self._c_environ:  # C code changes variables without Python's knowing
+            found += iter(iter(self._c_environ).__next__, None)
         with contextlib.suppress(OSError):
-            if os.readlink(f"/proc/self/fd/{descriptor}").startswith(folder):
-                return True
-    return False
+            found += [os.fstat(descriptor)[1:3] for descriptor in (0, 1, 2)]  # inode and device
+        return found
 
+    def _has_open_file(self) -> bool:
+        for descriptor in os.listdir("/proc/self/fd")[3:]:
+            with contextlib.suppress(OSError):
+                if os.readlink(f"/proc/self/fd/{descriptor}").startswith(self._folder):
+                    return True
+        return False
 
-def has_left_something(folder: str, threads: set[threading.Thread]) -> bool:
-    with contextlib.suppress(ChildProcessError):
-        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-        return True
-    if not threads.issuperset(threading.enumerate()):
-        return True
-    return has_open_file(folder) and (not gc.collect() or has_open_file(folder))
+    def _note_exit_work(self, *arguments: object, **more: object) -> object:
+        """Stands in for `atexit.register`. What a module registers as it loads is for no task."""
+        frame = sys._getframe()
+        while frame.f_back and frame.f_globals.get("__name__") != "importlib._bootstrap":
+            frame = frame.f_back
+        self._has_exit_work |= not frame.f_back
+        return self._register(*arguments, **more)  # type: ignore[arg-type]
 
 
 def dirtied_bytes() -> int:
@@ -63,33 +123,30 @@ def main() -> None:
     os.set_inheritable(line, False)
     sys.path[:] = filter(None, [os.environ.get("CAROUSEL_SENT"), *sys.path])
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
+    process = Process(sys.argv.pop())
     function = functools.reduce(getattr, name.split("."), importlib.import_module(module))
-    threads, pid, most_bytes = set(threading.enumerate()), os.getpid(), 0
+    process.note_import()
+    pid, most_bytes = os.getpid(), 0
     sizes, written_bytes = os.open("/proc/self/statm", os.O_RDONLY), dirtied_bytes()
-    while request := os.read(line, 1 << 16):
-        with open(request, "rb", buffering=0) as file:
-            cwd, env, inputs = json.loads(file.read())
-        os.chdir(cwd)
-        os.environ.update(env)
-        if "tempfile" in sys.modules:  # it remembers the folder of an earlier task
-            sys.modules["tempfile"].tempdir = None  # type: ignore[attr-defined]
+    while request := os.read(line, MESSAGE_BYTES):
+        if request.startswith(b"/"):
+            request = Path(os.fsdecode(request)).read_bytes()
+        cwd, env, inputs = json.loads(request.decode())
+        process.enter(cwd, env)
         try:
             returned = function(Task(env, inputs))  # type: ignore[operator]
         except SystemExit as leaving:
-            if leaving.code:
+            if leaving.code or not isinstance(leaving.code, (int, type(None))):
                 raise
             returned = None
         if returned is not None:
             sys.exit(f"{name} returned {returned!r:.200}. It must write its result, or raise")
         if os.getpid() != pid:
             return
-        sys.stdout.flush()
-        sys.stderr.flush()
         resident, of_files = map(int, os.pread(sizes, 256, 0).split()[1:3])
         size_bytes = (resident - of_files) * resource.getpagesize()
         most_bytes = most_bytes or 2 * size_bytes + SLACK_BYTES
-        folder = os.path.dirname(cwd) + "/"
-        stays = size_bytes < most_bytes and not has_left_something(folder, threads)
+        stays = size_bytes < most_bytes and process.leave()
         before_bytes, written_bytes = written_bytes, dirtied_bytes()
         os.write(line, REPLY.pack(written_bytes - before_bytes, size_bytes, stays))
 
