@@ -146,3 +146,20 @@ def test_an_errand_serves_the_other_groups_on_its_cartridge_in_the_order_of_thei
     site.command(Limit(lift=True))
     site.finish()
     assert site.read_order == [0, 100, 200, 400, 500]
+
+
+@pytest.mark.parametrize("steps", [1, 2])
+def test_no_errand_begins_just_after_the_tape_service_has_gone(steps):
+    """Its reads would be sent to nobody, and be waited for for ever."""
+    site = Site(tidy(40, 10), (BUFFER,), 2)
+    site.submit("first", [[0]])
+    site.finish()
+    site.command(Limit(drives=0))
+    site.offer("few", each([9, 19]))
+    for _ in range(steps):
+        site._step()
+    site.nodes.tape.disconnect()
+    site.command(Limit(drives=2))
+    site.wait(5)
+    site.dial()
+    site.until(lambda: "few" in site.ends, within_s=10 * VISIT_S)

@@ -94,10 +94,10 @@ class Errands:
     def go_first(self) -> None:
         """Feed the errands, and begin those that come before the sweep."""
         visits, requests = self._visits, self._requests
+        self._due = False
         if not (visits.trusted and visits.timing) or self._buffer.taking_in:
             return
         requests.list_some(visits.timing)
-        self._due = False
         unseated = len(self._queues.on_tape) > len(self._queues.seats)
         if not (unseated or self.by_visit or self._stops.counts or requests.holds_any):
             return
