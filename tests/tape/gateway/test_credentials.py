@@ -29,6 +29,8 @@ from carousel.tape.rest.adapter import RestAdapter
 from tests.support.sites import PATIENCE_S, make_site, until
 from tests.support.tape import site_tls
 
+DAY_S = 86_400
+
 
 @pytest.fixture
 def clock(monkeypatch):
@@ -41,8 +43,8 @@ def with_keys(folder, **keys):
     return Credentials(RestConfig(url="https://tape.invalid", staged_bytes=1, **keys), folder)
 
 
-def write_token(folder, expiry_s):
-    claims = base64.urlsafe_b64encode(json.dumps({"exp": expiry_s}).encode()).decode()
+def write_token(folder, expiry_s, **more):
+    claims = base64.urlsafe_b64encode(json.dumps({"exp": expiry_s, **more}).encode()).decode()
     (folder / "next").write_text(token := f"head.{claims.rstrip('=')}.signature")
     return {"Authorization": f"Bearer {token}"}
 
@@ -118,6 +120,24 @@ async def test_a_command_that_gives_no_token_is_explained(tmp_path, monkeypatch,
     monkeypatch.setattr(credentials, "COMMAND_TIMEOUT_S", 0.1 if "sleep" in command else 60)
     with pytest.raises(BadInput, match=cause):
         await with_keys(tmp_path, token_command=command).headers()
+
+
+@pytest.mark.parametrize("begins", ["iat", "nbf", "file"])
+@pytest.mark.parametrize(
+    ("life_s", "warned_s"), [(365 * DAY_S, 14 * DAY_S), (30 * DAY_S, 14 * DAY_S), (3_600, 360)]
+)
+def test_a_token_in_a_file_gets_a_warning(tmp_path, clock, life_s, warned_s, begins):
+    """A short one is renewed by a timer, and must raise no alarm while that works."""
+    ends_at = clock.now + life_s
+    write_token(tmp_path, ends_at, **{begins: clock.now})
+    os.utime(tmp_path / "next", (0, clock.now if begins == "file" else ends_at - 60))
+    ours = with_keys(tmp_path, token_file="next")
+    clock.now = ends_at - warned_s - 1
+    assert not ours.warning()
+    clock.now += 2
+    assert f"the token in {tmp_path / 'next'} expires at" in ours.warning()
+    (tmp_path / "next").write_text("opaque")
+    assert not ours.warning()
 
 
 def test_a_certificate_gets_a_warning_and_is_never_shown_once_it_has_expired(tmp_path, clock):

@@ -6,6 +6,7 @@ import logging
 import math
 import ssl
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -23,12 +24,15 @@ COMMAND_TIMEOUT_S = 60
 RENEW_S = 600  # how long a command's token is used, if it does not say when it expires
 LEAST_RENEW_S = 1  # between two runs of the command, or a quarter of a poll if that is more
 MARGIN_S = 2  # a certificate must outlast the handshake
-WARN_FRACTION, WARN_S = 1 / 10, 14 * 86_400  # of its life, and at most: the warning before its end
+WARN_S = 14 * 86_400  # before the end of a certificate or token that lasts at least twice as long
+WARN_FRACTION = 1 / 10  # of a shorter one's life, since a timer probably renews that
 _PROXY_CERT_INFO = x509.ObjectIdentifier("1.3.6.1.5.5.7.1.14")  # of RFC 3820
 
 
 class _Claims(msgspec.Struct):
     exp: float
+    iat: float | None = None
+    nbf: float | None = None
 
 
 def read_token(path: Path) -> str:
@@ -44,13 +48,31 @@ def _token_in(text: bytes, should: str) -> str:
     return token.decode()
 
 
-def _expiry_s(token: str) -> float | None:
-    """Of a JSON Web Token. Other tokens are opaque."""
+def _claims(token: str) -> _Claims | None:
+    """Return those of a JSON Web Token. Other tokens are opaque."""
     try:
         _, claims, _ = token.split(".")
-        return msgspec.json.decode(base64.urlsafe_b64decode(claims + "=="), type=_Claims).exp
+        return msgspec.json.decode(base64.urlsafe_b64decode(claims + "=="), type=_Claims)
     except (ValueError, msgspec.DecodeError):
         return None
+
+
+def _expiry_s(token: str) -> float | None:
+    return claims.exp if (claims := _claims(token)) else None
+
+
+def _warning(what: str, from_s: float, until_s: float) -> str | None:
+    life_s = until_s - from_s
+    lead_s = WARN_S if life_s >= 2 * WARN_S else WARN_FRACTION * life_s
+    return f"{what} expires at {moment(until_s)}" if 0 < until_s - time.time() < lead_s else None
+
+
+def _token_warning(path: Path) -> str | None:
+    with suppress(BadInput, OSError):  # the calls report that
+        if claims := _claims(read_token(path)):
+            from_s = claims.iat or claims.nbf or path.stat().st_mtime
+            return _warning(f"the token in {path}", from_s, claims.exp)
+    return None
 
 
 def _authorities_in(path: Path) -> bytes:
@@ -183,9 +205,10 @@ class Credentials:
             self.context()
         except BadInput:
             return None  # the calls report that
-        from_s, until_s = self._valid_s
-        if until_s - time.time() < min(WARN_FRACTION * (until_s - from_s), WARN_S):
-            return f"the certificate in {self._certificate} expires at {moment(until_s)}"
+        if warning := _warning(f"the certificate in {self._certificate}", *self._valid_s):
+            return warning
+        if self._token:
+            return _token_warning(self._token)
         return (self._command and self._command.error) or None
 
     def context(self) -> ssl.SSLContext:
