@@ -23,4 +23,10 @@ so the bad hosts tripped the campaign's breaker before the sound one could speak
 Not built: refusing to trip while any host has not failed. In an outage, hosts with one long task would keep it from tripping for hours, and every other task would use up its retries.
 
 **Cost.** A task that is truly bad can run once more than its `retries` allow. The alarm for a bad release waits while spared hosts still run older tasks.
-**Limit.** A campaign with no success at all has no host to appeal to, so a campaign of a few tasks can still be held by bad hosts. `retry` frees it.
+
+**A campaign with no success** has no host that is known to work, and one of under eight tasks never trips the breaker. So bad hosts held it.
+Its appeals now go to hosts that have not failed it, until eight have. Such an attempt waits on a busy host, and is no longer taken back for the idle ones, which are the bad ones.
+A typo is the likelier cause, so this is done only while failures take under a minute: a lone bad task then runs eight times, not four, with no added pause.
+Going by a host's success with other campaigns was not built, for the reason in the table's second row.
+
+**Limit.** No number of tries tells a bad command from a pool whose hosts are nearly all bad. The tasks are held if the first eight hosts all fail them, or fail them slowly. `retry` frees them.

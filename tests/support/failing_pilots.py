@@ -43,12 +43,12 @@ class Pilots:
 
 
 def fail_at_once(worker, campaign=0):
-    """Have every task of a campaign fail on this worker, in a twentieth of a second."""
+    """Have every task of a campaign, or of all, fail on this worker, in a twentieth of a second."""
     start = worker._start
 
     def starting(attempt, now):
         script = worker._scripts[attempt.campaign]
-        seconds, worker.faulty = script.seconds, attempt.campaign == campaign
+        seconds, worker.faulty = script.seconds, campaign in (None, attempt.campaign)
         script.seconds = {attempt.task: 0.05} if worker.faulty else seconds
         start(attempt, now)
         script.seconds = seconds

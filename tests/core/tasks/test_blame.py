@@ -2,6 +2,7 @@
 
 import pytest
 
+from carousel.core.tasks.workforce import MOST_HOSTS_TRIED
 from tests.support.failing_pilots import fail_at_once
 from tests.support.scheduler import FOR_GOOD, Site, each, tidy
 
@@ -54,3 +55,27 @@ def test_a_sound_host_that_joins_the_bad_ones_gets_work_at_once():
     site.dial()
     site.wait(5)
     assert len(sound.running) == 2
+
+
+@pytest.mark.parametrize("tasks", [1, 2, 3])
+@pytest.mark.parametrize("sound", range(5))
+def test_a_tiny_campaign_with_no_success_finds_the_one_sound_host(sound, tasks):
+    """That host is busy with other work for longer than the retries last."""
+    site = Site(tidy(6), pools={"grid": (5, 1)})
+    site.submit("long", each([5] * 5), seconds=300)
+    others = [it for it in site.nodes.workers if it is not site.nodes.workers[sound]]
+    for worker in others:
+        fail_at_once(worker, campaign=None)
+    site.until(lambda: site.nodes.workers[sound].running)
+    site.submit("tiny", each(range(tasks)), seconds=10)
+    site.until(lambda: not site.status("tiny").open)
+    assert site.status("tiny").committed == tasks
+    assert site.fates["tiny", "failed"] <= tasks * MOST_HOSTS_TRIED
+
+
+@pytest.mark.parametrize(("retries", "attempts"), [(3, MOST_HOSTS_TRIED), (0, 1)])
+def test_a_lone_task_that_fails_everywhere_is_held_after_a_few_hosts(retries, attempts):
+    site = Site(tidy(6), pools={"grid": (30, 1)})
+    site.submit("tiny", each([0]), seconds=1, fails={0: FOR_GOOD}, retries=retries)
+    site.until(lambda: site.status("tiny").held)
+    assert site.fates["tiny", "failed"] == attempts

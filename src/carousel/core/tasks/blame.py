@@ -10,7 +10,8 @@ the success of a scout (see recall/scouts.py) is charged too.
 Bad hosts fail faster than sound ones succeed, and so can trip a campaign's breaker. That stops no
 host which is running its tasks and has not failed. Afterwards the hosts that failed are doubted
 until they succeed, and cannot trip it again. A task that has failed only on hosts that keep failing
-is not given up. It gets an appeal: one more attempt, on a host that is known to work.
+is not given up. It gets an appeal: one more attempt, on a host that is known to work. If its
+campaign has had no success, and it fails quickly, it is tried on a few hosts that have not failed.
 """
 
 import math
@@ -43,6 +44,7 @@ MAX_BAR_RUNS = 64
 # out for ever, and a cure goes unnoticed for little of the time that was lost anyway.
 PROBE_AGE_FRACTION = 1 / 64
 PATIENCE_RUNS = 4  # how long a host may take to show that it works
+QUICK_FAILURE_S = 60  # a host that lacks something fails so soon, and another try costs little
 OUTLASTED = "outlasted its worker"  # this and the next are causes that `carousel failures` shows
 DIED = "its worker died"
 DIED_ADVICE = (
@@ -58,7 +60,8 @@ class Doubt:
     at: float
     cause: str
     final: bool = False  # by its exit code: if it is the task's own doing, no retry will help
-    is_appeal: bool = False
+    is_appeal: bool = False  # on a host that was known to work
+    is_quick: bool = False
 
 
 class Blame:
@@ -283,8 +286,10 @@ class Blame:
         first = not queue.suspect_at[task]
         spec = queue.campaign.spec
         final = ended.exit_code in spec.final_exit_codes
+        is_appeal = run.is_appeal and host.name in breaker.proven
+        is_quick = ended.seconds < QUICK_FAILURE_S and not ended.exceeded
         doubts.append(
-            Doubt(run.attempt, host, self._context.now, ended.cause, final, run.is_appeal)
+            Doubt(run.attempt, host, self._context.now, ended.cause, final, is_appeal, is_quick)
         )
         if not self._strike(run, ended.seconds):
             self._strike_host(run, first=first)
@@ -387,7 +392,7 @@ class Blame:
         overdue = now - PATIENCE_RUNS * self._run_s(queue)
         charged: list[int] = []
         causes: dict[int, Doubt] = {}
-        has_judge = cache(lambda: queue.breaker.won and bool(self.workforce.known_to_work(queue)))
+        has_judge = cache(lambda: bool(self.workforce.fit_for_appeals(queue)))
         for task, its in list(doubts.items()):
             spread = len({doubt.host for doubt in its}) > 1
             left = [
@@ -426,8 +431,14 @@ class Blame:
             self._unpark(queue, task)
 
     def _is_unproven(self, queue: TaskQueue, doubts: list[Doubt]) -> bool:
-        """Whether none of a task's failures was on a host that can be believed."""
+        """Whether none of a task's failures was on a host that can be believed.
+
+        With no success to go by, the command is the likelier cause, so only cheap doubts count.
+        """
         breaker = queue.breaker
+        are_cheap = all(doubt.is_quick and not doubt.final for doubt in doubts)
+        if not (breaker.won or (are_cheap and queue.campaign.spec.retries)):
+            return False
         return all(
             not doubt.is_appeal
             and breaker.distrusts(doubt.host.name)

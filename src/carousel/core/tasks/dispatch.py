@@ -195,8 +195,8 @@ class Dispatcher:
         )
 
     def _place_appeals(self, queue: TaskQueue) -> None:
-        """Give the tasks that have failed only on failing hosts to hosts that are known to work."""
-        workers = self._workforce.known_to_work(queue)
+        """Give the tasks that have failed only on failing hosts to hosts that may do better."""
+        workers = self._workforce.fit_for_appeals(queue)
         for task in [task for task in queue.appeals if not workers or task not in queue.parked]:
             self._end_appeal(queue, task)
         for worker in sorted(workers, key=lambda worker: worker.load - worker.slots):
@@ -270,7 +270,7 @@ class Dispatcher:
                 if worker.load > worker.slots
                 for run in worker.runs.values()
                 if run.started == NOT_STARTED and pool.name in run.queue.pools
-                if run.task not in run.queue.least_s
+                if not (run.is_appeal or run.task in run.queue.least_s)
             ]
             self._workforce.cancel(waiting[:free], only_waiting=True)
 

@@ -20,6 +20,7 @@ from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.worker import Cancel, Ended, Report, Result, WorkerHello
 
 CROWD = 1_000  # workers: the waits in `Durations` that grow with their number do so by this unit
+MOST_HOSTS_TRIED = 8  # by a campaign with no success, before its tasks are blamed
 
 
 class Workforce:
@@ -285,14 +286,17 @@ class Workforce:
             for worker in self._by_name.values()
         )
 
-    def known_to_work(self, queue: TaskQueue) -> list[Worker]:
+    def fit_for_appeals(self, queue: TaskQueue) -> list[Worker]:
         """Return the workers for the queue on whose hosts it has succeeded and not failed since, or
-        else those of the host with its last success.
+        else those of the host with its last success. With no success, any untried host will do.
         """
         now, workers = self._context.now, self._by_name.values()
         able = [
             w for w in workers if w.usable and w.pool.name in queue.pools and w.suits(queue, now)
         ]
+        if not queue.breaker.won:
+            tried = queue.breaker.losses
+            return [w for w in able if len(tried) < MOST_HOSTS_TRIED and w.host.name not in tried]
         hosts = queue.breaker.proven - queue.breaker.losses.keys() - queue.breaker.doubted
         sound = [worker for worker in able if worker.host.name in hosts]
         return sound or [worker for worker in able if worker.host.name == queue.breaker.won_on]
