@@ -19,11 +19,29 @@ MANIFEST_GAP_S = 0.2
 STATUS_TIMEOUT_S = 30
 MANIFEST_TIMEOUT_S = 2
 WINNER = ["attempt", "sha256", "committed_at", "sequence"]
+USAGE = ["state", "tasks", "input_bytes", "ready", "running", "held", "buffer_bytes"]
 
 
 def winners(manifest: pa.Table) -> dict[str, dict]:
     rows = manifest.select(["task", "state", *WINNER]).to_pylist()
     return {r["task"]: {k: r[k] for k in WINNER} for r in rows if r["state"] == "committed"}
+
+
+def usage(status: dict) -> dict:
+    """Give what a status says of the use of the drives and the buffer."""
+    tape, buffer = status["tape"], status["buffer"]
+    return {
+        "drives": len(tape["drives"]),
+        "fed_drives": sum(visit["files"] > 0 for visit in tape["queue"]),
+        "drive_bytes_per_s": tape["drive_bytes_per_s"],
+        "room_bytes": buffer["usable_bytes"],
+        "used_bytes": buffer["staged_bytes"] + buffer["arriving_bytes"],
+        "campaigns": {
+            c["name"]: {key: c[key] for key in USAGE} | {"blockers": c["why"]["blockers"]}
+            for c in status["campaigns"]
+            if c["state"] in ("running", "paused", "held")
+        },
+    }
 
 
 class Poller:
@@ -74,6 +92,7 @@ class Poller:
                 degraded=sum(c["outputs_degraded"] for c in status["campaigns"]),
                 alarms=status["alarms"],
             )
+            self._recorder.add("usage", **usage(status))
 
     async def _member(self, node: str) -> None:
         call, body = await self._get(node, "/v1/member", STATUS_TIMEOUT_S)
