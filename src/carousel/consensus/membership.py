@@ -44,6 +44,10 @@ MAX_STUCK_S = 120  # it doubles, or a machine that is slow to start etcd would s
 ABANDONED_S = 60  # a seat whose holder is out of reach; freeing it stops commits for a moment
 CATCH_UP_S = 300
 HAND_OVER_S = 0.5
+PLANNED_HAND_OVER_S = 5  # nothing waits for this one
+# A leader makes way so long after a renewal, or after its election. So the others go first, and the
+# gaps of two failovers never add up.
+LEADER_LAST_S = 15
 # A write of etcd's leader can hang for 10 s on a connection from before a partition. To remove
 # that peer meanwhile would stop the leader, and every commit, for the rest of that time.
 LINGER_S = 11
@@ -148,11 +152,19 @@ class Membership:
     async def _outlive_authority(self, local: Store) -> str:
         """Return when this member should make way for one that knows a renewed authority."""
         process, identity = self.process, self.process.identity
-        while identity.trusted == process.trusted or (
-            identity.is_accepted_by(process.trusted) and not await self._take_turn(local)
-        ):
+        term, since = self.term, time.monotonic()
+        while True:
+            is_outdated = identity.trusted != process.trusted
+            if not is_outdated or term is not self.term:
+                term, since = self.term, time.monotonic()
+            may_go = not self._leading() or time.monotonic() >= since + LEADER_LAST_S
+            if is_outdated and (
+                not identity.is_accepted_by(process.trusted)
+                or (may_go and await self._take_turn(local))
+            ):
+                break
             await asyncio.sleep(TURN_POLL_S)
-        await self.hand_over(local.gateway)
+        await self.hand_over(local.gateway, PLANNED_HAND_OVER_S)
         return "a new etcd member, which trusts the renewed authority"
 
     async def _take_turn(self, local: Store) -> bool:
@@ -355,21 +367,25 @@ class Membership:
         outnumbered = mine not in serving and voters < majority <= 1 + len(others)
         return outnumbered or in_reach_s > self._stuck_s
 
-    async def hand_over(self, local: Gateway) -> None:
-        """Spare the others an election, if this member is etcd's leader."""
+    async def hand_over(self, local: Gateway, patience_s: float = HAND_OVER_S) -> None:
+        """Give up etcd's lead and then the cluster's, so that a successor finds etcd at work."""
         if self.gate.standing.phase != Phase.SERVING:
             return
+        with suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(patience_s):
+                await self._move_etcd_leader(local)
         if self.term:
             await self.term.resign()
-        with suppress(Unavailable, TimeoutError):
-            async with asyncio.timeout(HAND_OVER_S):
-                status = await local.status()
-                if status.leader != status.header.member_id:
-                    return
-                others = await self.gate.survey()
-                for one in await local.members():
-                    if one.name in others and others[one.name].phase == Phase.SERVING:
-                        return await local.move_leader(one.id)
+
+    async def _move_etcd_leader(self, local: Gateway) -> None:
+        """Spare the others an election, if this member is etcd's leader."""
+        status = await local.status()
+        if status.leader != status.header.member_id:
+            return
+        others = await self.gate.survey()
+        for one in await local.members():
+            if one.name in others and others[one.name].phase == Phase.SERVING:
+                return await local.move_leader(one.id)
 
 
 async def _until(attempt: Callable[[], Awaitable[object]], patience_s: float, what: str) -> None:
