@@ -16,7 +16,8 @@ IMPURE = {
 LAYERS = [
     "errors", "units", "backoff", "files", "waits", "lane", "pages", "streams", "eventlog",
     "locality", "protocol", "core", "inputs", "config", "net", "web", "consensus", "coordinator",
-    "storage", "tape", "worker", "client", "site", "sim", "rehearsal", "demo", "cli", "__main__",
+    "storage", "tape", "worker", "client", "pilots", "site", "sim", "rehearsal", "demo", "cli",
+    "__main__",
 ]  # fmt: skip
 
 

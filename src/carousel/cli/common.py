@@ -49,6 +49,11 @@ STUDY = "Forecast and test"
 PANELS = (START, CAMPAIGNS, SEE, STEER, STUDY, NODES, REPAIR)
 
 
+def option(metavar: str, text: str, default: str | bool = True) -> typer.models.OptionInfo:
+    info: typer.models.OptionInfo = typer.Option(metavar=metavar, help=text, show_default=default)
+    return info
+
+
 class Exit(IntEnum):
     OK = 0
     FAILED = 1  # it ran, and the answer is no; or an error with no code of its own

@@ -145,6 +145,7 @@ def _pools(now: Status) -> list[str]:
     return [
         f"Pool          {pool.name}: {pool.busy:,} of {count(pool.slots, 'slot')} busy, "
         f"{pool.starved:,} starved, {pool.idle:,} idle; {count(pool.workers, 'worker')}"
+        + f"; wants {count(pool.wanted_slots, 'slot')}" * (pool.wanted_slots > pool.slots)
         + f"; failing every task: {', '.join(pool.quarantined)}" * bool(pool.quarantined)
         + f"; drained: {', '.join(pool.drained)}" * bool(pool.drained)
         for pool in now.pools

@@ -11,6 +11,7 @@ import typer
 
 from carousel import units
 from carousel.cli import common
+from carousel.cli.common import option
 from carousel.errors import BadInput
 
 CACHE_FRACTION = 0.1  # of the scratch space, unless --cache says otherwise
@@ -26,40 +27,35 @@ HideSecrets = Annotated[
 ]
 
 
-def _option(metavar: str, text: str, default: str) -> typer.models.OptionInfo:
-    option: typer.models.OptionInfo = typer.Option(metavar=metavar, help=text, show_default=default)
-    return option
-
-
 def worker(
     cluster: common.ClusterOption = common.DEFAULT_CLUSTER,
-    pool: Annotated[str | None, _option("NAME", "The pool to join.", "the only pool")] = None,
+    pool: Annotated[str | None, option("NAME", "The pool to join.", "the only pool")] = None,
     slots: Annotated[
         int | None,
         typer.Option(min=1, max=MAX_SLOTS, help="Tasks at a time.", show_default="one a core"),
     ] = None,
-    name: Annotated[str | None, _option("HOST", "Its name in `status`.", "the host's")] = None,
+    name: Annotated[str | None, option("HOST", "Its name in `status`.", "the host's")] = None,
     scratch: Annotated[
-        Path | None, _option("DIR", "Where tasks get their folders.", "$TMPDIR")
+        Path | None, option("DIR", "Where tasks get their folders.", "$TMPDIR")
     ] = None,
     cores: Annotated[
         int | None, typer.Option(min=1, help="Cores for tasks.", show_default="all it may use")
     ] = None,
-    memory: Annotated[str | None, _option("SIZE", "Memory for tasks.", "all it may use")] = None,
+    memory: Annotated[str | None, option("SIZE", "Memory for tasks.", "all it may use")] = None,
     scratch_size: Annotated[
-        str | None, _option("SIZE", "Disk for tasks and the cache.", "what is free")
+        str | None, option("SIZE", "Disk for tasks and the cache.", "what is free")
     ] = None,
     cache: Annotated[
-        str | None, _option("SIZE", "Disk for shared inputs.", "a tenth of the scratch")
+        str | None, option("SIZE", "Disk for shared inputs.", "a tenth of the scratch")
     ] = None,
     deadline: Annotated[
-        str | None, _option("DURATION", "Hand back all work after this long.", "never")
+        str | None, option("DURATION", "Hand back all work after this long.", "never")
     ] = None,
     idle_timeout: Annotated[
-        str | None, _option("DURATION", "Leave after this long without work.", "never")
+        str | None, option("DURATION", "Leave after this long without work.", "never")
     ] = None,
     proxy: Annotated[
-        str | None, _option("URL", "Reach the cluster through this HTTP proxy.", "none")
+        str | None, option("URL", "Reach the cluster through this HTTP proxy.", "none")
     ] = None,
     hide_secrets: HideSecrets = True,
     journal: common.JournalOption = None,

@@ -44,11 +44,15 @@ class JsonLines(logging.Formatter):
 
 def run(name: str, main: Coroutine[Any, Any, object]) -> None:
     """Run `main` until it returns, or until SIGTERM or SIGINT cancels it. Logs go to stderr."""
+    log_as(name)
+    allow_many_files()
+    uvloop.run(_until_signalled(main))
+
+
+def log_as(name: str) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(JsonLines(name))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
-    allow_many_files()
-    uvloop.run(_until_signalled(main))
 
 
 def allow_many_files() -> None:

@@ -222,6 +222,7 @@ class PoolStatus(View, kw_only=True):
     busy: int
     starved: int = 0  # free, while a running campaign that could use them has no task ready
     idle: int = 0  # the other free slots
+    wanted_slots: int = 0  # for the tasks that run, are ready, or have their files on the way
     quarantined: list[str]  # hosts that fail every task
     drained: list[str]
 

@@ -63,6 +63,7 @@ _POOL = (
     ("workers", "workers", "Connected workers"),
     ("slots", "slots", "Slots of connected workers"),
     ("busy_slots", "busy", "Slots that run a task"),
+    ("wanted_slots", "wanted_slots", "Slots that tasks could use, now or once their files arrive"),
 )
 _GROUP = (
     ("share_ratio", "share", "The group's share of the site, if one is set"),

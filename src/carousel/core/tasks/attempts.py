@@ -348,6 +348,12 @@ class Worker:
         pairs = zip(_amounts(needs), _amounts(self.resources), strict=True)
         return min([self.slots, *[limit // need for need, limit in pairs if need and limit]])
 
+    @property
+    def fullness(self) -> float:
+        """The largest part of any of its resources that its attempts have declared."""
+        pairs = zip(self.taken, _amounts(self.resources), strict=True)
+        return max([used / limit for used, limit in pairs if limit], default=0)
+
     def has(self, needs: Resources, taken: list[int]) -> bool:
         return all(
             not limit or need + used <= limit

@@ -32,6 +32,7 @@ from carousel.core.views.peers import tape_services
 from carousel.core.views.stalls import Stalls, committed
 from carousel.core.views.steps import stopped_by_parent
 from carousel.core.views.unknowns import why_unknown
+from carousel.core.views.wanted import WantedSlots
 from carousel.core.views.why import why
 from carousel.protocol import status as s
 from carousel.protocol.base import first_id
@@ -82,6 +83,7 @@ class Figures:
         self._ordered_for: Ints | None = None
         self._totals: tuple[int, Ints] = (-1, np.zeros(0, np.int64))
         self._groups = GroupFigures(context, scheduler)
+        self._wanted = WantedSlots(context, scheduler)
         self.ranking = Ranking(scheduler)
         self.stalls = Stalls(context, scheduler)
         self.forecaster = Forecaster(context, scheduler)
@@ -129,6 +131,7 @@ class Figures:
         context, files = self._context, self._catalog.files
         campaigns = self.campaigns(range(self._of.queues.known) if ids is None else ids)
         count, left = self._count, self._left_by_cartridge()
+        wanted = self._wanted.by_pool(count.by_campaign, count.staged_by_campaign)
         status = s.Status(
             at=context.now,
             epoch=context.epoch,
@@ -139,7 +142,7 @@ class Figures:
             campaigns=campaigns,
             buffer=self._buffer(count),
             tape=self._tape(int(left.sum())),
-            pools=[self._pool(pool) for pool in self._of.workforce.pools.values()],
+            pools=[self._pool(pool, wanted) for pool in self._of.workforce.pools.values()],
             storage=[self._node(node) for node in context.nodes],
             groups=self._groups.rows(count.by_campaign),
             settling=self._settling(),
@@ -546,7 +549,7 @@ class Figures:
             held_cartridges={names[cartridge]: reason for cartridge, reason in closed.items()},
         )
 
-    def _pool(self, pool: Pool) -> s.PoolStatus:
+    def _pool(self, pool: Pool, wanted: dict[str, int]) -> s.PoolStatus:
         hosts = {worker.host for worker in pool.workers.values()}
         slots, busy, starved = _slots(pool), _busy(pool), self._starved(pool)
         return s.PoolStatus(
@@ -556,6 +559,7 @@ class Figures:
             busy=busy,
             starved=starved,
             idle=slots - busy - starved,
+            wanted_slots=wanted.get(pool.name, 0),
             quarantined=sorted(host.name for host in hosts if host.barred),
             drained=sorted(h.name for h in hosts if h.name in self._catalog.site.drained_hosts),
         )

@@ -337,15 +337,16 @@ function coordinatorRows({ coordinators }) {
 }
 
 function poolRows({ pools }) {
-  return pools.map(({ name, workers, slots, busy, quarantined, drained }) => {
+  return pools.map(({ name, workers, slots, busy, wanted_slots, quarantined, drained }) => {
     const note = workers
       ? `${count(busy)} of ${count(slots)} busy, ${plural(workers, "worker")}`
       : "no workers";
+    const wish = wanted_slots > slots ? `; wants ${plural(wanted_slots, "slot")}` : "";
     const hosts = (list, what) =>
       list.length > 0 && el("div.warn", `${plural(list.length, "host")} ${what}`);
     return el(
       "div",
-      el("div.pair", el("b", name), el("span.quiet", note)),
+      el("div.pair", el("b", name), el("span.quiet", note + wish)),
       bar(slots, [busy, "good"]),
       hosts(quarantined, "quarantined"),
       hosts(drained, "drained"),

@@ -1,0 +1,70 @@
+"""Counts the slots that each pool could use, for whoever submits pilots."""
+
+import math
+from collections import Counter
+from functools import cache, partial
+
+from carousel.core.context import Context
+from carousel.core.parts import Parts
+from carousel.core.tasks.attempts import Pool, TaskQueue, Worker
+from carousel.core.views.groups import CAMPAIGNS_PER_COUNT_S
+from carousel.protocol.worker import Resources
+
+LEAST_WORK_S = 60  # a campaign wants no more slots than it could keep busy for so long
+
+
+class WantedSlots:
+    def __init__(self, context: Context, of: Parts) -> None:
+        self._context, self._of = context, of
+        self._slots: dict[str, int] = {}
+        self._until = context.now
+
+    def by_pool(self, claimed: dict[int, int], staged: dict[int, int]) -> dict[str, int]:
+        """Return the counts. The arguments have each campaign's bytes in the buffer."""
+        now, pools = self._context.now, self._of.workforce.pools
+        if now >= self._until:
+            queues = self._of.queues.running
+            waiting = Counter[tuple[frozenset[str], Resources]]()
+            for number, queue in queues.items():
+                coming_bytes = claimed.get(number, 0) - staged.get(number, 0)
+                waiting[queue.pools, queue.needs] += self._waiting_tasks(queue, coming_bytes)
+            self._slots = {name: _wanted(pool, waiting) for name, pool in pools.items()}
+            self._until = now + len(queues) // CAMPAIGNS_PER_COUNT_S
+        return self._slots
+
+    def _waiting_tasks(self, queue: TaskQueue, coming_bytes: int) -> int:
+        """Count the tasks that would start if they had slots, now or when their files arrive."""
+        dispatcher, unstarted = self._of.dispatcher, queue.open_tasks - len(queue.runs)
+        if not (queue.campaign.may_run and dispatcher.outputs_allowed(queue)):
+            return 0
+        if dispatcher.outputs_blocked and not queue.frees_room:
+            return 0
+        tasks = queue.startable_tasks()
+        if coming_bytes and not queue.only_probed:
+            tasks += math.ceil(coming_bytes / max(queue.task_bytes, 1))
+        if run_s := queue.mean_run_s():
+            tasks = min(tasks, math.ceil(unstarted * run_s / LEAST_WORK_S))
+        if not queue.slots:  # little is read for it, and nothing is probed, until it has a worker
+            tasks = max(tasks, 1)
+        return max(min(tasks, unstarted, queue.max_running - queue.load), 0)
+
+
+def _wanted(pool: Pool, waiting: Counter[tuple[frozenset[str], Resources]]) -> int:
+    workers = [worker for worker in pool.workers.values() if worker.peer is not None]
+    kinds = {(worker.slots, worker.resources): worker for worker in workers}
+    width = cache(partial(_slots_per_task, list(kinds.values())))
+    more = sum([n * width(needs) for (pools, needs), n in waiting.items() if pool.name in pools])
+    # The free slots of a worker that is draining or cut off must not pass for room.
+    taken = [max(_slots_taken(it), it.slots * bool(more and not it.usable)) for it in workers]
+    return math.ceil(round(more + sum(taken), 6))
+
+
+def _slots_per_task(kinds: list[Worker], needs: Resources) -> float:
+    """Say how many slots such a task keeps from others, or 0 if it fits none of these workers."""
+    if not kinds:
+        return max(needs.cores, 1)
+    return min((it.slots / tasks for it in kinds if (tasks := it.fitting(needs))), default=0)
+
+
+def _slots_taken(worker: Worker) -> float:
+    return max(worker.load, worker.slots * worker.fullness) if any(worker.taken) else worker.load

@@ -1,0 +1,1 @@
+"""Submits pilots to a batch system, in step with the work that waits."""

@@ -1,0 +1,135 @@
+"""Lists, submits and removes one pool's pilots, through Slurm's or HTCondor's own commands."""
+
+import os
+import subprocess
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal, NamedTuple, Protocol
+
+from carousel.errors import BadInput, Unavailable
+
+COMMAND_TIMEOUT_S = 120
+LOG = "carousel.{}.err"  # as worker.sub names it
+
+
+class Pilot(NamedTuple):
+    id: str
+    # `broken`: the batch system has put it on hold for a fault, and will not try again.
+    state: Literal["queued", "running", "broken"]
+    cores: int
+    reason: str = ""
+
+
+class BatchSystem(Protocol):
+    """Each call raises Unavailable if the batch system's command fails."""
+
+    def pilots(self) -> list[Pilot]:
+        """List this user's pilots of the pool that have not ended."""
+
+    def submit(self, count: int) -> list[str]:
+        """Submit so many, and return their ids."""
+
+    def withdraw(self, ids: Sequence[str]) -> None:
+        """Remove these, except any that has started to run."""
+
+
+@dataclass(frozen=True, slots=True)
+class Recipe:
+    name: str  # the batch system's name for all pilots of this cluster and pool
+    script: Path
+    carousel: Path  # the command, at a path that the execute nodes have too
+    bundle: Path
+    pool: str
+    logs: Path
+    worker_options: Sequence[str]
+    submit_options: Sequence[str]
+
+    def run(self, *words: object) -> str:
+        """Run one of the batch system's commands, and return what it printed."""
+        path = f"{self.carousel.parent}{os.pathsep}{os.environ.get('PATH', os.defpath)}"
+        # A user's SQUEUE_PARTITION and the like would hide pilots, and more would be submitted.
+        env = {k: v for k, v in os.environ.items() if not k.startswith(("SQUEUE_", "SCANCEL_"))}
+        try:
+            done = subprocess.run(
+                list(map(str, words)),
+                cwd=self.logs,
+                env=env | {"PATH": path},
+                stdin=subprocess.DEVNULL,
+                capture_output=True,
+                errors="replace",
+                timeout=COMMAND_TIMEOUT_S,
+            )
+        except FileNotFoundError as error:
+            raise BadInput(f"there is no {error.filename}: run this on a submit host") from None
+        except subprocess.TimeoutExpired:
+            raise Unavailable(f"{words[0]} gave no answer in {COMMAND_TIMEOUT_S} s") from None
+        if done.returncode:
+            raise Unavailable(f"{words[0]} failed: {(done.stderr or done.stdout).strip()}")
+        return done.stdout
+
+
+@dataclass(frozen=True, slots=True)
+class Slurm:
+    recipe: Recipe
+
+    def pilots(self) -> list[Pilot]:
+        ours = f"--name={self.recipe.name}", f"--user={os.getuid()}"
+        form = "--noheader", "--array", "--format=%i %T %C %r"
+        found = []
+        for line in self.recipe.run("squeue", "--all", *ours, *form).splitlines():
+            job, state, cores, reason = line.split(" ", 3)
+            pilot = Pilot(job, "queued" if state == "PENDING" else "running", int(cores), reason)
+            found.append(pilot._replace(state="broken") if "requeued held" in reason else pilot)
+        return found
+
+    def submit(self, count: int) -> list[str]:
+        it = self.recipe
+        own = f"--job-name={it.name}", f"--array=1-{count}", f"--output={LOG.format('%A_%a')}"
+        job = it.script, it.bundle, "--pool", it.pool, *it.worker_options
+        answer = it.run("sbatch", *it.submit_options, "--parsable", *own, *job)
+        array = answer.strip().rpartition("\n")[2].partition(";")[0]
+        if not array.isdigit():
+            raise Unavailable(f"sbatch named no job: {answer.strip()}")
+        return [f"{array}_{number}" for number in range(1, count + 1)]
+
+    def withdraw(self, ids: Sequence[str]) -> None:
+        self.recipe.run("scancel", "--state=PENDING", *ids)
+
+
+@dataclass(frozen=True, slots=True)
+class HTCondor:
+    recipe: Recipe
+
+    @property
+    def _ours(self) -> str:
+        return f'JobBatchName == "{self.recipe.name}"'
+
+    def pilots(self) -> list[Pilot]:
+        # A status of 1 is idle, 3 removed, 4 completed and 5 held. A person's hold has the code 1.
+        live = f"{self._ours} && JobStatus != 3 && JobStatus != 4"
+        columns = "JobStatus", "RequestCpus", "HoldReasonCode", "HoldReason"
+        listing, found = self.recipe.run("condor_q", "-constraint", live, "-af:j", *columns), []
+        for line in listing.splitlines():
+            job, status, cores, code, reason = line.split(" ", 4)
+            pilot = Pilot(job, "running", int(cores) if cores.isdigit() else 1)
+            if status == "5":
+                pilot = pilot._replace(state="queued" if code == "1" else "broken", reason=reason)
+            found.append(pilot._replace(state="queued") if status == "1" else pilot)
+        return found
+
+    def submit(self, count: int) -> list[str]:
+        it = self.recipe
+        macros = f"carousel={it.carousel}", f"bundle={it.bundle}", f"pool={it.pool}"
+        more = f"options={' '.join(it.worker_options)}", *it.submit_options, f"pilots={count}"
+        own = "-terse", "-batch-name", it.name
+        answer = it.run("condor_submit", *own, it.script, *macros, *more)
+        cluster = answer.strip().partition(".")[0]
+        if not cluster.isdigit():
+            raise Unavailable(f"condor_submit named no job: {answer.strip()}")
+        return [f"{cluster}.{number}" for number in range(count)]
+
+    def withdraw(self, ids: Sequence[str]) -> None:
+        named = f'stringListMember(strcat(ClusterId, ".", ProcId), "{",".join(ids)}")'
+        waiting = "(JobStatus == 1 || JobStatus == 5)"
+        self.recipe.run("condor_rm", "-constraint", f"{self._ours} && {waiting} && {named}")

@@ -1,0 +1,127 @@
+"""Decides how many pilots to submit or withdraw.
+
+The batch system's queue is the only record of the pilots, so a restart loses none and doubles none.
+Running pilots are never removed: they leave by themselves when they have no work.
+"""
+
+import logging
+import math
+import re
+from collections.abc import Callable
+
+from carousel.backoff import Backoff
+from carousel.errors import Unavailable
+from carousel.pilots.batch import BatchSystem, Pilot
+from carousel.protocol.status import PoolStatus
+from carousel.units import count, duration
+
+YOUNG_S = 300  # a pilot that has run for so long, in a pool that has run tasks, is proven
+FIRST_WINDOW = 100  # pilots that may be unproven at a time
+MAX_PER_CALL = 500  # Slurm's arrays have 1,000 jobs at most by default
+PAUSES = Backoff(60, 1_800)
+
+log = logging.getLogger(__name__)
+
+
+class Factory:
+    def __init__(
+        self,
+        batch: BatchSystem,
+        most: int,
+        idle_timeout_s: float,
+        slots: int | None = None,  # of each pilot, if it has not one a core
+        log_end: Callable[[str], str] = lambda _: "",
+    ) -> None:
+        self._batch, self._most, self._idle_timeout_s = batch, most, idle_timeout_s
+        self._slots, self._log_end = slots, log_end
+        self._cores: int | None = None  # of the latest pilot
+        self._unproven: dict[str, float] = {}  # by id: since when it has run
+        self._window = FIRST_WINDOW
+        self._pause_s, self._paused_until = 0.0, -math.inf
+        self._busy_at = -math.inf  # when the pool last ran a task
+        self._surplus_since = math.inf
+
+    def step(self, now: float, pool: PoolStatus) -> None:
+        """Look at the batch system's queue, and bring it in step with the pool."""
+        pilots = self._pilots(now, pool)
+        if self._cores is None and not self._slots and self._lacking(pilots, pool) > 0:
+            self._submit(now, pilots, pool, 1)  # only the batch system knows how large they are
+            pilots = self._pilots(now, pool)
+        lacking = self._lacking(pilots, pool)
+        # Those that have only just started may not have joined the pool yet.
+        joining = sum(since == now for since in self._unproven.values())
+        self._submit(now, pilots, pool, lacking - joining)
+        queued = [pilot.id for pilot in pilots if pilot.state == "queued"]
+        self._surplus_since = min(self._surplus_since, now) if queued and lacking < 0 else math.inf
+        surplus = -lacking if now - self._surplus_since >= self._idle_timeout_s else 0
+        if unwanted := queued[::-1][: max(surplus, len(pilots) - self._most)][:MAX_PER_CALL]:
+            log.info("withdrawing %s", count(len(unwanted), "queued pilot"))
+            self._withdraw(unwanted)
+
+    def _pilots(self, now: float, pool: PoolStatus) -> list[Pilot]:
+        """List the sound pilots, the oldest first, and take note of those that have died."""
+        listed = sorted(self._batch.pilots(), key=_age)
+        broken = {pilot.id: pilot.reason for pilot in listed if pilot.state == "broken"}
+        sound = {pilot.id: pilot for pilot in listed if pilot.id not in broken}
+        self._cores = listed[-1].cores if listed else self._cores
+        self._busy_at = now if pool.busy else self._busy_at
+        dead = dict(broken)
+        for job, since in list(self._unproven.items()):
+            if job not in sound:
+                del self._unproven[job]
+                if pool.wanted_slots > pool.slots:  # or else it has left for want of work
+                    dead.setdefault(job, "")
+            elif sound[job].state == "queued":
+                self._unproven[job] = math.inf
+            elif now - since >= YOUNG_S and self._busy_at >= since:
+                del self._unproven[job]
+                self._window = min(2 * self._window, max(self._most, FIRST_WINDOW))
+                self._pause_s = 0
+            else:
+                self._unproven[job] = min(since, now)
+        if dead:
+            job, reason = next(iter(dead.items()))
+            cause = reason or self._log_end(job)
+            self._back_off(now, f"{count(len(dead), 'pilot')} died young. Job {job}: {cause}")
+            self._window = max(self._window >> len(dead), 1)
+        if broken:
+            self._withdraw(list(broken)[:MAX_PER_CALL])
+        return list(sound.values())
+
+    def _lacking(self, pilots: list[Pilot], pool: PoolStatus) -> int:
+        """Count the pilots that the pool lacks. A negative number is a surplus."""
+
+        def slots(state: str) -> int:
+            return sum(self._slots or pilot.cores for pilot in pilots if pilot.state == state)
+
+        supply = max(pool.slots, slots("running")) + slots("queued")
+        return math.ceil((pool.wanted_slots - supply) / (self._slots or self._cores or 1))
+
+    def _submit(self, now: float, pilots: list[Pilot], pool: PoolStatus, wanted: int) -> None:
+        room = min(self._most - len(pilots), self._window - len(self._unproven), MAX_PER_CALL)
+        if (number := min(wanted, room)) <= 0 or now < self._paused_until:
+            return
+        try:
+            self._unproven |= dict.fromkeys(self._batch.submit(number), math.inf)
+        except Unavailable as refusal:
+            return self._back_off(now, str(refusal))
+        log.info(
+            "submitted %s, beside %d: pool %s has %d of the %s that it wants",
+            *(count(number, "pilot"), len(pilots), pool.name, pool.slots),
+            count(pool.wanted_slots, "slot"),
+        )
+
+    def _withdraw(self, ids: list[str]) -> None:
+        for job in ids:
+            self._unproven.pop(job, None)
+        self._batch.withdraw(ids)
+
+    def _back_off(self, now: float, cause: str) -> None:
+        if now >= self._paused_until:  # pilots that were submitted together count once
+            self._pause_s = PAUSES.following(self._pause_s)
+            self._paused_until = now + self._pause_s
+        log.warning("submitting none for %s: %s", duration(self._paused_until - now), cause)
+
+
+def _age(pilot: Pilot) -> list[int]:
+    return [int(number) for number in re.findall(r"\d+", pilot.id)]

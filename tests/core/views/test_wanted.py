@@ -1,0 +1,57 @@
+"""The slots that each pool says it wants."""
+
+from carousel.protocol.commands import DrainWorker
+from tests.support.scheduler import Site, each, tidy
+
+
+def wanted(site):
+    return {pool.name: pool.wanted_slots for pool in site.status().pools}
+
+
+def without_workers():
+    site = Site(tidy(20), pools={"grid": (1, 2), "other": (1, 2)})
+    site.set_pool("grid", False)
+    site.wait(1_000)
+    return site
+
+
+def test_files_on_their_way_count_and_then_ready_and_running_tasks():
+    site = Site(tidy(20), pools={"grid": (1, 2), "other": (1, 2)})
+    site.submit("all", each(range(10)), 5_000, pools=["grid"])
+    site.wait(5)
+    ordered = sum(visit.files for visit in site.status().tape.queue)
+    assert ordered > 2 and not site.status("all").ready
+    assert wanted(site) == {"grid": ordered, "other": 0}
+    site.wait(1_000)
+    assert (site.status("all").ready, wanted(site)["grid"]) == (8, 10)
+    site.tell("all", "pause")
+    site.wait(5)
+    assert wanted(site)["grid"] == 2
+    site.tell("all", "resume")
+    site.finish()
+    assert wanted(site)["grid"] == 0
+
+
+def test_a_pool_with_no_worker_wants_a_slot_for_each_core_within_max_running():
+    site = without_workers()
+    site.submit("wide", each(range(10)), 5_000, pools=["grid"], cores=4, max_running=3)
+    assert wanted(site)["grid"] >= 4
+    site.wait(1_000)
+    assert wanted(site) == {"grid": 12, "other": 0}
+
+
+def test_short_tasks_want_few_slots():
+    site = without_workers()
+    site.submit("quick", each(range(20)), 1, pools=["grid"], estimate_s=1)
+    site.wait(1_000)
+    assert wanted(site)["grid"] == 1
+
+
+def test_the_slots_of_a_drained_host_do_not_pass_for_room():
+    site = Site(tidy(20), pools={"grid": (1, 16)})
+    (worker,) = site.engine.scheduler.workforce.pools["grid"].workers.values()
+    site.command(DrainWorker(host=worker.host.name))
+    assert wanted(site)["grid"] == 0
+    site.submit("few", each(range(2)), 5_000)
+    site.wait(1_000)
+    assert wanted(site)["grid"] > 16
