@@ -226,3 +226,13 @@ def test_a_crowd_of_paused_requests_yields_to_the_production_that_shares_its_fil
     site.submit("reco", each(range(600)))
     site.command(Limit(lift=True))
     site.finish("reco")
+
+
+def test_of_two_slow_campaigns_the_one_that_pins_more_stands_aside_first():
+    site = Site(tidy(600), pools={"grid": (2, 4), "a": (1, 1), "b": (1, 1)})
+    site.command(Limit(yield_after_s=AFTER_S))
+    site.submit("small", each(range(0, 600, 2)), seconds=5_000, pools=["a"])
+    site.submit("large", each(range(600)), seconds=5_000, pools=["b"])
+    site.submit("quick", each(range(600)), pools=["grid"])
+    site.until(lambda: alarms(site))
+    assert alarms(site) == ["large"]

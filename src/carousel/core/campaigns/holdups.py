@@ -66,8 +66,9 @@ class Holdups:
 
     def idle_bytes(self, queue: TaskQueue) -> float:
         """Return what the campaign pins until its owner or its pool acts."""
-        if not self.is_halted(queue):
-            return queue.held_bytes
+        return self.charge_bytes(queue) if self.is_halted(queue) else queue.held_bytes
+
+    def charge_bytes(self, queue: TaskQueue) -> float:
         account = self._admission.budgets.accounts.get(queue.id)
         return account.charge if account else queue.pinned_bytes + queue.running_bytes
 

@@ -192,8 +192,9 @@ class Yielding:
     def _stand_aside(self, due: list[TaskQueue]) -> bool:
         """Suspend the campaigns that pin the larger half. Say whether there were any."""
         holdups, most_s = self._holdups, IDLE_FRACTION * self._preemption.fill_s()
-        due = [q for q in due if holdups.is_halted(q) or self._waste_s.get(q.id, 0) > most_s]
-        for place in _larger_half(np.array([holdups.idle_bytes(queue) + 1 for queue in due])):
+        slow = [queue for queue in due if self._waste_s.get(queue.id, 0) > most_s]
+        due = list(filter(holdups.is_halted, due)) or slow
+        for place in _larger_half(np.array([holdups.charge_bytes(queue) + 1 for queue in due])):
             self._record(due[place], whole=True)
             self._waste_s.pop(due[place].id, None)
             self._context.set_phase(due[place].id, Phase.ASIDE)
