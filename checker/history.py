@@ -5,6 +5,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
+from checker.holdups import has_idled_the_drives
+
 # Between machines' clocks.
 SLACK_S = 0.1
 # `coordinator` is a fault of a minority of them; `majority` a time with surely no majority.
@@ -18,8 +20,6 @@ PRODUCED = "p-"
 
 # The default number of further attempts after a failure.
 RETRIES = 3
-# A sound campaign may have to yield only to one whose tasks are at least so many times as quick.
-SLOWER = 2
 
 Span = tuple[float, float]
 
@@ -191,9 +191,10 @@ class History:
         return sick or self._is_slower_than_a_sharer(campaign, start, at)
 
     def _is_slower_than_a_sharer(self, campaign: str, start: float, at: float) -> bool:
-        """Return whether a far quicker task has waited since `start` for one of its files.
+        """Return whether another's task has waited since `start` for one of its files.
 
         That task's campaign must not be paused, and must have left this one behind with a copy.
+        This one must have been over budget, and have kept the drives idle.
         """
 
         def waits(name: str, task: str) -> bool:
@@ -203,18 +204,22 @@ class History:
         declared = self.declared[campaign]
         needs = {f for task, its in declared["tasks"].items() if waits(campaign, task) for f in its}
         pinned = {it.file for it in self.copies if it.came < at and start < it.missed} & needs
-        quicker = {
+        sharers = {
             other
             for file in needs - pinned
             for other, task in self.readers[file]
-            if SLOWER * self.declared[other]["task_s"] <= declared["task_s"] and waits(other, task)
+            if waits(other, task)
         }
-        return any(
-            not any(name == other and waits(name, task) for name, task in self.readers[file])
-            for other in quicker
+        ahead = {
+            other
+            for other in sharers
             if not self._is_paused(other, start, at)
             for file in pinned
-        )
+            if not any(name == other and waits(name, task) for name, task in self.readers[file])
+        }
+        rows = self.between("usage", 0, at)
+        rows += [row | {"at": at} for row in rows[-1:]]
+        return has_idled_the_drives(rows, campaign, ahead, at + SLACK_S - start)
 
     def _is_paused(self, campaign: str, start: float, end: float) -> bool:
         """Return whether the campaign was surely paused for all of that time."""

@@ -19,7 +19,7 @@ MANIFEST_GAP_S = 0.2
 STATUS_TIMEOUT_S = 30
 MANIFEST_TIMEOUT_S = 2
 WINNER = ["attempt", "sha256", "committed_at", "sequence"]
-USAGE = ["state", "tasks", "input_bytes", "ready", "running", "held", "buffer_bytes"]
+USAGE = ["state", "tasks", "input_bytes", "ready", "running", "buffer_bytes"]
 
 
 def winners(manifest: pa.Table) -> dict[str, dict]:

@@ -46,3 +46,10 @@ Results past the limit are voided instead. The refusal goes through the log, sin
 | --- | --- | --- |
 | seed 1 | 27 deletes with no yield in the history | A history keeps 200 lines, and those had gone. The scene now records it as it grows. |
 | seed 2 | A sound campaign stood aside | Its tasks took 1 s, and a campaign of 0.2 s on the same files had crawled beside it. That is the rule for slow campaigns, which the judge did not know. It now asks for such a quicker task, waiting all that time for a shared file. A review found that this excused most yields of any two overlapping campaigns, so the quicker must also be unpaused, and have no need of some copy that the slower pins. |
+
+That judge looked at neither the budget nor the drives. It now follows the manual's rule, from the backlogs and visits in each status (`checker/holdups.py`), and seven forged histories show that it does.
+In turn it no longer asks for a sharer that is twice as quick, which the rule never did. Seed 2, on full cores, showed the difference: two sound campaigns of 0.5 and 0.2 s stood aside, over budget, with all drives idle for at least 13 s.
+
+Adding that condition to the scheduler was tried, and lost. With four slots, equal tasks and one campaign on every second file of another, the smaller ends after 81,500 s if the larger yields, and has not ended after 100,000 s if not.
+
+The same run found a fault: the campaign that pinned 0.5 MB stood aside before the one that pinned 4.2 MB. Slow campaigns were weighed by their held tasks' bytes, and so all alike.

@@ -7,6 +7,19 @@ from checker.history import RETRIES, History
 
 ASIDE, DEFERRED = "aside", "1 task deferred: they held others up"
 
+SLOW = {"sick_at": 90, "usage": lambda at: {}}
+
+
+def usage_at(at, backlog=3, others_ready=0, fed_drives=0, drive_bytes_per_s=100):
+    each = {"state": "running", "tasks": 4, "input_bytes": 400, "running": 0}
+    campaigns = {
+        name: each | {"ready": ready, "buffer_bytes": 100 * ready}
+        for name, ready in (("a", backlog), ("b", others_ready))
+    }
+    tape = {"drives": 4, "fed_drives": fed_drives, "drive_bytes_per_s": drive_bytes_per_s}
+    buffer = {"room_bytes": 3_000, "used_bytes": 100 * (backlog + others_ready)}
+    return {"kind": "usage", "at": at, "campaigns": campaigns, **tape, **buffer}
+
 
 def record(
     what=ASIDE,
@@ -15,9 +28,9 @@ def record(
     decisions=((0, 30),),
     sick_at=10,
     told=True,
-    quick_s=1,
     wants=(4,),
     verbs=("submit",),
+    usage=lambda at: {"fed_drives": 4},
 ):
     """The tasks t1 and t2 use up their retries. The campaign yields from second 49 to 70."""
     tasks = {f"t{n}": [n] for n in (1, 2, 3, 4)}
@@ -26,7 +39,7 @@ def record(
     past = {"history": [(49, what), (70, "1 task open: a later sweep")], "active": [(70, None)]}
     rows = [
         {"kind": "declared", "at": 0, "campaign": "a", "tasks": tasks, "task_s": 1},
-        {"kind": "declared", "at": 0, "campaign": "b", "tasks": {"t": [*wants]}, "task_s": quick_s},
+        {"kind": "declared", "at": 0, "campaign": "b", "tasks": {"t": [*wants]}, "task_s": 1},
         *({"kind": "request", "at": 0, "campaign": "b", **asking, "verb": it} for it in verbs),
         {"kind": "request", "at": 0, "campaign": "a", **asking},
         {"kind": "begin", "at": sick_at, "fault": "campaign", "node": "a", "how": "paused"},
@@ -36,6 +49,7 @@ def record(
         {"kind": "final", "at": 100, "campaign": "a", "winners": {}, **past},
     ]
     rows += [{"kind": "yield_after", "asked": at, "at": at, "seconds": s} for at, s in decisions]
+    rows += [usage_at(at, **usage(at)) for at in range(100)]
     for nonce, task in enumerate(["t1", "t2"] * (RETRIES + 1)):
         rows.append({"kind": "started", "at": 3, "campaign": "a", "task": task, "nonce": nonce})
         rows.append({"kind": "ended", "at": 4, "nonce": nonce, "failed": True})
@@ -52,10 +66,18 @@ def record(
         ({"decisions": ((25, 30),)}, 1, 1),
         ({"sick_at": 25}, 1, 1),
         ({"sick_at": 90}, 1, 1),
-        ({"sick_at": 90, "quick_s": 0.2}, 0, 0),
-        ({"sick_at": 90, "quick_s": 0.2, "wants": [5]}, 1, 1),
-        ({"sick_at": 90, "quick_s": 0.2, "wants": [1, 2, 3, 4]}, 1, 1),
-        ({"sick_at": 90, "quick_s": 0.2, "verbs": ["submit", "pause"]}, 1, 1),
+        (SLOW, 0, 0),
+        (SLOW | {"wants": [5]}, 1, 1),
+        (SLOW | {"wants": [1, 2, 3, 4]}, 1, 1),
+        (SLOW | {"verbs": ["submit", "pause"]}, 1, 1),
+        (SLOW | {"usage": lambda at: {"backlog": 1}}, 1, 1),
+        (SLOW | {"usage": lambda at: {"backlog": 3 if at > 30 else 1}}, 1, 1),
+        (SLOW | {"usage": lambda at: {"backlog": 3 if at < 35 else 1}}, 1, 1),
+        (SLOW | {"usage": lambda at: {"others_ready": 1}}, 1, 1),
+        (SLOW | {"usage": lambda at: {"fed_drives": 1}}, 0, 0),
+        (SLOW | {"usage": lambda at: {"fed_drives": 2}}, 1, 1),
+        (SLOW | {"usage": lambda at: {"fed_drives": 0 if at > 40 else 4}}, 1, 1),
+        (SLOW | {"usage": lambda at: {"drive_bytes_per_s": 5}}, 1, 1),
         ({"left_at": 48}, 1, 0),
         ({"left_at": 71}, 1, 0),
         ({"what": DEFERRED, "left_at": 71}, 1, 0),

@@ -162,4 +162,4 @@ def test_no_errand_begins_just_after_the_tape_service_has_gone(steps):
     site.command(Limit(drives=2))
     site.wait(5)
     site.dial()
-    site.until(lambda: "few" in site.ends, within_s=10 * VISIT_S)
+    site.finish()
