@@ -3,6 +3,7 @@
 import pytest
 
 from carousel.coordinator.pacing import (
+    LATE_APPEND_S,
     LONGEST_PERIOD_S,
     STALE_S,
     THREAD_FRACTION,
@@ -61,3 +62,11 @@ def test_a_thread_rests_only_beside_a_busy_loop(busy, share):
         spent[0] += 0.001
         rest()
     assert spent[0] / sum(spent) == pytest.approx(share, rel=0.01)
+
+
+def test_a_leader_whose_append_is_late_is_busy_however_little_cpu_it_gets():
+    pacer = Pacer(0, lambda: 0)
+    pacer.appending(0)
+    assert not pacer.busy(LATE_APPEND_S / 2) and pacer.busy(2 * LATE_APPEND_S)
+    pacer.appended()
+    assert not pacer.busy(2 * LATE_APPEND_S)

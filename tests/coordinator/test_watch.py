@@ -6,10 +6,13 @@ from unittest.mock import Mock
 
 import pytest
 
+from carousel.consensus.term import BaseTerm
+from carousel.coordinator.leader import Leader
 from carousel.coordinator.watch import Watch, _unspread_witnesses
 from carousel.protocol.status import CoordinatorStatus
 from tests.support import views
 from tests.support.leaders import playing
+from tests.support.sites import until
 
 
 async def test_those_who_ask_together_share_an_answer_and_nobody_gets_an_older_one(site):
@@ -52,3 +55,31 @@ def test_witnesses_in_one_rack_raise_an_alarm_if_others_would_do_better(racks, w
         node.name, node.rack = str(number), rack
     alarms = _unspread_witnesses(status, list(witnesses))
     assert [alarm.message.split(": ")[-1] for alarm in alarms] == [better] * bool(better)
+
+
+async def test_no_status_is_worked_out_while_an_append_is_late(tmp_path, monkeypatch):
+    """Those that have waited for it then share one answer."""
+    append, work_out, wait = BaseTerm.append, Watch._status, Leader.after_late_append
+    held, waiting, answers, may_end = [], [], [], asyncio.Event()
+
+    async def slow_append(term, entry):
+        held.append(entry)
+        await may_end.wait()
+        await append(term, entry)
+
+    monkeypatch.setattr("carousel.coordinator.pacing.LATE_APPEND_S", 0)
+    monkeypatch.setattr("carousel.coordinator.leader.LATE_APPEND_WAIT_S", 600)
+    async with playing(tmp_path) as (rig, client), rig.coordinator():
+        await client.status()
+        monkeypatch.setattr(BaseTerm, "append", slow_append)
+        asking = [asyncio.create_task(client.status())]
+        await until(lambda: held)
+        monkeypatch.setattr(Leader, "after_late_append", lambda it: waiting.append(it) or wait(it))
+        for count in range(5):
+            asking.append(asyncio.create_task(client.status()))
+            await until(lambda count=count: len(waiting) > count)
+            monkeypatch.setattr(Watch, "_status", lambda *it: answers.append(it) or work_out(*it))
+        assert not answers
+        may_end.set()
+        await asyncio.gather(*asking)
+        assert len(answers) == 1

@@ -50,6 +50,7 @@ MAX_ASSIGNED_INPUTS = 4_000  # in one message: with the longest names, a third o
 # An append takes some turns of the loop for each reply. With a step in every turn, a busy leader's
 # appends took a second each.
 TURNS_PER_STEP = 8
+TURNS_PER_ANSWER = 3  # from a late append's end until those that waited for it have their answers
 # News is taken in by slices, one in each turn of the loop, since a flood that kept the loop from
 # the heartbeats of the log would cost the leader its term. A slice is as long as the rest of the
 # last turn, within these bounds: while hundreds of links open at once, turns are slow.
@@ -61,6 +62,7 @@ GIVE_WAY_S = 0.002  # between a step's looks at the append that it waits for
 APPEND_PAUSE_S_PER_BYTE = 1e-6
 MIN_APPEND_PAUSE_S, MAX_APPEND_PAUSE_S = 0.002, 0.02
 SLOW_APPEND_S = 0.04  # no pause goes on past this from the append's start: commits wait for both
+LATE_APPEND_WAIT_S = 1  # at most, before an answer is worked out
 
 
 class Leader:
@@ -103,6 +105,7 @@ class Leader:
         self._batch_campaigns: set[int] = set()  # for the ledger
         self._append_due = asyncio.Event()
         self._log_idle = True
+        self._append_end: asyncio.Future[None] | None = None  # if anybody waits for it
         self._requests = itertools.count()
         self._replies: dict[int, asyncio.Future[Outcome]] = {}
         self._step_due = False
@@ -176,6 +179,19 @@ class Leader:
         self._outbox.when_durable(partial(done.set_result, None))
         self._append_due.set()
         await self._unless_ended(done)
+
+    async def after_late_append(self) -> None:
+        """Wait for the append in flight, if it is late.
+
+        An answer needs the next append anyway. To work one out in each turn of the loop would
+        delay this one, which takes many turns, and with it every commit.
+        """
+        if self._pacer.append_is_late(self.now()):
+            self._append_end = self._append_end or self._loop.create_future()
+            either = [self._append_end, self.ended]
+            await asyncio.wait(
+                either, timeout=LATE_APPEND_WAIT_S, return_when=asyncio.FIRST_COMPLETED
+            )
 
     async def _unless_ended(self, future: asyncio.Future[T]) -> T:
         either: list[asyncio.Future[Any]] = [future, self.ended]
@@ -338,12 +354,17 @@ class Leader:
             replica.note_durable(sequence, batch, data, campaigns)
             self._checkpoints.durable(sequence)
             self._outbox.appended()
+            awaited, self._append_end = self._append_end, None
+            if awaited:
+                awaited.set_result(None)
             left_s = began + SLOW_APPEND_S - self.now()
             pause_s = min(len(data) * APPEND_PAUSE_S_PER_BYTE, MAX_APPEND_PAUSE_S, left_s)
             if campaigns:  # the smallest append costs etcd and the witnesses as much as a large one
                 pause_s = max(pause_s, began + pace.book(began) - self.now())
             if pause_s >= MIN_APPEND_PAUSE_S:
                 await asyncio.sleep(pause_s)
+            for _ in range(TURNS_PER_ANSWER if awaited else 0):
+                await asyncio.sleep(0)  # so that they share the next append
             self._log_idle = True
 
 

@@ -31,7 +31,8 @@ class Pacer:
         self._appending_since: float | None = None
 
     def busy(self, now: float) -> bool:
-        return self._period_s > 0 and now < self._stepped_at + STALE_S
+        """A late append counts too, since a leader that is short of processors uses little CPU."""
+        return (self._period_s > 0 or self.append_is_late(now)) and now < self._stepped_at + STALE_S
 
     def appending(self, now: float) -> None:
         self._appending_since = now

@@ -112,6 +112,7 @@ class Watch:
         await self._take_census(leader)
         await self._count_buffer(leader)
         await self._forecast(leader)
+        await leader.after_late_append()
 
     async def _take_census(self, leader: Leader) -> None:
         while leader.survey.census.catch_up(GLANCES_PER_TURN) or leader.engine.outputs.scan():
