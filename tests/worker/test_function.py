@@ -11,6 +11,7 @@ import pytest
 from carousel.errors import BadInput
 from carousel.protocol import template
 from carousel.protocol.shell import FUNCTION
+from carousel.protocol.worker import Resources
 from tests.support.payloads import alive
 from tests.support.sites import until
 
@@ -138,8 +139,16 @@ async def test_a_cancelled_call_and_a_lack_of_memory_end_the_process(call, bench
     await asyncio.wait([running])
     assert not alive(pid)
     pid = int((await call())["pid"])
-    assert bench.runner.shed()
+    assert bench.runner.shed() and bench.runner.shed()  # until its memory is free
     await until(lambda: not alive(pid) and not list(bench.scratch.glob("*/*")))
+    bench.runner.shed()
+    assert not bench.runner.shed()
+
+
+async def test_a_process_that_holds_more_than_its_tasks_declare_gets_no_other(call):
+    needs = Resources(memory_bytes=40 * 10**6)
+    pids = [(await call("kept.append(b'x' * 2 * 10**7)", resources=needs))["pid"] for _ in "abc"]
+    assert pids[0] == pids[1] != pids[2]
 
 
 @pytest.mark.parametrize("text", ["reco", "reco.py:run", "reco:run()", "a/b:run", ":run"])

@@ -1,8 +1,10 @@
 """A worker stops the greediest task before its own memory runs out."""
 
 import os
+import signal
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import pytest
 
@@ -64,6 +66,29 @@ def test_who_is_stopped(declared, used, growth, stopped):
     }
     found = memory.greediest(running, memory.Use(sum(used), dict(enumerate(used))), 1_000, growth)
     assert (found and (found[0].attempt.attempt, found[1].outcome)) == stopped
+
+
+@pytest.mark.parametrize(("number", "outcome"), [(0, "returned"), (1, "failed")])
+def test_a_function_is_blamed_only_in_a_process_of_its_own(number, outcome):
+    job = Job(attempt(1), payload("x"), shepherd=Mock(resident_bytes=500))
+    job.attempt.number = number
+    assert memory.greediest({1: job}, memory.Use(990, {1: 990}), 1_000, 0)[1].outcome == outcome
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the guard samples")
+@pytest.mark.parametrize("flags", [["--memory", "300MB"]])
+async def test_no_task_passes_the_workers_limit_between_two_looks(pilot, tmp_path):
+    """The pause stands for a worker that waits for a core."""
+    script = 'touch $0/up; until [ -e $0/go ]; do sleep 0.02; done; "$1" -c "$2" && touch $0/past'
+    pilot.assign("sh", "-c", script, str(tmp_path), sys.executable, "b'x' * 4 * 10**8", ">", "x")
+    await until((tmp_path / "up").exists)
+    pilot.process.send_signal(signal.SIGSTOP)
+    try:
+        (tmp_path / "go").touch()
+        await until(lambda: "sh" not in map(proc.name_of, proc.family_of(pilot.process.pid)))
+    finally:
+        pilot.process.send_signal(signal.SIGCONT)
+    assert not (tmp_path / "past").exists()
 
 
 @pytest.mark.parametrize("text", ["anon 5\nfile 90\nshmem 2", "rss 1\ntotal_rss 5\ntotal_shmem 2"])

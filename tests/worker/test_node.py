@@ -286,3 +286,11 @@ async def test_only_the_command_needs_a_slot(site):
         await until(lambda: 5 in endings(leader))
         puppet.finish(1, 3, 4)
         await until(lambda: len(told(leader, "results")) == 3)
+
+
+async def test_attempts_that_were_taken_for_short_ones_go_back_when_they_are_not(site, monkeypatch):
+    monkeypatch.setattr(node, "SURPLUS_S", 0.2)
+    async with working(site, *range(1, 11), slots=2, overlaps=True) as (leader, puppet, *_):
+        for number in (1, 2, 3):
+            (await until(lambda number=number: puppet.jobs.get(number))).free_slot()
+        await until(lambda: endings(leader) == {9: "returned", 10: "returned"})

@@ -40,7 +40,7 @@ class Resident:
     def call(self, order: Order, values: Values, remind: Reminder) -> Answer:
         if "CAROUSEL_SENT" in order.env:
             order.env["CAROUSEL_SENT"] = f"{self._home}/sent"
-        if self._living and not self._living[0].is_undisturbed():
+        if self._living and (order.wants_new_process or not self._living[0].is_undisturbed()):
             self._end(*self._living, replace(order, keep_log=None))
         flock, line = self._living = self._living or self._bring_to_life(order)
         request, reply = json.dumps([order.cwd, order.env, values.inputs]).encode(), b""

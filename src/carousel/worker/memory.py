@@ -89,6 +89,8 @@ def greediest(
     used_bytes, name = use.by_root[root], job.payload.name
     if not declared[root] and used_bytes <= full_bytes / len(running) and any(declared.values()):
         return job, NoResult("returned", "crowded out of the worker's memory")
+    if job.shepherd and job.shepherd.resident_bytes and not job.attempt.number:
+        return job, NoResult("returned", "out of memory, in a process that had run other tasks")
     wish = f"has a `memory` of {size(declared[root])}" if declared[root] else "declares no `memory`"
     advice = (
         f"The worker stopped this task as its {size(limit_bytes)} of memory were about to run out."

@@ -54,6 +54,7 @@ KEPT_RESULTS_PER_SLOT = 16
 KEPT_RESULTS_AT_LEAST = 1_000
 SLOTS_PER_AHEAD = 2  # for so many slots, one waiting attempt may fetch its inputs
 LEAD_S = 0.1  # it asks for as many more attempts as it has got through in this time
+SURPLUS_S = 1.0  # and it hands those back that it would no longer start in this time
 GAP_S_PER_EXTRA, MOST_GAP_S = 1e-4, 0.01  # with those in hand, its reports can be fewer
 STALE_PAUSES = Backoff(0.01, 1)
 
@@ -105,7 +106,8 @@ class Worker:
     ) -> None:
         self.offer = offer
         self.draining = False
-        self.changed = asyncio.Event()  # set whenever an attempt comes or goes
+        self.changed = asyncio.Event()  # set when `idle` or `draining` may have changed
+        self._was_idle = True
         self._runner, self._storage, self._events = runner, storage, events
         self._id = f"{offer.host}-{secrets.token_hex(6)}"
         self._link = LeaderLink(site, "worker", self._hello, self._receive)
@@ -116,6 +118,7 @@ class Worker:
         self._in_slots: set[int] = set()
         self._overlaps, self._input_bytes = overlaps, 0
         self._freed_at: deque[float] = deque(maxlen=KEPT_RESULTS_AT_LEAST)
+        self._most_extra = 0  # that it has asked for since its tasks were last slow
         self._kept: dict[int, _Kept] = {}
         self._offers = Offers()
         self._patience = Patience()
@@ -316,7 +319,9 @@ class Worker:
                 running.task.cancel()
 
     def _fill(self) -> None:
-        self.changed.set()
+        if self._was_idle or self.idle:
+            self._was_idle = self.idle
+            self.changed.set()
         waiting, ahead, slots = self._waiting, self._ahead, self.offer.slots
         while (line := ahead or waiting) and len(self._in_slots) < slots:
             job = next(iter(line.values()))
@@ -375,6 +380,24 @@ class Worker:
             self._freed_at.append(time.monotonic())
             self._next_report()
             self._fill()
+
+    def _lately_freed(self) -> int:
+        while self._freed_at and self._freed_at[0] < time.monotonic() - LEAD_S:
+            self._freed_at.popleft()
+        return len(self._freed_at)
+
+    def _return_surplus(self) -> None:
+        """If tasks have turned slow, a more urgent one would wait behind all that are in hand."""
+        wanted = round(self._lately_freed() * SURPLUS_S / LEAD_S)
+        count = min(self._most_extra, len(self._waiting) - self.offer.slots) - wanted
+        if count > 0:
+            self._stop(list(self._waiting)[-count:], NoResult("returned"))
+        if wanted and not self._closed:
+            asyncio.get_running_loop().call_later(SURPLUS_S, self._return_surplus)
+            return
+        if self._most_extra > self.offer.slots:  # the leader may not know yet that it wants fewer
+            self._next_report()
+        self._most_extra = 0
 
     def _take(self, needs: Resources, sign: int) -> None:
         cores, memory_bytes, scratch_bytes = self._used
@@ -495,9 +518,10 @@ class Worker:
             return
         if self._link.connected:
             self._events.flush()
-            while self._freed_at and self._freed_at[0] < time.monotonic() - LEAD_S:
-                self._freed_at.popleft()
-            report.draining, report.extra = self.draining, self._storing + len(self._freed_at)
+            report.draining, report.extra = self.draining, self._storing + self._lately_freed()
+            if report.extra and not self._most_extra:
+                asyncio.get_running_loop().call_later(SURPLUS_S, self._return_surplus)
+            self._most_extra = max(self._most_extra, report.extra)
             self._link.send(report)
             self._reported_at = time.monotonic()
         else:

@@ -30,6 +30,7 @@ IDLE_S = 10.0  # a shepherd whose attempt has succeeded waits about this long fo
 RESIDENT_FACTOR = 6  # and so many times as long, if it has a function's process
 STUCK_S = 0.5  # a killed shepherd that takes longer to end is in a flush, which nothing interrupts
 CLOSE_S = 5.0
+LEAVE_S = 2.0  # in which a dismissed function's process should give up its memory
 ASK_AGAIN_S, MOST_QUESTIONS = 1.0, 5  # about a log, whose command may not have started yet
 # Paths are passed as text, so both sides must encode them alike.
 WARDEN = (sys.executable, "-X", f"utf8={sys.flags.utf8_mode}", "-P", "-m", "carousel.worker.warden")
@@ -142,6 +143,7 @@ class Processes:
         self.on_gone: Callable[[Shepherd], None] = lambda _: None
         self._arguments = [str(scratch), *modules]
         self._idle: dict[bytes, list[Shepherd]] = {}  # by `function`, the longest idle first
+        self._leaving: dict[Shepherd, float] = {}  # with a function's process, and since when
         self._review: asyncio.TimerHandle | None = None
         self._start_warden()
 
@@ -221,14 +223,19 @@ class Processes:
             self._review = asyncio.get_running_loop().call_later(IDLE_S, self._dismiss_stale)
 
     def shed(self, keep_bytes: float) -> bool:
-        """Dismiss the longest idle until the rest hold no more memory. Say whether any went."""
+        """Dismiss the longest idle until the rest hold no more memory.
+
+        Return whether any is going, or has gone since the last call.
+        """
         idle = [x for alike in self._idle.values() for x in alike if x.resident_bytes]
         surplus = set()
         for shepherd in sorted(idle, key=lambda shepherd: -shepherd.idle_since):
             if (keep_bytes := keep_bytes - shepherd.resident_bytes) < 0:
                 surplus.add(shepherd)
         self._dismiss(surplus.__contains__)
-        return bool(surplus)
+        now, leaving = time.monotonic(), self._leaving
+        self._leaving = {x: at for x, at in leaving.items() if not x.is_gone and now < at + LEAVE_S}
+        return any(now < at + LEAVE_S for at in leaving.values())
 
     async def close(self) -> None:
         self._let_go()
@@ -270,5 +277,7 @@ class Processes:
             for shepherd in alike:
                 if is_surplus(shepherd):
                     shepherd.send(orders.Leave())
+                    if shepherd.resident_bytes:
+                        self._leaving[shepherd] = time.monotonic()
                 else:
                     self._idle.setdefault(function, []).append(shepherd)

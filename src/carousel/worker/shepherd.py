@@ -109,6 +109,9 @@ class Shepherd:
         order = program.order(begin.folder, values, call)
         if call.function and not self._resident:
             self._resident = Resident(call.function, begin.folder, self._flock)
+        elif self._resident:  # a task must not keep failing for what earlier ones have left
+            is_over = 0 < program.payload.resources.memory_bytes < self._resident.size_bytes
+            order.wants_new_process = is_over or attempt.number > 0
         output = self._produce(begin, program.payload, values, order, call.required)
         size, fresh = output.size, time.monotonic() < self._began + TARGETS_S
         resident_bytes = self._resident.size_bytes if self._resident else 0
