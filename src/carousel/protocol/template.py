@@ -67,6 +67,7 @@ class Template:
         self._is_script = shell.SCRIPT in command[:1]
         # No earlier release had scripts, so none needs the old rules.
         self._scope = scope = replace(scope, lenient=False) if self._is_script else scope
+        self._names = tuple(f"{{{name}}}" for name in scope.names)
         self._words = list(command[self._is_script :])
         for place, word in enumerate((*self._words, *required_outputs)):
             self._check_word(word, is_script=self._is_script and not place)
@@ -103,7 +104,8 @@ class Template:
 
     def file_name(self, path: str) -> str:
         """What to call an input on the worker's disk."""
-        name = self._plain(PurePosixPath(path).name)
+        last = path.rpartition("/")[2]
+        name = self._plain(PurePosixPath(path).name if last in ("", ".") else last)
         return name if len(name.encode()) <= NAME_LIMIT_BYTES else "input"
 
     def fill(self, values: Values) -> Invocation:
@@ -124,8 +126,7 @@ class Template:
                 continue
             filled = self._fill(shell.literal(word), values)
             # A name that begins a word must not be read as an option or a response file.
-            named = word.startswith(tuple(f"{{{name}}}" for name in self._scope.names))
-            disguised = named and filled.startswith(("-", "@"))
+            disguised = word.startswith(self._names) and filled.startswith(("-", "@"))
             argv.append(f"./{filled}" if disguised else filled)
         return Invocation(
             argv,
@@ -147,11 +148,16 @@ class Template:
         return name.replace("/", "%2F").replace("\0", "%00")
 
     def _fill(self, word: str, values: Values) -> str:
+        if "{" not in word:
+            return word
+        if word == "{input}" and values.inputs:
+            return str(values.inputs[0])
         return self._scope.fill(word, lambda key: self._value(key, values))
 
     def _fill_name(self, name: str, values: Values) -> str:
         """A column's text goes in as it is, so it could lead out of the output folder."""
-        return _inside_output(filled := self._fill(name, values), filled)
+        filled = self._fill(name, values)
+        return name if filled is name else _inside_output(filled, filled)
 
     def _value(self, key: str, values: Values) -> str:
         if numbered := NUMBERED.fullmatch("input0" if key == "input" else key):

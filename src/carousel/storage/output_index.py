@@ -465,8 +465,12 @@ class OutputIndex:
         return f"{self._layout.pending}/{attempt}"
 
     def _place(self, attempt: int) -> None:
-        files.make_folder(folder := self._layout.folder_of(attempt))
-        os.replace(self._pending(attempt), f"{folder}/{attempt}")
+        folder = self._layout.folder_of(attempt)
+        try:
+            os.replace(self._pending(attempt), f"{folder}/{attempt}")
+        except FileNotFoundError:
+            files.make_folder(folder)
+            os.replace(self._pending(attempt), f"{folder}/{attempt}")
 
 
 @contextlib.contextmanager

@@ -26,7 +26,9 @@ class Status:
         self._text = b"\n" + read(pid, file)
 
     def _field(self, key: bytes) -> bytes:
-        return self._text.partition(b"\n%s:\t" % key)[2].partition(b"\n")[0]
+        if (at := self._text.find(b"\n%s:\t" % key)) < 0:
+            return b""
+        return self._text[at + len(key) + 3 : self._text.find(b"\n", at + 1)]
 
     def ids(self, key: bytes) -> list[int]:
         """Give one id for each PID namespace, from ours inwards. Some kernels show none."""

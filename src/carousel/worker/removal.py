@@ -51,13 +51,12 @@ def _enter(name: str, parent: int | None) -> int | None:
 
 
 def _remove_files(folder: int) -> list[str]:
-    """Returns the names of the folders in it."""
+    """Return the names that are left in it, which may be folders."""
     folders = []
-    with contextlib.suppress(OSError), os.scandir(folder) as entries:
-        for entry in list(entries):
-            with contextlib.suppress(OSError):
-                if entry.is_dir(follow_symlinks=False):
-                    folders.append(entry.name)
-                else:
-                    os.unlink(entry.name, dir_fd=folder)
+    with contextlib.suppress(OSError):
+        for name in os.listdir(folder):
+            try:
+                os.unlink(name, dir_fd=folder)
+            except OSError:
+                folders.append(name)
     return folders

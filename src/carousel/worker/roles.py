@@ -73,9 +73,10 @@ class Process:
         if (child := self._last_child) and (child.runs or (child._doubted_id and child._has_marks)):
             child.becomes("job")
         self._may_become_job, self._last_child, self._last_job_at = False, None, None
+        is_first = not self.program and not self.parent  # the shepherd hands on no whole pipe
         self.program = proc.program_of(self.pid)
         self._is_shell = bool(SHELL.fullmatch(self.program))
-        if self._is_shell:  # Make hands a whole pipe to all that it starts
+        if self._is_shell and not is_first:  # Make hands a whole pipe to all that it starts
             reads, writes = proc.pipe_ends(self.pid)
             self._whole_pipes = reads.keys() & writes.keys()
 
