@@ -1,26 +1,31 @@
 """What ended campaigns cost a coordinator, in one process and with no network.
 
-    python -m bench.ended 100000
+    python -m bench.ended 100000 [TASKS]
 
-Each has committed 100 outputs, on two of twelve storage nodes. It prints CPU seconds, and memory.
+Each has committed 100 outputs, on two of twelve storage nodes, and then one of TASKS tasks is
+cancelled. It prints CPU seconds, and memory.
 """
 
 import gc
 import hashlib
 import json
 import sys
+import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 
+from carousel.coordinator import scratch
 from carousel.coordinator.survey import Survey
 from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
-from carousel.core.catalog.bulk import FileBatch
+from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.core.catalog.state import Catalog
 from carousel.core.durations import Durations
 from carousel.core.engine import Engine
@@ -64,11 +69,29 @@ def run_campaign(catalog: Catalog, number: int) -> None:
         for n in range(TASKS)
     ]
     catalog.apply(r.Committed(1, results, []))
+    catalog.sealing.advance()
+
+
+def end_a_large_one(catalog: Catalog, tasks: int) -> None:
+    before_mb, number = memory_mb(), len(catalog.campaigns)
+    catalog.attach("large", TaskBatch(pa.table({"files": np.arange(tasks, dtype="i4") % FILES})))
+    catalog.apply(r.Declared(0, CampaignSpec(name="large", command=["true"]), "large"))
+    for name in "attempt", "holders", "flags", "state", "failures":
+        getattr(catalog.campaigns[number], name)[:] = 0  # so that they take memory, as after a run
+    catalog.apply(r.PhaseChanged(0, number, r.Phase.CANCELLED, 0))
+    figures["large_mb"], turns_s, more = round(memory_mb() - before_mb), [], True
+    with timed("shelving_it"):
+        while more:
+            began, more = time.process_time(), catalog.sealing.advance()
+            turns_s.append(time.process_time() - began)
+    figures["longest_turn_s"] = round(max(turns_s), 3)
+    figures["large_sealed_mb"] = round(memory_mb() - before_mb)
 
 
 def main() -> None:
     gc.disable()  # a coordinator collects seldom
-    catalog, files = Catalog(), FileBatch(inventory(FILES))
+    store = partial(scratch.Mapping, Path(tempfile.gettempdir()))
+    catalog, files = Catalog(store), FileBatch(inventory(FILES))
     catalog.attach("files", files)
     catalog.apply(r.FilesAdded(0, "files"))
     for name in NODES:
@@ -87,7 +110,9 @@ def main() -> None:
         survey.status(survey.select(CampaignQuery())[0])
     figures["leader_mb"] = round(memory_mb() - before_mb)
     with timed("outputs_of_a_node"):
-        sum(1 for _ in needs.held_by(catalog.campaigns, 0, 4_096))
+        sum(1 for _ in needs.held_by(catalog.with_outputs(), 0, 4_096))
+    with timed("readers_of_1000_files"):
+        catalog.sealing.may_read(np.arange(0, FILES, FILES // 1_000, dtype=np.int32))
     with timed("node_destroyed"):
         engine.context.record(r.WrittenOff(2, 0, engine.context.next_id, True))
         engine.outputs.alarms()
@@ -96,7 +121,11 @@ def main() -> None:
     with timed("whole_snapshot"):
         facts, pages = snapshot.take(catalog, whole=True)
     with timed("restore"):
-        snapshot.restore(facts, pages.items(), lambda _: files)
+        stored = msgspec.msgpack.decode(facts, type=snapshot.AllFacts)
+        each = ((its, [(0, pages[n, 0])]) for n, its in enumerate(stored.campaigns))
+        snapshot.restore_in_turn(stored.site, each, lambda _: files, medium=store)
+    if sys.argv[2:]:
+        end_a_large_one(catalog, int(sys.argv[2]))
     print(json.dumps(figures))
 
 

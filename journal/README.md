@@ -64,7 +64,8 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [versions](versions.md) | one stored format; shapes pinned at each release; an upgrade with no recall |
 | [herds](herds.md) | a failover with 20,000 pilots: relays, the lease's thread, and waits that grow; renewing secrets and addresses |
 | [separate-machines](separate-machines.md) | a thousand workers on separate machines |
-| [many-campaigns](many-campaigns.md) | small submits, checkpoints in volumes, a paged `status`, and what ended campaigns cost |
+| [many-campaigns](many-campaigns.md) | small submits, checkpoints in volumes, a paged `status`, and what ended campaigns cost. Its dormant campaigns are **Replaced** by [sealing](sealing.md) |
+| [sealing](sealing.md) | ended campaigns on a scratch file, behind the same objects |
 | [the-page-in-a-crowd](the-page-in-a-crowd.md) | search, groups and failures on the page; a request's expected wait; `why` among 10,000 |
 
 ## Storage and transfers

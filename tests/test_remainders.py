@@ -62,7 +62,7 @@ def test_another_groups_paused_step_does_not_keep_a_production_at_its_limit():
     assert site.status("reco").committed == 30
 
 
-@known("ended campaigns are not sealed: journal/many-campaigns.md")
+@known("the shelf is made again at each start: journal/sealing.md")
 def test_a_restart_does_not_read_the_task_lists_of_ended_campaigns():
     site, read = Site(tidy(10)), []
     site.submit("done", each(range(10)))

@@ -74,6 +74,7 @@ class Log:
             for blob in r.blobs_of(record):
                 catalog.attach(blob, self.blobs[blob])
             catalog.apply(record)
+            catalog.sealing.advance(rows=3)  # as a follower does, with records in between
         changed = set(catalog.changes.since(count))
         for number in set(range(len(before))) - changed:  # which a checkpoint would not write again
             campaign = catalog.campaigns[number]

@@ -8,9 +8,11 @@ import numpy as np
 
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.succession import unvouched
+from carousel.core.outputs.needs import kept
 from carousel.core.outputs.owed import flagged
 from carousel.errors import Unavailable
 from carousel.protocol import commands as c
+from carousel.protocol.storage import OutputKey
 from tests.support.deliveries import OWN, URL, Follower, Moving, Restorable
 
 NAMES = ("reco", "skim")
@@ -172,3 +174,52 @@ class RoutedWalk(Walk):
 def test_routed_outputs_are_on_tape_and_a_follower_hears_of_just_those():
     seen = walk_all(RoutedWalk, range(15))
     assert seen["redos"] and seen["restores"] and seen["moves"] and seen["deliveries"]
+
+
+class SealedWalk(Walk):
+    """Its campaign has no step and no redo at first, so the faults meet it sealed."""
+
+    def __init__(self, seed: int) -> None:
+        self.rng = Random(seed)
+        self.site = Restorable(path=OWN, drop=self.rng.random() < 0.3, settle=False)
+        self.backups, self.seen = [self.site.back_up()], Counter()
+
+    def lose_a_copy(self) -> None:
+        site, task = self.site, self.rng.randrange(4)
+        campaign = site.catalog.campaign("reco")
+        if kept(campaign, np.array([task]))[0] and min(holders := campaign.holders[task]) >= 0:
+            node, attempt = int(self.rng.choice(holders.tolist())), campaign.attempt_at[task]
+            site.engine.at(site.now).outputs.strike(node, [OutputKey(campaign.id, task, attempt)])
+
+    def move(self) -> None:
+        site, rng = self.site, self.rng
+        self.seen["moves"] += 1
+        if self.seen["moves"] > MOVES - 5:
+            super().move()
+            return
+        moves = {
+            "a lost copy": self.lose_a_copy,
+            "a backup": lambda: self.backups.append(site.back_up()),
+            "a restore": self.restore,
+            "a restart": site.restart,
+            "a reader": lambda: site.page("0"),
+        }
+        if last := self.seen["moves"] == MOVES - 5:
+            moves = {"a redo": lambda: self.redo("reco", [1]), "a step": lambda: None}
+        name = rng.choice(list(moves))
+        self.seen[f"sealed at {name}"] += site.catalog.campaign("reco").sealed
+        moves[name]()
+        if last:
+            site.step("skim", "reco", destination=c.Destination(url=URL, path=OWN))
+            self.backups = [site.back_up()]  # nobody reads the manifests of a forgotten campaign
+        site.wait(rng.choice([1, 300]))
+
+    def end(self) -> None:
+        super().end()
+        for it in self.site.catalog.campaigns:
+            assert (it.holders[kept(it, slice(None))] >= 0).all()
+
+
+def test_a_sealed_campaign_is_repaired_restored_redone_and_read():
+    seen = walk_all(SealedWalk, range(10))
+    assert sum(name.startswith("sealed at") for name in seen) == 7

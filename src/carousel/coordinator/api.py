@@ -33,6 +33,7 @@ from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.watch import Watch
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.shelf import ShelfDamaged
 from carousel.core.people import groups
 from carousel.errors import BadInput, CarouselError, Unavailable
 from carousel.net import http, hub, search, wire
@@ -173,6 +174,9 @@ class Api:
             except OSError as error:  # a full or failing disk, which soon costs it the lead too
                 cause = error.strerror or error
                 raise Unavailable(f"{me.name} cannot use its data folder: {cause}") from error
+            except ShelfDamaged as error:
+                leading.leader.give_up(error)
+                raise Unavailable(f"{me.name} has to read its log again: {error}") from error
             except CarouselError as refusal:
                 if not isinstance(refusal, Unavailable):  # it is final, so it must not be stale
                     await leading.leader.confirm()

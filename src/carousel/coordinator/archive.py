@@ -24,7 +24,7 @@ class ArchiveStore:
     """It outlives terms. Every call blocks, and any thread may make it."""
 
     def __init__(self, blobs: Blobs, folder: Path) -> None:
-        self._blobs, self._folder = blobs, folder
+        self._blobs, self.folder = blobs, folder
         self._segments: dict[str, Segment] = {}
         self._opening: dict[str, threading.Lock] = {}
         self._latest: tuple[list[str], Archive] = [], Archive(folder)
@@ -32,7 +32,7 @@ class ArchiveStore:
 
     def tidy(self) -> None:
         """Remove what no blob stands behind. Call this before the first use."""
-        for path in self._folder.glob("*"):
+        for path in self.folder.glob("*"):
             blob = path.stem.partition("+")[0]
             if path.suffix != _SUFFIX or len(blob) != 64 or not self._blobs.path(blob).exists():
                 path.unlink()
@@ -58,7 +58,7 @@ class ArchiveStore:
         with self._lock:
             known, archive = self._latest
             if known != blobs[: len(known)]:
-                known, archive = [], Archive(self._folder)
+                known, archive = [], Archive(self.folder)
             if more := blobs[len(known) :]:
                 with ThreadPoolExecutor(THREADS) as pool:
                     archive = archive.plus(list(pool.map(self._segment, more)))
@@ -68,7 +68,7 @@ class ArchiveStore:
     def _segment(self, blob: str) -> Segment:
         with self._opening.setdefault(blob, threading.Lock()):
             if blob not in self._segments:
-                source, path = self._blobs.path(blob), self._folder / (blob + _SUFFIX)
+                source, path = self._blobs.path(blob), self.folder / (blob + _SUFFIX)
                 with suppress(Unavailable, OSError):  # it is then tried here
                     if not path.exists() and source.stat().st_size > THREAD_LIMIT_BYTES:
                         offload.in_process(_derive, source, path)

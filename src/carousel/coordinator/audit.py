@@ -23,6 +23,7 @@ ANSWER_S = 60
 SLOWEST_COPIES_PER_S = 1_000  # at which a node looks at its staged files
 SECOND_LOOK_S = 1.0  # a copy that is on its way out has this long to go
 # Past either, a node's outputs are only looked for. Its own scrub reads them through.
+CAMPAIGNS_PER_TURN = 256
 DEEP_LIMIT_BYTES = 4 << 30
 DEEP_LIMIT_OUTPUTS = 1_000_000
 SLOWEST_BYTES_PER_S = 10e6
@@ -31,9 +32,10 @@ EXAMPLES = 3
 
 async def audit(leading: LeaderContext) -> Audit:
     """What it finds missing or corrupt is repaired, so a later audit may well be clean."""
-    context, campaigns = leading.engine.context, leading.catalog.campaigns
+    context, catalog = leading.engine.context, leading.catalog
     found = Audit(problems=[], notes=[], staged_files=0, buffer_bytes=0, outputs=0)
-    found.outputs = sum(int(kept(c, slice(None)).sum()) for c in campaigns)
+    found.outputs = catalog.sealing.outputs
+    found.outputs += sum(int(kept(c, slice(None)).sum()) for c in catalog.unsealed())
     present = [node for node in context.nodes if node.facts.standing != "destroyed"]
     most_bytes = DEEP_LIMIT_BYTES + m.ROW_BYTES * found.outputs
     deep = [n.output_bytes <= most_bytes and found.outputs <= DEEP_LIMIT_OUTPUTS for n in present]
@@ -50,7 +52,11 @@ async def audit(leading: LeaderContext) -> Audit:
     shares_bytes = sum(node.facts.share_bytes for node in context.nodes if node.facts.share_known)
     if shares_bytes > context.settings.cap_bytes:
         found.problems.append(f"the shares add up to {shares_bytes:,} bytes, which is past the cap")
-    for campaign in campaigns:
+    while leading.engine.outputs.scan():
+        await asyncio.sleep(0)
+    for turn, campaign in enumerate(catalog.with_outputs(), 1):
+        if not turn % CAMPAIGNS_PER_TURN:
+            await asyncio.sleep(0)
         if lost := leading.engine.outputs.lost(campaign.id):
             found.problems.append(
                 f"no good copy is left of {units.count(lost, 'output')} of {campaign.name}"
@@ -136,7 +142,7 @@ async def _missing_outputs(
 ) -> None:
     missing: Counter[str] = Counter()
     timeout_s = ANSWER_S + deep * node.output_bytes / SLOWEST_BYTES_PER_S
-    for bundle in held_by(leading.catalog.campaigns, node.facts.id, PAGE_OUTPUTS):
+    for bundle in held_by(leading.catalog.with_outputs(), node.facts.id, PAGE_OUTPUTS):
         if not bundle:
             await asyncio.sleep(0)
             continue

@@ -18,7 +18,7 @@ from carousel.consensus.interface import Checkpoint, Term
 from carousel.coordinator import ledger, tables, volumes
 from carousel.coordinator.batches import Segment
 from carousel.coordinator.offload import Offload
-from carousel.coordinator.replica import CheckpointBody, CheckpointHead, Replica
+from carousel.coordinator.replica import CheckpointBody, CheckpointHead, Replica, Spans
 from carousel.coordinator.volumes import StoredCampaign, Volume
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.campaign import Facts
@@ -39,7 +39,7 @@ _decode_facts = msgspec.msgpack.Decoder(Facts).decode
 class _Cut:
     sequence: int
     snapshot: Snapshot
-    span_sequences: dict[int, list[int]]
+    span_sequences: Spans
 
 
 def _volume_of(campaign: int) -> int:
@@ -115,22 +115,32 @@ class Checkpoints:
     async def _write_volumes(self, cut: _Cut) -> None:
         """All is copied before anything is spread, since commits cost more until it is."""
         blobs = self._replica.blobs
-        drafts: dict[int, Volume] = {}
+        drafts: dict[int, Volume] = {}  # these wait for the names of their long pages
+        written: dict[int, tuple[Path, list[str]]] = {}  # each with the blobs that it names
         long_pages: dict[PageKey, Path] = {}
+
+        def write(number: int) -> None:
+            volume, path = drafts.pop(number), blobs.scratch()
+            written[number] = path, volumes.blobs_of(volume)
+            volumes.write(volume, path)
+
         try:
             with closing(cut.snapshot):
                 for number, ids in groupby(cut.snapshot.campaigns, _volume_of):
                     draft = partial(self._draft, cut, number, list(ids), long_pages)
+                    before = len(long_pages)
                     drafts[number] = await waits.in_thread(draft)
-            page_blobs = {key: await blobs.publish(path) for key, path in long_pages.items()}
+                    if len(long_pages) == before:
+                        await waits.in_thread(partial(write, number))
+            for (campaign, page), path in long_pages.items():
+                drafts[_volume_of(campaign)][campaign].refer(page, await blobs.publish(path))
+            for number in list(drafts):
+                await waits.in_thread(partial(write, number))
+            for number, (path, named) in written.items():
+                self._volumes[number] = [await blobs.publish(path), *named]
         finally:
-            for path in long_pages.values():
+            for path in (*long_pages.values(), *(path for path, _ in written.values())):
                 path.unlink(missing_ok=True)
-        for (campaign, page), blob in page_blobs.items():
-            drafts[_volume_of(campaign)][campaign].refer(page, blob)
-        for number, volume in drafts.items():
-            await asyncio.to_thread(volumes.write, volume, path := blobs.scratch())
-            self._volumes[number] = [await blobs.publish(path), *volumes.blobs_of(volume)]
 
     def _draft(
         self, cut: _Cut, number: int, changed: list[int], long_pages: dict[PageKey, Path]
@@ -142,7 +152,7 @@ class Checkpoints:
             stored = volume.setdefault(campaign, StoredCampaign())
             stored.facts = taken.facts(campaign)
             stored.facts_blobs = snapshot.blobs_of(_decode_facts(stored.facts))
-            stored.span_sequences = cut.span_sequences.get(campaign, [])
+            stored.span_sequences = list(cut.span_sequences.get(campaign, ()))
             for page in taken.pages[campaign]:
                 table = taken.page(key := (campaign, page))
                 if isinstance(table, bytes):
@@ -151,6 +161,7 @@ class Checkpoints:
                     stored.enclose(page, table)
                 else:
                     tables.write(table, long_pages.setdefault(key, blobs.scratch()), "zstd")
+        taken.forget(changed)
         return volume
 
     async def _segment(self, through: int) -> Segment:

@@ -17,6 +17,7 @@ from carousel.core.catalog.account import redo_forgotten
 from carousel.core.catalog.campaign import LAST_CLAIMING, NO_NODE, Campaign, Step
 from carousel.core.catalog.failure_groups import OTHERS
 from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import NONE
 from carousel.core.catalog.succession import unreplaced
 from carousel.core.outputs import deletion
@@ -51,7 +52,7 @@ def detail(leading: LeaderContext, campaign: Campaign) -> CampaignDetail:
         destination_urls=[*{it.url: None for c in campaign.family for it in c.destinations}],
         manifests=campaign.root.manifest_folder,
         active=facts.spans.copy(),
-        active_sequences=leading.leader.replica.span_sequences.get(campaign.id, []).copy(),
+        active_sequences=list(leading.leader.replica.span_sequences.get(campaign.id, ())),
         history=_signed(leading, [Moment(at=x.at, what=x.what) for x in facts.decisions]),
     )
 
@@ -216,7 +217,7 @@ async def file_story(leading: LeaderContext, name: str) -> Story:
             f"it was {'retired from' if file in files.retired else 'corrected in'} the inventory"
         )
     readers, all_committed = {}, True
-    found = await asyncio.to_thread(_all_readers, leading.catalog.campaigns.copy(), file)
+    found = await asyncio.to_thread(_all_readers, leading.catalog, file)
     for campaign, tasks in found:
         if campaign.state_at[tasks[0]] < TaskState.COMMITTED:
             all_committed = False
@@ -234,9 +235,9 @@ async def file_story(leading: LeaderContext, name: str) -> Story:
     return Story(subject=f"file {name}", now=now, history=await _history(leading, readers))
 
 
-def _all_readers(campaigns: list[Campaign], file: int) -> list[tuple[Campaign, list[int]]]:
+def _all_readers(catalog: Catalog, file: int) -> list[tuple[Campaign, list[int]]]:
     """In each campaign, the tasks that still claim the file come first."""
-    found = ((it, tasks) for it in campaigns if len(tasks := it.tasks.reading(file)))
+    found = ((it, tasks) for it, tasks, _ in catalog.reading(np.array([file], np.int32)))
     return [(it, tasks[np.argsort(it.state[tasks], kind="stable")].tolist()) for it, tasks in found]
 
 

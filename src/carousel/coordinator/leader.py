@@ -204,6 +204,11 @@ class Leader:
         self._batch.sealed.append(segment)
         await self.confirm()
 
+    def give_up(self, cause: Exception) -> None:
+        """End the term. `run` raises the cause."""
+        if not self.ended.done():
+            self.ended.set_exception(cause)
+
     def _guarded(self, call: Callable[[*Arguments], None], *arguments: *Arguments) -> None:
         """A bug in the core must end the process, not just the connection that met it."""
         if not self.ended.done():

@@ -28,6 +28,7 @@ from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import Replica
 from carousel.coordinator.uploads import Uploads
 from carousel.coordinator.watch import Watch
+from carousel.core.catalog.shelf import ShelfDamaged
 from carousel.errors import Forbidden, Unavailable
 from carousel.locality import heap
 from carousel.net import http, search, security, wire
@@ -130,9 +131,10 @@ class Coordinator:
     async def _take_terms(self) -> NoReturn:
         while True:
             chores = self.watch.copy_history(), self.relay.run(), self._keep_indexed()
+            following = self._replica.follow(self.log), self._replica.keep_sealing()
             try:
-                await self._lead(await first(self._replica.follow(self.log), *chores))
-            except Lost as lost:
+                await self._lead(await first(*following, *chores))
+            except (Lost, ShelfDamaged) as lost:
                 log.warning("reading the log again", extra={"cause": str(lost)})
             self._old_catalogs.add(self._replica.catalog)
             self._replica = Replica(self.log.blobs, self._archives)

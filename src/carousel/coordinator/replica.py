@@ -2,9 +2,11 @@
 
 import asyncio
 import time
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import aclosing
-from itertools import chain
-from typing import Any, cast
+from functools import partial
+from typing import Any, NoReturn, cast
 
 import msgspec
 
@@ -19,18 +21,19 @@ from carousel.consensus.interface import (
     Restored,
     Term,
 )
-from carousel.coordinator import batches, tables, volumes
+from carousel.coordinator import batches, scratch, tables, volumes
 from carousel.coordinator.archive import ArchiveStore
 from carousel.coordinator.batches import Batch, Segment
 from carousel.coordinator.ledger import Ledger, campaigns_in
 from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
-from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.state import Catalog
+from carousel.core.catalog.campaign import Campaign, Facts
+from carousel.core.catalog.state import Catalog, SiteFacts
 from carousel.files import require_format
 from carousel.protocol.base import first_id
 
 MAX_TURN_S = 0.02  # of catching up, before the loop may do something else
+SEAL_EVERY_S = 0.1
 # These can take a pass over millions of rows, for which the workers that a follower relays must not
 # wait. Nothing else reads a follower's catalog, so a thread may apply them.
 _BULKY = r.FilesAdded, r.FilesMoved, r.FilesCorrected, r.TasksAdded
@@ -54,20 +57,38 @@ class CheckpointBody(msgspec.Struct):
     span_sequences: dict[int, list[int]] = {}
 
 
-def _open(
-    body: CheckpointBody, blobs: Blobs, archives: ArchiveStore
-) -> tuple[Catalog, dict[int, list[int]]]:
+_Stored = Iterator[tuple[Facts, Iterable[tuple[int, snapshot.Page]]]]
+Spans = dict[int, Sequence[int]]
+
+
+def _medium(archives: ArchiveStore) -> partial[scratch.Mapping]:
+    return partial(scratch.Mapping, archives.folder.parent)
+
+
+def _open(body: CheckpointBody, blobs: Blobs, archives: ArchiveStore) -> tuple[Catalog, Spans]:
     """Return the checkpoint's catalog, and its campaigns' `span_sequences`. It blocks."""
-    path = blobs.path
-    stored = {n: it for blob in body.volumes for n, it in volumes.read(path(blob)).items()}
-    facts = body.facts or snapshot.joined(body.site, (it.facts for it in stored.values()))
-    pages = chain(
-        ((key, tables.read(path(blob))) for key, blob in body.pages),
-        (((n, page), table) for n, it in stored.items() for page, table in it.pages(path)),
-    )
-    spans = body.span_sequences | {n: it.span_sequences for n, it in stored.items()}
+    path, spans = blobs.path, Spans(body.span_sequences)
+
+    def in_volumes() -> _Stored:
+        for blob in body.volumes:
+            for number, it in volumes.read(path(blob)).items():
+                spans[number] = tuple(it.span_sequences)
+                yield msgspec.msgpack.decode(it.facts, type=Facts), it.pages(path)
+
+    def in_the_body(campaigns: list[Facts]) -> _Stored:
+        pages = defaultdict(list)
+        for (number, page), blob in body.pages:
+            pages[number].append((page, blob))
+        for number, facts in enumerate(campaigns):
+            yield facts, ((page, tables.read(path(blob))) for page, blob in pages[number])
+
+    if body.facts:
+        facts = msgspec.msgpack.decode(body.facts, type=snapshot.AllFacts)
+        site, each = facts.site, in_the_body(facts.campaigns)
+    else:
+        site, each = msgspec.msgpack.decode(body.site, type=SiteFacts), in_volumes()
     loaders = lambda blob: tables.MappedTasks(path(blob)), archives.load_all
-    return snapshot.restore(facts, pages, *loaders), spans
+    return snapshot.restore_in_turn(site, each, *loaders, _medium(archives)), spans
 
 
 def _lost_a_redo(saved: Campaign, restored: Restored) -> bool:
@@ -79,12 +100,13 @@ def _lost_a_redo(saved: Campaign, restored: Restored) -> bool:
 class Replica:
     def __init__(self, blobs: Blobs, archives: ArchiveStore) -> None:
         self.blobs, self.archives = blobs, archives
-        self.catalog = Catalog()
+        self.catalog = Catalog(_medium(archives))
+        self._applying = False  # a batch, perhaps in a thread
         self.ledger = Ledger(blobs, [])
         self.sequence = 0  # of the last entry known to be durable
         self.checkpointed = self.files_checkpointed = 0  # a sequence, and the files there were
         # For each campaign, the batches that opened and closed its active spans, in turn.
-        self.span_sequences: dict[int, list[int]] = {}
+        self.span_sequences: Spans = {}
         self._redone: dict[int, int] = {}  # for `Entry.redone_before`
 
     async def follow(self, log: Log) -> Term:
@@ -94,6 +116,12 @@ class Replica:
         except checked.Damaged as error:  # the log gets a good copy before it names it again
             raise Lost(str(error)) from error
 
+    async def keep_sealing(self) -> NoReturn:
+        """Run this beside `follow`. A leader's core does the same in its steps."""
+        while True:
+            more = not self._applying and self.catalog.sealing.advance()
+            await asyncio.sleep(0 if more else SEAL_EVERY_S)
+
     async def _follow(self, log: Log) -> Term:
         assembler, turn_began = batches.Assembler(), time.monotonic()
         async with aclosing(cast(Any, log.follow(self.sequence))) as items:
@@ -101,7 +129,10 @@ class Replica:
                 match item:
                     case Entry():
                         if data := assembler.add(item):
+                            self._applying = True
                             await self._apply(item.sequence, data)
+                            self._applying = False
+                            self.catalog.sealing.advance()
                     case Checkpoint():
                         await self._restore(item)
                     case Restored():
@@ -124,7 +155,7 @@ class Replica:
                 facts = self.catalog.campaigns[record.campaign].facts
                 edges = self.span_sequences.get(record.campaign, [])
                 more = [sequence] * (2 * len(facts.spans) - facts.settled - len(edges))
-                self.span_sequences[record.campaign] = edges + more  # a checkpoint may share it
+                self.span_sequences[record.campaign] = (*edges, *more)  # a checkpoint may share it
 
     def note_durable(self, sequence: int, batch: Batch, data: bytes, campaigns: set[int]) -> None:
         self.sequence = sequence
@@ -180,7 +211,7 @@ class Replica:
         self.ledger = Ledger(self.blobs, body.segments)
         self._redone = {
             campaign.id: checkpoint.sequence
-            for campaign in self.catalog.campaigns
+            for campaign in self.catalog.unsealed()
             if campaign.redone_total
         }
         self.checkpointed, self.files_checkpointed = checkpoint.sequence, len(self.catalog.files)

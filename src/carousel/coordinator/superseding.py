@@ -80,7 +80,7 @@ async def finish_redos(leading: LeaderContext) -> NoReturn:
 async def _count_superseded(leading: LeaderContext) -> None:
     """Once for each catalog, since any of its redos may have been given to release 0.1.0."""
     catalog, superseded = leading.catalog, TaskState.SUPERSEDED
-    redone = [c for c in catalog.campaigns if c.facts.counts[superseded] and not c.step]
+    redone = [c for c in catalog.unsealed() if c.facts.counts[superseded] and not c.step]
     if catalog.site.superseded_counted or not redone:
         return
     await leading.leader.confirm()

@@ -7,7 +7,6 @@ besides. In a crowd they are examined in turns, so an alarm may take a minute to
 import math
 from collections import Counter
 from collections.abc import Collection, Iterable
-from difflib import get_close_matches
 from itertools import islice
 
 from msgspec.structs import replace
@@ -23,7 +22,6 @@ from carousel.units import count
 
 TURN_CAMPAIGNS = 200
 MAX_ALARMS_OF_A_KIND = 100
-MOST_COMPARED_NAMES = 500  # the latest, for a hint at a misspelt one
 # These are read off a campaign's row, or its deliveries.
 _OF_A_ROW = (
     "campaign_stalled", "outputs_cramped", "redo_unfinished",
@@ -62,8 +60,7 @@ class Survey:
     def _id_of(self, name: str) -> int:
         known = self._catalog.campaign_ids
         if name not in known:
-            close = get_close_matches(name, list(islice(reversed(known), MOST_COMPARED_NAMES)), 1)
-            hint = "".join(f"; is it {other}?" for other in close)
+            hint = "".join(f"; is it {other}?" for other in self._catalog.names_like(name))
             raise NotFound(f"there is no campaign named {name!r}{hint}")
         return known[name]
 

@@ -291,6 +291,8 @@ class Engine(Generic[S]):
     def step(self, now: float) -> Ready:
         context = self.context
         context.now = now
+        if context.catalog.sealing.advance(context.settings.portions.files):
+            context.wake(now)
         self._judge_offers()
         context.timers.fire(now)
         while context.hang_ups:

@@ -7,8 +7,11 @@ import numpy as np
 from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.store import DELETING, GONE, STAGED, Copy, Store
 from carousel.core.catalog.records import TaskState
+from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context
 from carousel.core.engine import Engine
+from carousel.core.outputs.needs import kept
+from carousel.core.outputs.owed import owed, untold
 from carousel.core.peers.presence import SUSPECT
 from carousel.core.plan.progress import OWED, UNREAD, Progress
 from carousel.core.recall.visits import Visits
@@ -27,6 +30,7 @@ def validate(engine: Engine[Scheduler]) -> None:
     """Call it just after a step."""
     context, of = engine.context, engine.scheduler
     _catalog(context)
+    _sealed(context.catalog)
     _buffer(context, of.buffer)
     _visits(of.visits)
     if of.admission.course:
@@ -51,6 +55,27 @@ def _catalog(context: Context) -> None:
             raise Inconsistent(f"{campaign.name} has held tasks, and no failure to show for it")
     connected = {node.peer: node for node in context.nodes if node.peer is not None}
     _same("nodes by connection", context.node_at, connected)
+
+
+def _sealed(catalog: Catalog) -> None:
+    sealing, sealed = catalog.sealing, [it for it in catalog.campaigns if it.sealed]
+    _same("unsealed", catalog.unsealed(), [it for it in catalog.campaigns if not it.sealed])
+    outputs, sizes, use = 0, Counter[tuple[int, ...]](), Counter[object]()
+    for campaign in sealed:
+        holders = np.sort(campaign.holders[:][kept(campaign, slice(None))]).tolist()
+        outputs += len(holders)
+        for pair in holders:
+            sizes[tuple(pair)] += round(campaign.mean_output_bytes)
+        party = catalog.owner_of(campaign), campaign.spec.group
+        use[party] += int(len(holders) * campaign.mean_output_bytes)
+        if campaign.destination:
+            behind = untold(campaign, slice(None)) & bool(campaign.facts.manifests)
+            due = np.flatnonzero(owed(campaign, slice(None)) | behind).tolist()
+            _same(f"what the destination of {campaign.name} lacks", [], due)
+    pairs, sums = sealing.output_bytes.items()
+    by_pair = dict(zip(map(tuple, pairs.tolist()), sums.tolist(), strict=True))
+    _same("sealed outputs", (sealing.outputs, by_pair), (outputs, dict(sizes)))
+    _same("their bytes", Counter({key: its["kept_bytes"] for key, its in sealing.use.items()}), use)
 
 
 def _buffer(context: Context, buffer: Buffer) -> None:

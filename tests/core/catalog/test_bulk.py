@@ -54,10 +54,12 @@ def test_the_readers_of_a_file_are_found_in_any_part_of_a_growing_list(monkeypat
     monkeypatch.setattr(bulk, "SEARCHED_INPUTS", 3)
     inputs = [[1], [2], [9], [3], [4], [2], [20, 3], [5, 30]]
     first = named(inputs[:6])
-    assert first.reading(2).tolist() == [1, 5]
+    assert first.reading(np.array([2]))[0].tolist() == [1, 5]
     longer = first.plus(TaskBatch(pa.table({"files": inputs[6:]})))
     for file in range(32):
-        assert longer.reading(file).tolist() == [n for n, its in enumerate(inputs) if file in its]
+        assert longer.reading(np.array([file]))[0].tolist() == [
+            n for n, its in enumerate(inputs) if file in its
+        ]
 
 
 def test_datasets_are_ranges_that_a_move_splits_and_joins():

@@ -78,7 +78,7 @@ class Corrections:
     def _resume(self) -> None:
         """An earlier leader may have ended before it let a correction's tasks in again."""
         catalog = self._context.catalog
-        for campaign in catalog.campaigns:
+        for campaign in catalog.unsealed():
             if campaign.facts.counts[TaskState.DEFERRED] and campaign.unfinished:
                 tasks, files = _corrected_inputs(catalog, campaign)
                 # Deferring a task raises its floor, so these have not been deferred since.
@@ -87,14 +87,9 @@ class Corrections:
                     self._scheduler.retry(campaign, np.unique(tasks), lambda: None)
 
     def _readers(self, batch: FileBatch) -> list[_Readers]:
-        catalog = self._context.catalog
-        chosen = np.zeros(len(catalog.files), np.bool_)
-        chosen[_rewritten(batch)] = True
-        found = []
-        for campaign in catalog.campaigns:
-            if not (read := chosen[campaign.tasks.inputs]).any():
-                continue
-            tasks = np.unique(campaign.tasks.tasks_at(read))
+        found, files = [], np.unique(_rewritten(batch)).astype(np.int32)
+        for campaign, repeated, _ in self._context.catalog.reading(files):
+            tasks = np.unique(repeated)
             state = campaign.state[tasks]
             unfinished = tasks[(state <= TaskState.DEFERRED) & bool(campaign.unfinished)]
             committed = int(np.count_nonzero(state == TaskState.COMMITTED))
@@ -105,7 +100,7 @@ class Corrections:
         """Those that have any of the files as a shared one."""
         return [
             supplier.supplies
-            for supplier in self._context.catalog.campaigns
+            for supplier in self._context.catalog.unsealed()
             if supplier.supplies and np.isin(supplier.tasks.inputs, _rewritten(batch)).any()
         ]
 

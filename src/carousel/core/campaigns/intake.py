@@ -1,6 +1,5 @@
 """Whatever adds claims: new and resumed campaigns, from their review to their acknowledgement."""
 
-import difflib
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
@@ -36,7 +35,7 @@ class Intake:
         self.signer = Signer(context)
         self._waiters: list[_Waiter] = []
         self._reserved: set[str] = set()  # the names of redos that are between two turns
-        for campaign in context.catalog.campaigns:
+        for campaign in context.catalog.unsealed():
             if campaign.active and not campaign.facts.settled:
                 self._settle_after_barrier(campaign)
 
@@ -251,7 +250,7 @@ class Intake:
         if wanted == name:
             raise BadInput(f"{name} cannot read its own outputs")
         if wanted not in catalog.campaign_ids:
-            close = difflib.get_close_matches(wanted, catalog.campaign_ids, 1)
+            close = catalog.names_like(wanted)
             hint = f"is it {close[0]}?" if close else "submit that first"
             raise BadInput(
                 f"there is no campaign {wanted!r} whose outputs {name} could read: {hint}"

@@ -82,7 +82,9 @@ class Redos:
         known = self._catalog.campaign(redo.name)
         declared = known.facts.declared
         same = declared.parent == parent.id and redo.command in (None, known.spec.command)
-        same &= all(x.name != redo.name for c in self._catalog.campaigns for x in c.facts.redone_as)
+        same &= all(
+            x.name != redo.name for c in self._catalog.unsealed() for x in c.facts.redone_as
+        )
         if named is not None:
             asked = len(named[parent.root.id])
             same &= asked == len(named.get(known.id, ()))

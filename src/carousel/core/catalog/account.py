@@ -12,7 +12,6 @@ from carousel.core.catalog.steps import Ints
 from carousel.core.catalog.succession import (
     DELIVERED,
     forgotten_redo,
-    manifests_unread,
     withdrawn,
 )
 from carousel.protocol.alarms import Alarm
@@ -58,7 +57,7 @@ def fold(catalog: Catalog, status: Status) -> None:
             row.output_bytes -= _withdrawn_bytes(campaign, rows_void, row.output_bytes)
             row.committed_input_bytes -= catalog.input_bytes_of(campaign, rows_void)
         row.delivered = _delivered(campaign, rows_void)
-        if campaign.root.facts.redo_forgotten or manifests_unread(campaign):
+        if campaign.root.facts.redo_forgotten or campaign.manifests_unread:
             row.undelivered += row.delivered * bool(campaign.destination)
             row.delivered = 0
         row.committed, row.superseded = row.committed - void, row.superseded + void
@@ -84,7 +83,7 @@ def fold(catalog: Catalog, status: Status) -> None:
     for campaign, row in zip(campaigns, rows.values(), strict=True):
         if alarm := redo_forgotten(campaign):
             alarms += [alarm] * (alarm.subject == campaign.name)
-            reading = any(map(manifests_unread, campaign.root.family))  # `resume` comes after that
+            reading = any(it.manifests_unread for it in campaign.family)  # `resume` follows that
             if row.state in ("done", "cancelled", "delivering", "held", "idle") and not reading:
                 commands = list(alarm.commands)
                 why = Why(limit="owner", message=alarm.message, commands=commands, blocked=True)

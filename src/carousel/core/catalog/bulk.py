@@ -13,6 +13,7 @@ from carousel.core.catalog.texts import ABSENT, Chunk, Numerals, Texts, decoded
 NO_CARTRIDGE = -1
 FIELD = "field:"  # before the name of a column whose cells are placeholders
 SEARCHED_INPUTS = 1 << 16  # at a time
+SIFTED_IDS = 1 << 10
 LARGE_ROWS, ROOM_ROWS = 1 << 20, 1 << 29
 
 _counting = np.zeros(0, np.int32)  # 0, 1, 2 and so on: the offsets of every list of single inputs
@@ -37,6 +38,22 @@ def extended(column: NDArray[Any], count: int) -> NDArray[Any]:
 
 def _zeros(like: NDArray[Any], count: int) -> NDArray[Any]:
     return np.zeros((count, *like.shape[1:]), like.dtype)
+
+
+def among(ids: NDArray[Any], rising: NDArray[Any]) -> NDArray[np.bool_]:
+    """Say which of the ids are among the rising ones, at a cost that goes by the former."""
+    if len(ids):
+        rising = rising[rising.searchsorted(ids.min()) : rising.searchsorted(ids.max(), "right")]
+    if len(rising) > len(ids):
+        return np.asarray(rising.take(rising.searchsorted(ids), mode="clip") == ids)
+    if len(ids) < SIFTED_IDS or len(rising) < SIFTED_IDS // 256:
+        return np.isin(ids, rising)
+    sieve = np.zeros(LARGE_ROWS, np.bool_)  # by their low bits, which is quicker than a search
+    sieve[rising & LARGE_ROWS - 1] = True
+    found: NDArray[np.bool_] = sieve.take(ids & LARGE_ROWS - 1)
+    likely = ids[found]
+    found[found] = rising.take(rising.searchsorted(likely), mode="clip") == likely
+    return found
 
 
 def _whole(column: pa.ChunkedArray) -> pa.Array:
@@ -160,7 +177,7 @@ class TaskBatch:
         return _counted(self.count + 1)
 
     def __getstate__(self) -> dict[str, Any]:
-        unsent = {"_bounds", "offsets"} if self.single else {"_bounds"}
+        unsent = {"bounds", "offsets"} if self.single else {"bounds"}
         return {key: vars(self)[key] for key in vars(self).keys() - unsent} | {"_longer": None}
 
     @property
@@ -244,21 +261,28 @@ class TaskBatch:
         return all(a.array(rows).equals(b.array(rows)) for rows in parts for a, b in pairs)
 
     @cached_property
-    def _bounds(self) -> tuple[NDArray[Any], NDArray[Any]]:
+    def bounds(self) -> NDArray[Any]:
+        """Return the least input of each part that is searched at a time, and the greatest."""
         starts = np.arange(0, len(self.inputs), SEARCHED_INPUTS)
-        return np.minimum.reduceat(self.inputs, starts), np.maximum.reduceat(self.inputs, starts)
+        return np.array([it.reduceat(self.inputs, starts) for it in (np.minimum, np.maximum)])
 
-    def reading(self, file: int) -> NDArray[Any]:
-        """Return the tasks that read a file. A long list is searched only where it may be."""
-        if len(self.inputs) <= SEARCHED_INPUTS:
-            return self.tasks_at(self.inputs == file)
-        least, most = self._bounds
-        starts = np.flatnonzero((least <= file) & (file <= most)) * SEARCHED_INPUTS
+    def reading(self, files: NDArray[Any]) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
+        """Return a task and its file, for each input that is among these rising files. A long list
+        is searched only where they may be.
+        """
+        starts = [0]
+        if len(self.inputs) > SEARCHED_INPUTS:
+            least, most = self.bounds
+            parts = np.flatnonzero(files.searchsorted(least) < files.searchsorted(most, "right"))
+            starts = (parts * SEARCHED_INPUTS).tolist()
         found = (
-            at + np.flatnonzero(self.inputs[at : at + SEARCHED_INPUTS] == file) for at in starts
+            at + np.flatnonzero(among(self.inputs[at : at + SEARCHED_INPUTS], files))
+            for at in starts
         )
-        rows = np.concatenate([starts[:0], *found])
-        return rows if self.single else np.searchsorted(self.offsets, rows, "right") - 1
+        tasks = rows = np.concatenate([np.zeros(0, np.intp), *found])
+        if len(rows) and not self.single:
+            tasks = np.searchsorted(self.offsets, rows, "right") - 1
+        return tasks.astype(np.int32), self.inputs[rows]
 
     def tasks_at(self, chosen: NDArray[np.bool_]) -> NDArray[np.int32]:
         """The task of each chosen entry of `inputs`."""

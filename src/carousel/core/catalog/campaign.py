@@ -47,7 +47,7 @@ class Decision(msgspec.Struct):
     campaign_wide: bool = True  # the others do not say which tasks they concern
 
 
-class Facts(msgspec.Struct):
+class Facts(msgspec.Struct, weakref=True):
     """All that is durable about a campaign, but for its columns."""
 
     declared: Declared
@@ -111,10 +111,32 @@ class Facts(msgspec.Struct):
 
 
 class Campaign:
-    """Only the catalog writes here. The arrays are replaced only by `fit_columns`."""
+    """Only the catalog writes here. Keep none of its arrays: growth and shelving replace them."""
+
+    __slots__ = (
+        "__dict__",
+        "id",
+        "is_packed",
+        "keeper",
+        "label",
+        "name",
+    )  # all that a sealed one has
+    keeper: Any  # these two are a `Shelved` one's
+    label: Any
+    sealed = False
 
     def __init__(self, id: int, facts: Facts, tasks: TaskBatch) -> None:
-        self._identify(id, facts, tasks)
+        self.id, self.facts, self.tasks = id, facts, tasks
+        self.spec = facts.spec or facts.declared.spec
+        self.name = self.spec.name
+        self.reads_tape = self.spec.outputs_of is None or self.spec.outputs_of.with_raw
+        facts.revisions = facts.revisions or list(range(1, len(facts.commands) + 1))
+        self.root = self  # the campaign that it redoes, however many redos lie between
+        self.family = [self]  # its root and all redos of that, in order; they share this list
+        self.readers: list[Campaign] = []  # of a root: the steps that read its outputs
+        self.supplies: Campaign | None = None  # the step whose shared files are its outputs
+        self.is_packed = columns.are_packed(facts.declared, tasks.count)
+        self.packed = bytearray(self.is_packed * tasks.count * columns.TASK_BYTES)  # its columns
         self.revisions = facts.revisions
         self.versions = Versions(self)  # for a root
         self.step = tasks if isinstance(tasks, Step) else None
@@ -132,20 +154,6 @@ class Campaign:
             setattr(self, name, columns.view(self.packed, name))
         self.fit_columns()
 
-    def _identify(self, id: int, facts: Facts, tasks: TaskBatch) -> None:
-        """Set up the part that it keeps when it is dormant."""
-        self.id, self.facts, self.tasks = id, facts, tasks
-        self.spec = facts.spec or facts.declared.spec
-        self.name = self.spec.name
-        self.reads_tape = self.spec.outputs_of is None or self.spec.outputs_of.with_raw
-        facts.revisions = facts.revisions or list(range(1, len(facts.commands) + 1))
-        self.root = self  # the campaign that it redoes, however many redos lie between
-        self.family = [self]  # its root and all redos of that, in order; they share this list
-        self.readers: list[Campaign] = []  # of a root: the steps that read its outputs
-        self.supplies: Campaign | None = None  # the step whose shared files are its outputs
-        small = columns.are_packed(facts.declared, tasks.count)
-        self.packed = bytearray(small * tasks.count * columns.TASK_BYTES)  # its columns, if so
-
     def fit_columns(self) -> None:
         """Call this when `tasks` has grown. The new rows are OPEN."""
         tasks = self.tasks = (self.step and self.step.raw) or self.tasks
@@ -155,6 +163,7 @@ class Campaign:
         )
         # The same columns for one row at a time, which is three times quicker than through NumPy.
         self.state_at = self.state.data
+        self.failures_at = self.failures.data
         self.attempt_at = self.attempt.data
         self.holder_at = self.holders.reshape(-1).data
         self.single = tasks.single and self.reads_tape  # each task has one input
@@ -238,6 +247,12 @@ class Campaign:
     def manifest_folder(self) -> str:
         """Of a root: where its family's manifests are, under a destination's folder for those."""
         return manifest_folder(self.name, self.facts.declared.at)
+
+    @property
+    def manifests_unread(self) -> bool:
+        """Whether its manifests have yet to be read since a restore."""
+        read = self.root.facts.manifests_read
+        return read is not None and self.destination is not None and self.place not in read
 
     @property
     def destinations(self) -> list[Destination]:

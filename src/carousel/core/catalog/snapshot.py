@@ -1,6 +1,7 @@
 """The catalog as a few small facts and pages of task columns, for checkpoints."""
 
-from collections.abc import Callable, Collection, Iterable
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import closing
 from typing import Any, TypeAlias
 
@@ -9,9 +10,10 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from carousel.core.catalog import columns, dormant, records
+from carousel.core.catalog import columns, records
 from carousel.core.catalog.bulk import Bulk, EnclosedTasks, TaskBatch
 from carousel.core.catalog.campaign import PAGE_SHIFT, Campaign, Facts
+from carousel.core.catalog.shelf import Medium
 from carousel.core.catalog.state import Catalog, SiteFacts
 
 PageKey = tuple[int, int]  # campaign, page
@@ -22,7 +24,7 @@ SUPERSEDED = records.TaskState.SUPERSEDED
 DISSOLVED = np.uint8(records.TaskFlag.DISSOLVED)
 
 
-class _Small(msgspec.Struct):
+class AllFacts(msgspec.Struct):
     site: SiteFacts
     campaigns: list[Facts]
 
@@ -58,13 +60,14 @@ class Snapshot:
         self.site_blobs = _site_blobs(catalog.site)
         self.campaigns = changes.since(0 if whole else changes.saved)
         changes.saved, self._known = changes.count, len(catalog.campaigns)
-        self.pages: dict[int, list[int]] = {}  # by campaign
+        self.pages: dict[int, Sequence[int]] = {}  # by campaign
         self._counts: dict[int, int] = {}
         for number in self.campaigns:
             campaign = catalog.campaigns[number]
-            self.pages[number] = [0] if campaign.packed else _due_pages(campaign, whole)
-            campaign.changed_pages.clear()
-            self._counts[number] = campaign.tasks.count
+            self.pages[number] = (0,) if campaign.is_packed else _due_pages(campaign, whole)
+            if not campaign.is_packed:
+                campaign.changed_pages.clear()
+                self._counts[number] = campaign.tasks.count  # it may grow
         self._facts: dict[int, bytes] = {}
         self._earlier: dict[int, list[Columns]] = {}
         catalog.before_apply = self._put_by
@@ -75,11 +78,15 @@ class Snapshot:
         encoded = encoded or msgspec.msgpack.encode(self._catalog.campaigns[campaign].facts)
         return self._facts.setdefault(campaign, encoded)
 
+    def forget(self, campaigns: Iterable[int]) -> None:
+        """Any thread may say that these campaigns' facts and pages will not be asked for again."""
+        self._facts.update(dict.fromkeys(campaigns, b"forgotten"))
+
     def page(self, key: PageKey) -> Page:
         """Any thread may call this."""
         campaign = self._catalog.campaigns[key[0]]
-        rows = slice(0, campaign.tasks.count) if campaign.packed else _rows(key[1])
-        rows = slice(rows.start, min(rows.stop, self._counts[key[0]]))  # it may have grown since
+        rows = slice(0, campaign.tasks.count) if campaign.is_packed else _rows(key[1])
+        rows = slice(rows.start, min(rows.stop, self._counts.get(key[0], rows.stop)))
         packed = campaign.packed.copy()
         page = (
             {} if packed else {name: its[rows].copy() for name, its in _columns(campaign).items()}
@@ -97,7 +104,8 @@ class Snapshot:
 
     def everything(self) -> tuple[bytes, dict[PageKey, Page]]:
         """Return the facts of the site and of all its campaigns, and its pages, all at once."""
-        facts = joined(self.site, map(self.facts, range(self._known)))
+        each = [msgspec.Raw(self.facts(number)) for number in range(self._known)]
+        facts = msgspec.msgpack.encode({"site": msgspec.Raw(self.site), "campaigns": each})
         keys = [(number, page) for number, pages in self.pages.items() for page in pages]
         return facts, {key: self.page(key) for key in keys}
 
@@ -105,7 +113,7 @@ class Snapshot:
         self._catalog.before_apply = None
 
     def _put_by(self, record: records.Record, touched: Collection[int]) -> None:
-        for campaign in self.pages.keys() & touched:
+        for campaign in filter(self.pages.__contains__, touched):
             self.facts(campaign)
         for campaign, tasks in records.tasks_of(record):
             if self.pages.get(campaign):
@@ -118,12 +126,6 @@ def take(catalog: Catalog, *, whole: bool) -> tuple[bytes, dict[PageKey, Page]]:
     """A snapshot with all its pages at once."""
     with closing(Snapshot(catalog, whole=whole)) as snapshot:
         return snapshot.everything()
-
-
-def joined(site: bytes, campaigns: Iterable[bytes]) -> bytes:
-    """Make the facts that `restore` takes from those of the site and of every campaign."""
-    parts = {"site": msgspec.Raw(site), "campaigns": list(map(msgspec.Raw, campaigns))}
-    return msgspec.msgpack.encode(parts)
 
 
 def _site_blobs(site: SiteFacts) -> list[str]:
@@ -146,8 +148,6 @@ def _task_list(blob: str, load: Callable[[str], Bulk]) -> TaskBatch:
 
 def task_lists(facts: Facts, load: Callable[[str], Bulk]) -> tuple[TaskBatch, TaskBatch | None]:
     """Return a campaign's tasks, and the longer list if further ones wait to be let in."""
-    if facts.declared.enclosed and dormant.may_be_dormant(facts):
-        return dormant.DormantTasks(facts), None
     if facts.waiting_blob and not facts.pieces:  # it was stored whole
         facts.grown_blob = facts.waiting_blob
     if facts.declared.enclosed and not facts.grown_blob:
@@ -161,11 +161,11 @@ def task_lists(facts: Facts, load: Callable[[str], Bulk]) -> tuple[TaskBatch, Ta
 
 def _fill(campaign: Campaign, number: int, page: Page) -> None:
     if isinstance(page, bytes):
-        if campaign.packed:
+        if campaign.is_packed:
             memoryview(campaign.packed)[:] = page
             return
         page = pa.table(_columns(page))
-    if not campaign.packed:
+    if not campaign.is_packed:
         campaign.used_pages.add(number)
     if campaign.step:  # its pages come in order
         campaign.step.restore(page, number << PAGE_SHIFT)
@@ -175,36 +175,61 @@ def _fill(campaign: Campaign, number: int, page: Page) -> None:
 
 
 def restore(
-    facts: bytes,
-    pages: Iterable[tuple[PageKey, Page]],
+    facts: bytes, pages: Iterable[tuple[PageKey, Page]], load: Callable[[str], Bulk]
+) -> Catalog:
+    """Open a snapshot that is in one piece."""
+    small = msgspec.msgpack.decode(facts, type=AllFacts)
+    by_campaign: defaultdict[int, list[tuple[int, Page]]] = defaultdict(list)
+    for (campaign, number), page in pages:
+        by_campaign[campaign].append((number, page))
+    each = ((its, by_campaign.pop(n, ())) for n, its in enumerate(small.campaigns))
+    return restore_in_turn(small.site, each, load)
+
+
+def restore_in_turn(
+    site: SiteFacts,
+    campaigns: Iterable[tuple[Facts, Iterable[tuple[int, Page]]]],
     load: Callable[[str], Bulk],
     load_inventory: Callable[[list[str]], Iterable[Bulk]] | None = None,
+    medium: Callable[[], Medium] = Medium,
 ) -> Catalog:
-    """Open a snapshot. `load_inventory` stands in for `load`, and may read several at a time."""
-    small = msgspec.msgpack.decode(facts, type=_Small)
-    catalog = Catalog()
-    blobs = [record.blob for record in small.site.inventory]
+    """Open a snapshot, and shelve its ended campaigns as they come, so that they are never all in
+    memory. `load_inventory` stands in for `load`, and may read several at a time.
+    """
+    catalog = Catalog(medium)
+    blobs = [record.blob for record in site.inventory]
     batches = load_inventory(blobs) if load_inventory else map(load, blobs)
-    for record, batch in zip(small.site.inventory, batches, strict=True):
+    for record, batch in zip(site.inventory, batches, strict=True):
         catalog.attach(record.blob, batch)
         catalog.apply(record)
-    catalog.site = small.site
-    catalog.node_ids = {node.name: node.id for node in small.site.nodes}
-    for campaign_facts in small.campaigns:
-        tasks, waiting = task_lists(campaign_facts, load)
-        campaign = catalog.add_campaign(campaign_facts, tasks)
-        if waiting:
-            campaign.waiting = waiting
-    for (campaign_id, number), page in pages:
-        _fill(catalog.campaigns[campaign_id], number, page)
-    for campaign in catalog.campaigns:  # a checkpoint may be from before this sum was kept
-        if campaign.facts.counts[SUPERSEDED] and not campaign.facts.superseded_input_bytes:
-            inputs = campaign.tasks.inputs_of(np.flatnonzero(campaign.state == SUPERSEDED))
-            campaign.facts.superseded_input_bytes = catalog.files.bytes_of(inputs)
-        if step := campaign.step:
-            step.restore_dissolved(step.key.values[campaign.flags & DISSOLVED > 0])
+    catalog.site = site
+    catalog.node_ids = {node.name: node.id for node in site.nodes}
+    for facts, pages in campaigns:
+        _add(catalog, facts, pages, load)
+        while catalog.sealing.free_memory():
+            pass
     while catalog.site.notes:
         catalog.apply(records.Noted(0, *catalog.site.notes.popitem()))
-    catalog.note_changed(range(len(catalog.campaigns)))
     catalog.count_claims(catalog.files.claims)
     return catalog
+
+
+def _add(
+    catalog: Catalog, facts: Facts, pages: Iterable[tuple[int, Page]], load: Callable[[str], Bulk]
+) -> None:
+    if columns.are_packed(facts.declared, sum(facts.counts)):
+        pages = list(pages)
+        if pages and isinstance(page := pages[0][1], bytes) and catalog.add_shelved(facts, page):
+            return
+    tasks, waiting = task_lists(facts, load)
+    campaign = catalog.add_campaign(facts, tasks)
+    if waiting:
+        campaign.waiting = waiting
+        catalog.note_changed([campaign.id])
+    for number, page in pages:
+        _fill(campaign, number, page)
+    if facts.counts[SUPERSEDED] and not facts.superseded_input_bytes:  # from before it was kept
+        inputs = campaign.tasks.inputs_of(np.flatnonzero(campaign.state == SUPERSEDED))
+        facts.superseded_input_bytes = catalog.files.bytes_of(inputs)
+    if step := campaign.step:
+        step.restore_dissolved(step.key.values[campaign.flags & DISSOLVED > 0])

@@ -1,8 +1,10 @@
 """The durable state. It changes only by `apply`, alike on the leader and on every follower."""
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Sequence
-from typing import Any, TypeVar, get_args
+from collections.abc import Callable, Collection, Iterator, Sequence
+from difflib import get_close_matches
+from itertools import islice
+from typing import Any, TypeVar, cast, get_args
 
 import msgspec
 import numpy as np
@@ -10,12 +12,11 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from carousel import units
-from carousel.core.catalog import deliveries, dormant, failure_groups, history, notes
+from carousel.core.catalog import deliveries, failure_groups, history, notes, outputs
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import Bulk, EnclosedTasks, FileBatch, TaskBatch
 from carousel.core.catalog.campaign import (
     LAST_CLAIMING,
-    NO_NODE,
     PAGE_SHIFT,
     Campaign,
     Facts,
@@ -23,12 +24,14 @@ from carousel.core.catalog.campaign import (
     Step,
 )
 from carousel.core.catalog.changes import Changes
-from carousel.core.catalog.files import PART_ROWS, Files, count_into, parts_of
+from carousel.core.catalog.files import PART_ROWS, Files, count_into
 from carousel.core.catalog.groups import GroupRecord, Groups
 from carousel.core.catalog.hooks import HookRecord, Hooks
 from carousel.core.catalog.node import Node
 from carousel.core.catalog.people import People, PeopleRecord
 from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.catalog.sealing import Sealing
+from carousel.core.catalog.shelf import Medium
 from carousel.core.catalog.steps import Ints
 from carousel.errors import NotFound
 from carousel.protocol.commands import SUPPLIER_SUFFIX, SUPPLY
@@ -36,6 +39,7 @@ from carousel.protocol.tape import MAIN
 from carousel.protocol.worker import Result
 
 COMMITTED = int(TaskState.COMMITTED)
+MOST_COMPARED_NAMES = 500
 
 T = TypeVar("T")
 Unclaimed = Sequence[int] | NDArray[np.int32]
@@ -80,10 +84,12 @@ class SiteFacts(msgspec.Struct):
 
 
 class Catalog:
-    def __init__(self) -> None:
+    def __init__(self, medium: Callable[[], Medium] = Medium) -> None:
+        """`medium` makes what a shelf for ended campaigns lies in."""
         self.site = SiteFacts()
         self.files = Files()
-        self.campaigns: list[Campaign] = []
+        self.campaigns: list[Campaign] = []  # there may be millions: pass over `unsealed()`
+        self.sealing = Sealing(medium, self.owner_of)
         self.campaign_ids: dict[str, int] = {}
         self.node_ids: dict[str, int] = {}
         self.unfinished: dict[int, Campaign] = {}  # those that have not ended, in no set order
@@ -92,7 +98,10 @@ class Catalog:
         # For a snapshot. It is told which campaigns the record may change.
         self.before_apply: Callable[[r.Record, Collection[int]], None] | None = None
         self._attached: dict[str, Bulk] = {}
-        self._appliers: dict[type, Callable[[Any], Unclaimed | None]] = {
+        self._appliers = self._appliers_by_type()
+
+    def _appliers_by_type(self) -> dict[type, Callable[[Any], Unclaimed | None]]:
+        return {
             r.FilesAdded: self._files_changed,
             r.FilesMoved: self._files_changed,
             r.FilesCorrected: self._files_corrected,
@@ -110,7 +119,7 @@ class Catalog:
             r.Paused: self._paused,
             r.Amended: self._amended,
             r.RevisionWithdrawn: self._revision_withdrawn,
-            r.OutputsDeleted: self._outputs_deleted,
+            r.OutputsDeleted: lambda it: outputs.delete(self.campaigns[it.campaign], it),
             r.TasksChanged: self._tasks_changed,
             r.Committed: self._committed,
             r.Failed: self._failed,
@@ -127,9 +136,13 @@ class Catalog:
             r.AttemptsVoided: self._attempts_voided,
             r.SupersededCounted: self._superseded_counted,
             r.WithdrawnCounted: self._withdrawn_counted,
-            r.OutputsMoved: self._outputs_moved,
+            r.OutputsMoved: lambda it: outputs.move(
+                self.campaigns[it.campaign], self.site.nodes, it
+            ),
             r.InputsResized: lambda record: self.campaigns[record.campaign].resize(record),
-            r.OutputsGone: self._outputs_gone,
+            r.OutputsGone: lambda it: outputs.mark_gone(
+                self.campaigns[it.campaign], self.site.nodes, it
+            ),
             **dict.fromkeys(deliveries.APPLIERS, self._delivery_changed),
             r.DestinationChanged: self._destination_changed,
             r.MountSeen: self._mount_seen,
@@ -159,7 +172,14 @@ class Catalog:
         touched = self._touched_by(record)
         if self.before_apply:
             self.before_apply(record, touched)
+        for number in touched:
+            self.sealing.unseal(self.campaigns[number])
+        recounted = r.tasks_of(record) if self.sealing.follows(touched) else ()
+        for number, tasks in recounted:
+            self.sealing.recount(self.campaigns[number], tasks, -1)
         unclaimed = self._appliers[type(record)](record)
+        for number, tasks in recounted:
+            self.sealing.recount(self.campaigns[number], tasks, 1)
         self.note_changed(touched)
         return () if unclaimed is None else unclaimed
 
@@ -169,7 +189,11 @@ class Catalog:
             return {result.campaign for result in record.results}
         if type(record) is r.Failed:
             return {failure.campaign for failure in record.failures}
-        if isinstance(record, r.FilesCorrected | r.RestoredFromBackup | r.SupersededCounted):
+        if isinstance(record, r.FilesCorrected):
+            return [it.id for it, _, _ in self.reading(self._resized_by(record)[0])]
+        if isinstance(record, r.SupersededCounted):
+            return record.output_bytes
+        if isinstance(record, r.RestoredFromBackup):
             return range(len(self.campaigns))
         number = getattr(record, "campaign", None)
         return {number, self.campaigns[number].root.id} if isinstance(number, int) else ()
@@ -179,20 +203,43 @@ class Catalog:
         for number in campaigns:
             campaign = self.campaigns[number]
             if ended := campaign.ended:
-                dormant.make_dormant(campaign)
+                self.sealing.ended(campaign)
             _set_or_clear(self.unfinished, number, None if ended else campaign)
             _set_or_clear(
                 self.half_redone, number, campaign if campaign.facts.half_redone else None
             )
+
+    def unsealed(self) -> list[Campaign]:
+        """Return in order the campaigns for which a leader may have anything to do unasked."""
+        return self.sealing.unsealed()
+
+    def with_outputs(self) -> Iterator[Campaign]:
+        """Yield at least each campaign that has an output on the storage nodes."""
+        return (it for it in self.campaigns if not it.sealed or it.label.kept_bytes)
+
+    def reading(self, files: Ints) -> Iterator[tuple[Campaign, Ints, Ints]]:
+        """Yield each campaign that reads any of these rising files, with a task and its file for
+        each such input. A thread may ask.
+        """
+        for number in self.sealing.may_read(files) if len(files) else ():
+            tasks, read = self.campaigns[number].tasks.reading(files)
+            if len(tasks):
+                yield self.campaigns[number], tasks, read
 
     def campaign(self, name: str) -> Campaign:
         if name not in self.campaign_ids:
             raise NotFound(f"there is no campaign named {name!r}")
         return self.campaigns[self.campaign_ids[name]]
 
+    def names_like(self, name: str) -> list[str]:
+        """Return the name of a recent campaign that this may be a misspelling of, if any."""
+        latest = islice(reversed(self.campaign_ids), MOST_COMPARED_NAMES)
+        return get_close_matches(name, list(latest), 1)
+
     def owner_of(self, campaign: Campaign) -> str | None:
         """A redo goes with its root, and a supplier with its step."""
-        return self.site.people.owners.get((campaign.root.supplies or campaign.root).id)
+        its = campaign if campaign.sealed else campaign.root.supplies or campaign.root
+        return self.site.people.owners.get(its.id)
 
     def party_of(self, campaign: Campaign) -> tuple[str, str]:
         """Return the group and the owner whose share it uses. With no groups, all share one."""
@@ -201,6 +248,8 @@ class Catalog:
         return self.group_of(campaign), self.owner_of(campaign) or ""
 
     def group_of(self, campaign: Campaign) -> str:
+        if campaign.sealed:
+            return self.site.people.group_for(self.owner_of(campaign), campaign.label.group)
         root = campaign.root.supplies or campaign.root
         return self.site.people.group_for(self.owner_of(root), root.spec.group)
 
@@ -229,7 +278,7 @@ class Catalog:
 
     def count_claims(self, claims: NDArray[np.int32]) -> None:
         """Add every task's claims to these counts. It goes by parts, to need no large copy."""
-        for campaign in self.campaigns:
+        for campaign in self.unsealed():
             count = campaign.tasks.count if campaign.active and campaign.unfinished else 0
             for first in range(0, count, PART_ROWS):
                 tasks = np.arange(first, min(first + PART_ROWS, count))
@@ -244,18 +293,27 @@ class Catalog:
 
     def add_campaign(self, facts: Facts, tasks: TaskBatch) -> Campaign:
         if reading := facts.declared.spec.outputs_of:
+            self.sealing.unseal(self.campaign(reading.campaign))
             tasks = Step(tasks, self.campaign(reading.campaign))
-        kind = dormant.Dormant if dormant.may_be_dormant(facts) else Campaign
-        campaign = kind(len(self.campaigns), facts, tasks)
+        return self._link(Campaign(len(self.campaigns), facts, tasks))
+
+    def add_shelved(self, facts: Facts, packed: bytes) -> Campaign | None:
+        """Add a stored campaign straight to the shelf, if that needs no parsing."""
+        campaign = self.sealing.take_in(len(self.campaigns), facts, packed)
+        return campaign and self._link(campaign)
+
+    def _link(self, campaign: Campaign) -> Campaign:
         if campaign.step:
             campaign.step.parent.readers.append(campaign)
-        if (parent := facts.declared.parent) is not None:
+        if (parent := campaign.facts.declared.parent) is not None:
+            self.sealing.unseal(self.campaigns[parent])
             campaign.root = self.campaigns[parent].root
             campaign.family = campaign.root.family
             campaign.family.append(campaign)
         self._link_supplier(campaign)
         self.campaigns.append(campaign)
         self.campaign_ids[campaign.name] = campaign.id
+        self.sealing.added(campaign)
         self.note_changed([campaign.id])
         return campaign
 
@@ -275,21 +333,22 @@ class Catalog:
             self.files.move(batch)
         self.site.inventory.append(record)
 
+    def _resized_by(self, record: r.FilesCorrected) -> tuple[Ints, Ints]:
+        """Return in order the files whose sizes it is about to change, and what each gains."""
+        batch = self._attached[record.blob]
+        if not isinstance(batch, FileBatch) or batch.ids is None:
+            raise TypeError(f"blob {record.blob} is not a change of the inventory")
+        growth = batch.size - self.files.size[batch.ids]
+        files, rows = np.unique(batch.ids[growth != 0], return_index=True)
+        return files.astype(np.int32), growth[growth != 0][rows]
+
     def _files_corrected(self, record: r.FilesCorrected) -> None:
-        batch = self._attached.pop(record.blob)
-        if not isinstance(batch, FileBatch):
-            raise TypeError(f"blob {record.blob} is not an inventory")
-        self.files.correct(batch, record.floor)
+        resized, growth = self._resized_by(record)
+        self.files.correct(cast(FileBatch, self._attached.pop(record.blob)), record.floor)
         self.site.corrected_floor = record.floor
-        before, growth = self.files.replaced[-1], np.zeros(len(self.files), np.int64)
-        growth[before.ids] = batch.size - before.size  # its other pages are never touched
-        resized = np.zeros(len(self.files), np.bool_)
-        resized[before.ids] = changes = batch.size != before.size
-        for campaign in self.campaigns if changes.any() else ():
-            if not (chosen := resized[campaign.tasks.inputs]).any():
-                continue
-            state, facts = campaign.state[campaign.tasks.tasks_at(chosen)], campaign.facts
-            more_bytes = growth[campaign.tasks.inputs[chosen]]
+        for campaign, tasks, files in self.reading(resized):
+            state, facts = campaign.state[tasks], campaign.facts
+            more_bytes = growth[resized.searchsorted(files)]
             facts.input_bytes += int(more_bytes.sum())
             facts.committed_input_bytes += int(more_bytes[state >= COMMITTED].sum())
             facts.superseded_input_bytes += int(more_bytes[state > COMMITTED].sum())
@@ -455,41 +514,6 @@ class Catalog:
         campaign.facts.floor = max(campaign.facts.floor, record.floor)
         history.decided(campaign, record, f"revision {record.revision} withdrawn, to be redone")
 
-    def _superseded(self, campaign: Campaign, record: r.TasksChanged) -> None:
-        """It ends no claim. All of a campaign's tasks may come at once, so it goes by parts."""
-        facts, tasks = campaign.facts, r.unpack(record.tasks)
-        if any((campaign.state.take(part) < COMMITTED).any() for part in parts_of(tasks)):
-            raise ValueError(f"tasks of {campaign.name} cannot become SUPERSEDED")
-        for part in parts_of(tasks):
-            valid = int(np.count_nonzero(campaign.state.take(part) == COMMITTED))
-            facts.counts[COMMITTED] -= valid
-            facts.counts[TaskState.SUPERSEDED] += valid
-            campaign.state[part] = TaskState.SUPERSEDED
-            campaign.flags[part] &= ~np.uint16(TaskFlag.RETRACTED)  # it may have been reinstated
-            campaign.touch(part)
-            facts.superseded_input_bytes += self.input_bytes_of(campaign, part)
-            deleted = campaign.flags.take(part) & np.uint8(TaskFlag.DELETED)
-            facts.deleted -= int(np.count_nonzero(deleted))
-        facts.superseded_output_bytes += record.output_bytes
-        facts.withdrawn_bytes = None
-        facts.half_redone = {
-            n: at
-            for n, at in facts.half_redone.items()
-            if facts.counts[COMMITTED] and campaign.made_by(n).any()
-        }
-        facts.redoing = {n: redo for n, redo in facts.redoing.items() if n in facts.half_redone}
-        history.changed(campaign, record, len(tasks))
-
-    def _outputs_deleted(self, record: r.OutputsDeleted) -> None:
-        campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
-        campaign.flags[tasks] |= np.uint8(TaskFlag.DROPPED | TaskFlag.DELETED)
-        campaign.facts.deleted += int(np.count_nonzero(campaign.state[tasks] == COMMITTED))
-        campaign.touch(tasks)
-        if not record.intermediate:
-            history.decided(
-                campaign, record, f"{units.count(len(tasks), 'output')} deleted by the owner"
-            )
-
     def _tasks_changed(self, record: r.TasksChanged) -> Unclaimed | None:
         campaign, tasks, state = (
             self.campaigns[record.campaign],
@@ -497,7 +521,7 @@ class Catalog:
             record.state,
         )
         if state == TaskState.SUPERSEDED:
-            self._superseded(campaign, record)
+            outputs.supersede(campaign, record, self.input_bytes_of)
             return None
         before = campaign.state[tasks]
         allowed = (
@@ -685,31 +709,6 @@ class Catalog:
 
     def _withdrawn_counted(self, record: r.WithdrawnCounted) -> None:
         self.campaigns[record.campaign].facts.withdrawn_bytes = record.output_bytes
-
-    def _outputs_moved(self, record: r.OutputsMoved) -> None:
-        campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
-        holders = r.unpack(record.holders).reshape(-1, 2)
-        if campaign.destinations:
-            self._note_lost_holders(campaign, tasks, holders)
-        campaign.holders[tasks] = holders
-        campaign.unmark_found(tasks)
-        campaign.touch(tasks)
-
-    def _outputs_gone(self, record: r.OutputsGone) -> None:
-        """Should a destroyed holder come back after all, its copies are found as spares."""
-        nowhere = r.pack(np.full((len(tasks := r.unpack(record.tasks)), 2), NO_NODE))
-        self._outputs_moved(r.OutputsMoved(record.at, record.campaign, record.tasks, nowhere))
-        self.campaigns[record.campaign].mark_gone(tasks)
-
-    def _note_lost_holders(self, campaign: Campaign, tasks: Ints, new: Ints) -> None:
-        """One that hands its copy over in good order can still clear its own drafts away."""
-        old, noted = campaign.holders[tasks], campaign.facts.lost_holders
-        good = np.array([node.standing == "good" for node in self.site.nodes])
-        lost = (old != NO_NODE) & (old != new) & ((new == NO_NODE) | ~good[old])
-        lost[campaign.flags[tasks] & np.uint8(TaskFlag.DELIVERED) > 0] = False
-        nodes, attempts = old[lost], campaign.attempt[tasks[lost.nonzero()[0]]]
-        for node in np.unique(nodes).tolist():
-            noted[node] = max(noted.get(node, 0), int(attempts[nodes == node].max()))
 
     def _delivery_changed(self, record: Any) -> None:
         deliveries.APPLIERS[type(record)](self.campaigns[record.campaign], record)

@@ -103,15 +103,9 @@ def forgotten_redo(campaign: Campaign) -> Campaign | None:
     return next(filter(None, map(forgotten_redo, makers)), own)
 
 
-def manifests_unread(campaign: Campaign) -> bool:
-    """Tell whether its manifests have yet to be read since a restore."""
-    read = campaign.root.facts.manifests_read
-    return read is not None and campaign.destination is not None and campaign.place not in read
-
-
 def unvouched(campaign: Campaign) -> bool:
     """Tell whether a restore has left it unknown what of its outputs the destination has."""
-    return manifests_unread(campaign) or forgotten_redo(campaign) is not None
+    return campaign.manifests_unread or forgotten_redo(campaign) is not None
 
 
 def states(member: Campaign) -> NDArray[np.uint8]:

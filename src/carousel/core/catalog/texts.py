@@ -39,7 +39,7 @@ class Numerals:
         """Return each name's row, or ABSENT."""
         numbers, wanted = self.numbers, np.array(list(map(_number, names)), np.int64)
         if not isinstance(numbers, range):
-            return _rows_of(pa.array(wanted), pa.array(numbers))
+            return _rows_of(pa.array(wanted), pa.array(numbers[:]))
         inside = (numbers.start <= wanted) & (wanted < numbers.stop)
         return np.where(inside, wanted - numbers.start, ABSENT)
 
@@ -120,13 +120,14 @@ class Texts:
         return pa.concat_arrays(arrays).take(order.argsort(kind="stable"))
 
     def rows_of(self, names: list[str]) -> NDArray[np.int32]:
-        """Return each name's row, or ABSENT. It searches the chunks that are in memory."""
+        """Return each name's row, or ABSENT. It reads through all of them."""
         rows = np.full(len(names), ABSENT, np.int32)
         for first, chunk in zip(self._firsts.tolist(), self._chunks, strict=False):
             if isinstance(chunk, Numerals):
                 found = chunk.rows_of(names)
             else:
-                found = _rows_of(pa.array(names, pa.large_string()), chunk)
+                known = chunk if isinstance(chunk, pa.Array) else chunk.take(np.arange(len(chunk)))
+                found = _rows_of(pa.array(names, pa.large_string()), known)
             rows[found != ABSENT] = first + found[found != ABSENT]
         return rows
 

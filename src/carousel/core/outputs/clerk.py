@@ -70,6 +70,10 @@ class Clerk:
     def close(self) -> None:
         self._closed = True
 
+    @property
+    def idle(self) -> bool:
+        return self.runner.free and not (self._busy or self._tombstones) and self._pass is None
+
     def left(self) -> int:
         """Count the outputs that it has yet to see to."""
         at_work = self._cursor is not None or self._busy or self._tombstones

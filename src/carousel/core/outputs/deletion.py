@@ -9,6 +9,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import claimed
 from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.succession import unreplaced, unvouched, withdrawn
 from carousel.core.context import Context
 from carousel.core.outputs.owed import owed
@@ -100,6 +101,12 @@ def _outcome(
         unread=unread,
         unreplaced=last,
     )
+
+
+def candidates(catalog: Catalog) -> list[Campaign]:
+    """Return at least the campaigns that take the most of the output area."""
+    sealed = catalog.sealing.largest()
+    return sorted([*catalog.unsealed(), *sealed], key=lambda it: it.id)
 
 
 def ways_to_room(campaigns: Iterable[Campaign]) -> list[str]:

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.succession import manifests_unread, unvouched
+from carousel.core.catalog.succession import unvouched
 from carousel.core.context import Context
 from carousel.core.outputs.clerk import Clerk
 from carousel.core.outputs.courier import COLLECTED, Courier
@@ -48,11 +48,34 @@ class Deliveries:
         self._stirred: dict[_Part, None] = {}
         self._owing: set[Campaign] = set()  # roots with `drop` whose outputs wait to be delivered
         self._review_at = context.now
-        used = [c for c in context.catalog.campaigns if c.facts.folder_mark]
-        self._unknown_mounts = {c.place for c in used}
+        self._sealed: dict[Campaign, None] = {}  # their parts go once those have nothing in hand
+        catalog = context.catalog
+        catalog.sealing.listen(Deliveries, self._sealed.setdefault)
+        used = [c for c in catalog.unsealed() if c.facts.folder_mark]
+        self._unknown_mounts = {c.place for c in used if not c.root.facts.mount_known}
         self._unknown_mounts -= {c.place for c in used if c.root.facts.mount_known}
-        for campaign in context.catalog.campaigns:
+        self._unknown_mounts -= catalog.sealing.mounted_places.keys()
+        for campaign in catalog.unsealed():
             self._open(campaign)
+
+    def _reopen(self, campaign: Campaign) -> None:
+        """It may have been sealed, and then has no parts."""
+        if campaign.destination and campaign.id not in self._couriers:
+            self._open(campaign)
+
+    def _let_go(self, campaign: Campaign) -> bool:
+        """Do without a sealed campaign's parts, as a new leader would, unless they are at work."""
+        places = {(campaign.id, place_of(there.url)) for there in campaign.destinations}
+        outlets = [self._outlets[key] for key in places if key in self._outlets]
+        clerk = self._clerks.get(campaign.id)
+        if not all(it.idle for it in outlets) or (clerk and not clerk.idle):
+            return False
+        if clerk:
+            self._couriers.pop(campaign.id).close()
+            self._clerks.pop(campaign.id).close()
+        for key in places:
+            self._outlets.pop(key, None)
+        return True
 
     def _open(self, campaign: Campaign) -> None:
         context, listeners, number = self._context, self._listeners, campaign.id
@@ -79,12 +102,15 @@ class Deliveries:
 
     def applied(self, record: r.Record) -> None:
         couriers, campaigns = self._couriers, self._context.catalog.campaigns
+        if isinstance(number := getattr(record, "campaign", None), int):
+            self._reopen(campaigns[number])
         if isinstance(record, r.Committed):
             for result in record.results if couriers else ():
                 if courier := couriers.get(result.campaign):
                     courier.committed(result, record.at)
         elif isinstance(record, r.Declared):
-            self._open(campaigns[-1])
+            self._open(new := campaigns[-1])
+            self._reopen(new.step.parent if new.step else new.root)
         elif isinstance(record, r.DestinationChanged):
             self._open(campaigns[record.campaign])
         elif isinstance(record, r.OutputsAccepted | r.ManifestsRead | r.RedoForgotten):
@@ -130,7 +156,7 @@ class Deliveries:
             refusal = BadInput(f"{root.name} has no destination, and so no manifests there")
             self._context.ready.replies.append((request, refusal))
             return
-        outlets = [self._outlet(root, url) for url in urls]
+        outlets, self._sealed[root] = [self._outlet(root, url) for url in urls], None
         reading = Reading(
             self._context, self._listeners, root, outlets, request, since, take, self._stir
         )
@@ -146,6 +172,9 @@ class Deliveries:
             self._review_at, roots = context.now + REVIEW_EVERY_S, roots | self._owing
         for root in roots:
             self._review_backlog(root)
+        for campaign in list(self._sealed):
+            if not (campaign.sealed and self._outlets) or self._let_go(campaign):
+                del self._sealed[campaign]
         if context.backed_up:
             context.wake(self._review_at)
         if self._stirred:
@@ -231,7 +260,7 @@ class Deliveries:
     def _left(self, courier: Courier) -> tuple[str, bool]:
         """Say what has yet to happen at the destination, and whether that is up to the owner."""
         context, campaign, url = self._context, courier.campaign, courier.destination.url
-        if manifests_unread(campaign):
+        if campaign.manifests_unread:
             return f"after the restore, its manifests at {url} have yet to be read", False
         gone, refused_and_gone = courier.without_a_copy(Need.MISSING)
         stranded, refused_and_stranded = courier.without_a_copy(Need.STRANDED)
@@ -289,7 +318,7 @@ class Deliveries:
         clerk, shared = self._clerks[courier.campaign.id], courier.outlet.runner.outage
         if courier.owed and (own := courier.senders.outage() or courier.ledger_trouble or shared):
             return own
-        if shared and manifests_unread(courier.campaign):
+        if shared and courier.campaign.manifests_unread:
             return shared
         outage = clerk.runner.outage or clerk.ledger_trouble or shared
         return outage if outage and clerk.left() else ""

@@ -34,8 +34,10 @@ class GroupRoom:
         self._dropped: dict[int, dict[int, int]] = {}  # by campaign, then by a page's first task
         self._stale: dict[int, set[int]] = {}  # likewise: pages to count again
         self._counted: dict[int, tuple[str, bool, int]] = {}  # by root: group, passing, bytes
-        self._regrouped = set(range(len(self._catalog.campaigns)))
-        self._seen = self._catalog.changes.count
+        self._regrouped = {campaign.id for campaign in self._catalog.unsealed()}
+        self._sealed: Counter[str] = Counter()  # the part of `_by_group` that is not `_counted`
+        self._seen, self._sealed_edition = self._catalog.changes.count, -1
+        self._catalog.sealing.listen(GroupRoom, self._forget)
         self._by_group: Counter[str] = Counter()
         self.passing: Counter[str] = Counter()  # by group, as of the last `kept_by_group`
         self._largest: dict[str, list[Campaign]] = {}  # by group, until anything changes
@@ -46,13 +48,35 @@ class GroupRoom:
             self._stale.setdefault(record.campaign, set()).update(starts.tolist())
             self._context.wake(self._context.now)
         elif isinstance(record, r.TokenIssued):
-            owner_of, campaigns = self._catalog.owner_of, self._catalog.campaigns
+            owner_of, campaigns = self._catalog.owner_of, self._catalog.unsealed()
             self._regrouped.update(x.id for x in campaigns if owner_of(x) == record.name)
+            self._sealed_edition = -1
         elif isinstance(record, r.OwnerChanged):
             step = self._catalog.campaigns[record.campaign].step
             self._regrouped.update([step.supplier.id] if step and step.supplier else ())
 
+    def _forget(self, root: Campaign) -> None:
+        """It has been sealed, and now counts in the catalog's sums."""
+        self._uncount(root)
+        self._dropped.pop(root.id, None)
+        self._stale.pop(root.id, None)
+
+    def _uncount(self, root: Campaign) -> None:
+        if counted := self._counted.pop(root.id, None):
+            group, passes, size_bytes = counted
+            (self.passing if passes else self._by_group)[group] -= size_bytes
+
+    def _count_sealed(self) -> None:
+        self._by_group.subtract(self._sealed)
+        self._sealed, self._sealed_edition = Counter(), self._catalog.sealing.sums_edition
+        for party, use in self._catalog.sealing.use.items():
+            self._sealed[self._catalog.site.people.group_for(*party)] += use["kept_bytes"]
+        self._by_group.update(self._sealed)
+        self._largest.clear()
+
     def kept_bytes(self, campaign: Campaign) -> int:
+        if campaign.sealed:
+            return int(campaign.label.kept_bytes)
         if campaign.id not in self._dropped:
             self._dropped[campaign.id] = {}
             self._stale[campaign.id] = {page.start for page in pages(campaign)}
@@ -70,20 +94,26 @@ class GroupRoom:
         catalog, changes = self._catalog, self._catalog.changes
         changed = [catalog.campaigns[n] for n in self._regrouped.union(changes.since(self._seen))]
         for root in {x.root for x in changed} | {x.step.parent for x in changed if x.step}:
-            group, passes, size_bytes = self._counted.get(root.id, ("", False, 0))
-            (self.passing if passes else self._by_group)[group] -= size_bytes
+            if root.sealed:
+                continue
+            self._uncount(root)
             group, passes = catalog.group_of(root), passes_through(root)
             size_bytes = sum(map(self.kept_bytes, root.family))
             (self.passing if passes else self._by_group)[group] += size_bytes
             self._counted[root.id] = group, passes, size_bytes
             self._largest.clear()
+        if self._sealed_edition != catalog.sealing.sums_edition:
+            self._count_sealed()
         self._regrouped, self._seen = set(), changes.count
         return self._by_group
 
     def largest(self, group: str) -> list[Campaign]:
         """Return the group's few campaigns that keep the most, with their redos."""
         if group not in self._largest:
+            group_for = self._catalog.site.people.group_for
             sizes = [(kept, n) for n, (its, _, kept) in self._counted.items() if its == group]
+            sealed = self._catalog.sealing.largest(lambda party: group_for(*party) == group)
+            sizes += [(it.label.kept_bytes, it.id) for it in sealed]
             roots = [self._catalog.campaigns[n] for _, n in heapq.nlargest(MAX_NAMED, sizes)]
             self._largest[group] = [member for root in roots for member in root.family]
         return self._largest[group]

@@ -284,13 +284,14 @@ class OutputKeeper:
 
     def _may_need_spares(self, node: LiveNode) -> bool:
         """Whether a copy that the catalog does not name may yet turn out to be a last one."""
-        campaigns = self._context.catalog.campaigns
-        if (unseen := self._doubts.unseen()) and any(
-            np.isin(campaign.holders[page][kept(campaign, page)], unseen).any()
-            for campaign in campaigns
-            for page in pages(campaign)
-        ):
-            return True
+        catalog = self._context.catalog
+        if unseen := self._doubts.unseen():
+            each = (
+                it.holders[page][kept(it, page)] for it in catalog.unsealed() for page in pages(it)
+            )
+            sealed, _ = catalog.sealing.output_bytes.items()
+            if np.isin(sealed, unseen).any() or any(np.isin(it, unseen).any() for it in each):
+                return True
         self._catch_up()
         return self._needs.total(Need.STRANDED, Need.MISSING) > 0 and (
             self._needs.losses != self._losses_seen

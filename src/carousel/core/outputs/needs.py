@@ -70,7 +70,9 @@ _NEEDS = np.array(
 
 
 def _tally(needs: NDArray[np.uint8]) -> NDArray[np.int64]:
-    """Several times quicker than `bincount`, which widens its input first."""
+    """It is quicker than `bincount`, which widens its input first, unless they are few."""
+    if len(needs) < LEAST_PAGE_TASKS:
+        return np.bincount(needs, minlength=len(Need))
     return np.array([np.count_nonzero(needs == int(need)) for need in Need])
 
 
@@ -82,7 +84,7 @@ def kept(campaign: Campaign, tasks: Tasks | slice) -> NDArray[np.bool_]:
 
 def pages(campaign: Campaign) -> Iterator[slice]:
     """None for a campaign without a commit."""
-    if any(campaign.facts.counts[COMMITTED:]):
+    if (campaign.sealed and campaign.label.kept_bytes) or any(campaign.facts.counts[COMMITTED:]):
         for start in range(0, campaign.tasks.count, PAGE_TASKS):
             yield slice(start, start + PAGE_TASKS)
 
@@ -205,7 +207,14 @@ class Needs:
             self._by_pair[ids[:, None] * len(ids) + ids] = _NEEDS[
                 self.worth[:, None], self.worth, together
             ]
-            self._unscanned = stretches(reversed(catalog.campaigns))
+            self._unscanned = stretches(reversed(self._to_scan()))
+
+    def _to_scan(self) -> list[Campaign]:
+        """Leave the sealed campaigns out, unless some output of theirs has a need."""
+        catalog = self._context.catalog
+        if self.of_pairs(catalog.sealing.output_bytes.items()[0]).any():
+            return list(catalog.with_outputs())
+        return sorted({*catalog.unsealed(), *self.campaigns()}, key=lambda it: it.id)
 
     def scan(self) -> bool:
         """Bring one more stretch up to date. False if all are."""
@@ -262,7 +271,7 @@ class Needs:
 
     def of(self, campaign: Campaign, tasks: Tasks | slice) -> NDArray[np.uint8]:
         needs = self.of_pairs(campaign.holders[tasks])
-        if campaign.facts.counts[r.TaskState.SUPERSEDED]:
+        if not campaign.sealed and campaign.facts.counts[r.TaskState.SUPERSEDED]:
             needs[(needs >= Need.STRANDED) & (campaign.state[tasks] > COMMITTED)] = Need.REDONE
         return needs * kept(campaign, tasks)
 

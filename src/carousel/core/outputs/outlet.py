@@ -16,7 +16,6 @@ from msgspec.structs import replace
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign, Facts
-from carousel.core.catalog.succession import manifests_unread
 from carousel.core.context import Context
 from carousel.core.outputs import recap
 from carousel.core.outputs.order_runner import Listeners, OrderRunner
@@ -91,13 +90,18 @@ class Outlet:
 
     @property
     def unread(self) -> bool:
-        return any(map(manifests_unread, self._members()))
+        return any(it.manifests_unread for it in self._members())
 
     @property
     def writing(self) -> int:
         """Give the number of the manifest that is on its way, or 0."""
         behind = self._number > self.root.facts.manifests.get(self.place, 0)
         return self._number if behind and self._postings else 0
+
+    @property
+    def idle(self) -> bool:
+        waiting = self._postings or self._intents or self._found or self._preparing
+        return self.runner.free and not (waiting or (self._wanted and not self._opened))
 
     def routes(self, destination: Destination) -> list[m.Target]:
         marks = self.root.facts.earlier_marks

@@ -136,7 +136,8 @@ class Reconciler:
 
     def _find_missing(self, node: LiveNode, only: list[int] | None = None) -> Steps:
         context, mine, every = self._context, node.facts.id, self._context.catalog.campaigns
-        for bundle in held_by([every[n] for n in only] if only else every, mine, PAGE_OUTPUTS):
+        campaigns = [every[n] for n in only] if only else context.catalog.with_outputs()
+        for bundle in held_by(campaigns, mine, PAGE_OUTPUTS):
             if bundle:
                 answer = yield CheckOutputs(context.new_id(), keys_in(bundle))
                 for campaign, tasks in among(bundle, answer.missing):

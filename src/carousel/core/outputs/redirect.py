@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import COMMITTED
-from carousel.core.catalog.succession import forgotten_redo, manifests_unread
+from carousel.core.catalog.succession import forgotten_redo
 from carousel.core.outputs.listings import OF_THE_PLACE
 from carousel.core.outputs.needs import Tasks
 from carousel.core.outputs.owed import SETTLED, elsewhere, flagged, owed
@@ -95,7 +95,7 @@ def accept_outputs(now: float, root: Campaign) -> tuple[str, list[r.Record]]:
     """Tombstones say which files are gone. Only outputs in no manifest are looked for again, since
     a forgotten redo of a release before 0.4.0 may have replaced their files.
     """
-    if unread := next(filter(manifests_unread, root.family), None):
+    if unread := next((it for it in root.family if it.manifests_unread), None):
         raise Conflict(
             f"the manifests of {unread.name} at its destination have yet to be read since the "
             "restore: try again once `carousel status` no longer says so"

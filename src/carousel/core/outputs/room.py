@@ -95,7 +95,10 @@ def _shortfall(
 def _moving_bytes(context: Context, leaving: list[int]) -> NDArray[np.float64]:
     """Of the copies on these nodes, by the id of the node with the other. The last is NO_NODE's."""
     beside = np.zeros(len(context.nodes) + 1)
-    for campaign in context.catalog.campaigns:
+    pairs, sizes = context.catalog.sealing.output_bytes.items()
+    moving = np.isin(pairs, leaving)
+    np.add.at(beside, pairs[:, ::-1][moving], sizes[moving.nonzero()[0]])
+    for campaign in context.catalog.unsealed():
         for page in pages(campaign):
             holders = campaign.holders[page][kept(campaign, page)]
             others = holders[:, ::-1][np.isin(holders, leaving)] % len(beside)

@@ -92,7 +92,7 @@ def options(
     """The splits that work may choose from, the best for traffic first, and which is in force."""
     most = _most(settings, catalog, with_draining=False)
     tightest = [_tightest(most, settings.cap_bytes, held) for held in ({}, used)]
-    unfinished = (c.facts for c in catalog.campaigns if any(c.facts.counts[:COMMITTED]))
+    unfinished = (c.facts for c in catalog.unsealed() if any(c.facts.counts[:COMMITTED]))
     earlier = (facts.split for facts in unfinished if facts.phase != r.Phase.CANCELLED)
     even, size = ideal(settings, catalog), catalog.files.size
     others = [split for split in (*tightest, *earlier) if _possible(settings, split, most)]

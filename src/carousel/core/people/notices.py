@@ -79,7 +79,8 @@ class Notices:
         ended = [
             campaign.name
             for campaign in (catalog.campaigns if spec.campaign is None else ())
-            if all(member.ended and not self._owed(member) for member in _account(campaign))
+            if campaign.sealed
+            or all(member.ended and not self._owed(member) for member in _account(campaign))
         ]
         if known and not known.has_filter_of(spec):
             return self._refilter(known, r.HookSet(self._context.now, spec, ended, maker), what)

@@ -1,5 +1,7 @@
 """Named tokens, and who owns which campaign."""
 
+from collections import defaultdict
+
 from carousel.core.catalog import records as r
 from carousel.core.context import Context
 from carousel.core.interface import Peer
@@ -43,7 +45,12 @@ class Tokens:
     def people(self) -> list[Person]:
         """Each name once, with its latest token."""
         catalog = self._context.catalog
-        owners = {c.name: catalog.owner_of(c) for c in catalog.campaigns if c is c.root}
+        owned: defaultdict[str | None, list[str]] = defaultdict(list)
+        for it in catalog.campaigns:
+            if it.sealed:
+                owned[self._people.owners.get(it.id)].append(it.name)
+            elif it is it.root:
+                owned[catalog.owner_of(it)].append(it.name)
         latest = {token.name: token for token in self._people.tokens.values()}
         return [
             Person(
@@ -51,7 +58,7 @@ class Tokens:
                 role=token.role,
                 issued_at=token.issued_at,
                 revoked_at=token.revoked_at,
-                campaigns=[its for its, owner in owners.items() if owner == name],
+                campaigns=owned[name],
                 group=self._people.groups.get(name) or None,
             )
             for name, token in sorted(latest.items())

@@ -81,7 +81,7 @@ class Replanner:
         self._stale = True
         self._storage_known = False
         # An earlier leader's reads may be queued, and no joined task comes in until they count.
-        self._tape_known = not any(c.facts.spans for c in context.catalog.campaigns)
+        self._tape_known = not any(c.sealed or c.facts.spans for c in context.catalog.campaigns)
         self._copies_known = False  # all that earlier leaders ordered
         self._blind = False  # the work needs the room of a node whose copies are not known
         self._obstacles: Obstacles | None = None  # to the last plan, if it left a wish unmet

@@ -40,7 +40,7 @@ class Production:
         self._busy: dict[int, Reader] = {}  # those that may have work
         self._halts: Counter[Campaign] = Counter()  # by the campaign that reads tape
         self._backed_up: set[Campaign] = set()  # roots that were last held back for a destination
-        for campaign in self._campaigns:
+        for campaign in context.catalog.unsealed():
             self._add(campaign)
             if campaign.active and not campaign.reads_tape:
                 queues.start(queues.all[campaign.id])

@@ -51,7 +51,6 @@ class TaskQueue(Backlog):
         self.distinct = 1.0  # see Readers.distinct
         self.least_s: dict[int, float] = {}  # task: the time that a worker must have left for it
         self.outlasted = False  # at the last look, no worker had the time for an outlasting task
-        self.failures_at = campaign.failures.data
         self.missing: dict[int, int] = {}  # task: at least this many inputs are yet to be staged
         self.runs: dict[int, tuple[Run, ...]] = {}  # by task, in order of assignment
         self.cramped: dict[Run, int] = {}  # attempts whose outputs, of these sizes, wait for room
@@ -101,7 +100,7 @@ class TaskQueue(Backlog):
     def fit_columns(self) -> None:
         """Call this when the campaign has grown."""
         campaign = self.campaign
-        self.single, self.failures_at = campaign.single, campaign.failures.data
+        self.single = campaign.single
         self.grow(campaign.tasks.count)
         self.suspect = extended(self.suspect, campaign.tasks.count)
         self.suspect_at = self.suspect.data

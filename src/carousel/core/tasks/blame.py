@@ -293,7 +293,9 @@ class Blame:
         )
         if not self._strike(run, ended.seconds):
             self._strike_host(run, first=first)
-        failures = len(self.doubts.get(queue.id, {}).get(task, ())) + queue.failures_at[task]
+        failures = (
+            len(self.doubts.get(queue.id, {}).get(task, ())) + queue.campaign.failures_at[task]
+        )
         if not failures or breaker.tripped:
             self.workforce.run_again(run, host.name)
         elif failures <= spec.retries and not final:
@@ -381,7 +383,7 @@ class Blame:
                 self._unpark(queue, task)
             if not left:
                 del doubts[task]
-                queue.suspect_at[task] = host is not None or queue.failures_at[task] > 0
+                queue.suspect_at[task] = host is not None or queue.campaign.failures_at[task] > 0
 
     def _unpark(self, queue: TaskQueue, task: int) -> None:
         if queue.unpark(task) and task not in queue.runs:
@@ -424,7 +426,9 @@ class Blame:
         settled = [task for task, doubt in causes.items() if doubt.final]
         if settled:
             self._give_up(queue, settled, f"{causes[settled[-1]].cause}, which is final")
-        spent = [task for task in causes if queue.failures_at[task] > campaign.spec.retries]
+        spent = [
+            task for task in causes if queue.campaign.failures_at[task] > campaign.spec.retries
+        ]
         if spent:
             self._give_up(queue, spent, f"out of retries: {causes[spent[-1]].cause}")
         for task in causes.keys() - doubts.keys():  # nothing else would come back to it

@@ -396,7 +396,7 @@ class Dispatcher:
                 continue
             if task in queue.deaths and set_aside(context, self._queues, queue, task, worker):
                 continue
-            number = queue.tries.get(task) or queue.failures_at[task]
+            number = queue.tries.get(task) or queue.campaign.failures_at[task]
             if task in runs:
                 if len(runs[task]) > (task in queue.overdue):
                     continue

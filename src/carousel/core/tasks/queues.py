@@ -77,7 +77,7 @@ class TaskQueues:
 
     def add_new(self) -> None:
         campaigns = self._context.catalog.campaigns
-        for campaign in campaigns[self.known :]:
+        for campaign in campaigns[self.known :] if self.known else self._context.catalog.unsealed():
             if campaign.reads_tape and _may_read(campaign):
                 self.all[campaign.id] = self.on_tape[campaign.id] = self._make(campaign.id)
             elif campaign.step:

@@ -403,7 +403,7 @@ class Workforce:
         del run.worker.runs[run.attempt]
         self._unlist(run)
         if run.started != NOT_STARTED and queue.campaign.can_win(task, run.attempt):
-            queue.tries[task] = max(queue.tries.get(task, 0), queue.failures_at[task]) + 1
+            queue.tries[task] = max(queue.tries.get(task, 0), queue.campaign.failures_at[task]) + 1
 
     def _unlist(self, run: Run) -> None:
         runs, task = run.queue.runs, run.task

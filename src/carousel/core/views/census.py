@@ -9,7 +9,7 @@ import heapq
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from fnmatch import fnmatchcase
-from itertools import islice
+from itertools import compress, islice
 from typing import Any
 
 from carousel.core.catalog import account
@@ -25,18 +25,23 @@ from carousel.protocol.status import ENDED, CampaignQuery, CampaignState, Campai
 class Census:
     def __init__(self, catalog: Catalog, is_delivering: Callable[[Campaign], bool]) -> None:
         self._catalog, self._is_delivering = catalog, is_delivering
-        self._seen = 0  # the count of the catalog's changes
-        self._due: dict[int, None] = {}  # those that have changed since their last glance
-        self._states: dict[int, CampaignState] = {}
-        self.counts = Counter[CampaignState]()
+        self._seen = catalog.changes.count
+        # These have changed since their last glance.
+        self._due = {campaign.id: None for campaign in catalog.unsealed()}
+        self._states: list[CampaignState | None] = [
+            ("cancelled" if it.label.cancelled else "done") if it.sealed else None
+            for it in catalog.campaigns
+        ]
+        self.counts = Counter[CampaignState](filter(None, self._states))
         self.unfinished: dict[int, None] = {}  # the one that was examined longest ago comes first
-        self.ended_names: set[str] = set()
+        self.ended_names = {it.name for it in compress(catalog.campaigns, self._states)}
 
     def catch_up(self, most: int | None = None) -> bool:
         """Glance at the campaigns that have changed, or at `most` of them. Say if any are left."""
         changes, campaigns = self._catalog.changes, self._catalog.campaigns
         self._due |= dict.fromkeys(changes.since(self._seen))
         self._seen = changes.count
+        self._states += [None] * (len(campaigns) - len(self._states))
         for number in list(islice(self._due, most)):
             del self._due[number]
             for campaign in _with_followers(campaigns[number]):
@@ -89,7 +94,8 @@ class Census:
         return found
 
     def _set(self, campaign: Campaign, state: CampaignState) -> None:
-        if before := self._states.get(campaign.id):
+        self._states += [None] * (campaign.id + 1 - len(self._states))
+        if before := self._states[campaign.id]:
             self.counts[before] -= 1
         self._states[campaign.id] = state
         self.counts[state] += 1

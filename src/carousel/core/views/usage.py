@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from carousel.core.catalog.records import TaskState
+from carousel.core.catalog.sealing import use_of
 from carousel.core.catalog.state import Catalog
 from carousel.core.parts import Parts
 from carousel.protocol.people import GroupUsage, Usage, Use
@@ -11,15 +11,19 @@ from carousel.protocol.people import GroupUsage, Usage, Use
 def usage(catalog: Catalog, of: Parts) -> Usage:
     groups = catalog.site.groups.by_name
     sums: dict[str, defaultdict[str, Counter[str]]] = {g: defaultdict(Counter) for g in groups}
-    for campaign in catalog.campaigns:
+    for (owner, named), use in catalog.sealing.use.items():
+        if (use := use.copy()).pop("campaigns"):
+            group = catalog.site.people.group_for(owner, named)
+            sums.setdefault(group, defaultdict(Counter))[owner or ""].update(
+                use, unfinished=0, attempts=0
+            )
+    for campaign in catalog.unsealed():
         facts, queue = campaign.facts, of.queues.running.get(campaign.id)
         owners = sums.setdefault(catalog.group_of(campaign), defaultdict(Counter))
         owners[catalog.owner_of(campaign) or ""].update(
             unfinished=int(not campaign.ended),
             attempts=queue.load if queue else 0,
-            tasks=sum(facts.counts[TaskState.COMMITTED :]),
-            slot_s=round(facts.committed_seconds),
-            input_bytes=facts.committed_input_bytes,
+            **use_of(facts),
             kept_bytes=of.group_room.kept_bytes(campaign),
         )
     limits = of.group_room.limits_bytes()

@@ -176,7 +176,7 @@ def _outputs_full(context: Context, what: str) -> Why:
     message = (
         f"{what}: delete or deliver outputs, add a node, or raise output_bytes in cluster.toml"
     )
-    commands = ways_to_tidy(context) + deletion.ways_to_room(context.catalog.campaigns)
+    commands = ways_to_tidy(context) + deletion.ways_to_room(deletion.candidates(context.catalog))
     return Why(limit="outputs", message=message, commands=commands)
 
 

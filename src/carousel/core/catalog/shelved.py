@@ -1,0 +1,204 @@
+"""A campaign whose columns and task list are on the shelf, where they are read and changed."""
+
+import pickle
+from collections.abc import Callable, Generator
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import Any, Protocol
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from carousel.core.catalog import columns
+from carousel.core.catalog.bulk import SEARCHED_INPUTS, EnclosedTasks, TaskBatch
+from carousel.core.catalog.campaign import Campaign, Facts, Versions
+from carousel.core.catalog.shelf import Shelf, ShelvedColumn, ShelvedItems
+from carousel.core.catalog.texts import Numerals, Texts
+
+CHUNK_NAMES = 4_096
+FILE_ID, _NODE_ID = np.dtype(np.int32), np.dtype("<i2")
+
+_parsed = lru_cache(maxsize=256)(EnclosedTasks)
+
+
+class Keeper(Protocol):
+    shelf: Shelf
+    short_lists: Shelf
+
+    def facts_of(self, campaign: "Shelved") -> Facts: ...
+
+
+class Label(msgspec.Struct, gc=False):
+    """Where a campaign is on the shelf, and the little that is asked of all campaigns at once."""
+
+    tasks: int
+    columns_at: int
+    inputs: int = 0  # these two are of a short list, and count from the first input of all those
+    first_input: int = 0
+    facts_at: int = 0  # the rest is as of its latest sealing
+    facts_bytes: int = 0
+    facts_room_bytes: int = 0
+    kept_bytes: int = 0  # by one copy of its outputs
+    cancelled: bool = False
+    group: str | None = None  # that it names
+
+
+class _Derived:
+    """An attribute that is worked out at each use, unless the object has one of its own."""
+
+    def __init__(self, read: Callable[[Any], object]) -> None:
+        self._read = read
+
+    def __get__(self, it: object, kind: type) -> Any:
+        return self if it is None else self._read(it)
+
+
+_derived: Callable[[Callable[[Any], object]], Any] = _Derived
+
+
+def column_of(shelf: Shelf, label: Label, name: str) -> ShelvedColumn:
+    kind, before_bytes = columns.LAYOUT[name]
+    return ShelvedColumn(shelf, label.columns_at + label.tasks * before_bytes, label.tasks, kind)
+
+
+class Shelved(Campaign):
+    """A `Campaign` becomes one in place. While it is sealed, it has hardly more than its slots."""
+
+    __slots__ = ()
+    keeper: Keeper
+    label: Label
+    step = waiting = supplies = None
+    reads_tape = sealed = True
+    facts = _derived(lambda it: it.keeper.facts_of(it))
+    spec = _derived(lambda it: (facts := it.facts).spec or facts.declared.spec)
+    revisions = _derived(lambda it: it.facts.revisions)
+    root = _derived(lambda it: it)
+    family = _derived(lambda it: [it])
+    readers = _derived(lambda it: [])
+    versions = _derived(Versions)
+    changed_pages = used_pages = _derived(lambda it: set())  # as its columns are packed
+    tasks = _derived(lambda it: _EnclosedList(it))
+    single = _derived(lambda it: it.tasks.single)
+    state = _derived(lambda it: column_of(it.keeper.shelf, it.label, "state"))
+    failures = _derived(lambda it: column_of(it.keeper.shelf, it.label, "failures"))
+    flags = _derived(lambda it: column_of(it.keeper.shelf, it.label, "flags"))
+    attempt = _derived(lambda it: column_of(it.keeper.shelf, it.label, "attempt"))
+    holders = _derived(lambda it: column_of(it.keeper.shelf, it.label, "holders"))
+    state_at = _derived(lambda it: it.state.data)
+    failures_at = _derived(lambda it: it.failures.data)
+    attempt_at = _derived(lambda it: it.attempt.data)
+    _input_at = _derived(lambda it: it.tasks.inputs.data)
+    _offset_at = _derived(lambda it: it.tasks.offsets.data)
+
+    def __init__(self, id: int, facts: Facts, keeper: Keeper, label: Label) -> None:
+        self.id, self.name, self.is_packed = id, facts.declared.spec.name, True
+        self.keeper, self.label, self.facts = keeper, label, facts
+        self.hold_facts()
+
+    def hold_facts(self) -> None:
+        """Keep in memory what a record may change, other than its columns."""
+        self.facts, self.spec, self.family, self.readers = self.facts, self.spec, [self], []
+        self.root, self.versions, self.sealed = self, Versions(self), False
+
+    @_derived
+    def holder_at(self) -> ShelvedItems:
+        at = self.label.columns_at + self.label.tasks * columns.LAYOUT["holders"][1]
+        return ShelvedColumn(self.keeper.shelf, at, 2 * self.label.tasks, _NODE_ID).data
+
+    @_derived
+    def packed(self) -> bytearray:
+        size_bytes = self.is_packed * self.label.tasks * columns.TASK_BYTES
+        return bytearray(self.keeper.shelf.read(self.label.columns_at, size_bytes))
+
+
+def short_inputs(keeper: Keeper, label: Label) -> Any:
+    at = label.first_input * FILE_ID.itemsize
+    return ShelvedColumn(keeper.short_lists, at, label.inputs, FILE_ID)
+
+
+class _EnclosedList(TaskBatch):
+    """A list that is among the facts, and is parsed only if more than its inputs are wanted."""
+
+    enclosed = _derived(lambda it: it.campaign.facts.declared.enclosed)
+    offsets = _derived(lambda it: _parsed(it.enclosed).offsets)
+
+    def __init__(self, campaign: Shelved) -> None:
+        self.campaign, self.count = campaign, campaign.label.tasks
+
+    @_derived
+    def inputs(self) -> Any:
+        if (label := self.campaign.label).inputs:
+            return short_inputs(self.campaign.keeper, label)
+        return _parsed(self.enclosed).inputs
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(_parsed(self.enclosed), name)
+
+    def __getstate__(self) -> dict[str, Any]:
+        return _parsed(self.enclosed).__getstate__()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return EnclosedTasks, (self.enclosed,)
+
+
+@dataclass(frozen=True, slots=True)
+class _ShelvedChunk:
+    shelf: Shelf
+    at: int
+    size_bytes: int
+    count: int
+
+    def __len__(self) -> int:
+        return self.count
+
+    def take(self, rows: NDArray[Any], /) -> pa.Array:
+        return pickle.loads(self.shelf.read(self.at, self.size_bytes)).take(rows)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return pickle.loads, (bytes(self.shelf.read(self.at, self.size_bytes)),)
+
+
+Copying = Generator[int, None, Any]  # it yields the rows that it has just copied
+
+
+def shelve_list(shelf: Shelf, tasks: TaskBatch, inputs: ShelvedColumn | None) -> Copying:
+    """Return the same list with its bulk on the shelf. Its `inputs` may be there already."""
+    same = object.__new__(type(tasks))
+    vars(same).update(tasks.__getstate__(), readers=None, columns={})
+    if inputs is None:
+        bounds: list[tuple[int, int]] = []
+        inputs = yield from _shelve_array(shelf, tasks.inputs, bounds)
+        same.bounds = np.array(bounds).T
+    same.inputs = inputs  # type: ignore[assignment]
+    if not tasks.single:
+        same.offsets = yield from _shelve_array(shelf, tasks.offsets, [])
+    if tasks.origins is not None:
+        same.origins = yield from _shelve_array(shelf, tasks.origins, [])
+    if not tasks.numbered:
+        same.names = yield from _shelve_texts(shelf, tasks.names)
+    elif same.origins is not None:
+        same.names = Texts([Numerals(same.origins)])
+    for name, cells in tasks.columns.items():
+        same.columns[name] = yield from _shelve_texts(shelf, cells)
+    return same
+
+
+def _shelve_array(shelf: Shelf, array: NDArray[Any], bounds: list[tuple[int, int]]) -> Copying:
+    column = ShelvedColumn(shelf, shelf.allot(array.nbytes), len(array), array.dtype)
+    for first in range(0, len(array), SEARCHED_INPUTS):
+        column[first : first + SEARCHED_INPUTS] = part = array[first : first + SEARCHED_INPUTS]
+        bounds.append((part.min(), part.max()))
+        yield len(part) // 4
+    return column
+
+
+def _shelve_texts(shelf: Shelf, texts: Texts) -> Copying:
+    chunks = []
+    for first in range(0, len(texts), CHUNK_NAMES):
+        names = texts.array(np.arange(first, min(first + CHUNK_NAMES, len(texts))))
+        shelf.write(at := shelf.allot(len(data := pickle.dumps(names))), data)
+        chunks.append(_ShelvedChunk(shelf, at, len(data), len(names)))
+        yield len(names)
+    return Texts(chunks)

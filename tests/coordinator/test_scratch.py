@@ -1,0 +1,21 @@
+"""A coordinator does not believe a shelf that its disk has altered."""
+
+from carousel.coordinator import scratch
+from carousel.core.catalog import shelf
+from tests.support.leaders import playing
+from tests.support.requests import prepare
+
+
+async def test_a_leader_whose_shelf_has_rotted_reads_the_log_again(tmp_path, monkeypatch):
+    maps, enlarge = [], scratch.Mapping.enlarge
+    monkeypatch.setattr(
+        scratch.Mapping, "enlarge", lambda *it: maps.append(enlarge(*it)) or maps[-1]
+    )
+    monkeypatch.setattr(shelf.Shelf, "_line", lambda it, n: bytearray(it.lines([n]).data))
+    async with playing(tmp_path) as (rig, client), rig.coordinator():
+        await prepare(rig, client)
+        before = await client.manifest("done")
+        for each in (rotten := maps.copy()):
+            each ^= 1
+        assert (await client.manifest("done")).equals(before)
+        assert len(maps) > len(rotten) > 0

@@ -1,0 +1,55 @@
+"""A leader spends nothing on sealed campaigns, and still does all that they need."""
+
+import pytest
+
+from carousel.coordinator.survey import Survey
+from carousel.core.catalog.records import TaskState
+from carousel.core.catalog.shelf import Shelf
+from carousel.core.views.usage import usage
+from carousel.protocol import commands as c
+from tests.support.deliveries import Delivering
+from tests.support.scheduler import Site, each, tidy
+
+
+def test_a_new_leader_opens_none_of_them(monkeypatch):
+    site = Delivering()
+    before = usage(site.catalog, site.engine.scheduler)
+    assert site.catalog.campaign("reco").sealed
+    assert not site.engine.outputs.deliveries._couriers
+    monkeypatch.setattr(Shelf, "read", pytest.fail)
+    monkeypatch.setattr(site.catalog.sealing, "facts_of", pytest.fail)
+    old = site.engine
+    new = type(old)(site.catalog, old.context.settings, 9, site.now, type(old.scheduler))
+    new.step(site.now)
+    assert Survey(new).status(()).campaign_counts == {"done": 1}
+    assert usage(site.catalog, new.scheduler) == before
+    assert before.groups[0].total.tasks == 4
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_lost_node_s_copies_are_made_again(restarted):
+    site = Delivering()
+    lost = site.catalog.site.nodes[site.catalog.campaign("reco").holders[0, 0]]
+    site.nodes.storage[lost.name].kill(site.now)
+    site.wait(20)
+    if restarted:
+        site.restart()
+    assert site.catalog.campaign("reco").sealed
+    site.command(c.ChangeNode(node=lost.name, verb="destroyed"))
+    site.wait(200)
+    campaign = site.catalog.campaign("reco")
+    assert campaign.sealed
+    assert set(campaign.holders.ravel().tolist()) == {0, 1, 2} - {lost.id}
+
+
+def test_a_task_that_is_retried_on_the_shelf_gets_all_its_attempts_again():
+    site = Site(tidy(10))
+    site.submit("all", each(range(10)), fails={3: 10**6}, retries=2)
+    campaign = site.catalog.campaign("all")
+    for _ in range(2):
+        site.until(lambda: campaign.state[3] == TaskState.HELD and campaign.unfinished == 1)
+        assert campaign.failures[3] == 3
+        site.tell("all", "abandon", [3])
+        site.wait(10)
+        assert type(campaign).__name__ == "Shelved"
+        site.tell("all", "retry", [3])
