@@ -186,7 +186,7 @@ class Site(Observer):
         work = Work(task_table(tasks), times, column(fails, 0, int), column(straggle, 1, float))
         farm = self.nodes.farm
         farm.scripts[name] = Script(len(farm.scripts), name, work, farm.events)
-        declared = CampaignSpec(name=name, command=["stand-in"], **spec)
+        declared = CampaignSpec(name=name, **{"command": ["stand-in"], **spec})
         return self._ask(self.engine.submit, declared, name, TaskBatch(work.tasks))
 
     def submit_as(self, owner, *campaign, **spec):

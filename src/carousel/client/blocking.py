@@ -2,16 +2,21 @@
 
 import asyncio
 import functools
+import tempfile
 import threading
+import weakref
 from collections import UserList
 from collections.abc import Callable, Coroutine, Iterable
 from pathlib import Path
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
+from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, Self, TypeVar, cast
 
 from carousel.client.calls import PATIENCE_S, AsyncClient
 from carousel.config import Site
 from carousel.errors import BadInput
 from carousel.protocol.status import CampaignQuery, CampaignStatus, Status
+
+if TYPE_CHECKING:
+    from carousel.client.leases import Leases
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -48,6 +53,7 @@ class Client:
         async def create() -> AsyncClient:
             return AsyncClient(site, patience_s)
 
+        self._leases: weakref.WeakSet[Leases] = weakref.WeakSet()
         self._runner = asyncio.Runner(loop_factory=asyncio.new_event_loop)
         self._loop = self._runner.get_loop()
         self._thread = threading.Thread(target=self._serve, name="carousel", daemon=True)
@@ -67,6 +73,8 @@ class Client:
 
     def close(self) -> None:
         if self._thread.is_alive():
+            for leases in list(self._leases):
+                leases.close()
             self._run(self._client.close())
             self._stop()
 
@@ -107,6 +115,20 @@ class Client:
         """It has a client of its own, since this one may have been closed by now."""
         with Client(self.site, self._patience_s) as client:
             return client.campaigns()
+
+    def leases(
+        self, campaign: str, folder: Path | str | None = None, at_most: int = 16
+    ) -> "Leases":
+        """Borrow the staged tasks of a campaign with `external = true`, to run them elsewhere.
+
+        The inputs of `at_most` tasks at a time are copied under `folder`, by default `$TMPDIR`.
+        """
+        from carousel.client.leases import Leases
+
+        leases = Leases(self._client, self._run, campaign)
+        self._run(leases.open(Path(folder or tempfile.gettempdir()).absolute(), at_most))
+        self._leases.add(leases)
+        return leases
 
     campaigns = _blocking(AsyncClient.campaigns)
     page_url = _blocking(AsyncClient.page_url)

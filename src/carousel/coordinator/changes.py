@@ -39,6 +39,7 @@ from carousel.protocol.commands import (
     Outcome,
     Reading,
     Redo,
+    is_external,
 )
 from carousel.protocol.forecast import Forecast
 
@@ -53,6 +54,8 @@ async def _check_new_command(leading: LeaderContext, change: Amend | Redo) -> No
     sent = change.settings.sent if isinstance(change, Amend) and change.settings else {}
     if change.command or sent:
         campaign = leading.catalog.campaign(change.campaign)
+        if change.command and is_external(change.command) != is_external(campaign.spec.command):
+            raise BadInput("a campaign cannot change between `external = true` and a command")
         names = tuple(settings.merged(campaign.spec.sent, sent))
         scope = msgspec.structs.replace(campaign.scope, sent=names)
         await _check_command(change.command or campaign.facts.commands[-1], [], scope)

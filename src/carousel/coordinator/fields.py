@@ -5,6 +5,7 @@ import numpy as np
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
 from carousel.core.outputs.parcels import datasets_of
+from carousel.protocol.commands import is_external
 from carousel.protocol.worker import Attempt
 
 
@@ -14,6 +15,7 @@ def add(catalog: Catalog, campaign: Campaign, attempts: list[Attempt]) -> None:
     commands = campaign.facts.commands[campaign.revisions.index(oldest) :]
     texts = (word for words in (*commands, campaign.spec.required_outputs) for word in words)
     wants_dataset = any("{dataset}" in word for word in texts)
+    wants_dataset |= is_external(campaign.spec.command)
     if not (wants_dataset or root.tasks.columns):
         return
     tasks = [attempt.task for attempt in attempts]

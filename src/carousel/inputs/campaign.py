@@ -22,6 +22,7 @@ from carousel.inputs.source import Source, shown
 from carousel.protocol import destination, excuses, shell, template
 from carousel.protocol.braces import Scope
 from carousel.protocol.commands import (
+    EXTERNAL,
     MAX_INPUTS_PER_TASK,
     CampaignSpec,
     Destination,
@@ -42,7 +43,7 @@ _WITH_UNITS: dict[str, tuple[str, Callable[[str], float]]] = {
     "scratch": ("scratch_bytes", units.parse_size),
 }
 _SPEC_KEYS = [key for key in CampaignSpec.__struct_fields__ if key not in ("outputs_of", "sent")]
-_TOP_KEYS = (*_SPEC_KEYS, *_WITH_UNITS, "script", "function", "inputs")
+_TOP_KEYS = (*_SPEC_KEYS, *_WITH_UNITS, "script", "function", "external", "inputs")
 _FILE_READERS = {
     "list": listings.read_plain,
     "rucio": listings.read_rucio,
@@ -145,18 +146,7 @@ def _read_spec(document: Document) -> CampaignSpec:
         cause = 'the command runs without a shell, so write it as a list: ["program", "argument"]'
         raise document.error(("command",), f"{cause}, or call it `script` to run it with Bash")
     _read_words(document, table)
-    if "script" in table:
-        if "command" in table:
-            raise document.error(("script",), "give `script` or `command`, not both")
-        if not isinstance(table["script"], str):
-            raise document.error(("script",), "write `script` as one text, between two '''")
-        table["command"] = [shell.SCRIPT, table.pop("script")]
-    if "function" in table:
-        if "command" in table:
-            raise document.error(("function",), "give one of `function`, `script` and `command`")
-        if not isinstance(table["function"], str):
-            raise document.error(("function",), 'write `function` as one text: "module:name"')
-        table["command"] = [shell.FUNCTION, table.pop("function")]
+    _read_program(document, table)
     name = table.get("name", "x")
     try:
         msgspec.convert({"name": name, "command": ["x"]}, CampaignSpec)
@@ -167,6 +157,24 @@ def _read_spec(document: Document) -> CampaignSpec:
         table["destination"] = _destination(document)
     spec = document.convert((), table, CampaignSpec, written)
     return replace(spec, send=[_to_send(document, name) for name in spec.send])
+
+
+def _read_program(document: Document, table: dict[str, Any]) -> None:
+    """Turn `script`, `function` or `external` into the command that stands for it."""
+    if table.get("external") is False:
+        del table["external"]
+    given = [key for key in ("command", "script", "function", "external") if key in table]
+    if len(given) > 1:
+        raise document.error((given[1],), f"give `{given[1]}` or `{given[0]}`, not both")
+    for key, word, kind, form in (
+        ("script", shell.SCRIPT, str, "one text, between two '''"),
+        ("function", shell.FUNCTION, str, 'one text: "module:name"'),
+        ("external", EXTERNAL, bool, "true or false"),
+    ):
+        if key in given:
+            if not isinstance(value := table.pop(key), kind):
+                raise document.error((key,), f"write `{key}` as {form}")
+            table["command"] = [word, value] if kind is str else [word]
 
 
 def read_routes(path: Path) -> tuple[Route, ...]:

@@ -1,11 +1,13 @@
 """What operators ask for. Each command is safe to repeat, and answered once it is durable."""
 
+from collections.abc import Sequence
 from typing import Annotated, Literal, get_args
 
 import msgspec
 from msgspec import Meta
 
 MAX_INPUTS_PER_TASK = 1_000
+EXTERNAL = "{external}"  # the whole command of a campaign with `external = true`
 MAY_FAIL = ("grep:1", "diff:1", "cmp:1")  # their status 1 is an answer
 
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
@@ -18,6 +20,10 @@ ExitCodes = list[Annotated[int, Meta(ge=1, le=255)]]
 Growth = Annotated[float, Meta(ge=1, le=100)]
 Excuses = Annotated[list[str], Meta(max_length=100)]  # each as `excuses.parse` reads it
 Argv = Annotated[list[str], Meta(min_length=1, max_length=1_000)]
+
+
+def is_external(command: Sequence[str]) -> bool:
+    return len(command) == 1 and command[0] == EXTERNAL
 
 
 class Strict(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

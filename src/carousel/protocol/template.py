@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from carousel.errors import BadInput
 from carousel.protocol import shell
 from carousel.protocol.braces import NUMBERED, Scope
+from carousel.protocol.commands import is_external
 
 NAME_LIMIT_BYTES = 255  # of one component of a path
 MOST_FOLDERS_DEEP = 500  # of a file in an output, so that any program can make its folders
@@ -63,7 +64,7 @@ class Template:
         self, command: Sequence[str], required_outputs: Sequence[str], scope: Scope = NO_COLUMNS
     ) -> None:
         self._function = shell.function_of(command)
-        command = ["python3"] if self._function else command
+        command = ["python3"] if self._function or is_external(command) else command
         self._is_script = shell.SCRIPT in command[:1]
         # No earlier release had scripts, so none needs the old rules.
         self._scope = scope = replace(scope, lenient=False) if self._is_script else scope

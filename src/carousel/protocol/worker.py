@@ -229,6 +229,14 @@ def report_gap_s(run_s: float) -> float:
     return min(run_s / 50, 0.08)
 
 
+LEASE_POOL = "external:"  # before a campaign's name; no pool of a site has a colon
+
+
+def lease_pool(campaign: str) -> str:
+    """Name the pool of those who hold an external campaign's leases, and its redos'."""
+    return LEASE_POOL + campaign
+
+
 LOG_NAME = "carousel-{}.log"
 
 

@@ -11,15 +11,24 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
 from carousel.errors import BadInput, Conflict
 from carousel.protocol import excuses
-from carousel.protocol.commands import SUPPLY, Amend, CampaignSpec, SettingsChange
+from carousel.protocol.commands import SUPPLY, Amend, CampaignSpec, SettingsChange, is_external
 from carousel.protocol.sizes import encoded_bytes, require_sendable, require_small
 from carousel.units import duration, size
 
 T = TypeVar("T")
+# These say how a worker runs a command, by the names that a campaign's file has for them.
+_FOR_WORKERS = {
+    "pools": "pools", "cores": "cores", "memory_bytes": "memory", "scratch_bytes": "scratch",
+    "env": "env", "sent": "send", "required_outputs": "required_outputs", "keep_logs": "keep_logs",
+    "in_place": "in_place",
+}  # fmt: skip
 _MERGED = ("env", "send", "sent")  # the other settings are replaced whole
 
 
 def check(spec: CampaignSpec, pools: Collection[str]) -> None:
+    for field, key in _FOR_WORKERS.items() if is_external(spec.command) else ():
+        if getattr(spec, field):
+            raise BadInput(f"`{key}` has no meaning with `external = true`: no worker runs it")
     for pool in spec.pools:
         if pool not in pools:
             raise BadInput(f"there is no pool named {pool!r}; the pools are {', '.join(pools)}")

@@ -22,9 +22,10 @@ from carousel.core.plan.proposals import refusal
 from carousel.core.plan.sources import Seconds, Sources, sourced
 from carousel.core.plan.survey import Survey
 from carousel.errors import BadInput, Conflict, Unavailable
-from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.commands import CampaignSpec, is_external
 from carousel.protocol.forecast import Forecast, Neighbour
 from carousel.protocol.tape import Timing, count_places
+from carousel.protocol.worker import LEASE_POOL, lease_pool
 from carousel.units import duration
 
 UNKNOWN_MOUNTS = (
@@ -70,7 +71,9 @@ class Picture:
             raise BadInput(
                 f"there is no pool named {pool!r}; the pools are {', '.join(self.slots)}"
             )
-        return frozenset(spec.pools or self.slots)
+        if is_external(spec.command):
+            return frozenset([lease_pool(spec.name)])
+        return frozenset(spec.pools or [x for x in self.slots if not x.startswith(LEASE_POOL)])
 
     def with_campaign(self, spec: CampaignSpec, tasks: TaskBatch) -> "Picture":
         want = Want(self.next_number, tasks, np.ones(tasks.count, np.bool_), spec.priority)
@@ -85,7 +88,7 @@ class Picture:
         work = Work(
             priority=spec.priority,
             pools=pools,
-            slots=sum(self.slots[pool] for pool in pools) or math.inf,
+            slots=sum(self.slots.get(pool, 0) for pool in pools) or math.inf,
             lengths=lengths.guess(run_s, float(sizes.mean())),
             size=sizes,
             task_bytes=int(size[_files_of(want, len(size))].sum()) / max(tasks.count, 1),

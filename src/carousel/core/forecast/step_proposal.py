@@ -47,7 +47,7 @@ def with_step(before: Picture, spec: CampaignSpec, reading: Reading, supply: Sup
     work = Work(
         priority=spec.priority,
         pools=pools,
-        slots=sum(before.slots[pool] for pool in pools) or math.inf,
+        slots=sum(before.slots.get(pool, 0) for pool in pools) or math.inf,
         lengths=Lengths(run_s, power=0),
         size=np.ones(1),
         task_bytes=0,

@@ -18,7 +18,8 @@ from carousel.core.plan.fairness import Party
 from carousel.core.tasks.backlog import Backlog
 from carousel.core.tasks.breaker import Breaker
 from carousel.core.tasks.runtimes import RunTimes
-from carousel.protocol.worker import Input, Resources, WorkerHello
+from carousel.protocol.commands import is_external
+from carousel.protocol.worker import Input, Resources, WorkerHello, lease_pool
 
 SLOTS_PER_WAITING = 8  # a worker may hold one waiting attempt for so many slots, and at least one
 DEADLINE_MARGIN = 1.5  # times a task's likely run time: a pilot with less time left does not get it
@@ -39,6 +40,7 @@ class TaskQueue(Backlog):
         super().__init__(campaign.tasks.count, most_ready)
         self.campaign, self.id = campaign, campaign.id
         spec = campaign.spec
+        self.external = is_external(spec.command)  # its attempts are leases
         self.configure(pools)
         self.most_memory_bytes = 0  # of any worker that can take its tasks; 0 for no limit
         # For a step: where a task's inputs are. With None, it is queued again when they are back.
@@ -82,6 +84,7 @@ class TaskQueue(Backlog):
     def configure(self, pools: tuple[str, ...]) -> None:
         """Call this when the campaign's settings have changed."""
         spec = self.campaign.spec
+        pools = (lease_pool(self.campaign.root.name),) if self.external else pools
         self.pools = frozenset(spec.pools or pools)
         self.needs = Resources(spec.cores, spec.memory_bytes, spec.scratch_bytes)
         self.has_needs = self.needs != Resources()

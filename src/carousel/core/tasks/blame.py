@@ -203,6 +203,7 @@ class Blame:
         started = run.started != NOT_STARTED and ended.seconds > 0
         if (
             ended.outcome == "returned"
+            and not (queue.external and run.worker.leaving)
             and (started or ended.cause)
             and not queue.campaign.state_at[run.task]
         ):
@@ -360,7 +361,7 @@ class Blame:
 
     def _died(self, run: Run) -> None:
         queue, task = run.queue, run.task
-        if not queue.campaign.can_win(task, run.attempt):
+        if queue.external or not queue.campaign.can_win(task, run.attempt):
             self.workforce.run_again(run)
             return
         deaths = queue.deaths[task] = queue.deaths.get(task, 0) + 1

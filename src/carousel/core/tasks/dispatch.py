@@ -54,7 +54,7 @@ class Dispatcher:
         self._room_bytes: dict[
             str, RoomLeft
         ] = {}  # by group: for more outputs. Empty with no groups
-        self._crowds: defaultdict[Pool, Crowd] = defaultdict(Crowd)
+        self._crowds: defaultdict[str, Crowd] = defaultdict(Crowd)
 
     @property
     def outputs_blocked(self) -> bool:
@@ -111,7 +111,7 @@ class Dispatcher:
 
     def _offer_to_crowd(self, pool: Pool, outputs_blocked: bool) -> None:
         """A newcomer to the crowd is first seen at the next line-up."""
-        crowd, context = self._crowds[pool], self._context
+        crowd, context = self._crowds[pool.name], self._context
         may_start = partial(self._may_start, pool, outputs_blocked)
         if due := context.now >= crowd.due_at:
             queues = [queue for queue in self._startable(pool, outputs_blocked) if queue.slots]
@@ -219,7 +219,7 @@ class Dispatcher:
         times, now = queue.times, self._context.now
         times.fit()
         queue.overdue = {task for task in queue.overdue if task in queue.runs}
-        if queue.breaker.tripped or not queue.campaign.may_run:
+        if queue.breaker.tripped or queue.external or not queue.campaign.may_run:
             return
         before = now - max(times.least_overdue_s, (times.typical_s or 0) + least_s)
         old = []

@@ -17,7 +17,7 @@ from carousel.core.tasks.attempts import (
 from carousel.core.tasks.capacity import Census
 from carousel.core.tasks.nearness import machine_of
 from carousel.core.tasks.queues import TaskQueues
-from carousel.protocol.worker import Cancel, Ended, Report, Result, WorkerHello
+from carousel.protocol.worker import LEASE_POOL, Cancel, Ended, Report, Result, WorkerHello
 
 CROWD = 1_000  # workers: the waits in `Durations` that grow with their number do so by this unit
 MOST_HOSTS_TRIED = 8  # by a campaign with no success, before its tasks are blamed
@@ -370,6 +370,8 @@ class Workforce:
         if not worker.pool.machines[machine]:
             del worker.pool.machines[machine]
         worker.pool.slots -= worker.slots
+        if not worker.pool.workers and worker.pool.name.startswith(LEASE_POOL):
+            del self.pools[worker.pool.name]
         worker.host.workers -= 1
         if not worker.host.workers and not worker.host.breaker.tripped:
             del self.hosts[worker.host.name]

@@ -242,7 +242,7 @@ def _silent_tape(context: Context, of: Observed, silent_s: float) -> Why:
 
 def _by_workers(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     pools = sorted(queue.pools)
-    more = [f"carousel worker --pool {pool}" for pool in pools]
+    more = [f"carousel worker --pool {pool}" for pool in pools if not queue.external]
     if not queue.slots:
         message, undo = _no_worker(context, of, queue)
         return Why(
@@ -281,6 +281,9 @@ def _no_worker(context: Context, of: Observed, queue: TaskQueue) -> tuple[str, l
     pools = [pool for pool in of.workforce.pools.values() if pool.name in queue.pools]
     workers = [worker for pool in pools for worker in pool.workers.values() if not worker.leaving]
     if not workers:
+        if queue.external:
+            call = f"client.leases({queue.campaign.root.name!r})"
+            return f"it is external, and nobody is taking its leases with {call}", []
         return f"there is no worker in {where}", []
     hosts = {worker.host.name for worker in workers if worker.has(needs, [0, 0, 0])}
     if not hosts:

@@ -1,0 +1,166 @@
+"""Another engine takes a campaign's tasks from a live cluster."""
+
+import gzip
+import json
+import subprocess
+import sys
+from pathlib import Path
+from signal import Signals
+
+import pytest
+from msgspec.structs import replace
+
+from carousel.client import Client
+from carousel.errors import BadInput, Forbidden
+from carousel.site import init
+from tests.support.batch_systems import installed, until
+from tests.support.clusters import Shell
+
+FILES = 6
+TEXTS = {f"f {n}.gz": f"b\n{n}\nb\n" for n in range(FILES)}
+DRIVE = Path(__file__).parents[2] / "examples/snakemake/drive.py"
+HOLDER = """
+from carousel.client import Client
+with Client("engine") as client, client.leases("{}", "lent") as leases:
+    (lease,) = leases.take(1)
+    print(lease.name, flush=True)
+    input()
+    print(lease.commit("late"))
+"""
+
+
+@pytest.fixture(scope="module")
+def carousel(tmp_path_factory):
+    shell = Shell(tmp_path_factory.mktemp("leases"))
+    (shell.folder / "raw").mkdir()
+    for name, text in TEXTS.items():
+        (shell.folder / "raw" / name).write_bytes(gzip.compress(text.encode()))
+    shell.init("--coordinators", 3, "--slots", 1, "--cap", "1MB", "--time-scale", 2_000)
+    timers = replace(shell.site.cluster.timers, worker_grace_s=3)
+    init.save(shell.site.folder, replace(shell.site.cluster, timers=timers))
+    shell("bundle", "worker", "viewer", "--to", "engine")
+    with shell.cluster() as shell.local, Client(shell.folder / "engine") as shell.engine:
+        shell("inventory", "add", shell.json("library", "ingest", "raw")["inventory"])
+        yield shell
+
+
+def submit(carousel, name, keys="", inputs='datasets = "raw"', status=0):
+    text = f'name = "{name}"\nexternal = true\n{keys}\n[inputs]\n{inputs}'
+    (carousel.folder / "it.toml").write_text(text)
+    return carousel("submit", "it.toml", status=status)
+
+
+def outputs(carousel, name, file="receipt.json"):
+    carousel("outputs", name, "--fetch", name, "--overwrite")
+    return {path.parent.name: path.read_text() for path in carousel.folder.glob(f"{name}/*/{file}")}
+
+
+def take(leases, count):
+    taken = []
+    while len(taken) < count:
+        taken += leases.take(count - len(taken))
+    return taken
+
+
+def test_leases_hold_no_slot_and_go_through_a_failover_a_step_a_redo_and_delivery(carousel):
+    submit(carousel, "reco", 'destination.url = "delivered"')
+    submit(carousel, "sum", inputs='outputs_of = "reco"\nfiles = "text"\ngroup_by = "all"')
+    engine, lent = carousel.engine, carousel.folder / "lent"
+    with engine.leases("reco", lent, at_most=4) as leases:
+        held = take(leases, 4)
+        assert not leases.take(timeout_s=0.3) and not leases.ended
+        status = engine.status()
+        assert [(it.name, it.busy) for it in status.pools if it.busy] == [("external:reco", 4)]
+        carousel.local.stop(
+            leader := next(c.name for c in status.coordinators if c.role == "leader")
+        )
+        for batch in ([held], leases.batches()):
+            for lease in (lease for some in batch for lease in some):
+                text = gzip.decompress(lease.input.read_bytes()).decode()
+                assert (text, lease.dataset) == (TEXTS[Path(lease.names[0]).name], "raw")
+                (lease.output / "text").write_text("1")
+                assert lease.commit({"task": lease.name}) and lease.commit()
+    carousel.local.start(leader)
+    delivered = list(carousel.folder.glob("delivered/reco/*/receipt.json"))
+    assert [json.loads(it.read_text()) for it in delivered] == [
+        {"task": it.parent.name} for it in delivered
+    ]
+    assert len(delivered) == FILES and not list(lent.iterdir())
+
+    def total():
+        for lease in engine.leases("sum"):
+            lease.commit(sum(int(path.read_text()) for path in lease.inputs))
+        return list(outputs(carousel, "sum").values())
+
+    assert total() == ["6"]
+    carousel("redo", "reco", "--revision", 1, "--name", "again", "--yes")
+    for lease in engine.leases("reco"):
+        (lease.output / "text").write_text("10")
+        assert lease.campaign == "again" and lease.commit()
+    assert total() == ["60"]
+    until(lambda: not carousel.staged())
+    carousel("audit")
+
+
+def test_a_lease_that_fails_or_runs_out_of_time_uses_a_retry_and_one_handed_back_none(carousel):
+    submit(carousel, "slow", 'time_limit = "2 s"\nretries = 2', 'files = "*0.gz"')
+    for _ in range(7):
+        for lease in carousel.engine.leases("slow"):  # noqa: B007
+            break
+    with pytest.raises(BadInput, match="handed back"):
+        lease.commit()
+    with carousel.engine.leases("slow") as leases:
+        leases.take()[0].fail("no conditions", "the database is down")
+        (late,), (last,) = leases.take(), leases.take()
+        assert late.lapsed and not late.input.exists() and not late.commit("late")
+        with pytest.raises(BadInput, match="fit for JSON"):
+            last.commit(object())
+        assert last.commit("last")
+    assert list(outputs(carousel, "slow").values()) == ['"last"']
+    assert {it.cause for it in carousel.engine.failures("slow")} == {"no conditions", "time limit"}
+
+
+@pytest.mark.parametrize("signal", ["SIGKILL", "SIGSTOP"])
+def test_the_task_of_a_lost_holder_is_lent_again_and_one_commit_wins(carousel, signal):
+    submit(carousel, signal, inputs='files = "*1.gz"')
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    command = [sys.executable, "-c", HOLDER.format(signal)]
+    with subprocess.Popen(command, cwd=carousel.folder, **pipes) as holder:
+        name = holder.stdout.readline().strip()
+        holder.send_signal(Signals[signal])
+        try:
+            if signal == "SIGKILL":
+                holder.wait()
+            leases = carousel.engine.leases(signal, carousel.folder / "lent")
+            assert [lease.commit("second") for lease in leases] == [True]
+        finally:
+            holder.send_signal(Signals.SIGCONT)
+        assert holder.communicate("\n")[0] == ("False\n" if signal == "SIGSTOP" else "")
+    assert outputs(carousel, signal) == {name: '"second"'}
+    assert not list(carousel.folder.glob("lent/*"))
+
+
+def test_mistakes_are_refused_and_an_unattended_campaign_says_what_it_waits_for(carousel):
+    assert "`cores` has no meaning" in submit(carousel, "idle", "cores = 2", status=2)
+    assert "not both" in submit(carousel, "idle", 'script = "true"', status=2)
+    (carousel.folder / "plan.toml").write_text('name="p"\nexternal=true\ninputs.datasets="raw"')
+    assert carousel.json("plan", "plan.toml")["tasks"] == FILES
+    submit(carousel, "idle")
+    until(lambda: "client.leases('idle')" in carousel.engine.campaign("idle").why.message)
+    assert "cannot change" in carousel("amend", "idle", "--script", "true", status=2)
+    carousel("cancel", "idle", "--yes")
+    assert not list(carousel.engine.leases("idle"))
+    carousel("submit", carousel.campaign("plain", ["date", ">", "x"], {"files": "*2.gz"}))
+    with pytest.raises(BadInput, match="runs on workers"):
+        carousel.engine.leases("plain")
+    carousel("bundle", "viewer", "--to", "viewer")
+    with Client(carousel.folder / "viewer") as viewer, pytest.raises(Forbidden, match="bundle"):
+        viewer.leases("idle")
+
+
+def test_snakemake_runs_on_the_files_as_they_come(carousel):
+    installed("snakemake")
+    submit(carousel, "snake")
+    subprocess.run([sys.executable, DRIVE, "engine", "snake"], cwd=carousel.folder, check=True)
+    counts = [text.split() for text in outputs(carousel, "snake", "counts.txt").values()]
+    assert sorted(counts) == [["1", str(n), "2", "b"] for n in range(FILES)]
