@@ -68,8 +68,10 @@ def script_file(lines: str) -> str:
 def literal(word: str) -> str:
     """`{{WORD}}` stands for a word that would be refused, and any other word for itself."""
     inside = word[2:-2]
+    if word != f"{{{{{inside}}}}}":
+        return word
     known = any(syntax.fullmatch(inside) for syntax in (_JOINT, _REDIRECT, _VARIABLE, _HOME))
-    return inside if known and word == f"{{{{{inside}}}}}" else word
+    return inside if known else word
 
 
 def check_value(word: str) -> None:

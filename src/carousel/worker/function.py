@@ -37,11 +37,18 @@ class Resident:
         with suppress(FileNotFoundError):
             os.rename(f"{first_folder}/sent", f"{self._home}/sent")
 
+    @property
+    def pids(self) -> list[int]:
+        return [self._living[0].pid] if self._living else []
+
+    def renew(self, order: Order, is_due: bool) -> None:
+        """End the process if that is due, or if it has been disturbed since its last call."""
+        if self._living and (is_due or not self._living[0].is_undisturbed()):
+            self._end(*self._living, replace(order, keep_log=None))
+
     def call(self, order: Order, values: Values, remind: Reminder) -> Answer:
         if "CAROUSEL_SENT" in order.env:
             order.env["CAROUSEL_SENT"] = f"{self._home}/sent"
-        if self._living and (order.wants_new_process or not self._living[0].is_undisturbed()):
-            self._end(*self._living, replace(order, keep_log=None))
         flock, line = self._living = self._living or self._bring_to_life(order)
         request, reply = json.dumps([order.cwd, order.env, values.inputs]).encode(), b""
         # Sending must not block, since the process reads nothing until its shepherd tends it.

@@ -52,7 +52,6 @@ class Order(_Message):
     linger_s: float = LINGER_S  # for the command's other processes to end by themselves after it
     more_env: tuple[bytes, ...] = ()  # each as NAME=VALUE
     reads_input: bool = False  # `stdin` is a file that the worker has made
-    wants_new_process: bool = False  # for a function
 
 
 class Answer(msgspec.Struct):

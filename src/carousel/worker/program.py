@@ -28,8 +28,9 @@ class Program:
         self.payload = payload
         self.template = Template(payload.command, payload.required_outputs, payload.scope)
         env = {os.fsdecode(name): os.fsdecode(value) for name, value in setup.environment.items()}
-        cores = str(payload.resources.cores or setup.slot_cores)
-        env |= dict.fromkeys({THREAD_COUNTS[0], *env.keys() & THREAD_COUNTS}, cores)
+        self.cores = payload.resources.cores or setup.slot_cores
+        self.is_short = False  # as its last command here was
+        env |= dict.fromkeys({THREAD_COUNTS[0], *env.keys() & THREAD_COUNTS}, str(self.cores))
         self._env = env | payload.env
         self._folder_names = [name for name in ("PWD", "TMPDIR") if name not in payload.env]
         self._common_env: tuple[bytes, ...] | None = None

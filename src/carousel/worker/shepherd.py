@@ -25,6 +25,7 @@ from carousel.protocol.worker import Input, Payload, log_name
 from carousel.storage.survey import Survey
 from carousel.storage.wire import SMALL_BYTES
 from carousel.worker import endings, folder, heritage, hiding, orders, reaping, writeback
+from carousel.worker.binding import Binding
 from carousel.worker.flock import Flock
 from carousel.worker.function import Resident
 from carousel.worker.in_place import InPlace
@@ -58,6 +59,7 @@ class Shepherd:
         self._woken = reaping.adopt_orphans()
         self._programs: dict[int, Program] = {}  # by campaign
         self._resident: Resident | None = None
+        self._binding: Binding | None = None
         self._transfers: Transfers | None = None
         if setup.access:  # while the authority's file can still be read
             from carousel.worker import transfers
@@ -111,8 +113,16 @@ class Shepherd:
             self._resident = Resident(call.function, begin.folder, self._flock)
         elif self._resident:  # a task must not keep failing for what earlier ones have left
             is_over = 0 < program.payload.resources.memory_bytes < self._resident.size_bytes
-            order.wants_new_process = is_over or attempt.number > 0
+            self._resident.renew(order, is_over or attempt.number > 0)
+        others = self._resident.pids if self._resident else []
+        imports = call.function and not others
+        if begin.terse and program.is_short and program.cores == 1 and not imports:
+            self._binding = Binding(others)
         output = self._produce(begin, program.payload, values, order, call.required)
+        program.is_short = time.monotonic() < self._began + TERSE_S
+        if self._binding:
+            self._binding.end()
+            self._binding = None
         size, fresh = output.size, time.monotonic() < self._began + TARGETS_S
         resident_bytes = self._resident.size_bytes if self._resident else 0
         if not (targets and fresh and (begin.terse or size > SMALL_BYTES)):
@@ -214,6 +224,9 @@ class Shepherd:
         """Do what is due as a command goes on, and say when more will be."""
         if (took_s := time.monotonic() - self._began) < TERSE_S:
             return self._began + TERSE_S
+        if self._binding:
+            self._binding.end_early()
+            self._binding = None
         if not self._has_spoken:
             self._has_spoken = True
             self._tether.send(orders.Fetched())
