@@ -4,7 +4,11 @@ import csv
 import os
 import random
 import tempfile
+import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from itertools import takewhile
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import quote
@@ -23,6 +27,7 @@ from carousel.tape.accession import Ingested
 FULL_CARTRIDGE_BYTES = 6_666_666_666_667
 MAX_FILES_PER_CARTRIDGE = 50_000  # an index is read in one go, between two reads of other drives
 CARTRIDGES_PER_DRIVE = 4  # so that a small folder still exercises every drive
+CARTRIDGES_AT_ONCE = 8
 COLUMNS = ["file", "cartridge", "position", "size", "dataset", "adler32"]
 
 
@@ -162,17 +167,32 @@ def _pack(sources: list[_Source], limit_bytes: int) -> Iterator[list[_Source]]:
 def _lay_out(
     drafts: cartridge.Shelf, loads: list[list[_Source]], scale: int, done: Ingested, library: str
 ) -> None:
+    given_up = threading.Event()
+
+    def write(label: str, load: list[_Source]) -> cartridge.Index:
+        index = cartridge.Index()
+        header = cartridge.HEADER if load[0].path else cartridge.RECIPE_HEADER
+        real_bytes = sum(source.size_bytes for source in load if source.path)
+        data = takewhile(lambda _: not given_up.is_set(), _read(load, index, scale))
+        cartridge.write(drafts.path(label), index, data, header, real_bytes)
+        files.sync(drafts.path(label))
+        return index
+
     labels, dataset = done.cartridges, done.dataset
-    with (drafts.folder / accession.LISTING).open("w", encoding="utf-8", newline="") as out:
+    # With small files, threads would only wait for each other's hold on the interpreter.
+    count = CARTRIDGES_AT_ONCE if done.bytes > done.files * cartridge.CHUNK_BYTES else 1
+    with (
+        (drafts.folder / accession.LISTING).open("w", encoding="utf-8", newline="") as out,
+        ThreadPoolExecutor(count) as threads,
+        ExitStack() as at_the_end,
+    ):
+        at_the_end.callback(threads.shutdown, cancel_futures=True)
+        at_the_end.callback(given_up.set)
         table = csv.writer(out, lineterminator="\n")
         table.writerow(COLUMNS)
-        for label, load in zip(labels, loads, strict=True):
-            index = cartridge.Index()
-            header = cartridge.HEADER if load[0].path else cartridge.RECIPE_HEADER
-            real_bytes = sum(source.size_bytes for source in load if source.path)
-            data = _read(load, index, scale)
-            cartridge.write(drafts.path(label), index, data, header, real_bytes)
-            files.sync(drafts.path(label))
+        for label, load, index in zip(
+            labels, loads, threads.map(write, labels, loads), strict=True
+        ):
             for source, at, adler32 in zip(load, index.positions, index.adler32s, strict=True):
                 size, place = source.size_bytes, qualified(library, label)
                 table.writerow([source.name, place, at // scale, size, dataset, as_hex(adler32)])
