@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import errno
+import os
 import random
 
 import pytest
@@ -10,6 +12,7 @@ from aiohttp.test_utils import RawTestServer
 
 from carousel.config import CommandsConfig, LibraryConfig
 from carousel.errors import Conflict, Corrupt, Unavailable
+from carousel.net import errands
 from carousel.net.ports import free_port
 from carousel.protocol.storage import Delete
 from carousel.storage import channel, pull, wire
@@ -93,6 +96,87 @@ async def test_a_wrong_length_is_refused_before_a_byte_is_written(rig):
         with pytest.raises(Corrupt, match="300001 bytes"):
             await rig.tape.pull(read_of(1, DATA), source(str(site.make_url("/"))))
     assert not rig.events("begin")
+
+
+@pytest.fixture
+async def kept(rig):
+    """Gives a call that has copy 1 pulled on a kept connection, whose server gives that answer."""
+    answers, transports = [], set()
+
+    async def answer(request):
+        transports.add(request.transport)
+        return await answers.pop()(request) if answers else web.Response(body=DATA)
+
+    async def pull_with(its_answer):
+        answers.append(its_answer)
+        await rig.tape.pull(read_of(1, DATA), source(str(site.make_url("/"))))
+
+    async with RawTestServer(answer, port=free_port()) as site:
+        await rig.tape.pull(read_of(0, DATA), source(str(site.make_url("/"))))
+        yield pull_with
+    assert len(transports) == 1
+
+
+def answering(body=DATA, length=None, pause=None, **head):
+    async def answer(request):
+        response = web.StreamResponse(**head)
+        response.content_length = length
+        await response.prepare(request)
+        await response.write(body)
+        if pause:
+            await pause()
+        if length and length > len(body):
+            request.transport.close()
+        return response
+
+    return answer
+
+
+@pytest.mark.parametrize(
+    ("answer", "error"),
+    [
+        (answering(DATA, len(DATA)), None),
+        (answering(DATA), None),
+        (answering(b"moved", 5, status=307, headers={"Location": "/b"}), None),
+        (answering(DATA[::-1], len(DATA)), Corrupt),
+        (answering(DATA + b"!", len(DATA) + 1), Corrupt),
+        (answering(DATA[:-1], len(DATA)), SourceBroke),
+        (answering(DATA, len(DATA), status=503), SourceBroke),
+    ],
+    ids=["plain", "chunked", "redirected", "garbled", "long", "cut", "refused"],
+)
+async def test_on_a_kept_connection_only_a_whole_copy_is_staged(rig, kept, answer, error):
+    with pytest.raises(error) if error else contextlib.nullcontext():
+        await kept(answer)
+    staged = [0] if error else [0, 1]
+    assert (await rig.barrier()).buffer_bytes == len(staged) * len(DATA)
+    assert rig.staged() == staged
+    assert [(it.suffix, it.read_bytes()) for it in rig.buffer_files()] == [(".ok", DATA)] * len(
+        staged
+    )
+
+
+async def test_a_delete_ends_a_pull_that_is_writing_from_a_kept_connection(rig, kept):
+    go = asyncio.Event()
+    pulling = asyncio.create_task(kept(answering(DATA[:9], len(DATA), go.wait)))
+    await until(lambda: len(rig.buffer_files()) == 2)
+    rig.send(Delete([1]))
+    assert (await rig.barrier()).buffer_bytes == len(DATA) and len(rig.buffer_files()) == 1
+    go.set()
+    with pytest.raises(Conflict):
+        await pulling
+
+
+async def test_a_copy_whose_fsync_fails_is_served_and_stays_new(rig, kept, monkeypatch):
+    def fail(_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    with monkeypatch.context() as spell:
+        spell.setattr(errands, "NATIVE", False)
+        spell.setattr(os, "fsync", fail)
+        await kept(answering(DATA, len(DATA)))
+    assert sorted(it.suffix for it in rig.buffer_files()) == [".new", ".ok"]
+    assert await rig.worker.fetch(input_of(1, DATA)) == DATA
 
 
 async def test_a_source_that_falls_silent_gives_its_room_back(rig, monkeypatch):

@@ -8,10 +8,9 @@ import pytest
 from carousel import streams
 from carousel.errors import Corrupt, Unavailable
 from carousel.storage import buffer
-from carousel.storage.pipe import Pipe
 from tests.support.sites import until
 from tests.support.sizes import both_sizes
-from tests.support.storage import input_of, read_of, rig_of
+from tests.support.storage import fail_to_send_files, input_of, read_of, rig_of
 
 
 def fail(*_):
@@ -24,7 +23,7 @@ class Unreadable(FileIO):
 
 def failing_reads(spell) -> None:
     spell.setattr(buffer, "FileIO", Unreadable)
-    spell.setattr(Pipe, "send_file", fail)
+    fail_to_send_files(spell)
     spell.setattr(streams, "adler32_of", fail)
 
 

@@ -1,4 +1,4 @@
-"""Requests that a connection's own thread serves."""
+"""Requests that come on a connection of their own."""
 
 import asyncio
 import hashlib
@@ -51,10 +51,8 @@ def hold_commits(monkeypatch, name: str) -> tuple[threading.Event, list[int]]:
 @pytest.fixture
 def at_disk(monkeypatch) -> list:
     """It grows with each output that has all come."""
-    come, wait = [], stream_server.StreamServer._await_disk
-    monkeypatch.setattr(
-        stream_server.StreamServer, "_await_disk", lambda *a: come.append(1) or wait(*a)
-    )
+    come, wait = [], stream_server.StreamServer._await
+    monkeypatch.setattr(stream_server.StreamServer, "_await", lambda *a: come.append(1) or wait(*a))
     return come
 
 
@@ -125,7 +123,11 @@ async def test_every_request_on_a_connection_is_vetted(rig):
 async def test_an_idle_connection_gives_its_thread_back_and_stays_open(rig, monkeypatch):
     monkeypatch.setattr("carousel.net.line.LONGEST_TICK_S", 0.01)
     left, attend = [], stream_server.StreamServer._attend
-    monkeypatch.setattr(stream_server.StreamServer, "_attend", lambda *a: left.append(attend(*a)))
+
+    async def attend_and_tell(*arguments):
+        left.append(await attend(*arguments))
+
+    monkeypatch.setattr(stream_server.StreamServer, "_attend", attend_and_tell)
     async with rig.worker._call("s1") as call:
         for count in (1, 2):
             await call.run(lambda: call.ask(wire.HoldRoom(OutputKey(0, 1, 1), 1)))

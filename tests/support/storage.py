@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import itertools
 import shutil
 import sqlite3
@@ -12,6 +13,8 @@ from pathlib import Path
 
 from carousel import eventlog
 from carousel.config import Site
+from carousel.net import errands
+from carousel.net.line import Line
 from carousel.protocol import storage as m
 from carousel.protocol.listing import staged_in
 from carousel.protocol.tape import Read
@@ -147,6 +150,16 @@ def read_of(copy: int, data: bytes, node: str = "s1") -> Read:
 
 def input_of(copy: int, data: bytes, node: str = "s1") -> Input:
     return Input(copy + 100, copy, node, len(data))
+
+
+def fail_to_send_files(spell) -> None:
+    """Have every file that a node sends give a read error."""
+
+    def fail(*_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    spell.setattr(errands, "NATIVE", False)
+    spell.setattr(Line, "send_file", fail)
 
 
 def flip(path: Path) -> None:

@@ -78,9 +78,13 @@ def _address(pointer: Any) -> int:
     return int(_ffi.cast("uintptr_t", pointer))
 
 
-_SSL_READ = _address(_ffi.addressof(_lib, "SSL_read"))
-_SSL_WRITE = _address(_ffi.addressof(_lib, "SSL_write"))
-_ADLER32 = ctypes.cast(ctypes.CDLL(zlib_ng.__file__).zng_adler32, ctypes.c_void_p).value or 0
+def address_of(name: str) -> int:
+    """Return the address of one of OpenSSL's functions, for a native module."""
+    return _address(_ffi.addressof(_lib, name))
+
+
+_SSL_READ, _SSL_WRITE = address_of("SSL_read"), address_of("SSL_write")
+ADLER32 = ctypes.cast(ctypes.CDLL(zlib_ng.__file__).zng_adler32, ctypes.c_void_p).value or 0
 
 
 @functools.cache
@@ -146,6 +150,7 @@ class Line:
         self._socket = connection
         self._tls = SSL.Connection(tls.context, connection) if tls else None
         self._expected_bytes = 0
+        self._unread = b""
         self._dozing = self._stopped = False
         # For the native loops.
         self._read = _SSL_READ if self._tls else 0
@@ -191,7 +196,7 @@ class Line:
         """How long nothing may move. It is counted in the kernel's ticks and not timed, so that a
         process that was itself paused does not blame the other end.
         """
-        tick_s = min(timeout_s / LEAST_TICKS, LONGEST_TICK_S)
+        self._tick_s = tick_s = min(timeout_s / LEAST_TICKS, LONGEST_TICK_S)
         self._ticks = round(timeout_s / tick_s)
         tick = struct.pack("ll", *divmod(round(tick_s * 1e6), 10**6))
         for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
@@ -204,11 +209,11 @@ class Line:
     def fileno(self) -> int:
         return self._socket.fileno()
 
-    def is_quiet(self) -> bool:
+    def is_quiet(self, for_s: float = 0) -> bool:
         """False for an idle line whose other end has hung up."""
         waiting = select.poll()
         waiting.register(self._socket, select.POLLIN)
-        return not waiting.poll(0)
+        return not waiting.poll(1000 * for_s)
 
     def shut(self, how: int = socket.SHUT_RDWR) -> None:
         """Safe from any thread. It ends the call that blocks."""
@@ -250,19 +255,35 @@ class Line:
             rest = rest[count:]
         return len(space) - len(rest)
 
-    def begin_frame(self, space: memoryview) -> int:
-        """Read a FRAME_LENGTH and so many bytes, as far as they fit and keep coming. It stops at
-        any trouble, and after one tick of the timeout. Returns the count.
+    def read_frame(self, space: memoryview, if_soon: bool = False) -> int:
+        """Read a FRAME_LENGTH, and so many bytes if they fit. Returns the count. With `if_soon`
+        that is 0 if the line ends, or no frame begins within one tick of the timeout.
         """
-        if not NATIVE:
-            return 0
+        count, start = 0, FRAME_LENGTH.size
         self._doze(0)
-        self.moved_bytes += (count := read_frame(self._read, self._handle, space))
-        return count
+        if if_soon and self.is_quiet(self._tick_s):
+            return 0
+        if NATIVE:
+            self.moved_bytes += (count := read_frame(self._read, self._handle, space))
+        if if_soon and not (count := count or self.recv_into(space[:start])):
+            return 0
+        if count < start:
+            self.fill(space[count:start])
+        (length,) = FRAME_LENGTH.unpack_from(space)
+        end = start + length if 0 <= length <= len(space) - start else start
+        if count < end:
+            self.fill(space[max(count, start) : end])
+        return end
 
-    def forget_trouble(self) -> None:
-        """Call it if no read follows a frame that did not come, or another line is blamed."""
-        _lib.ERR_clear_error()
+    def hand_over(self) -> tuple[int, int, int]:
+        """Return what a native thread needs: the descriptor, the TLS, and the ticks of patience."""
+        if self._dozing:
+            self._doze(0)
+        return self._socket.fileno(), self._handle if self._tls else 0, self._ticks
+
+    def unread(self, data: bytes) -> None:
+        """Have the next `makefile` begin with these bytes."""
+        self._unread = data
 
     def fill(self, space: memoryview) -> None:
         if self.read_into(space) < len(space):
@@ -298,7 +319,8 @@ class Line:
 
     def makefile(self, mode: str = "rb", buffering: int = -1) -> io.BufferedReader:
         """For reading. Closing it leaves the line open."""
-        return io.BufferedReader(_Reader(self), RECORD_BYTES)
+        start, self._unread = self._unread, b""
+        return io.BufferedReader(_Reader(self, start), RECORD_BYTES)
 
     def _read_much(self, space: memoryview) -> int:
         """It stops at any trouble, which the next `recv_into` then meets and names."""
@@ -317,7 +339,7 @@ class Line:
         self._doze(size := min(left_bytes - end_bytes, SLICE_BYTES))
         sink.will_write(size)
         count, sink.digest.value = receive_file(
-            self._read, self._handle, space, sink.file.fileno(), size, _ADLER32, sink.digest.value
+            self._read, self._handle, space, sink.file.fileno(), size, ADLER32, sink.digest.value
         )
         self.moved_bytes += count
         sink.wrote(count)
@@ -385,8 +407,8 @@ class _Ended(Broken):
 
 
 class _Reader(io.RawIOBase):
-    def __init__(self, line: Line) -> None:
-        self._line = line
+    def __init__(self, line: Line, start: bytes) -> None:
+        self._line, self._start = line, io.BytesIO(start)
 
     def readable(self) -> bool:
         return True
@@ -394,7 +416,7 @@ class _Reader(io.RawIOBase):
     def readinto(self, space: Any) -> int:
         """A buffered reader asks for more than its buffer only when it must have it all."""
         read = self._line.read_into if len(space) > RECORD_BYTES else self._line.recv_into
-        return read(memoryview(space))
+        return self._start.readinto(space) or read(memoryview(space))
 
 
 def _insist_on(host: str, connection: SSL.Connection) -> None:

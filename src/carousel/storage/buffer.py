@@ -404,20 +404,14 @@ class Buffer:
                 raise self._unreadable(entry, error) from None
         return data, entry.adler32
 
-    def reading(self, copy: int) -> tuple[FileIO, Entry]:
-        """The caller closes the file."""
+    def locate(self, copy: int) -> tuple[str, Entry]:
+        """Return a staged copy's present path, with no look at the disk."""
         entry = self._find(copy)
-        return self._opened(entry), entry
+        return self._path(entry), entry
 
-    def try_reading(self, copy: int) -> tuple[FileIO, Entry] | None:
-        """As `reading`, for any thread. It changes nothing, and returns None if in any doubt."""
-        if (entry := self._entries.get(copy)) and entry.state == "staged":
-            with contextlib.suppress(OSError):
-                file = FileIO(self._path(entry))
-                if file.seek(0, os.SEEK_END) == entry.size:
-                    return file, entry
-                file.close()
-        return None
+    def reading(self, copy: int) -> FileIO:
+        """Open a staged copy, or remove it if it is damaged. The caller closes the file."""
+        return self._opened(self._find(copy))
 
     async def recheck(self, copy: int) -> None:
         """A fetcher found this copy bad. If so, remove it and raise Corrupt."""

@@ -11,11 +11,14 @@ from dataclasses import dataclass
 from io import FileIO
 from typing import Literal
 
-from carousel import streams
+from carousel import streams, waits
 from carousel.errors import Corrupt
 from carousel.eventlog import EventLog
+from carousel.net import steps
+from carousel.net.errands import Errands
+from carousel.net.line import Line
 from carousel.protocol.base import NO_CHECKSUM
-from carousel.storage.copy_table import SUFFIXES, Record, name_of
+from carousel.storage.copy_table import OK, SUFFIXES, Record, name_of
 from carousel.storage.wire import SMALL_BYTES
 
 log = logging.getLogger(__name__)
@@ -97,10 +100,8 @@ class Arrival:
 
     @contextlib.contextmanager
     def begin(self) -> Iterator[streams.FileSink]:
-        """Give a sink for its bytes. From now on the copy's number is spent, however it ends."""
-        entry = self.entry
-        entry.begun = True
-        self._events.add_at_once("begin", time.time(), entry.copy, entry.file, entry.size)
+        """Give a sink for its bytes."""
+        entry = self._spend()
         with FileIO(self._prefix + entry.name, "x+") as file:
             try:
                 yield streams.PacedSink(file, self._checksum, entry.size)
@@ -109,15 +110,47 @@ class Arrival:
                 raise
 
     def sync(self, sink: streams.FileSink) -> None:
-        """If that fails the copy will be `new`, so both a fetcher and a restart will check it."""
         try:
             os.fsync(sink.file.fileno())
             self._is_synced = True
         except OSError as error:
-            self.entry.unsyncable = True
-            log.warning("copy %d could not be fsynced: %s", self.entry.copy, error)
+            self._distrust(error)
 
     def finish(self, got_bytes: int, wanted_adler32: int) -> None:
         adler32 = self._checksum.value
         check(self.entry, got_bytes, adler32, wanted_adler32)
         rename(self.entry, self._prefix, adler32, "ok" if self._is_synced else "new")
+
+    async def pour(self, errands: Errands, line: Line, start: bytes, adler32: int) -> None:
+        """Do all of the above in one errand. The bytes are `start`, and then the line's."""
+        entry = self._spend()
+        settled = name_of((entry.copy, entry.file, entry.size, adler32, OK, False))
+        errand = (
+            steps.create(self._prefix + entry.name, entry.size),
+            steps.pour(start, entry.size),
+            steps.sync(),
+            steps.rename(self._prefix + settled, adler32),
+        )
+        came = await errands.run(line, *errand)
+        if came.steps_done == len(errand) or not came.error:
+            entry.adler32, entry.suffix = adler32, "ok"
+            return
+        failed = errand[came.steps_done][0]
+        if failed in (steps.SYNC, steps.RENAME):
+            check(entry, entry.size, came.adler32, adler32)
+        if failed != steps.SYNC:
+            raise came.error
+        self._distrust(came.error)
+        await waits.in_thread(lambda: rename(entry, self._prefix, adler32, "new"))
+
+    def _spend(self) -> Entry:
+        """From now on the copy's number is spent, however it ends."""
+        entry = self.entry
+        entry.begun = True
+        self._events.add_at_once("begin", time.time(), entry.copy, entry.file, entry.size)
+        return entry
+
+    def _distrust(self, error: Exception) -> None:
+        """The copy will be `new`, so both a fetcher and a restart will check it."""
+        self.entry.unsyncable = True
+        log.warning("copy %d could not be fsynced: %s", self.entry.copy, error)

@@ -2,8 +2,6 @@
 
 A node never removes a copy by its own judgement: a read may fail for a while, and the copy may be
 the last. It reports a bad one, and keeps it until the leader has it collected.
-
-Any thread may call `hold`, `put_now` and `drafting`. The rest is for the event loop.
 """
 
 import asyncio
@@ -15,7 +13,6 @@ import math
 import os
 import shutil
 import sqlite3
-import threading
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Sequence
@@ -49,7 +46,6 @@ from carousel.protocol.storage import (
 from carousel.storage import disk, output_index
 from carousel.storage.batcher import Batcher, Done
 from carousel.storage.collector import Collector
-from carousel.storage.group_commit import GroupCommit
 from carousel.storage.output_index import WAL_LIMIT_BYTES, Layout, Output, OutputIndex
 from carousel.storage.pacing import Pacing
 from carousel.storage.wire import SMALL_BYTES
@@ -78,7 +74,6 @@ class Outputs:
         self.used_bytes = 0
         self._send = send
         self._loop = asyncio.get_running_loop()
-        self._room = threading.RLock()  # guards the counts of bytes, and the holds
         self._reserved_bytes = 0
         self.pacing = Pacing()
         self._holds: OrderedDict[OutputKey, tuple[int, float]] = OrderedDict()  # size, and end
@@ -86,11 +81,8 @@ class Outputs:
         self._disk_free_bytes, self._cramped_until = math.inf, 0.0
         self._told: OutputSpace | None = None
         self._small = Batcher[Output](lambda rows: self.write(lambda shelf: shelf.add_small(rows)))
-        self._small_commits = GroupCommit[Output](
-            lambda rows: self._write_now(lambda shelf: shelf.add_small(rows))
-        )
-        self._large_commits = GroupCommit[tuple[Output, str]](
-            lambda drafts: self._write_now(lambda shelf: shelf.add_large(drafts))
+        self._large = Batcher[tuple[Output, str]](
+            lambda drafts: self.write(lambda shelf: shelf.add_large(drafts))
         )
         self._draft_numbers = itertools.count(time.time_ns())
         self._collector = Collector(self.layout, self.write)
@@ -98,9 +90,7 @@ class Outputs:
         self._unreadable_since: dict[int, float] = {}  # by attempt: it gave an error then
         self._damage: Damaged | None = None
         self._broken = asyncio.Event()
-        self._writing = threading.Lock()
-        # The loop's writes keep their order on one thread. Another reads, so that no listing
-        # holds up a receipt.
+        # One thread writes. Another reads, so that no listing holds up a receipt.
         self._write_thread = ThreadPoolExecutor(1, "write")
         self._read_thread = ThreadPoolExecutor(1, "read")
         if folder.is_dir() and shutil.disk_usage(folder).free < WAL_LIMIT_BYTES:
@@ -123,20 +113,17 @@ class Outputs:
             raise self._damage or failure from None
 
     async def close(self) -> None:
-        def close_writer() -> None:
-            with self._writing:
-                self._writer.close()
-
         self._collector.close()
         await self._small.idle()
+        await self._large.idle()
         await self._loop.run_in_executor(self._read_thread, self._reader.close)
-        await self._loop.run_in_executor(self._write_thread, close_writer)
+        await self._loop.run_in_executor(self._write_thread, self._writer.close)
         self._read_thread.shutdown()
         self._write_thread.shutdown()
 
     @property
     def busy(self) -> bool:
-        return self._small.busy
+        return self._small.busy or self._large.busy
 
     def tell_losses(self) -> None:
         """To a new leader, which may yet be offered their receipts."""
@@ -173,8 +160,7 @@ class Outputs:
         return self._told
 
     def pace(self, order: PaceOutputs) -> asyncio.Future[None]:
-        with self._room:
-            self.pacing.follow(order)
+        self.pacing.follow(order)
         campaigns = [campaign for family in order.families for campaign in family]
         campaigns += order.undelivered
         return self.write(
@@ -185,11 +171,10 @@ class Outputs:
         """A worker gets room on both its nodes before it stores on either. Or else every area could
         fill with first copies, each of which waits for the room that another has.
         """
-        with self._room:
-            self._end_hold(key)
-            if size is not None:
-                self._admit(key, size, new=True, free_bytes=self._disk_free_bytes)
-                self._holds[key] = size, time.monotonic() + HOLD_S
+        self._end_hold(key)
+        if size is not None:
+            self._admit(key, size, new=True, free_bytes=self._disk_free_bytes)
+            self._holds[key] = size, time.monotonic() + HOLD_S
 
     def _end_hold(self, key: OutputKey) -> int | None:
         if key not in self._holds:
@@ -200,26 +185,24 @@ class Outputs:
 
     def _admit(self, key: OutputKey, size: int, new: bool, free_bytes: float = math.inf) -> None:
         """Only a worker's output is `new`, and is paced: a repair adds nothing to its campaign."""
-        with self._room:
-            holds = self._holds
-            while holds and holds[oldest := next(iter(holds))][1] <= time.monotonic():
-                self._end_hold(oldest)
-            if self._end_hold(key) != size:
-                try:
-                    self._check_room(key, size)
-                    if new:
-                        self.pacing.check(key.campaign, size, self.used_bytes, self.limit_bytes)
-                    if self._reserved_bytes + size > free_bytes:
-                        raise NoRoom(f"the storage node's disk has no room for {size} more bytes")
-                except NoRoom:
-                    self._cramped_until = time.monotonic() + CRAMPED_S
-                    raise
-            self._reserve(key, size + ROW_BYTES)
+        holds = self._holds
+        while holds and holds[oldest := next(iter(holds))][1] <= time.monotonic():
+            self._end_hold(oldest)
+        if self._end_hold(key) != size:
+            try:
+                self._check_room(key, size)
+                if new:
+                    self.pacing.check(key.campaign, size, self.used_bytes, self.limit_bytes)
+                if self._reserved_bytes + size > free_bytes:
+                    raise NoRoom(f"the storage node's disk has no room for {size} more bytes")
+            except NoRoom:
+                self._cramped_until = time.monotonic() + CRAMPED_S
+                raise
+        self._reserve(key, size + ROW_BYTES)
 
     def _reserve(self, key: OutputKey, more_bytes: int) -> None:
-        with self._room:
-            self._reserved_bytes += more_bytes
-            self.pacing.arriving[key.campaign] += more_bytes
+        self._reserved_bytes += more_bytes
+        self.pacing.arriving[key.campaign] += more_bytes
 
     def _check_room(self, key: OutputKey, size: int) -> None:
         if size + ROW_BYTES > self.limit_bytes:
@@ -247,16 +230,6 @@ class Outputs:
 
         self._small.add(output, len(data), ended)
 
-    def put_now(self, key: OutputKey, sha256: bytes, data: bytes) -> None:
-        """Store a worker's small output. It blocks until the fsync."""
-        output = _small_output(key, sha256, data)
-        self._admit(key, len(data), new=True)
-        try:
-            self._small_commits.add(output)
-        finally:
-            self._reserve(key, -len(data) - ROW_BYTES)
-        self._stored_anew(key.attempt)
-
     async def put_one(self, key: OutputKey, sha256: bytes, data: bytes) -> None:
         verdict: asyncio.Queue[CarouselError | None] = asyncio.Queue(1)
         self.put(key, sha256, data, verdict.put_nowait)
@@ -267,43 +240,43 @@ class Outputs:
         self, key: OutputKey, size: int, sha256: bytes, source: streams.Source
     ) -> None:
         """Store a large output that comes from another node."""
-        with self.drafting(key, size, sha256, new=False) as (sink, commit):
-            await waits.in_thread(partial(commit, await source(sink)))
+        verdict: asyncio.Queue[CarouselError | None] = asyncio.Queue(1)
+        digest = hashlib.sha256()
+        with self.drafting(key, size, sha256, new=False) as (draft, commit):
+            with FileIO(draft, "x+") as file:
+                got_bytes = await source(streams.PacedSink(file, digest, size))
+                await waits.in_thread(partial(os.fsync, file.fileno()))
+            commit(got_bytes, digest.digest(), verdict.put_nowait)
+            if refusal := await verdict.get():
+                raise refusal
 
     @contextlib.contextmanager
     def drafting(
         self, key: OutputKey, size: int, sha256: bytes, *, new: bool
-    ) -> Iterator[tuple[streams.Sink, Callable[[int], None]]]:
-        """Set room aside for a large output. Gives a sink for its bytes, and a call that is told
-        how many there were, and blocks until it has checked and stored them.
+    ) -> Iterator[tuple[str, Callable[[int, bytes, Done], None]]]:
+        """Set room aside for a large output. Gives a path at which to write and fsync it, and a
+        call that is told the size and the SHA-256 of what came, and begins to store it.
         """
         if size <= SMALL_BYTES:
             raise BadInput(f"an output of up to {SMALL_BYTES} bytes must come with its request")
         draft = f"{self.layout.pending}/{key.attempt}.{next(self._draft_numbers)}"
-        digest = hashlib.sha256()
 
-        def commit(got_bytes: int) -> None:
-            if got_bytes != size or digest.digest() != sha256:
+        def commit(got_bytes: int, got_sha256: bytes, done: Done) -> None:
+            if (got_bytes, got_sha256) != (size, sha256):
                 raise _corrupt(key)
-            os.fsync(file.fileno())
             output = Output(key.attempt, key.campaign, key.task, size, sha256, None)
-            self._large_commits.add((output, draft))
-            self._stored_anew(key.attempt)
+            self._large.add((output, draft), 0, done)
 
         self._admit(key, size, new, self._disk_free_bytes if new else math.inf)
         try:
-            with FileIO(draft, "x+") as file:
-                yield streams.PacedSink(file, digest, size), commit
+            yield draft, commit
+            self._forget_fault(key.attempt)
         except BaseException as error:
             with contextlib.suppress(OSError):  # it has moved, or the next start removes it
                 os.unlink(draft)
             raise disk.failure(error) if isinstance(error, OSError) else error from None
         finally:
             self._reserve(key, -size - ROW_BYTES)
-
-    def _stored_anew(self, attempt: int) -> None:
-        if attempt in self.bad or attempt in self._unreadable_since:
-            self._loop.call_soon_threadsafe(self._forget_fault, attempt)
 
     async def get_many(self, keys: Sequence[OutputKey]) -> list[Output | CarouselError]:
         """A small output is checked here; a large one only has to be there."""
@@ -390,10 +363,8 @@ class Outputs:
 
     def _write_now(self, work: Callable[[OutputIndex], T]) -> T:
         try:
-            with self._writing:
-                outcome, usage = work(self._writer), self._writer.usage()
-                with self._room:
-                    self.used_bytes, self.pacing.stored = usage
+            outcome = work(self._writer)
+            self.used_bytes, self.pacing.stored = self._writer.usage()
         except (sqlite3.DatabaseError, OSError) as error:
             raise self._failure(error) from None
         if self._is_full() != self._full:

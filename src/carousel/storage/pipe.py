@@ -3,16 +3,16 @@ sees only beginnings and ends.
 """
 
 import asyncio
-import contextlib
 import threading
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from io import FileIO
 from typing import TypeVar
 
 import msgspec
 
-from carousel.errors import BadInput, Corrupt, Unavailable
+from carousel.errors import BadInput, Unavailable
+from carousel.net import errands
 from carousel.net.line import FRAME_LENGTH, Broken, Line, Tls
 from carousel.storage import wire
 from carousel.streams import Sink
@@ -24,16 +24,17 @@ CONNECT_S = 5.0
 TICK_S = 1.0
 STALL_TICKS = 30  # a transfer that moves nothing for this long has failed
 LINGER_S, LINGER_STEPS = 0.5, 25
-MAX_THREADS = 4_096
 
 _FILLER = memoryview(bytes(1 << 18))
-# Not the loop's own few threads, which calls to one silent node could all take up.
-_threads = ThreadPoolExecutor(MAX_THREADS, "pipe")
+
+
+def space_for_a_frame() -> memoryview:
+    return memoryview(bytearray(FRAME_LENGTH.size + MAX_MESSAGE_BYTES))
 
 
 class _Own(threading.local):
     def __init__(self) -> None:
-        self.frame = memoryview(bytearray(FRAME_LENGTH.size + MAX_MESSAGE_BYTES))
+        self.frame = space_for_a_frame()
 
 
 _own = _Own()
@@ -54,7 +55,7 @@ class Pipe:
     async def dial(
         cls, host: str, port: int, tls: Tls | None, peer: str, via: str | None = None
     ) -> "Pipe":
-        dialling = _threads.submit(cls.dial_and_wait, host, port, tls, peer, via)
+        dialling = errands.threads.submit(cls.dial_and_wait, host, port, tls, peer, via)
         try:
             return await asyncio.wrap_future(dialling)
         except asyncio.CancelledError:
@@ -73,16 +74,7 @@ class Pipe:
     async def run(self, work: Callable[[], T]) -> T:
         """If cancelled, it severs the connection and outlasts the thread, which may be writing."""
         async with self._turn:
-            future = asyncio.get_running_loop().run_in_executor(_threads, work)
-            try:
-                return await asyncio.shield(future)
-            except asyncio.CancelledError:
-                self.line.shut()
-                while not future.done():
-                    with contextlib.suppress(asyncio.CancelledError):
-                        await asyncio.wait([future])
-                future.exception()
-                raise
+            return await errands.in_thread(self.line, work)
 
     async def linger(self) -> None:
         """After refusing an upload half-way. A sender that is cut off would not hear why."""
@@ -93,21 +85,22 @@ class Pipe:
     def close(self) -> None:
         self.line.close()
 
+    def broken(self, error: OSError) -> Unavailable:
+        return _broken(self._peer, error)
+
     def send(self, message: wire.Opening | wire.Reply) -> None:
-        self._send(_framed(message))
+        self._send(framed(message))
 
     def receive(self, kind: type[T]) -> T:
-        return self._message(self.line.begin_frame(_own.frame), kind)
-
-    def receive_soon(self, kind: type[T]) -> T | None:
-        """Return None if no message begins within a tick, or if the connection ends."""
-        if count := self.line.begin_frame(_own.frame):
-            return self._message(count, kind)
-        self.line.forget_trouble()
-        return None
+        try:
+            self.line.read_frame(space := _own.frame)
+        except Broken as error:
+            raise self.broken(error) from None
+        return message_in(space, kind)
 
     def read(self, size_bytes: int) -> bytes:
-        return self._read(size_bytes).tobytes()
+        self._fill(space := memoryview(bytearray(size_bytes)))
+        return space.tobytes()
 
     def send_piece(self, data: bytes | memoryview) -> None:
         """An upload is pieces, each after its length, and an empty one is its end."""
@@ -121,24 +114,11 @@ class Pipe:
     def announce_piece(self, size_bytes: int) -> None:
         self._send(FRAME_LENGTH.pack(size_bytes))
 
-    def receive_pieces(self, most_bytes: int, sink: Sink) -> int:
-        """No byte past the space that was set aside gets through. Returns the size."""
-        size_bytes = 0
-        while length := self._length():
-            if length < 0:
-                raise BadInput(f"a piece cannot have {length} bytes")
-            size_bytes += length
-            if size_bytes > most_bytes:
-                self.receive_file(length, len)  # closing on unread bytes could lose our answer
-                raise Corrupt(f"the stream is longer than the {most_bytes} bytes declared")
-            self.receive_file(length, sink)
-        return size_bytes
-
     def receive_file(self, size_bytes: int, sink: Sink) -> None:
         try:
             self.line.pour(size_bytes, sink)
         except Broken as error:
-            raise _broken(self._peer, error) from None
+            raise self.broken(error) from None
 
     def receive_in_turn(
         self, size_bytes: int, spaces: Iterable[memoryview]
@@ -152,52 +132,38 @@ class Pipe:
             size_bytes -= len(part)
             yield part
 
-    def send_file(
-        self, file: FileIO, size_bytes: int, offset: int = 0, head: wire.Reply | None = None
-    ) -> bool:
+    def send_file(self, file: FileIO, size_bytes: int) -> bool:
         """False if the file was short. The connection is then of no more use."""
         try:
-            before = _framed(head) if head else b""
-            return self.line.send_file(file.fileno(), offset, size_bytes, before) == size_bytes
+            return self.line.send_file(file.fileno(), 0, size_bytes) == size_bytes
         except Broken as error:
-            raise _broken(self._peer, error) from None
+            raise self.broken(error) from None
 
     def _send(self, data: bytes | memoryview) -> None:
         try:
             self.line.sendall(data)
         except Broken as error:
-            raise _broken(self._peer, error) from None
-
-    def _message(self, count: int, kind: type[T]) -> T:
-        """Read the rest of a frame, of which so many bytes have come, and decode it."""
-        space = _own.frame
-        if count < (start := FRAME_LENGTH.size):
-            self._fill(space[count:start])
-        (length,) = FRAME_LENGTH.unpack_from(space)
-        if not 0 <= length <= MAX_MESSAGE_BYTES:
-            raise BadInput(f"a message of {length} bytes is past the limit of {MAX_MESSAGE_BYTES}")
-        if count < (end := start + length):
-            self._fill(space[max(count, start) : end])
-        try:
-            return msgspec.msgpack.decode(space[start:end].tobytes(), type=kind)
-        except msgspec.DecodeError as error:
-            raise BadInput(f"not a message of the data plane: {error}") from None
-
-    def _length(self) -> int:
-        return int(FRAME_LENGTH.unpack(self._read(FRAME_LENGTH.size))[0])
-
-    def _read(self, size_bytes: int) -> memoryview:
-        self._fill(space := memoryview(bytearray(size_bytes)))
-        return space
+            raise self.broken(error) from None
 
     def _fill(self, space: memoryview) -> None:
         try:
             self.line.fill(space)
         except Broken as error:
-            raise _broken(self._peer, error) from None
+            raise self.broken(error) from None
 
 
-def _framed(message: wire.Opening | wire.Reply) -> bytes:
+def message_in(frame: memoryview, kind: type[T]) -> T:
+    """Decode the frame that has been read into this space."""
+    (length,), start = FRAME_LENGTH.unpack_from(frame), FRAME_LENGTH.size
+    if not 0 <= length <= MAX_MESSAGE_BYTES:
+        raise BadInput(f"a message of {length} bytes is past the limit of {MAX_MESSAGE_BYTES}")
+    try:
+        return msgspec.msgpack.decode(frame[start : start + length].tobytes(), type=kind)
+    except msgspec.DecodeError as error:
+        raise BadInput(f"not a message of the data plane: {error}") from None
+
+
+def framed(message: wire.Opening | wire.Reply) -> bytes:
     data = wire.encode(message)
     return FRAME_LENGTH.pack(len(data)) + data
 

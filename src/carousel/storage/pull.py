@@ -1,7 +1,8 @@
 """A storage node fetches a copy from the tape system itself, with an HTTPS GET or from a mount.
 
-The tape service only gives the order, so no byte passes through it. One thread takes a download
-from its request to its fsync. No error names the address of a redirect, which can carry a secret.
+The tape service only gives the order, so no byte passes through it. A plain answer on a kept
+connection takes two errands. For anything else, one thread takes the download as far as its fsync.
+No error names the address of a redirect, which can carry a secret.
 """
 
 import asyncio
@@ -24,6 +25,8 @@ from yarl import URL
 from carousel import files, streams, waits
 from carousel.config import AnyTapeConfig, CommandsConfig
 from carousel.errors import BadInput, CarouselError, Corrupt, NotFound, Unavailable
+from carousel.net import steps
+from carousel.net.errands import Errands
 from carousel.net.line import RECORD_BYTES, Broken, Line, Tls, piece
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.storage import disk, mounted, wire
@@ -132,6 +135,7 @@ class _Pull:
     """One order, until it is answered."""
 
     arrival: Arrival  # of a download
+    download: asyncio.Task[None]
 
     def __init__(self, order: wire.PullCopy, asker: object, done: Done) -> None:
         self.order, self.asker, self.done = order, asker, done
@@ -141,8 +145,10 @@ class _Pull:
 
 
 class Puller:
-    def __init__(self, buffer: Buffer, meter: Meter, tapes: Iterable[AnyTapeConfig]) -> None:
-        self._buffer, self._meter = buffer, meter
+    def __init__(
+        self, buffer: Buffer, meter: Meter, errands: Errands, tapes: Iterable[AnyTapeConfig]
+    ) -> None:
+        self._buffer, self._meter, self._errands = buffer, meter, errands
         self._loop = asyncio.get_running_loop()
         self._roots = [tape.root for tape in tapes if isinstance(tape, CommandsConfig)]
         self._trusts: dict[bytes, Tls] = {}
@@ -190,7 +196,7 @@ class Puller:
             order.copy, order.file, order.size, partial(self._stop, pull)
         ):
             pull.arrival = arrival
-            _threads.submit(self._run, pull, self._trusts[order.trust])
+            pull.download = self._loop.create_task(self._begin(pull, self._trusts[order.trust]))
         else:
             return done(None)
         self._pulls.add(pull)
@@ -232,6 +238,46 @@ class Puller:
             error = Unavailable("the storage node has failed to fetch it: see its log")
         pull.done(error)
 
+    async def _begin(self, pull: _Pull, tls: Tls) -> None:
+        try:
+            if await self._download_plainly(pull, tls):
+                self._end(pull, None)
+            else:
+                _threads.submit(self._run, pull, tls)
+        except Exception as error:
+            self._let_go(pull)
+            self._end(pull, error)
+
+    async def _download_plainly(self, pull: _Pull, tls: Tls) -> bool:
+        """Return False if a thread has to go on. If the pull then has a line, so has its answer."""
+        order = pull.order
+        try:
+            url = URL(order.url, encoded=True)
+            place, request = _place_of(url, tls), _request(url, order.headers)
+        except ValueError:
+            return False
+        if pull.is_stopped or order.adler32 == NO_CHECKSUM:
+            return False
+        if not (place and (line := self._kept_line(place))):
+            return False
+        pull.line, space = line, memoryview(bytearray(RECORD_BYTES))
+        asked = await self._errands.run(line, steps.send(request), steps.read(space))
+        if asked.error or pull.is_stopped:
+            self._let_go(pull)
+            return False
+        head = _PLAIN_HEAD.match(start := space[: asked.size].tobytes())
+        if not (head and int(head[1]) == order.size >= len(start) - head.end()):
+            line.unread(start)
+            return False
+        pull.is_writing = True
+        try:
+            with self._meter.counting(line.connection):
+                await pull.arrival.pour(self._errands, line, start[head.end() :], order.adler32)
+        except Broken:
+            raise _broke_off(order) from None
+        self._put_away(pull, place, True)
+        return True
+
     def _run(self, pull: _Pull, tls: Tls) -> None:
         try:
             self._download(pull, tls)
@@ -257,7 +303,7 @@ class Puller:
         with arrival.begin() as sink:
             with self._meter.counting(line.connection):
                 got_bytes = _pour(line, answer, order, sink)
-            self._put_away(pull, place, answer)
+            self._put_away(pull, place, _has_ended(answer))
             arrival.sync(sink)
         arrival.finish(got_bytes, adler32)
 
@@ -291,16 +337,15 @@ class Puller:
         try:
             url = first = URL(order.url, encoded=True)
             for _ in range(MAX_REDIRECTS):
-                if url.scheme not in ("http", "https") or not (url.raw_host and url.port):
+                if not (place := _place_of(url, tls)):
                     break
                 headers = order.headers | digest
                 if not may_see_token(first, url, order.token_hosts):
                     headers.pop("Authorization", None)
-                place = _Place(url.raw_host, url.port, tls if url.scheme == "https" else None)
                 line, answer = self._get(pull, place, _request(url, headers))
                 if answer.status == 200:
                     return place, line, answer
-                self._put_away(pull, place, answer)
+                self._put_away(pull, place, _has_ended(answer))
                 status = answer.status
                 if digest and status == NO_DIGESTS:
                     digest = {}
@@ -319,17 +364,19 @@ class Puller:
 
     def _get(self, pull: _Pull, place: _Place, request: bytes) -> tuple[Line, HTTPResponse]:
         """A kept connection may have been closed just now, so its failure counts for nothing."""
-        with self._lock:
-            line = idle.pop()[1] if (idle := self._idle.get(place)) else None
-        if line:
+        if line := pull.line or self._kept_line(place):
             with contextlib.suppress(OSError, HTTPException):
-                return line, self._ask(pull, line, request)
+                return line, self._ask(pull, line, b"" if pull.line else request)
             self._let_go(pull)
         if pull.is_stopped:
             raise _stopped()
         line = Line.dial(*place, CONNECT_S)
         line.settimeout(SILENCE_S)
         return line, self._ask(pull, line, request)
+
+    def _kept_line(self, place: _Place) -> Line | None:
+        with self._lock:
+            return idle.pop()[1] if (idle := self._idle.get(place)) else None
 
     def _ask(self, pull: _Pull, line: Line, request: bytes) -> HTTPResponse:
         with self._lock:
@@ -344,9 +391,9 @@ class Puller:
             answer.read(MAX_SKIPPED_BYTES)
         return answer
 
-    def _put_away(self, pull: _Pull, place: _Place, answer: HTTPResponse) -> None:
+    def _put_away(self, pull: _Pull, place: _Place, is_fit: bool) -> None:
         with self._lock:
-            if pull.line and answer.isclosed() and not (answer.will_close or pull.is_stopped):
+            if pull.line and is_fit and not pull.is_stopped:
                 self._idle.setdefault(place, []).append((time.monotonic(), pull.line))
                 pull.line = None
         self._let_go(pull)
@@ -367,6 +414,21 @@ class Puller:
                 while idle and idle[0][0] < before_s:
                     idle.pop(0)[1].close()
             self._idle = {place: idle for place, idle in self._idle.items() if idle}
+
+
+def _place_of(url: URL, tls: Tls) -> _Place | None:
+    if url.scheme not in ("http", "https") or not (url.raw_host and url.port):
+        return None
+    return _Place(url.raw_host, url.port, tls if url.scheme == "https" else None)
+
+
+def _has_ended(answer: HTTPResponse) -> bool:
+    """Say whether its connection can carry another request."""
+    return answer.isclosed() and not answer.will_close
+
+
+def _broke_off(order: wire.PullCopy) -> SourceBroke:
+    return SourceBroke(f"GET {shown(order.url)} broke off", admitted=True)
 
 
 def _stopped() -> Unavailable:
@@ -399,7 +461,7 @@ def _pour(line: Line, answer: HTTPResponse, order: wire.PullCopy, sink: streams.
             sink(start)
             line.pour(answer.length, sink)
         except Broken:
-            raise SourceBroke(f"GET {shown(order.url)} broke off", admitted=True) from None
+            raise _broke_off(order) from None
         answer.close()
         return order.size
     size_bytes = 0

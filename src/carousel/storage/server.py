@@ -12,6 +12,7 @@ from aiohttp import web
 from carousel.config import Role, Site
 from carousel.errors import BadInput, CarouselError, Forbidden, TooFast, Unavailable
 from carousel.net import http
+from carousel.net.errands import Errands
 from carousel.storage import probe, wire
 from carousel.storage.buffer import Buffer
 from carousel.storage.channel import Outbox
@@ -47,10 +48,11 @@ class Server:
         self._vetting, self._readers = Vetting(site, readers), readers
         self._buffer, self._outputs, self._probes = buffer, outputs, probes
         self._meter, self._races = Meter(), http.RateLimit("races", RACES_PER_S)
-        self._puller = Puller(buffer, self._meter, site.cluster.libraries.values())
+        errands = Errands()
+        self._puller = Puller(buffer, self._meter, errands, site.cluster.libraries.values())
         self._receipt = wire.Reply(incarnation=incarnation)
         self.streams = StreamServer(
-            buffer, outputs, probes, self._vetting, self._meter, self._receipt
+            buffer, outputs, probes, self._vetting, self._meter, errands, self._receipt
         )
         self._transports: set[asyncio.Transport] = set()
 

@@ -1,7 +1,5 @@
 """Decides who may ask a storage node for what."""
 
-import threading
-
 import msgspec
 
 from carousel import protocol
@@ -26,12 +24,9 @@ _ALL_MAY_ASK = (wire.Probe, wire.IsBusy, wire.Lap, wire.Ping)
 
 
 class Vetting:
-    """Any thread may call it."""
-
     def __init__(self, site: Site, readers: Readers) -> None:
         self.stopping = False  # every request is then refused
         self._roles, self._readers = renewal.Roles(site), readers
-        self._lock = threading.Lock()  # or a new token could be refused while its file is read
 
     def check(self, request: wire.Request | wire.StreamRequest, role: Role) -> None:
         if self.stopping:
@@ -46,13 +41,12 @@ class Vetting:
 
     def request_in(self, opening: wire.Opening) -> wire.StreamRequest:
         """Return the opening's request, if its token may make it."""
-        with self._lock:
-            role = self._roles.of(opening.token)
-            if opening.token.startswith(security.PERSONAL_PREFIX):
-                self._readers.identify(opening.token)
-                role = "operator"
-            if role is None:
-                raise self._roles.refusal(opening.token)
+        role = self._roles.of(opening.token)
+        if opening.token.startswith(security.PERSONAL_PREFIX):
+            self._readers.identify(opening.token)
+            role = "operator"
+        if role is None:
+            raise self._roles.refusal(opening.token)
         if opening.protocol != protocol.VERSION:
             raise VersionMismatch(
                 f"the storage node speaks protocol {protocol.VERSION} and the caller "

@@ -10,11 +10,9 @@ import ipaddress
 import secrets
 import socket
 import tempfile
-import threading
 from collections.abc import AsyncIterator, Callable
 from datetime import UTC, datetime
 from functools import partial
-from io import BufferedReader
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import quote, unquote
@@ -26,7 +24,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from carousel import files
 from carousel.config import LibraryConfig, Listener, Site
 from carousel.errors import BadInput, CarouselError, NotFound, Unavailable
-from carousel.net import accept_queue, renewal, security
+from carousel.net import accept_queue, errands, renewal, security, steps
 from carousel.net.line import Line, Tls
 from carousel.storage import port_demux, wire
 from carousel.storage.client import Source
@@ -35,7 +33,7 @@ from carousel.tape.cartridge import CHUNK_BYTES, Extent, Shelf
 from carousel.tape.machine import damage
 
 MAX_CONNECTIONS = 2_000
-MAX_LINE_BYTES, MAX_HEADERS = 16_384, 100
+MAX_REQUEST_BYTES = 32_768
 RECIPE_BYTES = 8 * recipe.PERIOD_BYTES  # of a made-up file, sent again and again
 DAMAGE_HEADER = "carousel-damage"  # a fault that the library injects
 
@@ -114,11 +112,8 @@ async def _serving(server: "_Server", host: str, port: int) -> AsyncIterator[int
         door = accept_queue.listen(host, port)
     except OSError as error:
         raise BadInput(f"cannot listen on {host}:{port}: {error.strerror}") from None
-    try:
-        async with accept_queue.admitting(door, server.admit):
-            yield door.getsockname()[1]
-    finally:
-        server.close()
+    async with accept_queue.admitting(door, server.admit):
+        yield door.getsockname()[1]
 
 
 class _Server:
@@ -126,64 +121,68 @@ class _Server:
         self, shelf: Shelf, accepts: Callable[[str], bool], tls: Callable[[], Tls | None]
     ) -> None:
         self._shelf, self._accepts, self._tls = shelf, accepts, tls
-        self._lines: dict[Line, threading.Thread] = {}
+        self._errands = errands.Errands()
+        self._connections = 0
 
     async def admit(self, connection: socket.socket) -> None:
-        if len(self._lines) < MAX_CONNECTIONS:
-            line = Line.accept(connection.dup(), self._tls())
-            thread = self._lines[line] = threading.Thread(
-                target=self._serve, args=[line], daemon=True
-            )
-            thread.start()
+        if self._connections < MAX_CONNECTIONS:
+            self._connections += 1
+            try:
+                with contextlib.suppress(CarouselError):
+                    await self._serve(Line.accept(connection, self._tls()))
+            finally:
+                self._connections -= 1
 
-    def close(self) -> None:
-        for line in list(self._lines):
-            line.shut()
+    async def _serve(self, line: Line) -> None:
+        """Answer a connection's requests. One errand sends an answer and reads what follows."""
+        space, heard = memoryview(bytearray(MAX_REQUEST_BYTES)), b""
+        answer: list[steps.Step] = []
+        while len(heard) < MAX_REQUEST_BYTES:
+            if (got := await self._errands.run(line, *answer, steps.read(space))).error:
+                return
+            heard, answer = heard + space[: got.size], []
+            if not heard.endswith(b"\r\n\r\n"):
+                continue
+            (words, headers), heard = _parse(heard), b""
+            if not self._accepts(headers.get("authorization", "").removeprefix("Bearer ")):
+                return await self._refuse(line, "401 Unauthorized")
+            if not (extent := self._find(words)):
+                return await self._refuse(line, "404 Not Found")
+            how = headers.get(DAMAGE_HEADER)
+            if not how and extent.recipe is None:
+                send = steps.send_file(_head("200 OK", extent.length), extent.offset, extent.length)
+                answer = [steps.open_file(extent.path), send]
+            elif not await errands.in_thread(line, partial(_send_made_up, line, extent, how)):
+                return
 
-    def _serve(self, line: Line) -> None:
-        with (
-            contextlib.suppress(OSError, CarouselError),
-            contextlib.closing(line),
-            line.makefile() as requests,
-        ):
-            while words := requests.readline(MAX_LINE_BYTES).decode("latin-1").split():
-                headers = _read_headers(requests)
-                if not self._accepts(headers.get("authorization", "").removeprefix("Bearer ")):
-                    line.sendall(_head("401 Unauthorized", 0))
-                    break
-                if not self._answer(line, words, headers.get(DAMAGE_HEADER)):
-                    break
-        del self._lines[line]
+    async def _refuse(self, line: Line, status: str) -> None:
+        await self._errands.run(line, steps.send(_head(status, 0)))
 
-    def _answer(self, line: Line, words: list[str], how: str | None) -> bool:
-        """Whether the connection is fit for another request."""
-        extent = None
+    def _find(self, words: list[str]) -> Extent | None:
         if len(words) == 3 and words[0] == "GET":
             label, _, name = words[1][1:].partition("/")
             with contextlib.suppress(CarouselError, ValueError):
-                extent = self._shelf.open(unquote(label)).find(unquote(name))
-        if extent is None:
-            line.sendall(_head("404 Not Found", 0))
-            return False
-        sound_bytes = (
-            max(extent.length - 1, 0) // CHUNK_BYTES * CHUNK_BYTES if how else extent.length
-        )
-        end = damage(extent.read(sound_bytes), how) if how else b""
-        whole = _send(line, _head("200 OK", sound_bytes + len(end)), extent, sound_bytes)
-        if whole and end:
-            line.sendall(end)
-        return whole
+                return self._shelf.open(unquote(label)).find(unquote(name))
+        return None
 
 
-def _read_headers(requests: BufferedReader) -> dict[str, str]:
-    """Return them by lower-case name. The standard parser would be half of a small file's cost."""
-    headers: dict[str, str] = {}
-    for _ in range(MAX_HEADERS):
-        name, colon, value = requests.readline(MAX_LINE_BYTES).decode("latin-1").partition(":")
-        if not colon:
-            return headers
-        headers[name.lower()] = value.strip()
-    raise BadInput("the request has too many headers")
+def _parse(request: bytes) -> tuple[list[str], dict[str, str]]:
+    """Return its first line's words, and its headers by lower-case name. The standard parser would
+    be half of a small file's cost.
+    """
+    first, *lines = request.decode("latin-1").split("\r\n")
+    fields = [line.partition(":") for line in lines]
+    return first.split(), {name.lower(): value.strip() for name, _, value in fields}
+
+
+def _send_made_up(line: Line, extent: Extent, how: str | None) -> bool:
+    """Send a recipe's file, or a damaged one. Say whether the line is fit for another request."""
+    sound_bytes = max(extent.length - 1, 0) // CHUNK_BYTES * CHUNK_BYTES if how else extent.length
+    end = damage(extent.read(sound_bytes), how) if how else b""
+    whole = _send(line, _head("200 OK", sound_bytes + len(end)), extent, sound_bytes)
+    if whole and end:
+        line.sendall(end)
+    return whole
 
 
 def _head(status: str, length: int) -> bytes:

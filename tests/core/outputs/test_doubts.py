@@ -14,9 +14,8 @@ from carousel.errors import CarouselError, Corrupt
 from carousel.protocol.commands import ChangeNode
 from carousel.storage import outputs
 from carousel.storage.output_index import PAGE_BYTES, Layout, OutputIndex
-from carousel.storage.pipe import Pipe
 from tests.support.sites import until
-from tests.support.storage import spoil_output
+from tests.support.storage import fail_to_send_files, spoil_output
 from tests.support.stored_outputs import TASKS, cluster
 
 __all__ = ["cluster"]
@@ -53,7 +52,7 @@ async def test_a_read_error_that_passes_loses_no_copy(cluster, monkeypatch, long
     await cluster.commit(LARGE)
     with monkeypatch.context() as spell:
         spell.setattr(streams, "sha256_of", lambda _: fail(errno.EIO))
-        spell.setattr(Pipe, "send_file", lambda *_: fail(errno.EIO))
+        fail_to_send_files(spell)
         for task in LARGE:
             for name in ("s1", "s2"):
                 await try_to_read(cluster, task, name)

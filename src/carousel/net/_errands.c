@@ -1,0 +1,314 @@
+/* Threads that carry out errands, and never take the interpreter lock. errands.py says what each
+ * step does, and keeps the connection and the steps' buffers alive until it has read the outcome.
+ *
+ * The module is given the addresses of the TLS and checksum functions, so it links to no library.
+ */
+
+#define Py_LIMITED_API 0x030B0000
+#include <Python.h>
+#include <endian.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+enum { SEND, READ, FRAME, OPEN, TAKE, SEND_FILE, CREATE, POUR, PIECES, SYNC, RENAME };
+/* Troubles. A positive one is a file's errno. */
+enum { HUNG_UP = -1, STALLED = -2, MISMATCH = -3, BAD_PIECE = -4, TOO_LONG = -5 };
+enum { MOST_STEPS = 6, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
+enum { SSL_WANT_READ = 2, SSL_WANT_WRITE = 3 };
+
+static struct {
+    int (*read)(void *tls, void *space, int size);
+    int (*write)(void *tls, void *data, int size);
+    int (*get_error)(void *tls, int result);
+    void (*clear_errors)(void);
+    uint32_t (*adler32)(uint32_t sum, const void *data, uint32_t size);
+    int (*sha256_begin)(void *state);
+    int (*sha256_add)(void *state, const void *data, size_t size);
+    int (*sha256_end)(unsigned char *digest, void *state);
+} lent;
+
+typedef struct {
+    int kind;
+    char *data;
+    int64_t length, size, number;
+} Step;
+
+typedef struct {
+    int64_t errand, count;
+    int32_t steps_done, trouble;
+    uint32_t adler32;
+    unsigned char sha256[32], padding[4];
+} Outcome;
+
+/* One thread, and its present errand. */
+typedef struct Runner {
+    struct Runner *next_idle;
+    sem_t called;
+    int report_to, socket, ticks, step_count, file;
+    void *tls;
+    Step steps[MOST_STEPS];
+    const char *created;
+    Outcome outcome;
+    uint64_t sha256_state[32];
+    char space[CACHED_BYTES];
+} Runner;
+
+static pthread_mutex_t idle_lock = PTHREAD_MUTEX_INITIALIZER;
+static Runner *idle; /* The last to fall idle is called first, since its memory is warm. */
+
+static int64_t least(int64_t a, int64_t b) { return a < b ? a : b; }
+
+/* Moves some bytes. Returns their count, or a trouble. */
+static int move(Runner *r, int is_write, char *data, int64_t size, int ticks) {
+    int wanted = (int)least(size, CACHED_BYTES);
+    while (ticks--) {
+        int count;
+        if (r->tls) count = (is_write ? lent.write : lent.read)(r->tls, data, wanted);
+        else count = is_write ? write(r->socket, data, wanted) : read(r->socket, data, wanted);
+        if (count > 0) return count;
+        if (r->tls) {
+            int error = lent.get_error(r->tls, count);
+            lent.clear_errors();
+            if (error != SSL_WANT_READ && error != SSL_WANT_WRITE) return HUNG_UP;
+        } else if (!count || (errno != EAGAIN && errno != EINTR)) return HUNG_UP;
+    }
+    return STALLED;
+}
+
+/* This function and those that follow return a trouble, or 0. */
+static int move_all(Runner *r, int is_write, char *data, int64_t size) {
+    for (int count; size; data += count, size -= count)
+        if ((count = move(r, is_write, data, size, r->ticks)) < 0) return count;
+    return 0;
+}
+
+static int read_frame(Runner *r, Step *step) {
+    uint64_t length;
+    int count = move(r, 0, step->data, sizeof length, step->number ? 1 : r->ticks), trouble;
+    if (count < 0) return step->number ? 0 : count;
+    if ((trouble = move_all(r, 0, step->data + count, sizeof length - count))) return trouble;
+    memcpy(&length, step->data, sizeof length);
+    if ((length = le64toh(length)) > step->length - sizeof length) length = 0;
+    r->outcome.count = sizeof length + length;
+    return move_all(r, 0, step->data + sizeof length, length);
+}
+
+static int open_file(Runner *r, Step *step) {
+    struct stat facts;
+    if ((r->file = open(step->data, O_RDONLY | O_CLOEXEC)) < 0) return errno;
+    if (step->size < 0) return 0;
+    return fstat(r->file, &facts) ? errno : facts.st_size == step->size ? 0 : MISMATCH;
+}
+
+static void close_file(Runner *r) {
+    if (r->file >= 0) close(r->file);
+    r->file = -1;
+}
+
+static void cork(Runner *r, int on) { setsockopt(r->socket, IPPROTO_TCP, TCP_CORK, &on, sizeof on); }
+
+static int send_file(Runner *r, Step *step) {
+    off_t at = step->number, end = at + step->size;
+    cork(r, 1);
+    int trouble = move_all(r, 1, step->data, step->length);
+    while (at < end && !trouble) {
+        /* After trouble in the quick way, the plain one tells if it is the file's or the line's. */
+        if (!r->tls && sendfile(r->socket, r->file, &at, end - at) > 0) continue;
+        ssize_t count = pread(r->file, r->space, least(end - at, CACHED_BYTES), at);
+        trouble = count < 0 ? errno : count ? move_all(r, 1, r->space, count) : MISMATCH;
+        at += count;
+    }
+    cork(r, 0);
+    return trouble;
+}
+
+static int append(Runner *r, const char *data, int64_t size) {
+    for (ssize_t count; size; data += count, size -= count)
+        if ((count = write(r->file, data, size)) < 0) return errno;
+    return 0;
+}
+
+static int keep_with_adler32(Runner *r, const char *data, int64_t size) {
+    r->outcome.adler32 = lent.adler32(r->outcome.adler32, data, (uint32_t)size);
+    return append(r, data, size);
+}
+
+static int keep_with_sha256(Runner *r, const char *data, int64_t size) {
+    lent.sha256_add(r->sha256_state, data, size);
+    return append(r, data, size);
+}
+
+static int drop(Runner *r, const char *data, int64_t size) { return 0; }
+
+static int pour(Runner *r, int64_t size, int (*sink)(Runner *, const char *, int64_t)) {
+    int trouble = 0;
+    for (int64_t count; size > 0 && !trouble; size -= count) {
+        count = least(size, CACHED_BYTES);
+        if (!(trouble = move_all(r, 0, r->space, count))) trouble = sink(r, r->space, count);
+    }
+    return trouble;
+}
+
+static int pour_pieces(Runner *r, int64_t most) {
+    lent.sha256_begin(r->sha256_state);
+    for (int64_t length;; r->outcome.count += length) {
+        int trouble = move_all(r, 0, (char *)&length, sizeof length);
+        if (trouble) return trouble;
+        if ((length = le64toh(length)) < 0) return BAD_PIECE;
+        if (!length) break;
+        int fits = length <= most - r->outcome.count;
+        if ((trouble = pour(r, length, fits ? keep_with_sha256 : drop))) return trouble;
+        if (!fits) return TOO_LONG;
+    }
+    lent.sha256_end(r->outcome.sha256, r->sha256_state);
+    return 0;
+}
+
+static int take_step(Runner *r, Step *step) {
+    int result;
+    switch (step->kind) {
+    case SEND:
+        return move_all(r, 1, step->data, step->length);
+    case READ:
+        close_file(r);
+        if ((result = move(r, 0, step->data, step->length, r->ticks)) < 0) return result;
+        r->outcome.count = result;
+        return 0;
+    case FRAME:
+        return read_frame(r, step);
+    case OPEN:
+        return open_file(r, step);
+    case TAKE:
+        return (r->file = fcntl((int)step->number, F_DUPFD_CLOEXEC, 0)) < 0 ? errno : 0;
+    case SEND_FILE:
+        return send_file(r, step);
+    case CREATE:
+        r->file = open(r->created = step->data, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
+        return r->file < 0 ? errno : 0;
+    case POUR:
+        result = keep_with_adler32(r, step->data, step->length);
+        return result ? result : pour(r, step->size - step->length, keep_with_adler32);
+    case PIECES:
+        return pour_pieces(r, step->size);
+    case SYNC:
+        return fsync(r->file) ? errno : 0;
+    case RENAME:
+        if (r->outcome.adler32 != step->number) return MISMATCH;
+        return rename(r->created, step->data) ? errno : 0;
+    }
+    return EINVAL;
+}
+
+static void fall_idle(Runner *r) {
+    pthread_mutex_lock(&idle_lock);
+    r->next_idle = idle;
+    idle = r;
+    pthread_mutex_unlock(&idle_lock);
+}
+
+static void *run(void *runner) {
+    for (Runner *r = runner;;) {
+        while (sem_wait(&r->called)) {}
+        Outcome *so_far = &r->outcome;
+        while (so_far->steps_done < r->step_count &&
+               !(so_far->trouble = take_step(r, &r->steps[so_far->steps_done])))
+            so_far->steps_done++;
+        close_file(r);
+        Outcome outcome = *so_far;
+        int report_to = r->report_to;
+        fall_idle(r);
+        while (write(report_to, &outcome, sizeof outcome) < 0 && errno == EINTR) {}
+    }
+    return NULL;
+}
+
+/* Returns an idle runner, or a new one. Its thread takes no signals. */
+static Runner *hire(void) {
+    pthread_mutex_lock(&idle_lock);
+    Runner *r = idle;
+    if (r) idle = r->next_idle;
+    pthread_mutex_unlock(&idle_lock);
+    if (r || !(r = malloc(sizeof *r))) return r;
+    pthread_t thread;
+    pthread_attr_t settings;
+    sigset_t all, before;
+    sem_init(&r->called, 0, 0);
+    pthread_attr_init(&settings);
+    pthread_attr_setstacksize(&settings, STACK_BYTES);
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before);
+    int error = pthread_create(&thread, &settings, run, r);
+    pthread_sigmask(SIG_SETMASK, &before, NULL);
+    pthread_attr_destroy(&settings);
+    if (!error) return r;
+    free(r);
+    errno = error;
+    return NULL;
+}
+
+static int parse_step(PyObject *row, Step *step) {
+    Py_buffer data;
+    long long size, number;
+    if (!PyArg_ParseTuple(row, "iy*LL", &step->kind, &data, &size, &number)) return 0;
+    step->data = data.buf, step->length = data.len, step->size = size, step->number = number;
+    PyBuffer_Release(&data);
+    return 1;
+}
+
+static PyObject *start(PyObject *module, PyObject *arguments) {
+    long long errand;
+    unsigned long long tls;
+    int report_to, socket, ticks;
+    PyObject *rows;
+    Step steps[MOST_STEPS];
+    if (!PyArg_ParseTuple(arguments, "Li(iKi)O!", &errand, &report_to, &socket, &tls, &ticks,
+                          &PyTuple_Type, &rows)) return NULL;
+    Py_ssize_t count = PyTuple_Size(rows);
+    if (count > MOST_STEPS) return PyErr_Format(PyExc_ValueError, "an errand has too many steps");
+    for (int n = 0; n < count; n++)
+        if (!parse_step(PyTuple_GetItem(rows, n), &steps[n])) return NULL;
+    Runner *r = hire();
+    if (!r) return PyErr_SetFromErrno(PyExc_OSError);
+    memcpy(r->steps, steps, count * sizeof *steps);
+    r->step_count = (int)count, r->report_to = report_to, r->file = -1;
+    r->socket = socket, r->tls = (void *)(uintptr_t)tls, r->ticks = ticks;
+    r->outcome = (Outcome){.errand = errand, .adler32 = 1};
+    sem_post(&r->called);
+    Py_RETURN_NONE;
+}
+
+static PyObject *lend(PyObject *module, PyObject *addresses) {
+    if (PyBytes_Size(addresses) != sizeof lent)
+        return PyErr_Format(PyExc_ImportError, "the module is out of date: install again");
+    memcpy(&lent, PyBytes_AsString(addresses), sizeof lent);
+    Py_RETURN_NONE;
+}
+
+static void forget_runners(void) {
+    pthread_mutex_init(&idle_lock, NULL);
+    idle = NULL;
+}
+
+static PyMethodDef functions[] = {
+    {"lend", lend, METH_O, "Take the addresses of the functions that errands call."},
+    {"start", start, METH_VARARGS, "Start an errand, whose outcome is written to a pipe."},
+    {NULL, NULL, 0, NULL},
+};
+
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_errands", NULL, 0, functions};
+
+PyMODINIT_FUNC PyInit__errands(void) {
+    pthread_atfork(NULL, NULL, forget_runners);
+    return PyModuleDef_Init(&definition);
+}
