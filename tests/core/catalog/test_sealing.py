@@ -13,7 +13,7 @@ import pytest
 from carousel.coordinator import scratch
 from carousel.core import validate
 from carousel.core.catalog import records as r
-from carousel.core.catalog import sealing, shelved, snapshot
+from carousel.core.catalog import sealing, shelf, shelved, snapshot
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
@@ -172,10 +172,11 @@ def test_a_sealed_campaign_keeps_less_than_a_kilobyte(tmp_path):
 
 
 def test_with_a_full_disk_it_stays_in_memory():
-    def full(*_):
-        raise OSError(errno.ENOSPC, "full")
+    class Full(shelf.Medium):
+        def enlarge(self, *_):
+            raise OSError(errno.ENOSPC, "full")
 
-    catalog = site(lambda: full)
+    catalog = site(Full)
     for enclosed in True, False:
         finish(catalog, campaign := start(catalog, SINGLE, enclosed))
         seal(catalog)
