@@ -69,7 +69,7 @@ What they found:
 
 - **Needless "queued" answers, once more.** Six small campaigns in `everything` were answered as queued, with no claims, within 6 s. Any that was not booked in the step of its submission counted as crowded out, even with the tape service away
   for a moment or a new leader still planning. No file of theirs happened to go. The answer now waits its 60 s unless the owner or the group is at its limit (`tests/core/recall/test_entrance.py`).
-- **A status that cannot be encoded.** At the 201st campaign `stalls` crashed, since the blocking client's `campaigns` is then a lazy stand-in for a list. Fetching all pages at once would cure it, and make every bare `status()` cost as much as the crowd. It is open, with an expected-to-fail test.
+- **A status that cannot be encoded.** At the 201st campaign `stalls` crashed, since the blocking client's `campaigns` is then a lazy stand-in for a list. Fetching all pages at once would cure it, and make every bare `status()` cost as much as the crowd. The stand-in now has an enum's metaclass, since an enum is the one kind of object that msgspec asks for its value.
 - **Two mistakes of the new load.** Small campaigns that nothing links to a stalled one kept the cluster from being still, so they now pause once the large ones all wait. And `poll` read only the first 200 campaigns.
 
 ## `flaps` and `relays`, with their loads restored

@@ -12,9 +12,8 @@ from carousel.core.views.figures import Figures
 from carousel.errors import BadInput, NotFound
 from carousel.protocol import commands as c
 from carousel.protocol.alarms import Alarm
-from carousel.protocol.status import CampaignQuery
+from carousel.protocol.status import CampaignQuery, Status
 from carousel.waits import in_thread
-from tests.support.expected_failures import known
 from tests.support.requests import campaign, small
 from tests.support.sites import until
 
@@ -76,7 +75,6 @@ async def test_a_program_that_knows_no_pages_gets_every_campaign(crowd, monkeypa
     assert len(await client.campaigns(CampaignQuery(state="unfinished"))) == 9
 
 
-@known("past one page, the blocking client's `campaigns` is a stand-in for a list")
 async def test_a_status_of_more_than_a_page_can_be_saved_as_json(crowd, monkeypatch):
     rig, _ = crowd
     select = survey.Survey.select
@@ -86,10 +84,11 @@ async def test_a_status_of_more_than_a_page_can_be_saved_as_json(crowd, monkeypa
 
     def saved():
         with Client(rig.site) as blocking:
-            return msgspec.to_builtins(blocking.status(), enc_hook=lambda _: "unsupported")
+            return msgspec.json.decode(msgspec.json.encode(blocking.status()), type=Status)
 
     monkeypatch.setattr(survey.Survey, "select", short_first_page)
-    assert (await in_thread(saved))["campaigns"] != "unsupported"
+    status = await in_thread(saved)
+    assert len(status.campaigns) == status.campaigns_matching > 2
 
 
 async def test_asking_about_one_campaign_works_out_one_row(crowd, monkeypatch):

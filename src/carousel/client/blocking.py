@@ -5,8 +5,10 @@ import functools
 import tempfile
 import threading
 import weakref
+from abc import ABCMeta
 from collections import UserList
 from collections.abc import Callable, Coroutine, Iterable
+from enum import EnumType
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, Self, TypeVar, cast
 
@@ -32,10 +34,21 @@ def _blocking(
     return method
 
 
-class _AllCampaigns(UserList[CampaignStatus]):
+class _EncodedByValue(EnumType, ABCMeta):
+    """msgspec saves such a class's objects as their `value`, as it does an enum's members.
+
+    It has no other way to ask an object for its content. In all else the class is an ordinary one.
+    """
+
+    __new__, __prepare__ = staticmethod(ABCMeta.__new__), type.__prepare__  # type: ignore[assignment]
+    __call__, __getattr__ = type.__call__, type.__getattribute__
+
+
+class _AllCampaigns(UserList[CampaignStatus], metaclass=_EncodedByValue):
     """A list that is fetched when it is first used, since most who ask for a status never do."""
 
     fetch: Callable[[], list[CampaignStatus]]
+    value = _value_ = property(lambda self: self.data)
 
     def __init__(self, rows: Iterable[CampaignStatus] | None = None) -> None:
         if rows is not None:
