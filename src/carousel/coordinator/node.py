@@ -19,7 +19,7 @@ from carousel import files
 from carousel.config import Site
 from carousel.consensus.interface import BACKUP_PATH, Lost, Term
 from carousel.consensus.open import open_log
-from carousel.coordinator import api, calls, growth, memory, samples, superseding
+from carousel.coordinator import api, calls, growth, memory, samples, scratch, superseding
 from carousel.coordinator.archive import ArchiveStore
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.leader import Leader
@@ -64,7 +64,9 @@ class Coordinator:
         self._vouching, self._vouched_at = asyncio.Lock(), 0.0
         self._uploads, self._offload = Uploads(data / "uploads"), Offload()
         self._archives = ArchiveStore(self.log.blobs, data / "index")
-        self._replica = Replica(self.log.blobs, self._archives)
+        medium = partial(scratch.Mapping, data)
+        self._new_replica = partial(Replica, self.log.blobs, self._archives, medium)
+        self._replica = self._new_replica()
         self._old_catalogs = WeakSet[object]()  # that work from an earlier term still holds
 
     def member(self) -> CoordinatorStatus:
@@ -137,7 +139,7 @@ class Coordinator:
             except (Lost, ShelfDamaged) as lost:
                 log.warning("reading the log again", extra={"cause": str(lost)})
             self._old_catalogs.add(self._replica.catalog)
-            self._replica = Replica(self.log.blobs, self._archives)
+            self._replica = self._new_replica()
             gc.collect()  # the old catalog goes before the new one is read
 
     async def _keep_indexed(self) -> NoReturn:

@@ -3,9 +3,8 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import aclosing
-from functools import partial
 from typing import Any, NoReturn, cast
 
 import msgspec
@@ -21,13 +20,14 @@ from carousel.consensus.interface import (
     Restored,
     Term,
 )
-from carousel.coordinator import batches, scratch, tables, volumes
+from carousel.coordinator import batches, tables, volumes
 from carousel.coordinator.archive import ArchiveStore
 from carousel.coordinator.batches import Batch, Segment
 from carousel.coordinator.ledger import Ledger, campaigns_in
 from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.campaign import Campaign, Facts
+from carousel.core.catalog.shelf import Medium
 from carousel.core.catalog.state import Catalog, SiteFacts
 from carousel.files import require_format
 from carousel.protocol.base import first_id
@@ -61,11 +61,9 @@ _Stored = Iterator[tuple[Facts, Iterable[tuple[int, snapshot.Page]]]]
 Spans = dict[int, Sequence[int]]
 
 
-def _medium(archives: ArchiveStore) -> partial[scratch.Mapping]:
-    return partial(scratch.Mapping, archives.folder.parent)
-
-
-def _open(body: CheckpointBody, blobs: Blobs, archives: ArchiveStore) -> tuple[Catalog, Spans]:
+def _open(
+    body: CheckpointBody, blobs: Blobs, archives: ArchiveStore, medium: Callable[[], Medium]
+) -> tuple[Catalog, Spans]:
     """Return the checkpoint's catalog, and its campaigns' `span_sequences`. It blocks."""
     path, spans = blobs.path, Spans(body.span_sequences)
 
@@ -88,7 +86,7 @@ def _open(body: CheckpointBody, blobs: Blobs, archives: ArchiveStore) -> tuple[C
     else:
         site, each = msgspec.msgpack.decode(body.site, type=SiteFacts), in_volumes()
     loaders = lambda blob: tables.MappedTasks(path(blob)), archives.load_all
-    return snapshot.restore_in_turn(site, each, *loaders, _medium(archives)), spans
+    return snapshot.restore_in_turn(site, each, *loaders, medium), spans
 
 
 def _lost_a_redo(saved: Campaign, restored: Restored) -> bool:
@@ -98,9 +96,11 @@ def _lost_a_redo(saved: Campaign, restored: Restored) -> bool:
 
 
 class Replica:
-    def __init__(self, blobs: Blobs, archives: ArchiveStore) -> None:
-        self.blobs, self.archives = blobs, archives
-        self.catalog = Catalog(_medium(archives))
+    def __init__(
+        self, blobs: Blobs, archives: ArchiveStore, medium: Callable[[], Medium] = Medium
+    ) -> None:
+        self.blobs, self.archives, self._medium = blobs, archives, medium
+        self.catalog = Catalog(medium)
         self._applying = False  # a batch, perhaps in a thread
         self.ledger = Ledger(blobs, [])
         self.sequence = 0  # of the last entry known to be durable
@@ -206,7 +206,7 @@ class Replica:
         data = await asyncio.to_thread(checked.read, path(head.body))
         body = msgspec.msgpack.decode(data, type=CheckpointBody)
         self.catalog, self.span_sequences = await asyncio.to_thread(
-            _open, body, self.blobs, self.archives
+            _open, body, self.blobs, self.archives, self._medium
         )
         self.ledger = Ledger(self.blobs, body.segments)
         self._redone = {
