@@ -18,7 +18,8 @@ def output(bench, monkeypatch):
     monkeypatch.setattr(CommandRunner, "_is_busy", True)
 
     async def run(script, **fields):
-        return (await bench.run("sh", "-c", script, ">", "x", **fields))["x"]
+        inputs = [bench.storage.stage(script.encode())]
+        return (await bench.run("sh", "{input}", ">", "x", inputs=inputs, **fields))["x"]
 
     return run
 
