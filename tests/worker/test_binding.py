@@ -19,7 +19,8 @@ def output(bench, monkeypatch):
 
     async def run(script, **fields):
         inputs = [bench.storage.stage(script.encode())]
-        return (await bench.run("sh", "{input}", ">", "x", inputs=inputs, **fields))["x"]
+        fields |= {"inputs": inputs, "time_limit_s": 20}
+        return (await bench.run("sh", "{input}", ">", "x", **fields))["x"]
 
     return run
 
@@ -28,7 +29,7 @@ async def test_every_process_gets_all_cores_back_when_the_command_goes_on(output
     slow = f"{COUNT}; (until [ $({COUNT}) != 1 ]; do sleep 0.05; done; {COUNT}) | cat"
     for _ in range(100):  # on a loaded machine few commands are short
         await output("echo")
-        if (counts := await output(slow, time_limit_s=20)).startswith(b"1\n"):
+        if (counts := await output(slow)).startswith(b"1\n"):
             break
     assert counts == b"1\n" + CORES
     assert await output(COUNT) == CORES

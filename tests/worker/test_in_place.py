@@ -3,11 +3,16 @@
 import asyncio
 import hashlib
 import os
+import sys
 
 import pytest
 
+from carousel.protocol.shell import FUNCTION
 from carousel.protocol.storage import Delete, MayUnlink, Removed, Unlink
+from carousel.protocol.worker import Assign, Input
+from carousel.worker import in_place
 from tests.support.bench import AS_ROOT, AS_USER, needs_namespaces
+from tests.support.payloads import attempt, payload
 from tests.support.pilot import CONTENT
 from tests.support.sites import until
 from tests.support.storage import flip
@@ -83,3 +88,23 @@ async def test_a_deleted_copy_keeps_no_room_and_voids_the_attempt_that_reads_it(
         assert not os.fstat(held.fileno()).st_blocks
     (pilot.folder / "go").touch()
     assert await outcomes(pilot) == ["input"]
+
+
+async def test_a_mount_goes_once_the_shepherd_has_other_work(pilot, site):
+    assign(pilot, "echo")
+    await outcomes(pilot)
+    await asyncio.sleep(in_place.UNUSED_S)
+    words = "sh", "-c", f"! grep {copy_in(site).parent} /proc/self/mounts && echo", ">", "x"
+    source = Input(0, 1, "s1", len(CONTENT), False, "/raw/a")
+    pilot.send(payload(*words, campaign=1), Assign([attempt(2, source, campaign=1)]))
+    assert await outcomes(pilot, 2) == [hashlib.sha256(b"\n").digest()] * 2
+
+
+async def test_a_function_cannot_keep_a_copy_open_for_later_tasks(pilot, tmp_path):
+    (tmp_path / "reco.py").write_text(
+        "kept = []\ndef run(task):\n    assert task.input.is_symlink()\n"
+        "    kept.append(open(task.input)); (task.output / 'x').write_text(str(len(kept)))"
+    )
+    env = {"PYTHONPATH": str(tmp_path), "PATH": os.path.dirname(sys.executable)}
+    pilot.assign(FUNCTION, "reco:run", count=6, in_place=True, env=env)
+    assert await outcomes(pilot, 6) == [hashlib.sha256(b"1").digest()] * 6

@@ -1,9 +1,9 @@
 """The program of the process that calls a campaign's `function`, once for each task.
 
 It runs under the user's own Python, 3.8 or later, and so imports only the standard library.
-A call must give what a script would give that imports the module and makes that one call. So the
-process lives on only if it is as the import left it, and if its exit would have nothing to finish.
-Otherwise it ends as a script does, and is judged as one.
+The process lives on only if its exit would have nothing to finish, and if the next call can be
+given its own files, streams and variables. Otherwise it ends as a script does, and is judged as
+one. All other state is shared by the calls, as in a loop.
 """
 
 from __future__ import annotations
@@ -42,7 +42,7 @@ class Task:
 
 
 class Process:
-    """The state that all calls share, apart from modules' globals. Make it before the import."""
+    """Keeps the calls' files, streams and variables apart. Make it before the import."""
 
     def __init__(self, home: str) -> None:
         self._home, self._libc = home, ctypes.CDLL(None)
@@ -57,7 +57,7 @@ class Process:
         # A script's exit waits for any other thread, which may have been handed some work.
         self._threads = {threading.main_thread(), *(x for x in threading.enumerate() if x.daemon)}
 
-    def enter(self, cwd: str, env: dict[str, str]) -> None:
+    def enter(self, cwd: str, env: dict[str, str], inputs: list[str]) -> None:
         """Set up a call. A variable that the import or a wrapper has set keeps its value."""
         os.chdir(cwd)
         for name, value in env.items():
@@ -66,7 +66,7 @@ class Process:
         if "tempfile" in sys.modules:  # it remembers the folder of an earlier task
             sys.modules["tempfile"].tempdir = None  # type: ignore[attr-defined]
         self._folder, self._env = os.path.dirname(cwd) + "/", self._environ.copy()
-        self._settings_before = self._settings()
+        self._inputs, self._settings_before = inputs, self._settings()
 
     def leave(self) -> bool:
         """Finish a call, and return whether the process is fit for another."""
@@ -100,7 +100,11 @@ class Process:
     def _has_open_file(self) -> bool:
         for descriptor in os.listdir("/proc/self/fd")[3:]:
             with contextlib.suppress(OSError):
-                if os.readlink(f"/proc/self/fd/{descriptor}").startswith(self._folder):
+                path = os.readlink(f"/proc/self/fd/{descriptor}")
+                if path.startswith(("pipe:", "socket:", "/proc/")):
+                    continue
+                # An input that is read in place lies elsewhere, and may be emptied after its task.
+                if path.startswith((self._folder, *map(os.path.realpath, self._inputs))):
                     return True
         return False
 
@@ -132,7 +136,7 @@ def main() -> None:
         if request.startswith(b"/"):
             request = Path(os.fsdecode(request)).read_bytes()
         cwd, env, inputs = json.loads(request.decode())
-        process.enter(cwd, env)
+        process.enter(cwd, env, inputs)
         try:
             returned = function(Task(env, inputs))  # type: ignore[operator]
         except SystemExit as leaving:

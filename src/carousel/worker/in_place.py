@@ -8,6 +8,7 @@ and empties it so that the cap holds. So an attempt counts only if its copies ou
 import contextlib
 import os
 import threading
+import time
 from collections.abc import Sequence
 from io import FileIO
 
@@ -19,6 +20,7 @@ from carousel.worker.heritage import Heritage
 from carousel.worker.job import NoResult
 
 PIECE_BYTES = 1 << 18  # are read and summed while they are in a core's own cache
+UNUSED_S = 2.0  # after which a mount goes, since it keeps a stopped node's disk in use
 SETTLED = ".ok"  # a copy with any other ending is about to be renamed
 
 
@@ -27,6 +29,7 @@ class InPlace:
         self._heritage, self._may_mount = heritage, may_mount
         self._mounting = threading.Lock()
         self._stamps: dict[str, tuple[int, ...]] = {}  # of the present attempt's copies, by path
+        self._mounts: dict[str, float] = {}  # and when each was last used
 
     def link(self, wanted: Input, found: Reply, path: str) -> bool:
         """Link `path` to the copy that its node has found, if that is in sight, safe and sound."""
@@ -59,14 +62,25 @@ class InPlace:
                     continue
             raise NoResult("input", "input gone", f"{copy} was removed or changed during the task")
 
+    def drop_unused_mounts(self) -> None:
+        for folder, used_at in list(self._mounts.items()):
+            is_used = folder in map(os.path.dirname, self._stamps)
+            if not is_used and time.monotonic() > used_at + UNUSED_S:
+                del self._mounts[folder]
+                with self._heritage.mounting():
+                    hiding.thaw(folder)
+
     def _opened(self, copy: str, size_bytes: int) -> FileIO:
         """Open a copy through a mount that takes no write, and note how it stands."""
         if not (self._may_mount and copy.endswith(SETTLED)):
             raise OSError(f"{copy} cannot be read in place")
         with self._mounting:
-            if not os.statvfs(copy).f_flag & os.ST_RDONLY:
+            folder, is_writable = os.path.dirname(copy), not os.statvfs(copy).f_flag & os.ST_RDONLY
+            if is_writable:
                 with self._heritage.mounting():
-                    hiding.freeze(os.path.dirname(copy))
+                    hiding.freeze(folder)
+            if is_writable or folder in self._mounts:
+                self._mounts[folder] = time.monotonic()
         file = FileIO(copy)
         self._stamps[copy] = stamp = _stamp(file)
         if stamp[0] != size_bytes:

@@ -107,6 +107,7 @@ class Shepherd:
         values = program.values(attempt, begin.folder)
         call = program.template.fill(values)
         targets = self._prepare(begin, values).targets
+        self._in_place.drop_unused_mounts()
         self._check_fitness()
         order = program.order(begin.folder, values, call)
         if call.function and not self._resident:
@@ -234,4 +235,5 @@ class Shepherd:
             return self._began + HANG_UP_S
         if self._transfers:
             self._transfers.hang_up()
+        self._in_place.drop_unused_mounts()
         return math.inf
