@@ -29,11 +29,15 @@ class Heritage:
     def has_changed(self) -> bool:
         return bool(self._mounts.poll(0)) or self._look() != self._at_first
 
+    def spoil(self) -> None:
+        """Have it count as changed from now on."""
+        self._at_first = []
+
     @contextlib.contextmanager
     def mounting(self) -> Iterator[None]:
         """The shepherd's own mounts in this block are no change."""
         if self._mounts.poll(0):
-            self._at_first = []
+            self.spoil()
         try:
             yield
         finally:

@@ -12,7 +12,7 @@ from carousel.worker.seccomp import PR_SET_NO_NEW_PRIVS
 
 CLONE_NEWNS, CLONE_NEWUSER = 0x2_0000, 0x1000_0000
 MS_RDONLY, MS_BIND, MS_REC, MS_SLAVE = 0x1, 0x1000, 0x4000, 0x8_0000
-MS_REMOUNT, MNT_DETACH = 0x20, 2
+MS_REMOUNT = 0x20
 LOCKED_FLAGS = os.ST_NOSUID | os.ST_NODEV | os.ST_NOEXEC  # a user namespace may not lift these
 CREATE_RULESET, ADD_RULE, RESTRICT_SELF, PATH_BENEATH = 444, 445, 446, 1  # on every architecture
 READ_FILE, REMOVE_DIR, REFER = 1 << 2, 1 << 4, 1 << 13  # the last two also govern renaming
@@ -62,13 +62,6 @@ def freeze(folder: str) -> None:
     _mount(folder, folder, MS_BIND)
     kept = os.statvfs(folder).f_flag & LOCKED_FLAGS
     _mount("none", folder, MS_REMOUNT | MS_BIND | MS_RDONLY | kept)
-
-
-def thaw(folder: str) -> None:
-    """Undo `freeze`, unless the mount has gone with its folder."""
-    with contextlib.suppress(OSError):
-        if os.statvfs(folder).f_flag & os.ST_RDONLY:
-            _libc.umount2(os.fsencode(folder), MNT_DETACH)
 
 
 def disarm() -> None:

@@ -63,12 +63,13 @@ class InPlace:
             raise NoResult("input", "input gone", f"{copy} was removed or changed during the task")
 
     def drop_unused_mounts(self) -> None:
-        for folder, used_at in list(self._mounts.items()):
+        """Have the shepherd replaced if it has one. Unmounting would not do: the disk below stays
+        mounted here, if the machine has unmounted it meanwhile.
+        """
+        for folder, used_at in self._mounts.items():
             is_used = folder in map(os.path.dirname, self._stamps)
             if not is_used and time.monotonic() > used_at + UNUSED_S:
-                del self._mounts[folder]
-                with self._heritage.mounting():
-                    hiding.thaw(folder)
+                self._heritage.spoil()
 
     def _opened(self, copy: str, size_bytes: int) -> FileIO:
         """Open a copy through a mount that takes no write, and note how it stands."""
