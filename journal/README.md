@@ -127,6 +127,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [with-raw](with-raw.md) | a step that also reads its parent's files in the same pass; `group_by` |
 | [pilot-factory](pilot-factory.md) | how many pilots a pool wants, and submitting them with no state of one's own |
 | [leases](leases.md) | staging for another engine, which the leader takes for a worker |
+| [counters](counters.md) | books in events, summed from the ledger; each task's CPU time and peak memory |
 | [sent-files](sent-files.md) | shipping code and configuration with a campaign; refusing unknown placeholders |
 | [inventories-that-ask](inventories-that-ask.md) | refusing a listing that could be read two ways |
 

@@ -79,8 +79,9 @@ def test_leases_hold_no_slot_and_go_through_a_failover_a_step_a_redo_and_deliver
                 text = gzip.decompress(lease.input.read_bytes()).decode()
                 assert (text, lease.dataset) == (TEXTS[Path(lease.names[0]).name], "raw")
                 (lease.output / "text").write_text("1")
-                assert lease.commit({"task": lease.name}) and lease.commit()
+                assert lease.commit({"task": lease.name}, {"events": 7}) and lease.commit()
     carousel.local.start(leader)
+    assert engine.counters("reco").sums == {"events": 7 * FILES}
     delivered = list(carousel.folder.glob("delivered/reco/*/receipt.json"))
     assert [json.loads(it.read_text()) for it in delivered] == [
         {"task": it.parent.name} for it in delivered

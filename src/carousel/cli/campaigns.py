@@ -102,11 +102,14 @@ def _report_sample(client: "Client", name: str, as_json: bool) -> None:
     if not (worked and trial.ended):
         # A trial must not keep its claims until somebody remembers it.
         client.command(ChangeCampaign(campaign=name, verb="cancel"))
-    rows = client.manifest(name, inputs=False).select(["seconds", "size"]).drop_null().to_pydict()
+    manifest, counters = client.manifest(name, inputs=False), client.counters(name)
+    measures = "seconds", "cpu_seconds", "peak_memory_bytes"
+    rows = {key: manifest[key].drop_null().to_pylist() for key in (*measures, "size")}
     answer = {"name": name, "tasks": trial.tasks, "committed": trial.committed}
-    answer |= {"seconds": rows["seconds"], "output_bytes": rows["size"], "failures": failures}
-    text = views.sample(trial, rows["seconds"], rows["size"])
-    common.emit(answer, as_json, "\n\n".join([text, *map(views.failure, failures)]))
+    answer |= {key: rows[key] for key in measures}
+    answer |= {"output_bytes": rows["size"], "counters": counters.sums, "failures": failures}
+    parts = [views.sample(trial, rows), views.counters(counters), *map(views.failure, failures)]
+    common.emit(answer, as_json, "\n\n".join(filter(None, parts)))
     raise typer.Exit(Exit.OK if worked else Exit.INCOMPLETE)
 
 

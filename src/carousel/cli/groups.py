@@ -103,8 +103,8 @@ def usage(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False)
         rows.append([group.name or "(no group)", "", share, *_cells(group.total, site), most])
         for owner, use in group.owners.items():
             rows.append(["", owner or "(operators)", "", *_cells(use, site), ""])
-    header = ["GROUP", "OWNER", "SHARE", "UNFINISHED", "ATTEMPTS", "TASKS", "SLOT TIME", "READ"]
-    text = common.table([*header, "KEPT", "MAY KEEP"], rows)
+    header = ["GROUP", "OWNER", "SHARE", "UNFINISHED", "ATTEMPTS", "TASKS", "SLOT TIME", "CPU"]
+    text = common.table([*header, "PEAK MEMORY", "READ", "KEPT", "MAY KEEP"], rows)
     common.emit(found, as_json, text if rows else "Nothing has been submitted.")
 
 
@@ -117,6 +117,8 @@ def _cells(use: Use, site: Use) -> list[object]:
         f"{use.attempts:,}{part(use.attempts, site.attempts)}",
         use.tasks,
         f"{use.slot_s / 3_600:,.2f} h{part(use.slot_s, site.slot_s)}",
+        f"{use.cpu_s / 3_600:,.2f} h",
+        size(use.peak_memory_bytes),
         size(use.input_bytes),
         size(use.kept_bytes),
     ]

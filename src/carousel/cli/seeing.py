@@ -128,6 +128,17 @@ def audit(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False)
     raise typer.Exit(common.Exit.FAILED if found.problems else common.Exit.OK)
 
 
+def counters(
+    campaign: CampaignArgument,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Sum what a campaign's tasks wrote to `$CAROUSEL_COUNTERS`, over the outputs that stand."""
+    with common.connect(cluster) as client:
+        found = client.counters(campaign)
+    common.emit(found, as_json, views.counters(found) or f"No output of {campaign} has counters.")
+
+
 def register(app: typer.Typer) -> None:
-    for command in (status, why, story, failures, audit):
+    for command in (status, why, story, failures, counters, audit):
         app.command(rich_help_panel=common.SEE)(command)

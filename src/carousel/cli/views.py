@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from carousel.cli.common import table
-from carousel.protocol.api import Audit, CampaignDetail, FailureGroup, Moment, Story
+from carousel.protocol.api import Audit, CampaignDetail, Counters, FailureGroup, Moment, Story
 from carousel.protocol.commands import Sent
 from carousel.protocol.status import (
     CampaignQuery,
@@ -342,16 +342,32 @@ def failure(group: FailureGroup) -> str:
     ).rstrip()
 
 
-def sample(trial: CampaignStatus, seconds: list[float], sizes: list[int]) -> str:
+def counters(found: Counters) -> str:
+    rows = [
+        [name, f"{total:,}", f"{found.counted[name]:,} of {found.outputs:,}"]
+        for name, total in found.sums.items()
+    ]
+    return table(["COUNTER", ">SUM", ">OUTPUTS"], rows) if rows else ""
+
+
+def sample(trial: CampaignStatus, rows: dict[str, list[float]]) -> str:
+    """Describe a sample, from these columns of its manifest."""
+    seconds, sizes, peaks = rows["seconds"], rows["size"], rows["peak_memory_bytes"]
     text = f"{trial.name}: {trial.committed:,} of {count(trial.tasks, 'task')} worked."
     if not seconds:
         return text
     mean_s, ratio = sum(seconds) / len(seconds), sum(sizes) / max(trial.committed_input_bytes, 1)
+    used, cpu_s = "", sum(rows["cpu_seconds"]) / len(seconds)
+    if peaks:
+        used = (
+            f"CPU       {duration(cpu_s)} a task, or {cpu_s / max(mean_s, 1e-9):.2f} cores\n"
+            f"Memory    {size(sum(peaks) / len(peaks))} a task, at most {size(max(peaks))}\n"
+        )
     return (
         f"{text}\nRun time  {duration(mean_s)} a task, at most {duration(max(seconds))}\n"
         f"Output    {size(sum(sizes) / len(sizes))} a task, at most {size(max(sizes))}; "
         f"{ratio:.1%} of the input\n"
-        f'For `carousel plan`, add to the campaign: estimate = "{max(mean_s, 0.001):.3f} s"'
+        f'{used}For `carousel plan`, add to the campaign: estimate = "{max(mean_s, 0.001):.3f} s"'
     )
 
 

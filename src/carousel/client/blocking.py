@@ -174,6 +174,7 @@ class Client:
     submit_upload = _blocking(AsyncClient.submit_upload)
     wait = _blocking(AsyncClient.wait)
     books = _blocking(AsyncClient.books)
+    counters = _blocking(AsyncClient.counters)
     manifest = _blocking(AsyncClient.manifest)
     save_manifest = _blocking(AsyncClient.save_manifest)
     deliveries = _blocking(AsyncClient.deliveries)

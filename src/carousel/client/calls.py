@@ -439,6 +439,10 @@ class AsyncClient:
     async def books(self, campaign: str) -> answers.Books:
         return answers.books(await self.campaign(campaign))
 
+    async def counters(self, campaign: str) -> api.Counters:
+        """Sum what its tasks have written to `$CAROUSEL_COUNTERS`, over the outputs that stand."""
+        return await self._get(f"{_campaign_path(campaign)}/counters", api.Counters)
+
     async def manifest(
         self, campaign: str, inputs: bool = True, part: api.ManifestPart = "all"
     ) -> "pa.Table":

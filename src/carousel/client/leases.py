@@ -9,7 +9,7 @@ import contextlib
 import socket
 import tempfile
 from collections import deque
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 from typing import Any, Self
@@ -22,6 +22,7 @@ from carousel.errors import BadInput, Conflict, Forbidden, Unavailable
 from carousel.eventlog import EventLog
 from carousel.net import security
 from carousel.protocol.commands import EXTERNAL, is_external
+from carousel.protocol.counters import encode
 from carousel.protocol.template import Template
 from carousel.protocol.worker import lease_pool
 from carousel.storage.client import StorageClient
@@ -60,12 +61,13 @@ class Lease:
         self._taken = asyncio.Event()  # its time limit runs from then
         self._won: asyncio.Future[bool | None] = loop.create_future()  # None: it is not known
         self._receipt: bytes | None = None
+        self._counters = ""
         self._fault: NoResult | None = None
 
     def __repr__(self) -> str:
         return f"<Lease of task {self.name!r} of {self.campaign}>"
 
-    def commit(self, receipt: object = None) -> bool:
+    def commit(self, receipt: object = None, counters: Mapping[str, object] | None = None) -> bool:
         """Make the files in `output`, and the receipt as JSON, the task's one output.
 
         Return True once that is durable, or False if the lease has lapsed or another has won.
@@ -74,7 +76,7 @@ class Lease:
             encoded = None if receipt is None else msgspec.json.encode(receipt, enc_hook=_plain)
         except (TypeError, ValueError, OverflowError) as error:
             raise BadInput(f"a receipt must be fit for JSON: {error}") from None
-        won: bool = self._run(self._end(None, encoded))
+        won: bool = self._run(self._end(None, encoded, encode((counters or {}).items())))
         return won
 
     def fail(self, cause: object, log: str = "", exit_code: int | None = None) -> None:
@@ -83,9 +85,11 @@ class Lease:
         code = None if exit_code is None else min(max(int(exit_code), -255), 256)
         self._run(self._end(NoResult("failed", *texts, code), None))
 
-    async def _end(self, failure: NoResult | None, receipt: bytes | None) -> bool:
+    async def _end(
+        self, failure: NoResult | None, receipt: bytes | None, counters: str = ""
+    ) -> bool:
         if not self._answer.done():
-            self._receipt = receipt
+            self._receipt, self._counters = receipt, counters
             self._answer.set_result(failure)
         won = await asyncio.shield(self._won)
         if self._fault and not failure:
@@ -173,7 +177,7 @@ class _Lender:
             asyncio.get_running_loop().run_in_executor(None, remove_tree, str(folder))
 
         self.verdicts.accepted[lease.attempt] = None
-        return Output(stored, store, discard)
+        return Output(stored, store, discard, (None, None, lease._counters))
 
     async def _fetch(self, job: Job, lease: Lease, storage: StorageClient) -> None:
         async def fetch(place: int) -> None:

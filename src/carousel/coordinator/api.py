@@ -20,6 +20,7 @@ from carousel.coordinator import (
     bounds,
     calls,
     changes,
+    counting,
     detours,
     holdings,
     inquiries,
@@ -126,6 +127,7 @@ class Api:
             "/v1/campaigns/{name}/failures": _droppable(_confirmed(_failures)),
             "/v1/campaigns/{name}/skipped": _confirmed(_skipped),
             "/v1/campaigns/{name}/manifest": _droppable(_manifest),
+            "/v1/campaigns/{name}/counters": _droppable(_counters),
             "/v1/campaigns/{name}/deliveries": _deliveries,
             "/v1/campaigns/{name}/outdated": _outdated,
             "/v1/campaigns/{name}/log": _droppable(_log),
@@ -372,6 +374,10 @@ async def _manifest(leading: LeaderContext, request: web.Request) -> object:
         path.unlink(missing_ok=True)
         raise
     return _SentOnce(path)
+
+
+async def _counters(leading: LeaderContext, request: web.Request) -> object:
+    return await counting.sums(leading, _campaign(leading, request))
 
 
 async def _deliveries(leading: LeaderContext, request: web.Request) -> object:

@@ -34,7 +34,9 @@ _COMMON = {
     "at": pl.Float64(),
     "sequence": pl.Int64(),
 }
-COMMITS = pl.Schema(_COMMON | {"size": pl.Int64(), "sha256": pl.Binary()})
+# Segments of 0.3.0 and earlier lack these.
+_MEASURES = {"cpu_ms": pl.Int64(), "peak_kib": pl.Int64(), "counters": pl.String()}
+COMMITS = pl.Schema(_COMMON | {"size": pl.Int64(), "sha256": pl.Binary()} | _MEASURES)
 _FILES = pl.Schema(
     {"row": pl.Int64(), "name": pl.String(), "size": pl.Int64(), "sha256": pl.Binary()}
 )
@@ -74,7 +76,7 @@ class Pages:
     def commits(self) -> pl.LazyFrame:
         """The columns of COMMITS, and `files`: a list of name, size and sha256."""
         sealed = self._scan([path for path, _ in self.segments])
-        return pl.concat([*sealed, _commits(self.tail, self.only).lazy()])
+        return pl.concat([*sealed, _commits(self.tail, self.only).lazy()], how="diagonal")
 
     def failures(self) -> pl.LazyFrame:
         sealed = self._scan([path for _, path in self.segments])
@@ -186,7 +188,8 @@ def _commits(tail: Tail, only: frozenset[int] | None) -> pl.DataFrame:
                     continue
                 files += [(len(rows), f.name, f.size, f.sha256 or x.sha256) for f in x.files]
                 common = (x.campaign, x.task, x.attempt, x.revision, x.seconds, host)
-                rows.append((*common, record.at, sequence, x.size, x.sha256))
+                measures = x.cpu_ms, x.peak_kib, x.counters or None
+                rows.append((*common, record.at, sequence, x.size, x.sha256, *measures))
     lists = _frame(files, _FILES).group_by("row").agg(files=pl.struct("name", "size", "sha256"))
     return (
         _frame(rows, COMMITS)

@@ -119,6 +119,16 @@ class _Latest:
         return latest
 
 
+def standing(books: Books, tasks: TaskBatch) -> Iterator[tuple[int, NDArray[np.int32]]]:
+    """Yield the campaign and each redo, with its tasks whose outputs stand and are not lost."""
+    latest = _Latest.of(books, tasks)
+    chosen = books.rows("committed") & ~books.rows("left")
+    if books.lineage:
+        chosen &= books.lineage.latest
+    for place, member in enumerate(latest.members):
+        yield member.campaign, latest.task[chosen & (latest.member == place)]
+
+
 def write(
     books: Books,
     part: ManifestPart,
@@ -233,6 +243,9 @@ def _with_outputs(rows: pl.DataFrame, commits: pl.DataFrame) -> pl.DataFrame:
         .otherwise(copies.replace_strict({0: "out_of_reach", 1: "degraded", 2: "present"})),
         "delivered": pl.col("delivered"),
         **{name: pl.col(name) for name in ("made_by", "made_by_id", "made_by_task_id")},
+        "cpu_seconds": pl.col("cpu_ms") / 1_000,
+        "peak_memory_bytes": pl.col("peak_kib") * 1_024,
+        "counters": pl.col("counters"),
     }
     kept = [
         name for name in ("task", "task_id", "state", "inputs", "reads") if name in rows.columns

@@ -1,5 +1,6 @@
 """The bodies of the coordinators' HTTP API, which docs/api.md describes."""
 
+from decimal import Decimal
 from typing import Annotated, Literal
 
 from msgspec import Meta
@@ -110,6 +111,14 @@ class CampaignDetail(View, kw_only=True):
     destination: Destination | None = None  # now; `spec` has the one that was submitted
     destination_urls: list[str] = []  # all that it and its redos have had, the latest last
     manifests: str = ""  # the folder of their manifests at each, under `.carousel-manifests`
+
+
+class Counters(View, kw_only=True):
+    """The numbers that tasks have reported, over a campaign's standing outputs."""
+
+    outputs: int = 0
+    sums: dict[str, int | Decimal] = {}  # exact. In JSON, one that is not whole is a string
+    counted: dict[str, int] = {}  # how many of the outputs have each
 
 
 class DeliveriesQuery(Strict, frozen=True, kw_only=True):

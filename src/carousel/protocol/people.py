@@ -40,6 +40,8 @@ class Use(View, kw_only=True):
     kept_bytes: int = 0  # in the output area, for one copy
     tasks: int = 0
     slot_s: int = 0
+    cpu_s: int = 0
+    peak_memory_bytes: int = 0  # of the task that used most
     input_bytes: int = 0
 
 

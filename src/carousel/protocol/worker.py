@@ -12,6 +12,7 @@ MAX_PAYLOAD_CHARACTERS = 6 * 2**20  # Linux starts no program with more
 # These go into the log as they come, where one that no column can hold would stay for good.
 _Number = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 _Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+_Measure = Annotated[int, msgspec.Meta(ge=0, le=2**42)] | None  # None if it was not measured
 # `memory`: the worker stopped it for that, or a process got a KILL that the command did not send.
 Exceeded = Literal["", "time", "memory"]
 
@@ -138,6 +139,9 @@ class Result(Row):
     sha256: bytes
     files: list[OutputFile]
     receipts: list[Receipt]
+    cpu_ms: _Measure = None
+    peak_kib: _Measure = None  # of memory
+    counters: Annotated[str, msgspec.Meta(max_length=2**18)] = ""  # as `counters.encode` gives
 
 
 class Ended(Row):

@@ -10,7 +10,7 @@ import signal
 import time
 from collections.abc import Callable
 
-from carousel.worker import proc, reaping, tracer
+from carousel.worker import footprint, proc, reaping, tracer
 from carousel.worker.log import Log
 from carousel.worker.orders import Answer, LogEnd, Order, Setup
 from carousel.worker.spawning import Child
@@ -19,7 +19,7 @@ from carousel.worker.verdict import End
 
 LOG_TAIL_BYTES = 4_096
 LIVE_TAIL_BYTES = 16_384
-LONGEST_POLL_S = 3_600
+WEIGH_S, WEIGH_REST_FACTOR = 1.0, 200  # between two sums of their memory; or times what one took
 EVENTS_AT_ONCE = 100  # then the clock, the log and the worker get their turn
 NAMED_AT_MOST = 10
 CANNOT_TRACE = errno.ENOSYS
@@ -43,6 +43,7 @@ class Flock:
 
     def __init__(self, order: Order, setup: Setup, tether: Tether, woken: int) -> None:
         self.status: int | None = None  # the command's own
+        self._peak_bytes = 0
         self._tether, self._woken = tether, woken
         self._orphans: dict[End, None] = {}  # all that is seen with no trace
         self._signals: set[int] = set()  # that have reached the shepherd
@@ -73,6 +74,7 @@ class Flock:
         """
         self._printed = Log(keep=bool(order.keep_log))
         self._deadline = time.monotonic() + (order.time_limit_s or math.inf)
+        self._weigh_at, self._peak_bytes = time.monotonic() + WEIGH_S, 0
         if until < 0:
             return self.follow_on(order, remind)
         self._sources.register(until, select.POLLIN)
@@ -91,9 +93,11 @@ class Flock:
                 self._deadline = min(self._deadline, now + order.linger_s)
             if now >= due:
                 due = remind()
+            if now >= self._weigh_at:
+                self._weigh()
             while self._tether.wants_log():
                 self._tether.send(LogEnd(self._printed.end(LIVE_TAIL_BYTES)))
-            wait_s = min(self._deadline - now, max(due - now, 0), LONGEST_POLL_S)
+            wait_s = min(self._deadline - now, max(due - now, 0), self._weigh_at - now)
             for source, _ in self._sources.poll(1_000 * wait_s):
                 if source == self._woken:
                     self._signals.update(reaping.take_signals(source))
@@ -105,6 +109,13 @@ class Flock:
                 else:
                     called = True
         return called
+
+    def _weigh(self) -> None:
+        """The kernel keeps each process's own peak, but not that of several together."""
+        began_s, pids = time.thread_time(), proc.family_of(os.getpid())[1:]
+        self._peak_bytes = footprint.raised_peak(self._peak_bytes, pids)
+        rest_s = max(WEIGH_REST_FACTOR * (time.thread_time() - began_s), WEIGH_S)
+        self._weigh_at = time.monotonic() + rest_s
 
     def is_undisturbed(self) -> bool:
         """Whether the command's own process lives, has left no orphan, and awaits no tracer."""
@@ -137,6 +148,7 @@ class Flock:
             signalled=self._tracer.signalled or ((min(signals), "the job") if signals else None),
             ends=self._tracer.ends() or list(self._orphans),
             removed_in=list(removed_in),
+            peak_bytes=self._peak_bytes,
         )
 
     def end(self, order: Order) -> Answer:
@@ -186,7 +198,7 @@ class Flock:
         if self._traced:
             self._tracer.ended(pid, status)
         if is_command or not status or not self._traced:
-            os.waitpid(pid, 0)
+            self._peak_bytes = max(self._peak_bytes, os.wait4(pid, 0)[2].ru_maxrss << 10)
             return
         # A tracer's wait only passes a process on to its parent, unless it has become that parent,
         # as it may at any moment. Only then is the process's usage added to its children's.

@@ -3,20 +3,23 @@
 import contextlib
 import hashlib
 import os
+import stat
 from pathlib import Path
 
 import msgspec
 
 from carousel import streams
-from carousel.protocol import attachments
+from carousel.errors import BadInput
+from carousel.protocol import attachments, counters
 from carousel.protocol.template import Values
 from carousel.protocol.worker import Input
 from carousel.storage.survey import Survey, survey
 from carousel.worker import spares, writeback
 from carousel.worker.collect import collect, empty_output, files_under
+from carousel.worker.job import NoResult
 from carousel.worker.removal import remove_tree
 
-SCRIPT_FILE = "script"
+SCRIPT_FILE, COUNTERS_FILE = "script", "counters"
 
 
 def lay_out(folder: str, inputs: list[Input], values: Values, spare: str) -> None:
@@ -83,6 +86,21 @@ def clear_up(folder: str, values: Values, expected: Expected, log_tail: str) -> 
     remove_tree(f"{folder}/in")
     remove_tree(f"{folder}/work")
     return output
+
+
+def read_counters(folder: str, log_tail: str) -> str:
+    """Encode the counters that the command has written, if any. Raises NoResult for bad ones."""
+    if not os.access(path := f"{folder}/{COUNTERS_FILE}", os.F_OK, follow_symlinks=False):
+        return ""
+    try:
+        if not (stat.S_ISREG(os.lstat(path).st_mode) and os.access(path, os.R_OK)):
+            raise BadInput("it is not a plain file that can be read")
+        writeback.flush(path)
+        with open(path, "rb") as file:
+            return counters.from_file(file.read(counters.MAX_FILE_BYTES + 1))
+    except BadInput as error:
+        advice = f"$CAROUSEL_COUNTERS: {error}. Each line is a name and a number: `events 1200`"
+        raise NoResult("failed", "bad counters", f"{log_tail}\n{advice}".lstrip("\n")) from None
 
 
 def remove_all(folders: list[str]) -> list[str]:

@@ -30,6 +30,7 @@ def home_of(scratch: str, shepherd: int) -> str:
 class Resident:
     def __init__(self, function: str, first_folder: str, start: Callable[[Order], Flock]) -> None:
         self.size_bytes = 0  # the most memory that the process has had, if it lives
+        self.cpu_s = 0.0  # that it has used, likewise
         self._function, self._start = function, start
         self._home = home_of(os.path.dirname(first_folder), os.getpid())
         self._living: tuple[Flock, socket.socket] | None = None
@@ -61,10 +62,12 @@ class Resident:
         with suppress(ConnectionError, BlockingIOError):
             reply = line.recv(function_host.REPLY.size, socket.MSG_DONTWAIT)
         if len(reply) == function_host.REPLY.size and called:
-            written_bytes, self.size_bytes, stays = function_host.REPLY.unpack(reply)
+            figures = function_host.REPLY.unpack(reply)
+            written_bytes, self.size_bytes, peak_bytes, self.cpu_s, stays = figures
             if stays and flock.is_undisturbed():
                 answer = flock.answer(order, 0)
                 answer.written_bytes = written_bytes
+                answer.peak_bytes = max(answer.peak_bytes, peak_bytes)
                 return answer
         line.shutdown(socket.SHUT_WR)
         flock.follow_on(order, remind, lingers=bool(reply))
@@ -88,6 +91,6 @@ class Resident:
             return self._start(replace(order, argv=argv, cwd=self._home, env=env)), ours
 
     def _end(self, flock: Flock, line: socket.socket, order: Order) -> Answer:
-        self._living, self.size_bytes = None, 0
+        self._living, self.size_bytes, self.cpu_s = None, 0, 0
         line.close()
         return flock.end(order)

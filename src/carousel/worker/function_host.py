@@ -23,8 +23,10 @@ import threading
 import weakref
 from pathlib import Path
 
-REPLY = struct.Struct("qq?")  # bytes written, the most bytes of memory, and whether it stays
+# Bytes written, bytes of memory now and at the call's peak, all its CPU time, and whether it stays.
+REPLY = struct.Struct("qqqd?")
 SLACK_BYTES = 64 << 20  # it ends once it holds this and twice what it did after its first task
+PEAK_SLACK_BYTES = 1 << 20  # by which an earlier call's peak may show in a later one's
 MESSAGE_BYTES = 1 << 15  # a longer request comes as the path of a file
 COLUMN = "CAROUSEL_COLUMN_"
 
@@ -39,6 +41,12 @@ class Task:
         self.input, self.output = self.inputs[0], Path(env["CAROUSEL_OUTPUT"])
         self.sent = Path(env["CAROUSEL_SENT"]) if "CAROUSEL_SENT" in env else None
         self.columns = {key[len(COLUMN) :]: env[key] for key in env if key.startswith(COLUMN)}
+        self._counters = env["CAROUSEL_COUNTERS"]
+
+    def count(self, **numbers: object) -> None:
+        """Add to the task's counters, as in `task.count(events=1200)`."""
+        with open(self._counters, "a", encoding="utf-8") as file:
+            file.writelines(f"{name} {number}\n" for name, number in numbers.items())
 
 
 class Process:
@@ -117,9 +125,16 @@ class Process:
         return self._register(*arguments, **more)  # type: ignore[arg-type]
 
 
-def dirtied_bytes() -> int:
-    usages = map(resource.getrusage, (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
-    return 512 * sum(usage.ru_oublock for usage in usages)
+def usage() -> tuple[int, int, float]:
+    """Return the bytes dirtied by it and its children, its peak memory, and their CPU time."""
+    own, theirs = map(resource.getrusage, (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
+    cpu_s = own.ru_utime + own.ru_stime + theirs.ru_utime + theirs.ru_stime
+    return 512 * (own.ru_oublock + theirs.ru_oublock), own.ru_maxrss << 10, cpu_s
+
+
+def forget_peak() -> None:
+    with contextlib.suppress(OSError), open("/proc/self/clear_refs", "wb", buffering=0) as file:
+        file.write(b"5")
 
 
 def main() -> None:
@@ -131,7 +146,7 @@ def main() -> None:
     function = functools.reduce(getattr, name.split("."), importlib.import_module(module))
     process.note_import()
     pid, most_bytes = os.getpid(), 0
-    sizes, written_bytes = os.open("/proc/self/statm", os.O_RDONLY), dirtied_bytes()
+    sizes, written_bytes = os.open("/proc/self/statm", os.O_RDONLY), usage()[0]
     while request := os.read(line, MESSAGE_BYTES):
         if request.startswith(b"/"):
             request = Path(os.fsdecode(request)).read_bytes()
@@ -151,8 +166,11 @@ def main() -> None:
         size_bytes = (resident - of_files) * resource.getpagesize()
         most_bytes = most_bytes or 2 * size_bytes + SLACK_BYTES
         stays = size_bytes < most_bytes and process.leave()
-        before_bytes, written_bytes = written_bytes, dirtied_bytes()
-        os.write(line, REPLY.pack(written_bytes - before_bytes, size_bytes, stays))
+        before_bytes, (written_bytes, peak_bytes, cpu_s) = written_bytes, usage()
+        if stays and peak_bytes > resident * resource.getpagesize() + PEAK_SLACK_BYTES:
+            forget_peak()
+        figures = written_bytes - before_bytes, size_bytes, peak_bytes, cpu_s
+        os.write(line, REPLY.pack(*figures, stays))
 
 
 if __name__ == "__main__":

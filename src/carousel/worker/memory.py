@@ -14,14 +14,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 from carousel.units import size
-from carousel.worker import machine, proc
+from carousel.worker import footprint, machine, proc
 from carousel.worker.job import Job, NoResult
 
 FULL_FRACTION = 0.95  # of the limit
 TELLING_FRACTION = 0.01  # of the limit: once memory is full, such an excess is enough
 FASTEST_BYTES_PER_S = 1e10  # at which commands are taken to fill memory
 LOOKS_AHEAD = 2  # a growth is expected to go on for so many times as long as it was seen
-FORKED_WITHOUT_EXEC = 0x40  # among a process's flags
 LEAST_GAP_S, MOST_GAP_S = 0.01, 2.0
 REST_FACTOR = 20  # between two looks, times the CPU that the last one took
 
@@ -137,40 +136,13 @@ class Gauge:
         self._sizes = {}
         for pid in proc.family_of(os.getpid()):
             with contextlib.suppress(OSError):
-                self._sizes[pid] = _resident_bytes(pid)
+                self._sizes[pid] = footprint.resident_bytes(pid)
 
     def _read_shares(self) -> None:
         """Read the sizes again with them. Parents come first, so an exec meanwhile adds nothing."""
         pids, self._sizes, self._shared = self._sizes, {}, {}
         for pid in pids:
             with contextlib.suppress(OSError, IndexError):
-                if _may_be_vforked(pid):
-                    continue
-                own_bytes = 0  # a process with privileges does not tell, nor does Linux before 5.3
-                with contextlib.suppress(PermissionError):
-                    own_bytes = _sum_of(proc.read(pid, "smaps_rollup"), b"Pss_Anon:", b"Pss_Shmem:")
-                self._sizes[pid] = size_bytes = _resident_bytes(pid)
-                self._shared[pid] = max(size_bytes - own_bytes, 0) if own_bytes else 0
-
-
-def _resident_bytes(pid: int) -> int:
-    return _sum_of(proc.read(pid, "status"), b"RssAnon:", b"RssShmem:")
-
-
-def _may_be_vforked(pid: int) -> bool:
-    """Until its exec such a child shows all its parent's pages as its own, and the parent waits."""
-
-    def stat(pid: int, file: str) -> list[bytes]:
-        return proc.read(pid, file).rpartition(b")")[2].split()
-
-    if not int((own := stat(pid, "stat"))[6]) & FORKED_WITHOUT_EXEC:
-        return False
-    threads = os.listdir(f"/proc/{(parent := int(own[1]))}/task")
-    return any(stat(parent, f"task/{thread}/stat")[0] != b"S" for thread in threads) and (
-        abs(_resident_bytes(pid) - _resident_bytes(parent)) <= _resident_bytes(pid) // 100
-    )
-
-
-def _sum_of(text: bytes, *keys: bytes) -> int:
-    """Add up these lines of a file in /proc, which are in KiB."""
-    return sum(int(text.partition(key)[2].partition(b"kB")[0] or 0) for key in keys) << 10
+                if own_bytes := footprint.own_bytes(pid):
+                    self._sizes[pid] = size_bytes = footprint.resident_bytes(pid)
+                    self._shared[pid] = max(size_bytes - own_bytes, 0)

@@ -537,7 +537,8 @@ def _input_bytes(job: Job) -> int:
 
 
 def _result(kept: _Kept) -> Result:
-    return Result(*_names(kept.job.attempt), kept.seconds, *astuple(kept.output.stored))
+    names, output = _names(kept.job.attempt), kept.output
+    return Result(*names, kept.seconds, *astuple(output.stored) + output.measures)
 
 
 def _within(needs: Resources, limits: Resources) -> bool:

@@ -14,6 +14,7 @@ from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import Attempt
 from carousel.storage.survey import Survey
 from carousel.storage.wire import Reply
+from carousel.worker.job import Measures
 from carousel.worker.verdict import End
 
 LINGER_S = 10.0
@@ -64,6 +65,7 @@ class Answer(msgspec.Struct):
     left: list[str] = []  # the processes that the shepherd had to kill
     removed_in: list[str] = []  # the folders in which it removed files
     written_bytes: int = 0  # of the pages that its processes dirtied on any disk
+    peak_bytes: int = 0  # of memory
 
 
 class Source(msgspec.Struct, array_like=True, gc=False):
@@ -137,6 +139,7 @@ class Made(_Message):
     output: Survey  # without its data, if it is being stored
     storing: list[str]  # the nodes for which a `Put` will follow
     resident_bytes: int  # of a function's process that lives on
+    measures: Measures
 
 
 class Put(_Message):

@@ -8,7 +8,7 @@ from carousel.errors import BadInput
 from carousel.protocol import shell
 from carousel.protocol.template import Invocation, Template, Values, check_depth
 from carousel.protocol.worker import Attempt, Payload, log_name
-from carousel.worker.folder import SCRIPT_FILE
+from carousel.worker.folder import COUNTERS_FILE, SCRIPT_FILE
 from carousel.worker.orders import Order, Setup
 
 # HTCondor sets these to the whole pilot's cores. Others fall back on the first, or on all cores.
@@ -64,6 +64,7 @@ class Program:
             "CAROUSEL_INPUT": values.inputs[0],
             "CAROUSEL_INPUTS_FILE": values.inputs_file,
             "CAROUSEL_OUTPUT": values.output,
+            "CAROUSEL_COUNTERS": f"{folder}/{COUNTERS_FILE}",
         }
         for column in payload.scope.columns:
             env[f"CAROUSEL_COLUMN_{column}"] = values.fields[column]

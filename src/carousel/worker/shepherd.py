@@ -9,6 +9,7 @@ import contextlib
 import math
 import os
 import pickle
+import resource
 import select
 import socket
 import time
@@ -29,6 +30,7 @@ from carousel.worker.binding import Binding
 from carousel.worker.flock import Flock
 from carousel.worker.function import Resident
 from carousel.worker.in_place import InPlace
+from carousel.worker.job import Measures
 from carousel.worker.orders import Answer, Begin, Order, Setup, Source
 from carousel.worker.program import Program
 from carousel.worker.removal import remove_tree
@@ -119,7 +121,7 @@ class Shepherd:
         imports = call.function and not others
         if begin.terse and program.is_short and program.cores == 1 and not imports:
             self._binding = Binding(others)
-        output = self._produce(begin, program.payload, values, order, call.required)
+        output, measures = self._produce(begin, program.payload, values, order, call.required)
         program.is_short = time.monotonic() < self._began + TERSE_S
         if self._binding:
             self._binding.end()
@@ -127,9 +129,9 @@ class Shepherd:
         size, fresh = output.size, time.monotonic() < self._began + TARGETS_S
         resident_bytes = self._resident.size_bytes if self._resident else 0
         if not (targets and fresh and (begin.terse or size > SMALL_BYTES)):
-            return send(orders.Made(output, [], resident_bytes))
+            return send(orders.Made(output, [], resident_bytes, measures))
         names = [name for name, _ in targets]
-        send(orders.Made(Survey(output.sha256, output.files, b""), names, resident_bytes))
+        send(orders.Made(Survey(output.sha256, output.files, b""), names, resident_bytes, measures))
         key = OutputKey(attempt.campaign, attempt.task, attempt.attempt)
         self._store(orders.Store(key, values.output, output, targets))
 
@@ -184,12 +186,13 @@ class Shepherd:
 
     def _produce(
         self, begin: Begin, payload: Payload, values: Values, order: Order, required: list[str]
-    ) -> Survey:
+    ) -> tuple[Survey, Measures]:
         """Run the command, and give its output once the disk is known to have lost nothing."""
         kept, allowed = [log_name(values.attempt)] * payload.keep_logs, payload.allow_empty_output
         # An empty file is a fair result of empty inputs.
         fair = allowed or not any(wanted.size for wanted in begin.attempt.inputs)
         expected = folder.Expected(required, kept, may_have_no_file=allowed, may_have_no_byte=fair)
+        before_s = self._cpu_s()
         work_was_used = writeback.watch_for_files(order.cwd)
         with writeback.watching(begin.folder) as since:
             answer = self._run(order, values)
@@ -198,12 +201,19 @@ class Shepherd:
             if self._has_spoken:
                 self._tether.send(orders.Freed())
             had_files = work_was_used()
+            counters = folder.read_counters(begin.folder, answer.tail)
             output = folder.clear_up(begin.folder, values, expected, answer.tail)
             sizes = [file.size for file in output.files if file.name not in kept]
             had_files |= writeback.wrote_more(answer.written_bytes, sizes)
             if had_files or answer.removed_in:
                 writeback.check_disks(begin.folder, since, had_files, answer.removed_in)
-        return output
+        cpu_ms = max(round(1_000 * self._cpu_s()) - round(1_000 * before_s), 0)
+        return output, (cpu_ms, answer.peak_bytes >> 10, counters)
+
+    def _cpu_s(self) -> float:
+        """Return the CPU time of all its commands so far."""
+        ended = resource.getrusage(resource.RUSAGE_CHILDREN)
+        return ended.ru_utime + ended.ru_stime + (self._resident.cpu_s if self._resident else 0)
 
     def _flock(self, order: Order) -> Flock:
         return Flock(order, self._setup, self._tether, self._woken)

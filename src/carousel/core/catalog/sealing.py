@@ -54,8 +54,14 @@ def use_of(facts: Facts) -> dict[str, int]:
     return {
         "tasks": sum(facts.counts[TaskState.COMMITTED :]),
         "slot_s": round(facts.committed_seconds),
+        "cpu_s": round(facts.committed_cpu_ms / 1_000),
         "input_bytes": facts.committed_input_bytes,
     }
+
+
+def peak_bytes(facts: Facts) -> int:
+    """Return the most memory that one of a campaign's tasks has used, in whole MiB."""
+    return -(-facts.peak_kib >> 10) << 20
 
 
 def _rank(campaign: Campaign) -> tuple[int, int]:
@@ -102,6 +108,7 @@ class Sealing:
         # These are sums over the sealed campaigns.
         self.outputs, self.output_bytes = 0, ByHolders()
         self.use: defaultdict[Party, Counter[str]] = defaultdict(Counter)
+        self.peaks: defaultdict[Party, Counter[int]] = defaultdict(Counter)  # by `peak_bytes`
         self.mounted_places = Counter[str]()  # the folders that they have delivered to
         self.sums_edition = 0  # it rises whenever those change
         self._listeners: dict[type, Callable[[Campaign], None]] = {}
@@ -300,6 +307,7 @@ class Sealing:
         own = use_of(campaign.facts) | {"kept_bytes": label.kept_bytes, "campaigns": 1}
         for name, amount in own.items():
             sums[name] += times * amount
+        self.peaks[party][peak_bytes(campaign.facts)] += times
         if label.kept_bytes and times > 0:
             insort(self._keeping[party], campaign, key=_rank)
         elif label.kept_bytes:

@@ -600,6 +600,10 @@ class Catalog:
             holders[task + task] = node_ids[first.node]
             holders[task + task + 1] = node_ids[second.node]
             seconds += result.seconds
+            if result.peak_kib:
+                facts.committed_cpu_ms += result.cpu_ms or 0
+                if result.peak_kib > facts.peak_kib:
+                    facts.peak_kib = result.peak_kib
             output_bytes += result.size
         campaign.changed_pages.update([task >> PAGE_SHIFT for task in tasks])
         for file in inputs:

@@ -1,0 +1,50 @@
+"""Measures the memory of processes. Files' pages are left out, since the kernel can drop those."""
+
+import contextlib
+import os
+
+from carousel.worker import proc
+
+FORKED_WITHOUT_EXEC = 0x40  # among a process's flags
+
+
+def resident_bytes(pid: int) -> int:
+    """Count a process's pages, with all those that it shares."""
+    return _sum_of(proc.read(pid, "status"), b"RssAnon:", b"RssShmem:")
+
+
+def own_bytes(pid: int) -> int:
+    """Count them with its part of those that it shares. For that the kernel goes through all."""
+    if _may_be_vforked(pid):
+        return 0
+    found = 0  # a process with privileges does not tell, nor does Linux before 5.3
+    with contextlib.suppress(PermissionError):
+        found = _sum_of(proc.read(pid, "smaps_rollup"), b"Pss_Anon:", b"Pss_Shmem:")
+    return found or resident_bytes(pid)
+
+
+def raised_peak(peak_bytes: int, pids: list[int]) -> int:
+    """Return the peak, or what these processes now hold together if that is more."""
+    with contextlib.suppress(OSError, IndexError):
+        if len(pids) > 1 and sum(map(resident_bytes, pids)) > peak_bytes:
+            return max(sum(map(own_bytes, pids)), peak_bytes)
+    return peak_bytes
+
+
+def _may_be_vforked(pid: int) -> bool:
+    """Until its exec such a child shows all its parent's pages as its own, and the parent waits."""
+
+    def stat(pid: int, file: str) -> list[bytes]:
+        return proc.read(pid, file).rpartition(b")")[2].split()
+
+    if not int((own := stat(pid, "stat"))[6]) & FORKED_WITHOUT_EXEC:
+        return False
+    threads = os.listdir(f"/proc/{(parent := int(own[1]))}/task")
+    return any(stat(parent, f"task/{thread}/stat")[0] != b"S" for thread in threads) and (
+        abs(resident_bytes(pid) - resident_bytes(parent)) <= resident_bytes(pid) // 100
+    )
+
+
+def _sum_of(text: bytes, *keys: bytes) -> int:
+    """Add up these lines of a file in /proc, which are in KiB."""
+    return sum(int(text.partition(key)[2].partition(b"kB")[0] or 0) for key in keys) << 10
