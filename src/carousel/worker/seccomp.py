@@ -57,12 +57,18 @@ def program(*rules: tuple[int, Sequence[int | None], int]) -> bytes:
     """Each rule is a call, its first arguments (None for any), and a verdict. The first counts."""
     # Each step: the operation, the steps to skip if equal and if not, the operand.
     steps = [(LOAD, 0, 0, ARCHITECTURE_AT), (JUMP_IF_EQUAL, 1, 0, CALLS.architecture)]
-    steps.append((RETURN, 0, 0, ALLOW))
-    for call, arguments, verdict in rules:
-        tests = [(ARGUMENTS_AT + 8 * n, x) for n, x in enumerate(arguments) if x is not None]
-        for passed, (place, value) in enumerate([(CALL_AT, call), *tests]):
-            steps += [(LOAD, 0, 0, place), (JUMP_IF_EQUAL, 0, 2 * (len(tests) - passed) + 1, value)]
-        steps.append((RETURN, 0, 0, verdict))
+    steps += [(RETURN, 0, 0, ALLOW), (LOAD, 0, 0, CALL_AT)]
+    # The kernel tries a new filter on every call's number, so the way past a call is one step.
+    for call in dict.fromkeys(rule[0] for rule in rules):
+        block = []
+        for _, arguments, verdict in (rule for rule in rules if rule[0] == call):
+            tests = [(ARGUMENTS_AT + 8 * n, x) for n, x in enumerate(arguments) if x is not None]
+            for passed, (place, value) in enumerate(tests):
+                left = 2 * (len(tests) - passed) - 1
+                block += [(LOAD, 0, 0, place), (JUMP_IF_EQUAL, 0, left, value)]
+            block.append((RETURN, 0, 0, verdict))
+        block += [(RETURN, 0, 0, ALLOW)] * bool(tests)
+        steps += [(JUMP_IF_EQUAL, 0, len(block), call), *block]
     steps.append((RETURN, 0, 0, ALLOW))
     return b"".join(struct.pack("HBBI", *step[:3], step[3] & 0xFFFF_FFFF) for step in steps)
 
