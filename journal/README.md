@@ -128,6 +128,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [pilot-factory](pilot-factory.md) | how many pilots a pool wants, and submitting them with no state of one's own |
 | [leases](leases.md) | staging for another engine, which the leader takes for a worker |
 | [counters](counters.md) | books in events, summed from the ledger; each task's CPU time and peak memory |
+| [containers-and-gpus](containers-and-gpus.md) | what a container sees; handing out devices |
 | [sent-files](sent-files.md) | shipping code and configuration with a campaign; refusing unknown placeholders |
 | [inventories-that-ask](inventories-that-ask.md) | refusing a listing that could be read two ways |
 

@@ -1,5 +1,6 @@
 """The options of `amend` that say how a campaign's attempts are run and judged."""
 
+import os
 from typing import Annotated, Any
 
 import msgspec
@@ -22,12 +23,14 @@ TimeLimit = Annotated[Text, _option("For one attempt; or `none`.", "DURATION")]
 Cores = Annotated[int | None, _option("What one task needs.", "N")]
 Memory = Annotated[Text, _option("Likewise; or `none`.", "SIZE")]
 Scratch = Annotated[Text, _option("Likewise; or `none`.", "SIZE")]
+Gpus = Annotated[int | None, _option("Likewise.", "N")]
 Env = Annotated[list[str] | None, _option("Repeatable. It makes a new revision.", "NAME=VALUE")]
 UnsetEnv = Annotated[list[str] | None, _option("Likewise.", "NAME")]
 Send = Annotated[
     list[str] | None, _option("A file or folder, new or changed. Likewise.", "PATH", "--send")
 ]
 Unsend = Annotated[list[str] | None, _option("Likewise.", "NAME")]
+Container = Annotated[Text, _option("Likewise; or `none`.", "IMAGE")]
 Pools = Annotated[Text, _option("With commas between them; or `all`.", "NAMES")]
 Retries = Annotated[int | None, _option("Further attempts after a failure.", "N")]
 MaxRunning = Annotated[int | None, _option("Attempts at a time; 0 for no limit.", "N")]
@@ -48,6 +51,7 @@ def change(
     files: tuple[list[str] | None, list[str] | None],
     pools: Text,
     codes: tuple[Text, Text, Text],
+    container: Text,
     **others: object,
 ) -> SettingsChange | None:
     """None if no such option was given."""
@@ -59,6 +63,7 @@ def change(
         "env": dict(map(_variable, variables[0] or [])) | dict.fromkeys(variables[1] or []),
         "send": files[0] or [],
         "sent": dict.fromkeys(files[1] or []),
+        "container": _image(container),
         "pools": _words(pools, "all"),
         "final_exit_codes": _words(codes[0], "none"),
         "temporary_exit_codes": _words(codes[1], "none"),
@@ -81,6 +86,14 @@ def _size(text: Text) -> int | None:
     if text is None:
         return None
     return 0 if text in ("none", "0") else units.parse_size(text, bare=False)
+
+
+def _image(text: Text) -> str | None:
+    if text == "":
+        raise BadInput("--container is empty: to run with no image, give `none`")
+    if text is None or "://" in text:
+        return text
+    return "" if text == "none" else os.path.abspath(os.path.expanduser(text))
 
 
 def _words(text: Text, empty: str) -> list[str] | None:

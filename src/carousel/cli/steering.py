@@ -148,10 +148,12 @@ def amend(
     cores: settings.Cores = None,
     memory: settings.Memory = None,
     scratch: settings.Scratch = None,
+    gpus: settings.Gpus = None,
     env: settings.Env = None,
     unset_env: settings.UnsetEnv = None,
     send_: settings.Send = None,
     unsend: settings.Unsend = None,
+    container: settings.Container = None,
     pools: settings.Pools = None,
     retries: settings.Retries = None,
     max_running: settings.MaxRunning = None,
@@ -182,7 +184,7 @@ def amend(
         (final_exit_codes, temporary_exit_codes, may_fail), cores=cores, retries=retries,
         intermediate=intermediate, memory_growth=memory_growth, time_growth=time_growth,
         keep_logs=keep_logs, trace_processes=trace_processes, discard_unread=discard_unread,
-        max_running=max_running,
+        max_running=max_running, container=container, gpus=gpus,
     )  # fmt: skip
     change = commands.Amend(
         campaign=campaign,

@@ -17,6 +17,10 @@ from carousel.errors import BadInput
 CACHE_FRACTION = 0.1  # of the scratch space, unless --cache says otherwise
 MAX_SLOTS = 100_000
 
+Gpus = Annotated[
+    str | None,
+    typer.Option(metavar="ID,ID", envvar="CUDA_VISIBLE_DEVICES", help="Devices for tasks."),
+]
 # Its variable also reaches the workers of `carousel up`.
 HideSecrets = Annotated[
     bool,
@@ -42,6 +46,7 @@ def worker(
         int | None, typer.Option(min=1, help="Cores for tasks.", show_default="all it may use")
     ] = None,
     memory: Annotated[str | None, option("SIZE", "Memory for tasks.", "all it may use")] = None,
+    gpus: Gpus = None,
     scratch_size: Annotated[
         str | None, option("SIZE", "Disk for tasks and the cache.", "what is free")
     ] = None,
@@ -82,11 +87,13 @@ def worker(
         raise BadInput(f"the cache leaves tasks none of the {units.size(disk_bytes)} of scratch")
     cores = cores or machine.cores()
     memory_bytes = units.parse_size(memory) if memory else machine.memory_bytes()
+    devices = machine.gpus(gpus or "")
     offer = Offer(
         host=name or socket.gethostname(),
         pool=pool or site.cluster.pools[0],
         slots=slots or cores,
-        resources=Resources(cores, memory_bytes, disk_bytes - cache_bytes),
+        resources=Resources(cores, memory_bytes, disk_bytes - cache_bytes, len(devices)),
+        gpus=devices,
         deadline=time.monotonic() + units.parse_duration(deadline) if deadline else None,
     )
     idle_timeout_s = units.parse_duration(idle_timeout) if idle_timeout else None

@@ -156,6 +156,11 @@ def _read_spec(document: Document) -> CampaignSpec:
     if "destination" in table:
         table["destination"] = _destination(document)
     spec = document.convert((), table, CampaignSpec, written)
+    if spec.container and "://" not in spec.container:
+        _refuse_variable(document, ("container",), spec.container)
+        if "{" in spec.container:
+            raise document.error(("container",), "`container` takes no placeholder")
+        spec = replace(spec, container=os.path.abspath(_beside(document, spec.container)))
     return replace(spec, send=[_to_send(document, name) for name in spec.send])
 
 

@@ -17,6 +17,8 @@ Patience = Annotated[float, Meta(ge=0, le=1e12)]  # in seconds
 Priority = Annotated[int, Meta(ge=-1_000, le=1_000)]
 Retries = Annotated[int, Meta(ge=0, le=100)]
 ExitCodes = list[Annotated[int, Meta(ge=1, le=255)]]
+Gpus = Annotated[int, Meta(ge=0, le=1_000)]
+Image = Annotated[str, Meta(max_length=4_096)]
 Growth = Annotated[float, Meta(ge=1, le=100)]
 Excuses = Annotated[list[str], Meta(max_length=100)]  # each as `excuses.parse` reads it
 Argv = Annotated[list[str], Meta(min_length=1, max_length=1_000)]
@@ -156,6 +158,8 @@ class CampaignSpec(Strict, frozen=True, kw_only=True):
     group: Name | None = None  # whose share of the site it uses
     max_running: Count = 0  # attempts at a time; 0 for no limit
     in_place: bool = False  # inputs are read-only, and not copied where a worker sees the buffer
+    container: Image = ""  # the Apptainer image in which its commands run
+    gpus: Gpus = 0
 
 
 class SettingsChange(Strict, frozen=True, kw_only=True):
@@ -180,6 +184,8 @@ class SettingsChange(Strict, frozen=True, kw_only=True):
     memory_growth: Growth | None = None
     time_growth: Growth | None = None
     max_running: Count | None = None
+    container: Image | None = None
+    gpus: Gpus | None = None
 
 
 class Command(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag=True):

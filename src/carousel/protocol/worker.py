@@ -18,11 +18,12 @@ Exceeded = Literal["", "time", "memory"]
 
 
 class Resources(msgspec.Struct, array_like=True, frozen=True):
-    """What a task needs or a worker has. Zero is no need, or no limit."""
+    """What a task needs or a worker has. Zero is no need or, but for GPUs, no limit."""
 
     cores: int = 0
     memory_bytes: int = 0
     scratch_bytes: int = 0
+    gpus: int = 0
 
 
 class Payload(Message):
@@ -44,6 +45,7 @@ class Payload(Message):
     scope: Scope = Scope()
     sent: dict[str, Sent] = {}
     in_place: bool = False
+    container: str = ""
 
     def sendable(self) -> "Payload":
         """An earlier release stored settings of any size, even more than a frame holds."""

@@ -237,7 +237,7 @@ class CommandRunner:
         for wanted, source in zip(job.attempt.inputs, begin.sources or (), strict=False):
             if source and source.url:
                 storage.lookout.watch(wanted.node, lambda: shepherd.heard != heard)
-        job.on_slot = lambda: shepherd.send(orders.Go(storage.targets()))
+        job.on_slot = lambda: shepherd.send(orders.Go(storage.targets(), job.gpus))
         if not job.is_ahead:
             job.on_slot()
 

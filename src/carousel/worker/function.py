@@ -16,7 +16,7 @@ from carousel.protocol.template import Values
 from carousel.worker import function_host
 from carousel.worker.flock import Flock, Reminder
 from carousel.worker.job import NoResult
-from carousel.worker.orders import Answer, Order
+from carousel.worker.orders import GPUS, Answer, Order
 
 # It is passed as text, since the interpreter may be one in a container.
 HOST = Path(function_host.__file__).read_text()
@@ -64,7 +64,7 @@ class Resident:
         if len(reply) == function_host.REPLY.size and called:
             figures = function_host.REPLY.unpack(reply)
             written_bytes, self.size_bytes, peak_bytes, self.cpu_s, stays = figures
-            if stays and flock.is_undisturbed():
+            if stays and not order.has_gpus and flock.is_undisturbed():
                 answer = flock.answer(order, 0)
                 answer.written_bytes = written_bytes
                 answer.peak_bytes = max(answer.peak_bytes, peak_bytes)
@@ -85,7 +85,7 @@ class Resident:
             theirs.set_inheritable(True)
             argv = ["python3", "-c", HOST, self._home, self._function, str(theirs.fileno())]
             # What it reads as it is imported must hold for all its tasks.
-            kept = ("PATH", "CAROUSEL_CAMPAIGN", "CAROUSEL_REVISION", "CAROUSEL_SENT")
+            kept = ("PATH", "CAROUSEL_CAMPAIGN", "CAROUSEL_REVISION", "CAROUSEL_SENT", GPUS)
             env = {name: value for name, value in order.env.items() if name in kept}
             env |= {name: self._home for name, value in order.env.items() if value == order.cwd}
             return self._start(replace(order, argv=argv, cwd=self._home, env=env)), ours

@@ -47,6 +47,7 @@ class Job:
         None
     )  # for its runner to call, if only storing is left
     shepherd: "Shepherd | None" = None
+    gpus: tuple[str, ...] = ()  # its own devices, from when it has a slot
 
     @property
     def root(self) -> int | None:

@@ -1,9 +1,11 @@
 """What this process may use of its machine, for a worker that is not told."""
 
 import os
+import re
 import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import takewhile
 from pathlib import Path
 
 from carousel.errors import BadInput
@@ -58,3 +60,9 @@ def using_scratch(scratch: Path) -> Iterator[None]:
         yield
     except OSError as error:
         raise BadInput(f"cannot use {scratch} for scratch: {error.strerror}") from error
+
+
+def gpus(listed: str) -> tuple[str, ...]:
+    """Read a list of devices as CUDA does: it ends at the first entry that names none, like -1."""
+    entries = map(str.strip, listed.split(","))
+    return tuple(dict.fromkeys(takewhile(re.compile(r"\d+|(GPU|MIG)-\S+").fullmatch, entries)))

@@ -70,6 +70,7 @@ class Offer:
     slots: int
     resources: Resources = field(default_factory=Resources)
     deadline: float | None = None  # on the monotonic clock
+    gpus: tuple[str, ...] = ()  # the devices that `resources` counts
 
 
 @dataclass(slots=True)
@@ -126,6 +127,7 @@ class Worker:
         self._untold: list[Ended] = []  # ended while there was no leader
         self._told_cramped: dict[int, int | None] = {}  # by attempt: the last word on it
         self._used = (0, 0, 0)  # as in Resources
+        self._free_gpus = offer.gpus
         self._most_kept = max(KEPT_RESULTS_AT_LEAST, KEPT_RESULTS_PER_SLOT * offer.slots)
         self._report: Report | None = None
         self._report_gap_s = self._reported_at = 0.0
@@ -181,10 +183,12 @@ class Worker:
         await self._link.flush()
 
     def may_start(self, job: Job) -> bool:
+        if job.payload.resources.gpus > len(self._free_gpus):
+            return False
         needs, limits = astuple(job.payload.resources), astuple(self.offer.resources)
         return not any(needs) or all(
             not limit or used + need <= limit
-            for used, need, limit in zip(self._used, needs, limits, strict=True)
+            for used, need, limit in zip(self._used, needs, limits, strict=False)
         )
 
     def _spawn(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
@@ -358,6 +362,8 @@ class Worker:
     def _start(self, job: Job) -> None:
         attempt = job.attempt
         self._events.add("start", time.time(), attempt.attempt, attempt.campaign, attempt.task)
+        if count := job.payload.resources.gpus:
+            job.gpus, self._free_gpus = self._free_gpus[:count], self._free_gpus[count:]
         if not job.is_ahead:
             self._begin(job)
         elif job.on_slot:
@@ -429,6 +435,7 @@ class Worker:
         if job.started is not None:
             seconds = time.monotonic() - job.started
             self._take(job.payload.resources, -1)
+            self._free_gpus += job.gpus
             self._events.add("end", time.time(), number, why.outcome if why else "result")
         if why:
             self._end(job.attempt, seconds, why)
@@ -542,7 +549,7 @@ def _result(kept: _Kept) -> Result:
 
 
 def _within(needs: Resources, limits: Resources) -> bool:
-    return not any(
+    return needs.gpus <= limits.gpus and not any(
         0 < limit < need for need, limit in zip(astuple(needs), astuple(limits), strict=True)
     )
 

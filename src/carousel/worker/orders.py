@@ -18,6 +18,7 @@ from carousel.worker.job import Measures
 from carousel.worker.verdict import End
 
 LINGER_S = 10.0
+GPUS = "CUDA_VISIBLE_DEVICES"
 LENGTH = struct.Struct("<I")
 
 Target = tuple[str, str]  # a storage node's name and URL
@@ -53,6 +54,7 @@ class Order(_Message):
     linger_s: float = LINGER_S  # for the command's other processes to end by themselves after it
     more_env: tuple[bytes, ...] = ()  # each as NAME=VALUE
     reads_input: bool = False  # `stdin` is a file that the worker has made
+    has_gpus: bool = False  # which are another task's once it has ended
 
 
 class Answer(msgspec.Struct):
@@ -97,6 +99,7 @@ class Supplied(_Message):
 
 class Go(_Message):
     targets: list[Target]  # for the output, if that comes soon
+    gpus: tuple[str, ...] = ()
 
 
 class Store(_Message):

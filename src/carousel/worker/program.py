@@ -2,14 +2,16 @@
 
 import errno
 import os
+from collections.abc import Sequence
 from pathlib import PurePath
 
 from carousel.errors import BadInput
 from carousel.protocol import shell
 from carousel.protocol.template import Invocation, Template, Values, check_depth
 from carousel.protocol.worker import Attempt, Payload, log_name
+from carousel.worker.container import Container, outside
 from carousel.worker.folder import COUNTERS_FILE, SCRIPT_FILE
-from carousel.worker.orders import Order, Setup
+from carousel.worker.orders import GPUS, Order, Setup
 
 # HTCondor sets these to the whole pilot's cores. Others fall back on the first, or on all cores.
 THREAD_COUNTS = (
@@ -30,8 +32,13 @@ class Program:
         env = {os.fsdecode(name): os.fsdecode(value) for name, value in setup.environment.items()}
         self.cores = payload.resources.cores or setup.slot_cores
         self.is_short = False  # as its last command here was
-        env |= dict.fromkeys({THREAD_COUNTS[0], *env.keys() & THREAD_COUNTS}, str(self.cores))
-        self._env = env | payload.env
+        own = dict.fromkeys({THREAD_COUNTS[0], *env.keys() & THREAD_COUNTS}, str(self.cores))
+        self._env, self.container = env | own | payload.env, None
+        if payload.container:
+            self._env = outside(env, own | payload.env)
+            self.container = Container(
+                payload.container, not (setup.hidden or payload.trace_processes)
+            )
         self._folder_names = [name for name in ("PWD", "TMPDIR") if name not in payload.env]
         self._common_env: tuple[bytes, ...] | None = None
 
@@ -48,7 +55,7 @@ class Program:
             fields=attempt.fields or {},
         )
 
-    def order(self, folder: str, values: Values, call: Invocation) -> Order:
+    def order(self, folder: str, values: Values, call: Invocation, gpus: Sequence[str]) -> Order:
         payload, argv = self.payload, call.argv
         if call.stdout is not None and "/" in call.stdout:
             _make_folders_for(call.stdout, values.output)
@@ -70,6 +77,8 @@ class Program:
             env[f"CAROUSEL_COLUMN_{column}"] = values.fields[column]
         if payload.sent:
             env["CAROUSEL_SENT"] = values.sent
+        if gpus:
+            env[GPUS] = ",".join(gpus)
         if "PATH" in self._env:
             env["PATH"] = self._env["PATH"]
         if self._common_env is None:
@@ -86,6 +95,7 @@ class Program:
             keep_log=f"{values.output}/{log_name(values.attempt)}" if payload.keep_logs else None,
             more_env=self._common_env,
             reads_input=call.stdin in values.inputs,
+            has_gpus=bool(gpus),
         )
 
 

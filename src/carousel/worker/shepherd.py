@@ -13,7 +13,9 @@ import resource
 import select
 import socket
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -61,6 +63,7 @@ class Shepherd:
         self._woken = reaping.adopt_orphans()
         self._programs: dict[int, Program] = {}  # by campaign
         self._resident: Resident | None = None
+        self._wrap: Callable[[Order], Order] | None = None  # puts a command in its container
         self._binding: Binding | None = None
         self._transfers: Transfers | None = None
         if setup.access:  # while the authority's file can still be read
@@ -108,15 +111,19 @@ class Shepherd:
         program = self._programs[attempt.campaign]
         values = program.values(attempt, begin.folder)
         call = program.template.fill(values)
-        targets = self._prepare(begin, values).targets
+        targets = (go := self._prepare(begin, values)).targets
         self._in_place.drop_unused_mounts()
         self._check_fitness()
-        order = program.order(begin.folder, values, call)
+        order = program.order(begin.folder, values, call, go.gpus)
+        self._wrap, lacks_binds = None, False
+        if container := program.container:
+            self._wrap = partial(container.around, scratch=os.path.dirname(begin.folder))
+            lacks_binds = container.show(values.inputs)
         if call.function and not self._resident:
             self._resident = Resident(call.function, begin.folder, self._flock)
         elif self._resident:  # a task must not keep failing for what earlier ones have left
             is_over = 0 < program.payload.resources.memory_bytes < self._resident.size_bytes
-            self._resident.renew(order, is_over or attempt.number > 0)
+            self._resident.renew(order, is_over or lacks_binds or attempt.number > 0)
         others = self._resident.pids if self._resident else []
         imports = call.function and not others
         if begin.terse and program.is_short and program.cores == 1 and not imports:
@@ -216,6 +223,7 @@ class Shepherd:
         return ended.ru_utime + ended.ru_stime + (self._resident.cpu_s if self._resident else 0)
 
     def _flock(self, order: Order) -> Flock:
+        order = self._wrap(order) if self._wrap else order
         return Flock(order, self._setup, self._tether, self._woken)
 
     def _run(self, order: Order, values: Values | None = None) -> Answer:

@@ -14,8 +14,8 @@ Running = list[tuple[Campaign, int]]  # members, each with its own number for on
 
 
 def recipe(command: list[str], spec: CampaignSpec) -> Hashable:
-    """Give all that a revision stands for: a command, its environment and its sent files."""
-    return tuple(command), frozenset(spec.env.items()), frozenset(spec.sent.items())
+    """Give all that a revision stands for: a command, its environment, sent files and image."""
+    return tuple(command), frozenset(spec.env.items()), frozenset(spec.sent.items()), spec.container
 
 
 def revision_for(campaign: Campaign, command: list[str], above: int) -> int:

@@ -1,5 +1,6 @@
 """`amend`, for the settings that say how a campaign's attempts are run and judged."""
 
+import re
 from collections.abc import Collection, Mapping
 from typing import Any, TypeVar
 
@@ -20,8 +21,9 @@ T = TypeVar("T")
 _FOR_WORKERS = {
     "pools": "pools", "cores": "cores", "memory_bytes": "memory", "scratch_bytes": "scratch",
     "env": "env", "sent": "send", "required_outputs": "required_outputs", "keep_logs": "keep_logs",
-    "in_place": "in_place",
+    "in_place": "in_place", "container": "container", "gpus": "gpus",
 }  # fmt: skip
+_IMAGE = re.compile(r"(/|[a-z]+://)[^\0]+")
 _MERGED = ("env", "send", "sent")  # the other settings are replaced whole
 
 
@@ -35,6 +37,10 @@ def check(spec: CampaignSpec, pools: Collection[str]) -> None:
     for name, value in spec.env.items():
         if not name or "=" in name or "\0" in name + value:
             raise BadInput(f"{name!r} cannot be set in an environment")
+    if spec.container and not _IMAGE.fullmatch(spec.container):
+        raise BadInput("a container is an image's absolute path, or a URL such as docker://NAME")
+    if spec.gpus and "CUDA_VISIBLE_DEVICES" in spec.env:
+        raise BadInput("with `gpus`, the worker sets CUDA_VISIBLE_DEVICES: take it out of `env`")
     excuses.parse(spec.may_fail)
     require_sendable(spec.sent)
     if both := set(spec.final_exit_codes) & set(spec.temporary_exit_codes):
@@ -63,7 +69,7 @@ def check_amendment(campaign: Campaign, amend: Amend) -> None:
 def reconfigure(
     context: Context, campaign: Campaign, amend: Amend, change: SettingsChange
 ) -> tuple[str, list[r.Record]]:
-    """It holds for the campaign's own redos too. Another environment, or other sent files, may
+    """It holds for the campaign's own redos too. Another environment, image or sent file may
     give other outputs, so they make a new revision, which takes in any new command.
     """
     if change.intermediate and not (campaign is campaign.root or campaign.root.spec.intermediate):
@@ -91,7 +97,7 @@ def reconfigure(
         if spec != member.spec:
             onlookers = context.catalog.onlookers(member)
             records.append(r.Reconfigured(context.now, member.id, spec, what, onlookers))
-        if (env, sent) != (member.spec.env, member.spec.sent):
+        if recipe([], spec) != recipe([], member.spec):
             command = (member is campaign and amend.command) or member.facts.commands[-1]
             number = revisions.setdefault(recipe(command, spec), latest + 1 + len(revisions))
             records.append(
@@ -113,6 +119,8 @@ def _in_words(setting: tuple[str, Any]) -> str:
         key, value = key.removesuffix("_s"), duration(value) if value else "none"
     elif key.endswith("_bytes"):
         key, value = key.removesuffix("_bytes"), size(value)
+    elif value == "":
+        value = "none"
     elif isinstance(value, list):
         value = " ".join(map(str, value)) or ("all" if key == "pools" else "none")
     return (

@@ -3,7 +3,7 @@
 import math
 import sys
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import msgspec
 import numpy as np
@@ -86,7 +86,7 @@ class TaskQueue(Backlog):
         spec = self.campaign.spec
         pools = (lease_pool(self.campaign.root.name),) if self.external else pools
         self.pools = frozenset(spec.pools or pools)
-        self.needs = Resources(spec.cores, spec.memory_bytes, spec.scratch_bytes)
+        self.needs = Resources(spec.cores, spec.memory_bytes, spec.scratch_bytes, spec.gpus)
         self.has_needs = self.needs != Resources()
         self.max_running = spec.max_running or sys.maxsize
 
@@ -98,7 +98,7 @@ class TaskQueue(Backlog):
         limit_s = spec.time_limit_s and spec.time_limit_s * spec.time_growth ** min(
             time, MAX_GROWTHS
         )
-        return Resources(spec.cores, int(memory_bytes), spec.scratch_bytes), limit_s
+        return Resources(spec.cores, int(memory_bytes), spec.scratch_bytes, spec.gpus), limit_s
 
     def fit_columns(self) -> None:
         """Call this when the campaign has grown."""
@@ -305,7 +305,7 @@ class Worker:
         self.joined_at, self.deadline = presence.since, math.inf
         self.runs: dict[int, Run] = {}  # by attempt, until each has ended or has a verdict
         self.load = 0  # of those, the ones that hold a slot or wait for one
-        self.taken = [0, 0, 0]  # their cores, memory and scratch space
+        self.taken = [0, 0, 0, 0]  # their cores, memory, scratch space and GPUs
         self.payloads: dict[int, int] = {}  # campaign: the revision sent on this connection
 
     @property
@@ -334,7 +334,7 @@ class Worker:
             return False
         if not self.lasts(queue.times.typical_s or 0, now):
             return False
-        return not queue.has_needs or self.has(queue.needs, [0, 0, 0])
+        return not queue.has_needs or self.has(queue.needs)
 
     def lasts(self, seconds: float, now: float) -> bool:
         """Whether it should be given a task that takes so long, or somewhat longer."""
@@ -347,6 +347,8 @@ class Worker:
 
     def fitting(self, needs: Resources) -> int:
         """How many such tasks it can run at once."""
+        if needs.gpus > self.resources.gpus:
+            return 0
         pairs = zip(_amounts(needs), _amounts(self.resources), strict=True)
         return min([self.slots, *[limit // need for need, limit in pairs if need and limit]])
 
@@ -356,8 +358,8 @@ class Worker:
         pairs = zip(self.taken, _amounts(self.resources), strict=True)
         return max([used / limit for used, limit in pairs if limit], default=0)
 
-    def has(self, needs: Resources, taken: list[int]) -> bool:
-        return all(
+    def has(self, needs: Resources, taken: Sequence[int] = (0, 0, 0, 0)) -> bool:
+        return needs.gpus <= self.resources.gpus and all(
             not limit or need + used <= limit
             for need, used, limit in zip(
                 _amounts(needs), taken, _amounts(self.resources), strict=True
@@ -442,5 +444,5 @@ class Run(msgspec.Struct, eq=False):
     cramped_since: float = math.inf  # if its output waits for room
 
 
-def _amounts(resources: Resources) -> tuple[int, int, int]:
-    return resources.cores, resources.memory_bytes, resources.scratch_bytes
+def _amounts(resources: Resources) -> tuple[int, int, int, int]:
+    return resources.cores, resources.memory_bytes, resources.scratch_bytes, resources.gpus

@@ -62,7 +62,7 @@ class Census:
             self._kinds[wish] = tuple(
                 kind
                 for kind, alike in self._of_kind.items()
-                if kind[0] in queue.pools and alike[0].has(queue.needs, [0, 0, 0])
+                if kind[0] in queue.pools and alike[0].has(queue.needs)
             )
         kinds, barred = key = self._kinds[wish], frozenset(self._barred.get(queue.id, ()))
         if key not in self._tables:

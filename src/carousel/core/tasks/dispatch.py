@@ -173,7 +173,7 @@ class Dispatcher:
         able = [w for w in workers if w.usable and w.suits(queue, now) and w.lasts(least_s, now)]
         queue.outlasted = not able
         if task in queue.campaign.facts.shortfalls:  # it waits on the worker for its memory
-            able = [w for w in able if w.has(queue.grown(task)[0], [0, 0, 0])]
+            able = [w for w in able if w.has(queue.grown(task)[0])]
         able = [w for w in able if w.load <= w.most and w.has(queue.needs, w.taken)]
         if not able or not self._may_place(queue):
             return False
@@ -402,7 +402,7 @@ class Dispatcher:
                     continue
                 number += runs[task][0].started != NOT_STARTED
             grown = queue.grown(task) if task in shortfalls else (None, None)
-            if grown[0] and not worker.has(grown[0], [0, 0, 0]):
+            if grown[0] and not worker.has(grown[0]):
                 least_s.setdefault(task, 0)
                 self._queues.rest(queue, task)
                 continue
@@ -458,4 +458,5 @@ def _payload(queue: TaskQueue) -> Payload:
         keep_logs=spec.keep_logs,
         may_fail=spec.may_fail,
         in_place=spec.in_place,
+        container=spec.container,
     )

@@ -285,11 +285,12 @@ def _no_worker(context: Context, of: Observed, queue: TaskQueue) -> tuple[str, l
             call = f"client.leases({queue.campaign.root.name!r})"
             return f"it is external, and nobody is taking its leases with {call}", []
         return f"there is no worker in {where}", []
-    hosts = {worker.host.name for worker in workers if worker.has(needs, [0, 0, 0])}
+    hosts = {worker.host.name for worker in workers if worker.has(needs)}
     if not hosts:
         wants = [count(needs.cores, "core")] * bool(needs.cores)
         wants += [f"{size(needs.memory_bytes)} of memory"] * bool(needs.memory_bytes)
         wants += [f"{size(needs.scratch_bytes)} of scratch space"] * bool(needs.scratch_bytes)
+        wants += [count(needs.gpus, "GPU")] * bool(needs.gpus)
         return f"no worker in {where} has what one task needs: {', '.join(wants)}", []
     if drained := sorted(hosts & context.catalog.site.drained_hosts.keys())[:MAX_BLOCKERS]:
         undo = [shlex.join(["carousel", "drain", host, "--undo"]) for host in drained]
