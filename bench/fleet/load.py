@@ -38,7 +38,7 @@ class Book(Account):
 
 def _faults(detail: CampaignDetail, rows: pl.DataFrame) -> list[str]:
     book = Book(detail, rows, None)
-    return books.wrong_checksums(book) + uvloop.run(books.unreadable(Site(CLUSTER), book, rows))
+    return books.wrong_checksums(book) + uvloop.run(books.unreadable(Site(CLUSTER), [(book, rows)]))
 
 
 def _check(detail: CampaignDetail, manifest: pl.DataFrame) -> list[str]:

@@ -48,12 +48,13 @@ def wrong_checksums(book: Book) -> list[str]:
     ]
 
 
-async def unreadable(site: Site, book: Book, rows: pl.DataFrame) -> list[str]:
+async def unreadable(site: Site, samples: list[tuple[Book, pl.DataFrame]]) -> list[str]:
     """Read every recorded copy of these outputs from its node, and name the bad ones."""
-    storage, pending, bad = StorageClient(site, "operator"), book.expected(rows), []
+    storage, bad = StorageClient(site, "operator"), []
+    pending = ((book, *each) for book, rows in samples for each in book.expected(rows))
 
     async def lane() -> None:
-        for row, content in pending:
+        for book, row, content in pending:
             key, name = OutputKey(book.detail.id, row["task_id"], row["attempt"]), row["task"]
             if not row["nodes"]:
                 bad.append(f"{book.name} task {name} has no copy")

@@ -150,12 +150,15 @@ def _restart_coordinators(cluster: LocalCluster) -> None:
 def _read_books(stage: Stage, summary: Summary) -> list[Book]:
     with Client(stage.site) as client:
         shelf = [books.fetch(client, part) for part in stage.parts]
-    found: dict[str, list[str]] = {"wrong output": [], "output that cannot be read": []}
-    for book in shelf:
-        rows = book.commits.sample(min(len(book.commits), MOST_READ_BACK), seed=0)
-        found["wrong output"] += books.wrong_checksums(book)
-        found["output that cannot be read"] += asyncio.run(books.unreadable(stage.site, book, rows))
-        summary.outputs_read_back += len(rows)
+    samples = [
+        (book, book.commits.sample(min(len(book.commits), MOST_READ_BACK), seed=0))
+        for book in shelf
+    ]
+    found = {
+        "wrong output": [case for book in shelf for case in books.wrong_checksums(book)],
+        "output that cannot be read": asyncio.run(books.unreadable(stage.site, samples)),
+    }
+    summary.outputs_read_back += sum(len(rows) for _, rows in samples)
     for what, cases in found.items():
         if cases:
             summary.violations[what] = f"{len(cases)} times, such as {cases[0]}"
