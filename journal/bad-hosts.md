@@ -24,6 +24,9 @@ Not built: refusing to trip while any host has not failed. In an outage, hosts w
 
 **Cost.** A task that is truly bad can run once more than its `retries` allow. The alarm for a bad release waits while spared hosts still run older tasks.
 
+**A gap in rule 1.** In the lab's `pilots 1` the sound host stood idle for 20 s, and was busy for 61% of the time. Its four attempts from before the trip had ended together, and successes that old do not close the breaker.
+A review comes before dispatch, and would then find the host with no attempt and stop sparing it; a test shows that. The host of the last success now stays spared while it has a free slot.
+
 **A campaign with no success** has no host that is known to work, and one of under eight tasks never trips the breaker. So bad hosts held it.
 Its appeals now go to hosts that have not failed it, until eight have. Such an attempt waits on a busy host, and is no longer taken back for the idle ones, which are the bad ones.
 A typo is the likelier cause, so this is done only while failures take under a minute: a lone bad task then runs eight times, not four, with no added pause.

@@ -79,3 +79,17 @@ def test_a_lone_task_that_fails_everywhere_is_held_after_a_few_hosts(retries, at
     site.submit("tiny", each([0]), seconds=1, fails={0: FOR_GOOD}, retries=retries)
     site.until(lambda: site.status("tiny").held)
     assert site.fates["tiny", "failed"] == attempts
+
+
+def test_the_sound_host_stays_spared_if_all_its_attempts_end_just_before_a_review(monkeypatch):
+    site = Site(tidy(20), pools={"grid": (5, 4)})
+    of = site.engine.scheduler
+    dispatch = of.dispatcher.advance
+    monkeypatch.setattr(
+        of.dispatcher, "advance", lambda room: (of.blame.review(tape_idle=False), dispatch(room))
+    )
+    site.submit("all", [[0]] * 80, seconds=60)
+    spoil_four(site)
+    site.until(lambda: site.fates["all", "committed"])
+    site.wait(0.01)
+    assert len(site.nodes.workers[3].running) == 4

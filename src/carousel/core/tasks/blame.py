@@ -132,10 +132,18 @@ class Blame:
             self._charge(queue, final=self._nothing_to_learn(queue, tape_idle))
 
     def _busy_hosts(self, queue: TaskQueue) -> set[str]:
-        """Return the hosts that hold one of its attempts, other than one that seems to hang."""
-        since = self._context.now - queue.patience_s(self._context.durations)
+        """Return the hosts that hold one of its attempts, other than one that seems to hang.
+
+        The host of its last success counts too while it is only waiting for the next.
+        """
+        now, won_on, pools = self._context.now, queue.breaker.won_on, self.workforce.pools
+        since = now - queue.patience_s(self._context.durations)
         runs = (run for runs in queue.runs.values() for run in runs)
-        return {r.worker.host.name for r in runs if not NOT_STARTED < r.started < since}
+        hosts = {r.worker.host.name for r in runs if not NOT_STARTED < r.started < since}
+        idle = (worker for name in queue.pools & pools.keys() for worker in pools[name].idle)
+        if won_on and any(it.host.name == won_on and it.suits(queue, now) for it in idle):
+            hosts.add(won_on)
+        return hosts
 
     def _is_doubted(self, queue: TaskQueue, host: Host) -> bool:
         """The last host that is left has to be believed."""
