@@ -60,6 +60,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [finding-names](finding-names.md) | finding 20 million names among 20 million |
 | [abandoned-requests](abandoned-requests.md) | dropping bulk requests whose callers have left |
 | [overloaded-nodes](overloaded-nodes.md) | a storage node that is late must not get more to do |
+| [commit-gaps](commit-gaps.md) | what made clients see no commit for over 5 s: a status in every turn of a starved leader, and two failovers in a renewal |
 | [rotation](rotation.md) | one command renews every secret and both authorities; why the files may arrive in any order |
 | [versions](versions.md) | one stored format; shapes pinned at each release; an upgrade with no recall |
 | [herds](herds.md) | a failover with 20,000 pilots: relays, the lease's thread, and waits that grow; renewing secrets and addresses |

@@ -47,5 +47,6 @@ etcd now gets its files through descriptors in memory. It therefore never sees a
 
 - One of four renewals under load had gaps of 6.7 and 5.9 s, and its logs were not kept. That is close to etcd's request timeout, so the replacing of members was suspected.
   Six rounds of that alone, under steady writes, had no gap over 0.3 s. The restart of the node with the hot file, which that scene includes, is the next suspect.
+  [commit-gaps.md](commit-gaps.md) has what later runs showed.
 
 The figures are in [docs/performance.md](../docs/performance.md#upkeep).
