@@ -8,6 +8,8 @@ from pathlib import Path
 DATASET = "raw"
 HEAD_BYTES = 16
 LARGE_EVERY = 200
+# These are just large enough to be read in place.
+MIDDLING_EVERY, MIDDLING_BYTES = 10, 70_000
 # Every task of some campaigns reads it.
 SHARED_FILE = 0
 # Every file, and the lab's caps and drives with them, is so many times larger.
@@ -21,7 +23,9 @@ def name(number: int) -> str:
 def _recipe(number: int) -> tuple[random.Random, int]:
     draw = random.Random(number)
     large = number % LARGE_EVERY == LARGE_EVERY - 1
-    return draw, SCALE * (1_200_000 if large else draw.randrange(5_000, 60_000))
+    middling = number % MIDDLING_EVERY == MIDDLING_EVERY // 2
+    usual_bytes = MIDDLING_BYTES if middling else draw.randrange(5_000, 52_000)
+    return draw, SCALE * (1_200_000 if large else usual_bytes)
 
 
 def size(number: int) -> int:

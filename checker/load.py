@@ -22,7 +22,7 @@ import msgspec
 from carousel.client import Client
 from carousel.errors import CarouselError, Conflict, Unavailable
 from carousel.protocol.commands import ChangeCampaign, ChangeTasks, Limit
-from checker import archive, production
+from checker import archive, payload, production
 from checker.history import PRODUCED
 from checker.poll import winners
 from checker.record import Recorder
@@ -47,7 +47,11 @@ RETRY_S = 0.5
 # The time that promise 4 allows; also the most that the last campaigns may stand still.
 SETTLE_S = 300
 # A campaign runs the payload by itself, or in a script that exits with 0 even if the payload fails.
-WRAPPERS = (None, "%s | cat", "%s & wait", "cat <(%s)")
+WAYS = ("command", "cat <(%s)", "%s | cat", "%s & wait", "function")
+
+
+def way_of(campaign: str) -> str:
+    return WAYS[zlib.crc32(campaign.encode()) % len(WAYS)]
 
 
 def draw_tasks(draw: random.Random, shape: str, files: int) -> dict[str, list[int]]:
@@ -113,19 +117,19 @@ class Load:
         self._recorder.add("declared", campaign=name, tasks=tasks, task_s=task_s)
         words = [sys.executable, "-S", "-m", "checker.payload", str(self._record), str(task_s)]
         runs = f"command = {json.dumps([*words, '{inputs}'])}"
-        if script := WRAPPERS[zlib.crc32(name.encode()) % len(WRAPPERS)]:
-            runs = f"script = {json.dumps(script % (shlex.join(words) + ' {inputs}'))}"
-        if len(tasks) % 2:
+        if (way := way_of(name)) == "function":
+            runs = 'function = "checker.payload:function"'
+        elif way != "command":
+            runs = f"script = {json.dumps(way % (shlex.join(words) + ' {inputs}'))}"
+        if len(tasks) % 2 and way != "command":  # that way has to suit release 0.3.0
             runs += "\nin_place = true"
+        for variable, value in payload.environment(self._record, task_s).items():
+            runs += f"\nenv.{variable} = {json.dumps(value)}"
         with tempfile.TemporaryDirectory() as folder:
             pairs = [f"{task},{archive.name(n)}" for task, files in tasks.items() for n in files]
             Path(folder, "tasks.csv").write_text("\n".join(["task,file", *pairs]))
             path = Path(folder, "campaign.toml")
-            path.write_text(
-                f'name = "{name}"\n{runs}\n'
-                f"env.PYTHONPATH = {json.dumps(str(Path(__file__).parent.parent))}\n"
-                f'inputs.tasks = "tasks.csv"\n{keys}\n'
-            )
+            path.write_text(f'name = "{name}"\n{runs}\ninputs.tasks = "tasks.csv"\n{keys}\n')
             self.call(lambda: self._client.submit(path), campaign=name, verb="submit", tasks=None)
         self._names.append(name)
 

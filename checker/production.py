@@ -29,7 +29,7 @@ from carousel.protocol.commands import (
     SetHook,
     SettingsChange,
 )
-from checker import archive
+from checker import archive, payload
 from checker.history import PRODUCED
 from checker.record import Recorder
 
@@ -39,6 +39,8 @@ LOOK_GAP_S = 1.0
 # Its revision after `amend` with a command; after `amend --send`; its revision with a new command;
 # some of its tasks; the step alone.
 REDOS = ["amended", "sent", "command", "tasks", "step"]
+# Which run as a function: the first campaign, the step, and the new command of an amend or a redo.
+FUNCTIONS = [["make", "merge", "fix"], ["make"], ["merge", "fix"], []]
 PATHS = ["{campaign}/{task}/{file}", "{task}/{file}", "{attempt}/{task}/{file}"]
 PATHS += ["{output_id}/{task}/{file}"] * 2
 MANIFESTS = ".carousel-manifests/"
@@ -103,6 +105,7 @@ class Productions:
         self._record, self._urls = record, urls
         self._numbers, self._known = itertools.count(), {}
         self.paths = PATHS
+        self.is_plain = False  # if so, none has a `function` or `in_place`
         self._plans: list[dict] = []
         for release in ("good", "bad"):
             (path := Path(self._release(release))).parent.mkdir(parents=True, exist_ok=True)
@@ -114,7 +117,10 @@ class Productions:
         self._client.command(hook)
         self._recorder.add("hook")
 
-    def _command(self, release: str) -> list[str]:
+    def _command(self, release: str, as_function: bool) -> list[str]:
+        if as_function:
+            return ["{function}", f"checker.maker:{release}"]
+        release = "{sent}/release" if release == "sent" else release
         words = [sys.executable, "-S", "-m", "checker.maker", self._record, TASK_S, release]
         return [*map(str, words), "{inputs}"]
 
@@ -142,15 +148,21 @@ class Productions:
                 }
                 for name in delivered
             },
+            "functions": [] if self.is_plain else FUNCTIONS[number % len(FUNCTIONS)],
+            "in_place": number % 3 != 2 and not self.is_plain,
         }
 
     def _submit(self, plan: dict, name: str, bad: bool, keys: dict) -> None:
         keys = {f"destination.{k}": v for k, v in plan["destinations"].get(name, {}).items()} | keys
-        keys = {"name": name, "command": self._command("bad" if bad else "good"), **keys}
-        keys["env.PYTHONPATH"] = ROOT
+        release = "bad" if bad else "good"
+        as_function = ("make" if name == plan["make"] else "merge") in plan["functions"]
+        keys = {"name": name, "command": self._command(release, as_function), **keys}
+        keys |= {f"env.{k}": v for k, v in payload.environment(self._record, TASK_S).items()}
+        if plan["in_place"]:
+            keys["in_place"] = True
         if plan["redo"] == "sent":
-            keys["command"] = self._command("{sent}/release")
-            keys["send"] = [self._release("bad" if bad else "good")]
+            keys["command"] = self._command("sent", as_function)
+            keys["send"] = [self._release(release)]
         with tempfile.TemporaryDirectory() as folder:
             pairs = [f"{task},{archive.name(n)}" for task, n in plan["tasks"].items()]
             Path(folder, "tasks.csv").write_text("\n".join(["task,file", *pairs]))
@@ -225,7 +237,8 @@ class Productions:
         )
         if not rows:
             return
-        name, good = merge if how == "step" else make, self._command("good")
+        name = merge if how == "step" else make
+        good = self._command("good", "fix" in plan["functions"])
         if how == "amended":
             self._order(name, "amend", Amend(campaign=name, command=good))
         if how == "sent":

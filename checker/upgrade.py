@@ -10,7 +10,6 @@ import signal
 import subprocess
 import time
 import urllib.request
-import zlib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -85,9 +84,10 @@ def run(lab: Lab, seed: int, destinations: list[str]) -> Held:
     owner = load.Load(lab.recorder, bridge, lab.record, lab.files)
     productions = production.Productions(lab.recorder, bridge, owner, lab.record, destinations)
     productions.paths = [path for path in productions.paths if "{output_id}" not in path]
-    # The load gives the others a `script`, which 0.3.0 lacks.
+    productions.is_plain = True
+    # The load gives the others a `script` or a `function`, which 0.3.0 lacks.
     names = (f"early{n}" for n in itertools.count())
-    plain = (it for it in names if not load.WRAPPERS[zlib.crc32(it.encode()) % len(load.WRAPPERS)])
+    plain = (it for it in names if load.way_of(it) == "command")
     campaigns = dict(zip(plain, ("single", "several", "shared"), strict=False))
 
     def redos() -> int:

@@ -496,6 +496,8 @@ def test_a_real_record_passes_and_every_doctored_one_fails(tmp_path, monkeypatch
         verdict = judge(History(rows))
     assert not verdict.violations, verdict.render()
     verdict = judge(History(rows))
+    for kind in ("ended", "made"):  # functions have lived on, and inputs were read in place
+        assert all(any(row[key] for row in of(rows, kind)) for key in ("earlier", "in_place"))
 
     missed, frozen = [], pickle.dumps(rows)
     # The others need a scene of the lab's, and test_scenes.py has them.
