@@ -34,7 +34,7 @@ SEEDS_SHOWN = 12
 def trial(args: argparse.Namespace, seed: int) -> Trial:
     kind = ProductionTrial if args.steps else ChangingTrial if args.changing else Trial
     if args.with_raw:
-        kind = partial(ProductionTrial, raw_odds=0.8)
+        kind = partial(ProductionTrial, raw_odds=0.8, delivered=bool(seed % 2))
     made = kind(seed, args.traits, args.faults, requests=args.requests)
     return with_yielding(made) if args.yielding else made
 

@@ -34,7 +34,7 @@ while they can run. Four cases break it, and each has a rule.
 
 | Case | Rule |
 | --- | --- |
-| The parent's task has no claims: deferred, suspended, aside, or a queued redo. To come back it may need the room that the step's waiting files take. | The step's task is deferred with it. This is a recorded change of state, which the owner chose with `with_raw`. |
+| The parent's task has no claims: deferred, suspended or aside. To come back it may need the room that the step's waiting files take. | The step's task is deferred with it. That is the same recorded decision. |
 | The parent's task is held, or the parent is paused, tripped or hung. | The step's task is held, or the step counts as stalled. So the guard puts it last, and budgets keep room for others. |
 | An intermediate parent is paced by a step that lacks files, for which only the parent's commits make room. | A step with raw files that has nothing to run does not pace its parent. |
 | A redo adds rows, and the fixed order depends on the whole list. | A new row takes its key's place in the order. It starts deferred, and is let in like a retried task. |
@@ -62,6 +62,32 @@ would have let a stranger's paused step stop a production for good.
 a fifth of the way in. The library's journal has 200 reads of 200 files. Then the parent was redone, and the catalog restored from a backup
 in mid-run. 15 tasks were held for intermediates that had gone since the backup, and `--missing-inputs` finished them. Both times, all 200 outputs
 paired the right raw file with the right calibration, and were delivered.
+
+## Promise 1 needs no new exception
+
+The first version added one: with `with_raw`, a task gives up its claims when its parent's does. A model that tested the feature
+split that into its cases, on real processes.
+
+| The parent's task has no claims because | Was that an exception already? | Now |
+| --- | --- | --- |
+| of `suspend`, `defer`, `abandon`, `cancel`, a correction, `out_of_retries` or yielding | Yes: a recorded decision | unchanged |
+| the parent is queued | Nearly. But the step was called accepted, and lost its claims a moment later | The step is queued too, and `submit` says so |
+| its redo waits for a plan | **No.** With two inputs a task, a redo deleted all 40 files that a paused step claimed, in a buffer that was 60% empty | The step keeps its claims |
+
+The last was done for fear that the redo would need the room of the step's waiting files. But the redo's tasks read those very files, so an order
+that finishes the step's tasks can finish the redo's on the way. The step's tasks stay open for that reason: held ones count as never finishing, and a
+buffer full of them would keep the redo out. A third step lost its claims in the same way, even with one input a task, since the second's new rows start
+deferred. It now looks through such rows, to the tasks that they follow.
+
+The same tests found four more faults:
+
+- **A gridlock over seats.** Under `--campaigns 1`, the steps of 100 queued parents took all of their group's seats, and no parent could start.
+  Now a queued parent's step takes none, and either gets a seat if the other has one.
+- **A suspended campaign's seat** went to nobody until another fell free. That needed no step.
+- **Steps passed `--campaigns`**: four steps of ended campaigns read tape at once under a limit of one. Counting every such step would cost the single pass, or
+  gridlock an intermediate parent, under that limit. So one counts from its parent's end.
+- **A retired file was read, and its task committed.** The check for claims on retired files ran before campaigns were let in, and spares files that are on order.
+  A request is let in and ordered in one step. The check now also runs between the two.
 
 ## `group_by`
 

@@ -31,7 +31,7 @@ from tests.trials.checks import Checker, require
 from tests.trials.leaders import Term
 from tests.trials.nemesis import FAULTS, Fault
 from tests.trials.releases import subset
-from tests.trials.sites import FOR_GOOD, Declaration, RandomSite, Trait
+from tests.trials.sites import APART, FOR_GOOD, OWN, URLS, Declaration, RandomSite, Trait
 from tests.trials.trial import Trial
 
 MAX_ROWS = 5_000  # of a step, with those that are run again
@@ -279,6 +279,7 @@ class ProductionTrial(Trial):
         redos: bool = True,
         discards: bool = True,
         raw_odds: float = 0,
+        delivered: bool = False,
         **options: bool,
     ) -> None:
         rng = self._rng = Random(f"production {seed}")
@@ -293,6 +294,7 @@ class ProductionTrial(Trial):
         checker.followers.remove(meanings.durable)
         checker.overseers.remove(meanings.decided)
         self.owners.meanings = checker
+        self._delivered = delivered  # the steps have destinations too
         self._redos, self._names, self._steps = redos, count(1), []
         self.limit_bytes, self._discards = rng.choice([40, 150, 10**9]), discards
         for node in self.nodes.storage.values():
@@ -336,6 +338,10 @@ class ProductionTrial(Trial):
             name=name, command=["merge"], outputs_of=reading, intermediate=rng.random() < 0.3
         )
         spec = replace(spec, discard_unread=self._discards)
+        if self._delivered:
+            url, path = self._kinds.choice(URLS), self._kinds.choice([APART, OWN])
+            destination = c.Destination(url=url, path=path, drop=self._kinds.random() < 0.5)
+            spec = replace(spec, destination=destination)
         fails = rng.choices([0, 1, FOR_GOOD], [40, 3, rng.choice([0, 1])], k=MAX_ROWS)
         seconds, names = np.full(MAX_ROWS, rng.choice([2.0, 40.0])), list(map(str, range(MAX_ROWS)))
         work = Work(pa.table({"task": names}), seconds, np.array(fails), np.ones(MAX_ROWS))

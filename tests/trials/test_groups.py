@@ -50,7 +50,7 @@ def with_groups(trial):
     return trial
 
 
-@pytest.mark.parametrize("kind", [Trial, ProductionTrial])
+@pytest.mark.parametrize("kind", [Trial, ProductionTrial, partial(ProductionTrial, raw_odds=0.8)])
 @pytest.mark.parametrize("seed", [1, 2, 4, 6, 9, 11])
 def test_groups_break_no_promise_and_all_finish(kind, seed):
     with_groups(kind(seed, requests=bool(seed % 2))).run()

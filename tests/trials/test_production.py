@@ -32,6 +32,13 @@ def test_steps_get_their_raw_files_under_faults_and_redos(first):
     assert sum((trial.run() for trial in trials), Counter())["with raw files"]
 
 
+@pytest.mark.parametrize("first", [30, 33])
+def test_steps_with_raw_files_deliver_under_faults_and_redos(first):
+    seeds = range(first, first + 3)
+    seen = sum((ProductionTrial(n, raw_odds=0.8, delivered=True).run() for n in seeds), Counter())
+    assert seen["with raw files"] and seen["deliveries"]
+
+
 def test_a_redo_reaches_as_far_in_small_slices(monkeypatch):
     """The turns are far enough apart for faults to fall between them."""
     monkeypatch.setattr(cascade, "SLICE", 2)

@@ -14,18 +14,22 @@ from carousel.errors import Unavailable
 from carousel.protocol import commands as c
 from carousel.protocol.storage import OutputKey
 from tests.support.deliveries import OWN, URL, Follower, Moving, Restorable
+from tests.support.scheduler import FILE_BYTES
 
 NAMES = ("reco", "skim")
 MOVES = 25
 
 
 class Walk:
+    tasks, with_raw = 4, False
+
     def __init__(self, seed: int) -> None:
         self.rng = rng = Random(seed)
         path = rng.choice([OWN, "{campaign}/{task}/{file}"])
-        self.site = site = Restorable(path=path, drop=rng.random() < 0.5, settle=False)
+        self.site = site = Restorable(False, self.tasks, path=path, drop=rng.random() < 0.5)
         path = rng.choice([OWN, "skim/{task}/{attempt}", "skim/{task}/{file}"])
-        site.step("skim", "reco", destination=c.Destination(url=URL, path=path))
+        destination = c.Destination(url=URL, path=path)
+        site.step("skim", "reco", {"with_raw": self.with_raw}, destination=destination)
         self.backups, self.seen = [site.back_up()], Counter()
 
     def redo(self, name: str, keys: list[int]) -> None:
@@ -114,6 +118,43 @@ def walk_all(kind: type[Walk], seeds: range) -> Counter:
 def test_what_counts_as_delivered_is_there_and_the_manifests_say_so():
     seen = walk_all(Walk, range(20))
     assert seen["redos"] and seen["restores"] and seen["tombstones"]
+
+
+class RawWalk(Walk):
+    """Its step reads tape too, as does a third, through a buffer that holds half of the files."""
+
+    tasks, with_raw = 12, True
+
+    def __init__(self, seed: int) -> None:
+        super().__init__(seed)
+        self.site.command(c.Limit(buffer_bytes=self.tasks // 2 * FILE_BYTES))
+        self.site.step("third", "skim", {"with_raw": True}, seconds=300)
+        self.backups = [self.site.back_up()]
+
+    def move(self) -> None:
+        if self.rng.random() < 0.1:
+            self.site.tell(self.rng.choice(NAMES), "suspend")
+        super().move()
+
+    def end(self) -> None:
+        site = self.site
+        site.command(c.Amend(campaign="skim", destination=c.DestinationChange(path=OWN)))
+        site.tell("third", "resume")
+        super().end()
+        for name in ("skim", "third"):  # a restore may leave tasks whose inputs have been dropped
+            reader = site.engine.scheduler.production.readers[site.catalog.campaign(name).id]
+            if rows := reader.follower.hopeless().tolist():
+                site.tell(name, "abandon", rows)
+        site.settle()
+        assert not site.used_bytes
+        for raw, output in site.given("third"):
+            assert output == f"skim/{raw.removeprefix('/raw/')}/out"
+            self.seen["pairs"] += 1
+
+
+def test_steps_with_raw_files_deliver_and_finish_through_restores():
+    seen = walk_all(RawWalk, range(4))
+    assert seen["redos"] and seen["restores"] and seen["pairs"]
 
 
 class RoutedWalk(Walk):

@@ -2,10 +2,13 @@
 
 import pytest
 
+from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.records import OwnerChanged, Phase
+from carousel.core.seats import Seats
 from carousel.errors import BadInput, TooLarge
-from carousel.protocol.commands import Limit
+from carousel.protocol.commands import Limit, SetGroup
+from tests.support.changing_sites import correct
 from tests.support.productions import Works
 from tests.support.restores import restore
 from tests.support.scheduler import FOR_GOOD, each, groups, tidy
@@ -199,14 +202,31 @@ def test_a_redo_is_one_more_pass_over_its_files(tasks, name, intermediate):
     assert site.reads.total() == FILES + 20 * len(tasks[0])
 
 
-def test_a_redo_of_the_parent_keeps_the_files_that_wait_for_the_step():
-    site = production()
-    site.tell("reco", "pause")
+@SHAPES
+@pytest.mark.parametrize("slow", ["reco", "third"])
+def test_a_redo_of_the_parent_keeps_the_files_that_wait_for_the_step(tasks, slow):
+    site = production(tasks)
+    if slow == "third":
+        site.step("third", "reco", RAW)
+    site.tell(slow, "pause")
     site.wait(2_000)
     site.redo("calib", site.kept("calib"))
-    site.tell("reco", "resume")
-    ends_whole(site, each(range(FILES)))
+    site.tell(slow, "resume")
+    ends_whole(site, tasks)
     assert site.reads.total() == FILES
+
+
+def test_a_third_step_gives_up_its_claims_when_the_first_one_s_redo_is_suspended():
+    site = production(each(range(4)))
+    site.step("third", "reco", RAW)
+    site.tell("third", "pause")
+    site.finish("reco")
+    site.redo("calib", range(4), seconds=1_000)
+    site.wait(100)
+    assert site.used_bytes
+    site.tell("fix", "suspend")
+    site.wait(100)
+    assert not site.used_bytes
 
 
 def test_a_step_that_waits_for_its_own_reader_does_not_blame_its_parent():
@@ -220,3 +240,81 @@ def test_a_step_that_waits_for_its_own_reader_does_not_blame_its_parent():
     assert "submit the step that reads them" in site.status("reco").why.message
     site.step("merge", "reco")
     ends_whole(site, each(range(FILES)))
+
+
+@pytest.fixture
+def one_at_a_time():
+    """All that is submitted is a member's of a group that may have one campaign under way."""
+    site = Works(FILES, shares=(4, 4, 4))
+    site.command(SetGroup(name="students", campaigns=1))
+    site.join("ann", "students")
+    with site.engine.signer.signing(Signature("ann", "submit", by_owner=True)):
+        yield site
+
+
+@SHAPES
+def test_a_step_is_queued_with_its_parent_and_shares_its_turn(one_at_a_time, tasks):
+    site = one_at_a_time
+    site.head("first")
+    site.head("calib", tasks)
+    site.head("last", each([0]))
+    assert "it is queued" in site.step("reco", "calib", RAW, 600).message
+    assert site.status("reco").why.blockers == ["calib"]
+    site.finish("calib")
+    assert [site.status(name).state for name in ("reco", "last")] == ["running", "queued"]
+    ends_whole(site, tasks)
+    assert max(site.reads[file] for file in range(1, FILES)) == 2
+
+
+def test_steps_of_an_ended_campaign_take_turns(one_at_a_time):
+    site = one_at_a_time
+    site.head("calib")
+    site.settle()
+    site.step("first", "calib", RAW)
+    site.step("reco", "calib", RAW)
+    assert "students may have 1 campaign" in site.status("reco").why.message
+    ends_whole(site, each(range(FILES)))
+
+
+@pytest.fixture
+def one_seat(monkeypatch):
+    monkeypatch.setattr(Seats, "most", property(lambda _: 1, lambda *_: None))
+
+
+@pytest.mark.usefixtures("one_seat")
+def test_a_suspended_production_s_seats_go_to_a_campaign_that_waits():
+    site = production(tasks := groups(range(FILES), 2))
+    assert "queued" in site.head("stranger", tasks).message
+    for name in ("reco", "calib"):
+        site.tell(name, "suspend")
+    site.finish("stranger")
+
+
+@pytest.mark.usefixtures("one_seat")
+def test_a_step_does_not_keep_its_parent_from_a_seat():
+    site = production(tasks := groups(range(FILES), 2))
+    site.tell("calib", "suspend")
+    site.restart()
+    site.wait(100)
+    site.tell("calib", "resume")
+    ends_whole(site, tasks)
+
+
+def test_the_submitter_hears_that_a_suspended_parent_leaves_the_step_no_claims():
+    site = Works(FILES)
+    site.head("calib")
+    site.tell("calib", "suspend")
+    assert "have no claims" in site.step("reco", "calib", RAW).message
+
+
+def test_a_file_that_was_retired_after_the_parent_read_it_is_not_read():
+    site = Works(table=(table := tidy(4)), shares=(400, 400, 400))
+    site.head("calib")
+    site.settle()
+    site.blobs = {}
+    correct(site, table, [1], retired=True)
+    site.wait(100)
+    site.step("reco", "calib", RAW)
+    site.wait(1_000)
+    assert "retired from the inventory" in site.status("reco").why.message
+    assert site.reads.total() == 4 + 3

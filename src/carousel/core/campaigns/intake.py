@@ -289,6 +289,8 @@ def _accepted_step(step: Campaign, parent: Campaign) -> str:
             message += (
                 f", which has committed {count(made, 'task')} already, whose inputs are read again"
             )
+        if not (parent.active or parent.ended):
+            message += f"; those that wait for {parent.name} have no claims until that has"
     dropped = np.uint8(r.TaskFlag.DROPPED)
     gone = sum(
         np.count_nonzero((member.flags & dropped > 0) & (member.state == r.TaskState.COMMITTED))

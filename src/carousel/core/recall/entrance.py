@@ -12,7 +12,7 @@ import numpy as np
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog.bulk import TaskBatch
-from carousel.core.catalog.campaign import LAST_CLAIMING
+from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
 from carousel.core.catalog.records import Cause, Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.plan.demand import Ints, Want, distinct
@@ -52,7 +52,7 @@ class Entrance:
         self._at_limit: set[Line] = set()  # of those lines: their requests hold all that they may
         self._seen: object = None  # how things stood when those were last tried
         self._seats = len(self._queues.seats)
-        self.turnstile = Turnstile(self._catalog, self._news.values())
+        self.turnstile = Turnstile(self._catalog, self._queues)
 
     def consider(self, queue: TaskQueue) -> None:
         """The campaign, or some of its tasks, may now wait to be let in."""
@@ -60,7 +60,13 @@ class Entrance:
             self._news[queue.id] = queue
         else:
             self.turnstile.review(queue)
+        self._consider_steps(queue)
         self._context.wake(self._context.now)
+
+    def _consider_steps(self, queue: TaskQueue) -> None:
+        for step in queue.campaign.readers:
+            if step.reads_tape and step.facts.phase == Phase.QUEUED:
+                self.consider(self._queues.all[step.id])
 
     def reach_again(self) -> None:
         """A library may have come back."""
@@ -73,6 +79,7 @@ class Entrance:
     def regroup(self, queues: Iterable[TaskQueue]) -> None:
         """These campaigns may count otherwise towards a group's limit, or that has changed."""
         for queue in queues:
+            self._consider_steps(queue)
             if self.turnstile.holds(queue):
                 self.consider(queue)
             elif queue.id in self._queues.on_tape:
@@ -87,8 +94,11 @@ class Entrance:
             again = queue.id in self.second_sweep or queue.id in self.retried
             return again or queue.campaign.waiting is not None
         if phase == Phase.QUEUED:
-            return not self.turnstile.holds(queue)
+            return not self._awaits_its_turn(queue)
         return phase == Phase.ASIDE and queue.id in self.returning
+
+    def _awaits_its_turn(self, queue: TaskQueue) -> bool:
+        return self.turnstile.holds(queue) or bool(unstarted_parent(queue.campaign))
 
     def waits_for_a_plan(self) -> list[TaskQueue]:
         seated = (self._queues.all[campaign] for campaign in sorted(self._queues.seats))
@@ -96,14 +106,14 @@ class Entrance:
 
     def lacks_room(self, queue: TaskQueue) -> bool:
         """Whether it waits for a booking or for a seat, or for its group, which no plan changes."""
-        if self.turnstile.holds(queue) or self.lacks_a_library(queue):
+        if self._awaits_its_turn(queue) or self.lacks_a_library(queue):
             return True
         unbooked = queue.id in self._unbooked.get(self._requests.line_of(queue), ())
         return self.waits(queue) and (unbooked or queue.id in self._unseated)
 
     def is_crowded_out(self, queue: TaskQueue) -> bool:
         """Whether it waits for other campaigns to end. Any other wait may be over in a moment."""
-        at_limit = self.turnstile.holds(queue) or self._requests.line_of(queue) in self._at_limit
+        at_limit = self._awaits_its_turn(queue) or self._requests.line_of(queue) in self._at_limit
         lasting = at_limit or self.lacks_a_seat(queue) or self.lacks_a_library(queue)
         return self.lacks_room(queue) and lasting
 
@@ -214,6 +224,7 @@ class Entrance:
         if not queue.live:
             self._context.set_phase(queue.id, Phase.ACTIVE)
             self.turnstile.review(queue)
+            self._consider_steps(queue)
         elif queue.id in self.second_sweep or queue.id in self.retried:
             self._reopen(queue, want or self.want(queue, joining=True))
 
@@ -236,6 +247,9 @@ class Entrance:
         queues, campaign = self._queues, queue.campaign
         self._unseated.pop(queue.id, None)
         if not (campaign.active or self.waits(queue)):
+            if queue.id in queues.seats and self._unseated:
+                self._news |= self._unseated
+                self._context.wake(self._context.now)
             queues.unseat(queue)
             return
         proven = campaign.active and queue.id in self._catalog.site.in_fixed_order
@@ -247,6 +261,9 @@ class Entrance:
             party_of = self._catalog.party_of
             taken = Counter(party_of(queues.all[other].campaign)[0] for other in queues.seats)
             free = taken[party_of(campaign)[0]] < self._limits.most - len(queues.seats)
+            # One that has a seat may be unable to end, and so to free it, without this one.
+            tied = campaign.root.readers + (campaign.step.parent.family if campaign.step else [])
+            free |= any(other.id in queues.seats for other in tied)
         if free or (campaign.active and not queue.single):
             queues.seat(queue)
             self._replan()
@@ -354,6 +371,14 @@ class Entrance:
         requests.charge(line, size_bytes)
         self.let_in(queue, want)
         return True
+
+
+def unstarted_parent(campaign: Campaign) -> Campaign | None:
+    """Return a step's parent if that is queued and has made nothing. The step is queued with it."""
+    parent = campaign.step and campaign.step.parent
+    if not parent or parent.facts.phase != Phase.QUEUED or parent.ended:
+        return None
+    return None if any(parent.facts.counts[TaskState.COMMITTED :]) else parent
 
 
 def _tasks_of(queue: TaskQueue) -> TaskBatch:

@@ -1,28 +1,31 @@
 """Keeps a group's campaigns queued while its members have as many under way as it may have.
 
 Only what members submit counts. Redos, steps and suppliers never wait here, since a campaign that
-is under way may need them to end.
+is under way may need them to end. But a step that reads tape shares its parent's turn only until
+that has ended, and then counts like any campaign, unless others may need the room that it frees.
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
+from carousel.core.catalog.claims import passes_through
 from carousel.core.catalog.records import Phase
 from carousel.core.catalog.state import Catalog
 from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.tasks.queues import TaskQueues
 
 Member = tuple[str, str]  # a group, and an owner in it
 
 
 class Turnstile:
-    def __init__(self, catalog: Catalog, queues: Iterable[TaskQueue]) -> None:
-        self._catalog = catalog
+    def __init__(self, catalog: Catalog, queues: TaskQueues) -> None:
+        self._catalog, self._queues = catalog, queues
         self._inside: dict[int, Member] = {}  # by campaign
         self._outside: dict[int, Member] = {}
         self._lines: dict[str, dict[str, dict[int, TaskQueue]]] = {}  # by group, then by owner
         self._counts: Counter[str | Member] = Counter()  # of those inside
         self._unsettled: dict[str, None] = {}  # groups of which more may now be let through
-        for queue in queues:
+        for queue in queues.on_tape.values():
             self.review(queue)
 
     def holds(self, queue: TaskQueue) -> bool:
@@ -30,6 +33,9 @@ class Turnstile:
 
     def review(self, queue: TaskQueue) -> None:
         """Call this when a campaign may have changed its phase or group, ended, or begun again."""
+        for step in queue.campaign.readers:
+            if step.reads_tape and not step.ended:
+                self.review(self._queues.all[step.id])
         phase = queue.campaign.facts.phase
         counts = not queue.campaign.ended and phase in (Phase.QUEUED, Phase.ACTIVE, Phase.ASIDE)
         member = self._member(queue) if counts else None
@@ -61,7 +67,10 @@ class Turnstile:
 
     def _member(self, queue: TaskQueue) -> Member | None:
         campaign, owner = queue.campaign, self._catalog.owner_of(queue.campaign)
-        if not owner or campaign is not campaign.root or campaign.supplies or campaign.step:
+        if not owner or campaign is not campaign.root or campaign.supplies:
+            return None
+        parent = campaign.step and campaign.step.parent
+        if parent and (not campaign.reads_tape or not parent.ended or passes_through(parent)):
             return None
         group = self._catalog.site.people.groups.get(owner)
         return (group, owner) if group else None

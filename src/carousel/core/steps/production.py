@@ -284,18 +284,26 @@ class Production:
 
     def _tell_followers(self, campaign: Campaign, record: r.Record) -> None:
         root, own = campaign.root, self.readers.get(campaign.id)
-        for reader in filter(None, (own, *self._readers_of(root))):
-            if not (follower := reader.follower):
-                continue
-            if not isinstance(record, r.TasksChanged):
-                follower.search()
-            elif reader is own:
-                follower.consider(r.unpack(record.tasks))
-            else:
-                keys = root.versions.keys(campaign, r.unpack(record.tasks))
-                follower.consider(reader.rows_reading(keys))
-                if record.state == TaskState.SUPERSEDED:
-                    follower.superseded()
+        rows = r.unpack(record.tasks) if isinstance(record, r.TasksChanged) else None
+        if own and own.follower:
+            own.follower.consider(rows)
+        if root.readers:
+            self._tell_those_below(
+                root, None if rows is None else root.versions.keys(campaign, rows)
+            )
+        if isinstance(record, r.TasksChanged) and record.state == TaskState.SUPERSEDED:
+            for follower in filter(None, (reader.follower for reader in self._readers_of(root))):
+                follower.superseded()
+
+    def _tell_those_below(self, root: Campaign, keys: np.ndarray | None) -> None:
+        """The prospects of these tasks, or of all, may have changed."""
+        for reader in self._readers_of(root):
+            if reader.follower:
+                reader.follower.consider(
+                    rows := None if keys is None else reader.rows_reading(keys)
+                )
+                its = None if rows is None else reader.step.key.values[rows]
+                self._tell_those_below(reader.campaign, its)
 
     def _own_change(self, own: Reader, record: r.Record) -> None:
         if isinstance(record, r.TasksChanged) and record.state == TaskState.OPEN:

@@ -6,7 +6,8 @@ another.
 
 The guard counts on a task to finish once its files are staged. That holds here only while the
 parent's tasks can run, which need no other files. So each task *follows* them: it is held, deferred
-or abandoned for as long as one of them is.
+or abandoned for as long as one of them is. A redo takes no claim away: its tasks read files that
+the step's read too, so they fit where those do.
 """
 
 from collections import deque
@@ -34,6 +35,9 @@ from carousel.protocol.listing import among
 
 SCAN_OUTPUTS = 1 << 17  # in one step of the core
 OPEN, HELD, UNREADABLE, DEFERRED, ABANDONED, COMMITTED, _ = TaskState
+# The prospects of a parent's task, best first. It has run or can; a redo has yet to let it in; it
+# is held; it has given up its claims; it has been abandoned or cancelled.
+ABLE, ENTERING, STOPPED, UNCLAIMED, GIVEN_UP = range(5)
 
 
 def reads_no_tape(parent: str) -> BadInput:
@@ -85,6 +89,23 @@ def task_list(parent: TaskBatch, reading: Reading, datasets: Datasets) -> pa.Tab
     return pa.table({"files": files.to_arrow(), "sources": sources})
 
 
+def _prospects(step: Step, keys: Ints) -> Ints:
+    """For each of the step's tasks, return the worst prospects of those whose outputs it reads."""
+    (sources, counts), versions = step.sources_of(keys), step.parent.versions
+    found = np.zeros(len(sources), np.uint8)
+    for member, at, rows in versions.locate(sources):
+        states = member.state[rows]
+        entering = member is not member.root and member.facts.phase == Phase.QUEUED
+        unclaimed = (states >= DEFERRED) | (not (member.active or entering))
+        cases = states == COMMITTED, unclaimed, states > OPEN
+        its = np.select(cases, (ABLE, UNCLAIMED, STOPPED), ENTERING if entering else ABLE)
+        if member.step and member.active and (waits := unclaimed & member.follows(rows)).any():
+            its[waits] = np.maximum(_prospects(member.step, sources[waits]), ENTERING)
+        found[at] = its
+    found[versions.given_up(sources)] = GIVEN_UP
+    return np.asarray(np.maximum.reduceat(found, np.cumsum(counts) - counts))
+
+
 class Follower:
     """Keeps the states of a step's tasks in line with those of the parent's tasks."""
 
@@ -98,13 +119,13 @@ class Follower:
     def caught_up(self) -> bool:
         return not self._due and self._cursor is None
 
-    def consider(self, rows: Ints) -> None:
-        if len(rows) and self._cursor != 0:
+    def consider(self, rows: Ints | None) -> None:
+        """These rows may be out of line. With None, any may be."""
+        if rows is None:
+            self._due.clear()
+            self._cursor = 0
+        elif len(rows) and self._cursor != 0:
             self._due.append(rows)
-
-    def search(self) -> None:
-        self._due.clear()
-        self._cursor = 0
 
     def superseded(self) -> None:
         """Some outputs are to be made again, and may then suit their tasks."""
@@ -146,31 +167,17 @@ class Follower:
         if not len(rows):
             return
         sources, counts = step.sources_of(step.key.values[rows])
-        theirs = np.maximum.reduceat(self._prospects(sources), np.cumsum(counts) - counts)
+        theirs = _prospects(step, step.key.values[rows])
         own, follows = campaign.state[rows], campaign.follows(rows)
         lost = any_in_runs(gone(step.parent, sources), counts)
-        self._move(rows[(theirs == ABANDONED) & (own != ABANDONED)], ABANDONED, "was given up")
-        unclaimed = (theirs == DEFERRED) | ((theirs == HELD) & (own == ABANDONED))
+        self._move(rows[(theirs == GIVEN_UP) & (own != ABANDONED)], ABANDONED, "was given up")
+        unclaimed = (theirs == UNCLAIMED) | ((theirs == STOPPED) & (own == ABANDONED))
         self._move(rows[unclaimed & (own != DEFERRED)], DEFERRED, "has given up its claims")
-        self._move(rows[(theirs == HELD) & (own == OPEN)], UNREADABLE, "is held")
-        self._move(rows[(theirs == OPEN) & (own == OPEN) & lost], UNREADABLE, "has lost its output")
+        self._move(rows[(theirs == STOPPED) & (own == OPEN)], UNREADABLE, "is held")
+        self._move(rows[(theirs == ABLE) & (own == OPEN) & lost], UNREADABLE, "has lost its output")
         stays_held = (own == UNREADABLE) & (lost | among(rows, self._unsuited))
-        if len(back := rows[(theirs == OPEN) & follows & ~stays_held]):
+        if len(back := rows[(theirs == ABLE) & follows & ~stays_held]):
             self._entrance.follow(self._queue, back.astype(np.int32))
-
-    def _prospects(self, sources: Ints) -> Ints:
-        """For each of the parent's tasks: OPEN if it has run or can, or else why it cannot."""
-        versions = self._step.parent.versions
-        found = np.zeros(len(sources), np.uint8)
-        for member, at, rows in versions.locate(sources):
-            states = member.state[rows]
-            # A redo with one input a task waits for no room, so its claims are a moment away.
-            at_once = member.single and member is not member.root
-            claims = member.active or (at_once and member.facts.phase == Phase.QUEUED)
-            cases = states == COMMITTED, (states >= DEFERRED) | (not claims), states > OPEN
-            found[at] = np.select(cases, (OPEN, DEFERRED, HELD), OPEN)
-        found[versions.given_up(sources)] = ABANDONED
-        return found
 
     def _move(self, rows: Ints, state: TaskState, what: str) -> None:
         if len(rows):

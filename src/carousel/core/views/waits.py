@@ -8,6 +8,7 @@ from carousel.core.catalog.claims import passes_through
 from carousel.core.context import Context
 from carousel.core.forecast.requests import tape_s
 from carousel.core.outputs.deletion import ways_to_room
+from carousel.core.recall.entrance import unstarted_parent
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.views.observed import Observed
 from carousel.core.views.rivals import MAX_RIVALS
@@ -18,6 +19,9 @@ from carousel.units import count, duration, size
 
 def for_entry(context: Context, of: Observed, queue: TaskQueue) -> Why:
     """Say why a campaign has no claims yet."""
+    if parent := unstarted_parent(queue.campaign):
+        message = f"it is queued until {parent.name} starts"
+        return Why(limit="parent", message=message, blockers=[parent.name])
     if of.entrance.turnstile.holds(queue):
         group = context.catalog.site.groups.by_name[context.catalog.group_of(queue.campaign)]
         limit = f"{group.name} may have {count(group.campaigns or 0, 'campaign')} under way"
