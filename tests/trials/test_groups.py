@@ -45,6 +45,7 @@ def with_groups(trial):
         group, most = rng.choice([None, *GROUPS]), rng.choice([0, 0, 0, 3])
         spec = replace(declared.spec, group=group, max_running=most)
         site.campaigns[number] = dataclasses.replace(declared, spec=spec)
+        trial.checker.books.declarations[spec.name] = site.campaigns[number]
         for at_s in (declared.start_s, rng.uniform(0, site.span_s)):
             ask(c.SetOwner(campaign=spec.name, owner=rng.choice([None, *OWNERS])), at_s)
     return trial
