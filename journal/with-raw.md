@@ -63,9 +63,9 @@ a fifth of the way in. The library's journal has 200 reads of 200 files. Then th
 in mid-run. 15 tasks were held for intermediates that had gone since the backup, and `--missing-inputs` finished them. Both times, all 200 outputs
 paired the right raw file with the right calibration, and were delivered.
 
-## Promise 1 needs no new exception
+## Promise 1
 
-The first version added one: with `with_raw`, a task gives up its claims when its parent's does. A model that tested the feature
+The first version added an exception to it: with `with_raw`, a task gives up its claims when its parent's does. A model that tested the feature
 split that into its cases, on real processes.
 
 | The parent's task has no claims because | Was that an exception already? | Now |
@@ -73,11 +73,17 @@ split that into its cases, on real processes.
 | of `suspend`, `defer`, `abandon`, `cancel`, a correction, `out_of_retries` or yielding | Yes: a recorded decision | unchanged |
 | the parent is queued | Nearly. But the step was called accepted, and lost its claims a moment later | The step is queued too, and `submit` says so |
 | its redo waits for a plan | **No.** With two inputs a task, a redo deleted all 40 files that a paused step claimed, in a buffer that was 60% empty | The step keeps its claims |
+| its redo is turned away, for lack of room | The cause is that of a queued campaign, but claims are withdrawn, and not only put off | a known issue |
 
-The last was done for fear that the redo would need the room of the step's waiting files. But the redo's tasks read those very files, so an order
+The last was done for fear that the redo would need the room of the step's waiting files. But the redo's tasks read those very files, so if no two share one, an order
 that finishes the step's tasks can finish the redo's on the way. The step's tasks stay open for that reason: held ones count as never finishing, and a
 buffer full of them would keep the redo out. A third step lost its claims in the same way, even with one input a task, since the second's new rows start
 deferred. It now looks through such rows, to the tasks that they follow.
+
+A wrong guess was that this holds for any tasks. With tasks that share files, buffers of four to eight files and two redos in mid-run, at least 12 of 60 seeds
+gridlocked in virtual time: the redo's other tasks would pin the staged files, so no plan let it in. So once a redo has been turned away, the tasks that wait for it are deferred after all.
+Waiting for the owner's `suspend` would keep the letter of the promise, and stop a site with a full buffer. The cure is to let in first only the redo's tasks that open tasks
+wait for. That was not built: a further campaign changes the fixed orders, and a new leader must find the same proof.
 
 The same tests found four more faults:
 

@@ -4,7 +4,7 @@ import pytest
 
 from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog import snapshot
-from carousel.core.catalog.records import OwnerChanged, Phase
+from carousel.core.catalog.records import OwnerChanged, Phase, TasksChanged, TaskState
 from carousel.core.seats import Seats
 from carousel.errors import BadInput, TooLarge
 from carousel.protocol.commands import Limit, SetGroup
@@ -214,6 +214,28 @@ def test_a_redo_of_the_parent_keeps_the_files_that_wait_for_the_step(tasks, slow
     site.tell(slow, "resume")
     ends_whole(site, tasks)
     assert site.reads.total() == FILES
+
+
+def redo_that_does_not_fit():
+    """Each task shares two of its three files with the next, and the buffer holds four."""
+    site = Works(16, shares=(2, 1, 1))
+    site.head("calib", tasks := [[n, n + 1, n + 2] for n in range(14)])
+    site.step("reco", "calib", RAW, 200)
+    site.wait(2_000)
+    site.redo("calib", site.kept("calib"))
+    return site, tasks
+
+
+def test_a_redo_that_does_not_fit_beside_the_step_s_claims_ends():
+    ends_whole(*redo_that_does_not_fit())
+
+
+@pytest.mark.xfail(reason="a redo is let in whole or not at all", strict=True)
+def test_a_redo_that_does_not_fit_beside_the_step_s_claims_withdraws_none():
+    site, _ = redo_that_does_not_fit()
+    site.settle()
+    changes = [it for batch in site.batches for it in batch if isinstance(it, TasksChanged)]
+    assert changes and TaskState.DEFERRED not in {change.state for change in changes}
 
 
 def test_a_third_step_gives_up_its_claims_when_the_first_one_s_redo_is_suspended():

@@ -28,6 +28,7 @@ from carousel.units import size
 class Proposal:
     progress: Progress
     joiners: list[int]  # the waiting campaigns that it includes
+    left_out: frozenset[int]
     # Those that it leaves out, and would even if the buffer were empty. With each, the room that it
     # needs beside the others, or 0 if it is a file that is too large.
     crowded_out: dict[int, int]
@@ -91,6 +92,7 @@ def propose(
     return Proposal(
         Progress(plan),
         [want.campaign for want in joiners],
+        frozenset(left_out),
         {campaign: need for campaign, need in left_out.items() if need is not None},
         drain or None in left_out.values(),
         {

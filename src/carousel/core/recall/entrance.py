@@ -43,6 +43,7 @@ class Entrance:
         self.returning: set[int] = set()  # campaigns that stand aside, and may come back
         self.second_sweep: set[int] = set()  # campaigns whose deferred tasks are due
         self.retried: dict[int, Ints] = {}  # by campaign: tasks that wait to be open again
+        self.left_out = frozenset[int]()  # by the latest plan, for lack of room
         self.indexing = False
         self._news = dict(self._queues.on_tape)  # to be looked at in this step
         self._unindexed: dict[int, TaskQueue] = {}
@@ -116,6 +117,10 @@ class Entrance:
         at_limit = self._awaits_its_turn(queue) or self._requests.line_of(queue) in self._at_limit
         lasting = at_limit or self.lacks_a_seat(queue) or self.lacks_a_library(queue)
         return self.lacks_room(queue) and lasting
+
+    def has_turned_away(self, queue: TaskQueue) -> bool:
+        """Say whether the campaign, or those of its tasks that wait, have been found not to fit."""
+        return self.waits(queue) and (queue.id in self.left_out or self.is_crowded_out(queue))
 
     def lacks_a_seat(self, queue: TaskQueue) -> bool:
         return queue.id in self._unseated

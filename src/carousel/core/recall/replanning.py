@@ -389,6 +389,7 @@ class Replanner:
         self.busy, self.crowded_out = False, {} if self._stale else proposal.crowded_out
         self.choice, self._obstacles = sharing.choice, None
         self._in_the_way, self._weighed = proposal.in_the_way, begun.yielding
+        self.entrance.left_out = proposal.left_out
         self._found_blockers = any(proposal.in_the_way.values())
         admission, plan = self._admission, proposal.progress.plan
         on_disk = np.r_[self._buffer.files(), self._unstaged()]

@@ -157,6 +157,13 @@ class Production:
                 )
                 is_sick = any(queue.open_tasks and (queue.stalled or queue.stuck) for queue in live)
                 self._entrance.note_parent(reader.queue, is_sick=is_sick)
+                reader.follower.note_room(is_lacking=self._lacks_room(reader.step.parent))
+
+    def _lacks_room(self, root: Campaign) -> bool:
+        """Say whether a redo of this campaign, or of one before it, has been turned away."""
+        queues = filter(None, (self._queues.on_tape.get(member.id) for member in root.family))
+        above = root.step and self._lacks_room(root.step.parent)
+        return bool(above) or any(map(self._entrance.has_turned_away, queues))
 
     def _may_revive(self, reader: Reader) -> bool:
         """Say whether a step has yet to see if its parent has taken abandoned tasks up again."""

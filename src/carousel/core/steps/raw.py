@@ -6,8 +6,8 @@ another.
 
 The guard counts on a task to finish once its files are staged. That holds here only while the
 parent's tasks can run, which need no other files. So each task *follows* them: it is held, deferred
-or abandoned for as long as one of them is. A redo takes no claim away: its tasks read files that
-the step's read too, so they fit where those do.
+or abandoned for as long as one of them is. It keeps its claims through a redo, unless that
+does not fit beside them. It is then queued with the redo, or each would wait for the other.
 """
 
 from collections import deque
@@ -114,6 +114,7 @@ class Follower:
         self._due: deque[Ints] = deque()  # rows that may be out of line
         self._cursor: int | None = 0  # the next row of a search for such rows
         self._unsuited: set[int] = set()  # rows that cannot use the present outputs
+        self._lacks_room = False  # a redo that some rows may wait for has been turned away
 
     @property
     def caught_up(self) -> bool:
@@ -126,6 +127,12 @@ class Follower:
             self._cursor = 0
         elif len(rows) and self._cursor != 0:
             self._due.append(rows)
+
+    def note_room(self, *, is_lacking: bool) -> None:
+        if is_lacking and not self._lacks_room:
+            self.consider(None)
+            self._context.wake(self._context.now)
+        self._lacks_room = is_lacking
 
     def superseded(self) -> None:
         """Some outputs are to be made again, and may then suit their tasks."""
@@ -168,6 +175,8 @@ class Follower:
             return
         sources, counts = step.sources_of(step.key.values[rows])
         theirs = _prospects(step, step.key.values[rows])
+        if self._lacks_room:
+            theirs[theirs == ENTERING] = UNCLAIMED
         own, follows = campaign.state[rows], campaign.follows(rows)
         lost = any_in_runs(gone(step.parent, sources), counts)
         self._move(rows[(theirs == GIVEN_UP) & (own != ABANDONED)], ABANDONED, "was given up")
