@@ -130,6 +130,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [leases](leases.md) | staging for another engine, which the leader takes for a worker |
 | [counters](counters.md) | books in events, summed from the ledger; each task's CPU time and peak memory |
 | [containers-and-gpus](containers-and-gpus.md) | what a container sees; handing out devices |
+| [map](map.md) | a notebook's function over the archive, as an ordinary campaign |
 | [sent-files](sent-files.md) | shipping code and configuration with a campaign; refusing unknown placeholders |
 | [inventories-that-ask](inventories-that-ask.md) | refusing a listing that could be read two ways |
 

@@ -76,6 +76,12 @@ class NoRoom(CarouselError):
     code, http_status = "no_room", 507
 
 
+class Incomplete(CarouselError):
+    """Some of a map's tasks have no result."""
+
+    code = "incomplete"
+
+
 def from_code(code: str, message: str) -> CarouselError:
     """Rebuild an error that crossed the network."""
     kinds = {kind.code: kind for kind in CarouselError.__subclasses__()}

@@ -19,6 +19,7 @@ from carousel.protocol.status import CampaignQuery, CampaignStatus, Status
 
 if TYPE_CHECKING:
     from carousel.client.leases import Leases
+    from carousel.client.mapping import Mapped
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -142,6 +143,21 @@ class Client:
         self._run(leases.open(Path(folder or tempfile.gettempdir()).absolute(), at_most))
         self._leases.add(leases)
         return leases
+
+    def map(self, function: Callable[..., object], /, **keys: Any) -> "Mapped":
+        """Have workers call `function(path)` for each file, as in `map(f, datasets=["run*"])`.
+
+        The keys are those of a campaign's file, and of its `[inputs]`. It returns at once.
+        """
+        from carousel.client import mapping
+
+        return self.mapped(mapping.submit(self, function, keys))
+
+    def mapped(self, campaign: str) -> "Mapped":
+        """Take up an earlier `map` by its name, say after a notebook's restart."""
+        from carousel.client.mapping import Mapped
+
+        return Mapped(self, campaign)
 
     campaigns = _blocking(AsyncClient.campaigns)
     page_url = _blocking(AsyncClient.page_url)

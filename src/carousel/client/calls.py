@@ -10,6 +10,7 @@ from collections.abc import (
     Coroutine,
     Iterable,
     Iterator,
+    Mapping,
     Sequence,
 )
 from contextlib import asynccontextmanager, nullcontext, suppress
@@ -364,12 +365,12 @@ class AsyncClient:
 
     async def submit(
         self,
-        campaign: "Path | str | tuple[CampaignSpec, pa.Table]",
+        campaign: "Path | str | Mapping[str, Any] | tuple[CampaignSpec, pa.Table]",
         skip_unknown: bool = False,
         sample: int | None = None,
         unknown_to: Path | str | None = None,
     ) -> answers.Acceptance:
-        """Submit a campaign file, or what `inputs.campaign.read` makes of one. Safe to repeat.
+        """Submit a campaign file, a dict with its keys, or what `read` gives. Safe to repeat.
 
         Inputs that the inventory lacks are written to `unknown_to`, and raise BadInput unless they
         are to be skipped. A `sample` is a small campaign of its own, which goes ahead of the rest.
@@ -379,7 +380,7 @@ class AsyncClient:
         from carousel.inputs.selection import rules_of
 
         campaign, pools = _as_path(campaign), self.site.cluster.pools
-        spec, selection = read(campaign, pools) if isinstance(campaign, Path) else campaign
+        spec, selection = campaign if isinstance(campaign, tuple) else read(campaign, pools)
         if sample is not None:
             earlier = await self.campaigns(CampaignQuery(search=submission.sample_prefix(spec)))
             spec = submission.as_sample(spec, {row.name for row in earlier}, sample)

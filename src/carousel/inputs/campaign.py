@@ -16,7 +16,7 @@ from carousel import units
 from carousel.core.catalog.bulk import FIELD
 from carousel.errors import BadInput
 from carousel.inputs import companions, listings, selection, values
-from carousel.inputs.document import Document, Keys
+from carousel.inputs.document import Dictionary, Document, Keys
 from carousel.inputs.selection import BytesPerTask, FilesPerTask, Rules
 from carousel.inputs.source import Source, shown
 from carousel.protocol import destination, excuses, shell, template
@@ -75,9 +75,14 @@ class _Inputs(Strict, frozen=True, kw_only=True):
     with_raw: bool = False
 
 
-def read(path: Path, pools: Collection[str] | None = None) -> tuple[CampaignSpec, pa.Table]:
+INPUT_KEYS = _Inputs.__struct_fields__
+
+
+def read(
+    source: Path | Mapping[str, Any], pools: Collection[str] | None = None
+) -> tuple[CampaignSpec, pa.Table]:
     """The campaign and its selection. Given the site's `pools`, any other pool is refused."""
-    document = Document(path)
+    document = Dictionary(source) if isinstance(source, Mapping) else Document(source)
     document.refuse_unknown((), document.data, _TOP_KEYS)
     inputs = _read_inputs(document)
     spec = _read_spec(document)
@@ -381,6 +386,9 @@ def _select(document: Document, inputs: _Inputs, spec: CampaignSpec) -> pa.Table
             rows = listings.to_paths(
                 source, rows, inputs.path.removeprefix(ANY_FOLDER * _by_name(inputs))
             )
+    elif isinstance(document, Dictionary):
+        source = Source(document.place(("inputs", key)), "entry")
+        rows = pl.DataFrame({"name": getattr(inputs, key)}).with_row_index("line", 1)
     else:
         source = Source(str(document.path))
         line = document.line(("inputs", key))

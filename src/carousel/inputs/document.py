@@ -1,10 +1,12 @@
 """A TOML file that can say on which line a key is."""
 
+import datetime as dt
 import difflib
+import os
 import re
 import tomllib
 import unicodedata
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -116,3 +118,34 @@ class Document:
         cause = cause.replace("Object contains unknown field", "unknown field")
         name = f"{_dotted(keys)}: " if keys else ""
         return self.error((*keys, *unknown), name + cause.replace(" | null", ""))
+
+
+class Dictionary(Document):
+    """A program's dict in place of a file. Its paths start from the working folder."""
+
+    def __init__(self, data: Mapping[str, Any]) -> None:
+        self.path = Path("campaign")
+        self.data = self._as_in_toml((), data)
+
+    def spelt_plainly(self) -> dict[str, Any]:
+        return self.data
+
+    def place(self, keys: Keys) -> str:
+        return f"{self.path}{''.join(f'[{key!r}]' for key in keys)}"
+
+    def _as_in_toml(self, keys: Keys, value: Any) -> Any:
+        """Return a copy with the types that a file would give. A key with None is left out."""
+        value = value.tolist() if hasattr(value, "tolist") else value  # NumPy's and pandas's
+        if isinstance(value, Mapping):
+            given = ((str(key), x) for key, x in value.items() if x is not None)
+            return {key: self._as_in_toml((*keys, key), x) for key, x in given}
+        if isinstance(value, str | int | float | dt.date):
+            return value
+        if isinstance(value, os.PathLike):
+            return os.fsdecode(value)
+        if isinstance(value, dt.timedelta):
+            return f"{value.total_seconds():f} s"
+        if isinstance(value, Iterable) and not isinstance(value, bytes):
+            items = sorted(value, key=str) if isinstance(value, set | frozenset) else value
+            return [self._as_in_toml((*keys, place), x) for place, x in enumerate(items)]
+        raise self.error(keys, f"a campaign cannot hold a {type(value).__name__}")

@@ -1,0 +1,140 @@
+"""Runs a function of the caller's over the archive, as a campaign with `function` and `send`."""
+
+import contextlib
+import os
+import pickle
+import re
+import secrets
+import shutil
+import sys
+import tempfile
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import cloudpickle
+from tqdm import tqdm
+
+from carousel.client import mapped_task
+from carousel.errors import BadInput, Forbidden, Incomplete, Unavailable
+from carousel.inputs.campaign import INPUT_KEYS
+from carousel.protocol.commands import ChangeCampaign
+from carousel.protocol.status import CampaignStatus
+from carousel.units import count
+
+if TYPE_CHECKING:
+    from carousel.client.blocking import Client
+
+PATIENCE_S = 5  # for which every task may fail, before the function is taken to be at fault
+
+
+def submit(client: "Client", function: Callable[..., object], keys: dict[str, Any]) -> str:
+    """Submit the campaign, and return its name. The keys are those of a campaign or its inputs."""
+    if not callable(function):
+        raise BadInput(f"`map` takes a function, not a {type(function).__name__}")
+    keys = {key: value for key, value in keys.items() if value is not None}
+    inputs = {key: keys.pop(key) for key in INPUT_KEYS if key in keys}
+    label = re.sub(r"[^A-Za-z0-9_]", "", getattr(function, "__name__", ""))[:40].strip("_")
+    path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ.get('PATH', os.defpath)}"
+    env = {**({} if keys.get("container") else {"PATH": path}), **keys.pop("env", {})}
+    send = keys.pop("send", [])
+    with tempfile.TemporaryDirectory(prefix="carousel-") as folder:
+        campaign = {
+            "name": f"{label or 'map'}-{secrets.token_hex(4)}",
+            "retries": 1,
+            "may_step_aside": True,  # so that a forgotten one holds nobody up
+            "inputs": {**inputs, **keys.pop("inputs", {})},
+            **keys,
+            "function": f"{Path(mapped_task.__file__).stem}:run",
+            "env": env,
+            "send": [
+                *_parts(function, Path(folder)),
+                *([send] if isinstance(send, str | Path) else send),
+            ],
+        }
+        return client.submit(campaign).name
+
+
+def _parts(function: Callable[..., object], folder: Path) -> list[Path]:
+    """Return all that a bare Python needs to call the function."""
+    try:
+        packed = mapped_task.pack(function)
+    except (TypeError, pickle.PicklingError) as error:
+        raise BadInput(f"the function uses something that cannot be sent: {error}") from error
+    (folder / mapped_task.FUNCTION).write_bytes(packed)
+    library, caches = Path(cloudpickle.__file__).parent, shutil.ignore_patterns("__pycache__")
+    shutil.copytree(library, folder / library.name, ignore=caches)
+    return [Path(mapped_task.__file__), *folder.iterdir()]
+
+
+class Mapped:
+    """A campaign that `Client.map` has submitted. It goes on whatever becomes of this object."""
+
+    def __init__(self, client: "Client", name: str) -> None:
+        self._client, self.name = client, name
+
+    def __repr__(self) -> str:
+        return f"<Mapped {self.name}: call .results()>"
+
+    def __iter__(self) -> Iterator[Any]:
+        return (result for _, result in self.items())
+
+    def results(self, partial: bool = False, progress: bool = True) -> list[Any]:
+        """Wait, and return each task's result, in the order of the tasks."""
+        return [result for _, result in self.items(partial, progress)]
+
+    def items(self, partial: bool = False, progress: bool = True) -> Iterator[tuple[str, Any]]:
+        """Wait, and yield each task's first file on tape with its result, one in memory at a time.
+
+        Raises Incomplete if any task has no result, unless `partial` results will do.
+        """
+        status = self._wait(progress)
+        if (status.ending != "complete" and not partial) or not status.committed:
+            raise self._failure(status)
+        with tempfile.TemporaryDirectory(prefix="carousel-") as folder:
+            rows = self._client.manifest(self.name, part="committed").select(["inputs", "attempt"])
+            fetched = self._client.fetch(self.name, folder, "{attempt}.{file}")
+            paths = [Path(folder, f"{x}.{mapped_task.RESULT}") for x in rows["attempt"].to_pylist()]
+            if not partial and (lacking := status.tasks - sum(map(Path.exists, paths))):
+                cause = "; ".join(fetched.problems) or "the nodes have no such output now"
+                raise Incomplete(f"{self.name} lacks {count(lacking, 'result')}: {cause}")
+            for inputs, path in zip(rows["inputs"], paths, strict=True):
+                if path.exists():
+                    yield inputs[0].as_py(), pickle.loads(path.read_bytes())
+
+    def cancel(self) -> None:
+        self._client.command(ChangeCampaign(campaign=self.name, verb="cancel"))
+
+    def _wait(self, progress: bool) -> CampaignStatus:
+        def show(news: list[CampaignStatus] | Unavailable) -> None:
+            note = str(news) if isinstance(news, Unavailable) else _note(news[0])
+            bar.set_postfix_str(note, refresh=False)
+            if isinstance(news, list):
+                bar.total = news[0].tasks
+                bar.update(news[0].committed - bar.n)
+            bar.refresh()
+
+        with tqdm(desc=self.name, unit="task", disable=not progress) as bar:
+            return self._client.wait([self.name], watch=show, breaker_patience_s=PATIENCE_S)[0]
+
+    def _failure(self, status: CampaignStatus) -> Incomplete:
+        """Say what went wrong. If nothing works, cancel the campaign, to free its files."""
+        tasks = count(status.tasks, "task")
+        lines = [f"{self.name} has results for {status.committed:,} of {tasks}"]
+        if status.committed:
+            lines.append(f"{status.why.message}. `results(partial=True)` gives those")
+        elif status.failures and not status.ended:
+            with contextlib.suppress(Forbidden):
+                self.cancel()
+                lines[0] += ", and has been cancelled"
+        else:
+            lines.append(status.why.message)
+        for it in [it for it in self._client.failures(self.name) if it.by == "cause"][:1]:
+            lines.append(f"Task {it.task} failed on {it.host} with {it.cause}:\n{it.log_tail}")
+        return Incomplete(".\n".join(lines))
+
+
+def _note(status: CampaignStatus) -> str:
+    if status.why.blocked or (not status.running and not status.ended):
+        return status.why.message
+    return count(status.failures, "failure") if status.failures else ""
