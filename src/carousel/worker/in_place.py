@@ -21,6 +21,7 @@ from carousel.worker.job import NoResult
 
 PIECE_BYTES = 1 << 18  # are read and summed while they are in a core's own cache
 UNUSED_S = 2.0  # after which a mount goes, since it keeps a stopped node's disk in use
+UNUSED_BY_READER_S = 600.0  # likewise, if the next task may want it again
 SETTLED = ".ok"  # a copy with any other ending is about to be renamed
 
 
@@ -62,13 +63,14 @@ class InPlace:
                     continue
             raise NoResult("input", "input gone", f"{copy} was removed or changed during the task")
 
-    def drop_unused_mounts(self) -> None:
+    def drop_unused_mounts(self, reads_in_place: bool) -> None:
         """Have the shepherd replaced if it has one. Unmounting would not do: the disk below stays
         mounted here, if the machine has unmounted it meanwhile.
         """
+        patience_s = UNUSED_BY_READER_S if reads_in_place else UNUSED_S
         for folder, used_at in self._mounts.items():
             is_used = folder in map(os.path.dirname, self._stamps)
-            if not is_used and time.monotonic() > used_at + UNUSED_S:
+            if not is_used and time.monotonic() > used_at + patience_s:
                 self._heritage.spoil()
 
     def _opened(self, copy: str, size_bytes: int) -> FileIO:

@@ -112,7 +112,7 @@ class Shepherd:
         values = program.values(attempt, begin.folder)
         call = program.template.fill(values)
         targets = (go := self._prepare(begin, values)).targets
-        self._in_place.drop_unused_mounts()
+        self._in_place.drop_unused_mounts(program.payload.in_place)
         self._check_fitness()
         order = program.order(begin.folder, values, call, go.gpus)
         self._wrap, lacks_binds = None, False
@@ -253,5 +253,4 @@ class Shepherd:
             return self._began + HANG_UP_S
         if self._transfers:
             self._transfers.hang_up()
-        self._in_place.drop_unused_mounts()
         return math.inf
