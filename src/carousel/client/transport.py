@@ -7,6 +7,7 @@ import math
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Collection, Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -38,8 +39,10 @@ DETOUR_AFTER_S = 1.5  # past TCP's second try at a connection
 DETOUR_KEPT_S = 10
 LEADER_KEPT_S = 60  # a search tells where the coordinators are now, which a stream does not
 HEAD_START_S = 0.1  # in a new client's first search, for the leader that this process found last
+FRESH_S = 1  # for so long after a search, a new client of this process makes none
 
 _last_found: dict[Path, str] = {}  # the leader's name, by the cluster's folder
+_found_at: dict[Path, float] = {}
 
 
 class _Answer(NamedTuple):
@@ -70,6 +73,9 @@ class Transport:
         self._leader: str | None = None
         self._leader_until = math.inf  # a detour is given up now and then, for the direct way
         self._has_answered = False
+        self._guess: str | None = None  # the leader's URL, for the first try of the first request
+        if time.monotonic() < _found_at.get(site.folder, -math.inf) + FRESH_S:
+            self._guess = self._members.get(_last_found[site.folder])
 
     @property
     def _members(self) -> dict[str, str]:
@@ -85,6 +91,13 @@ class Transport:
     async def with_leader(self, attempt: Attempt[T]) -> T:
         """Try again through a failover, until there has been no leader for `patience_s`."""
         since, warned, outages = None, False, 0
+        guess, self._guess = self._guess, None
+        if guess:
+            with suppress(Unavailable, TooFast):
+                result = await self._watched(attempt, guess)
+                self._leader, self._leader_until = guess, time.monotonic() + LEADER_KEPT_S
+                self._has_answered = True
+                return result
         while True:
             sent_at = math.inf
             url = self._leader if time.monotonic() < self._leader_until else None
@@ -168,6 +181,7 @@ class Transport:
                 answer, hint, hears = await self._member(url)
                 if isinstance(answer, CoordinatorStatus) and answer.role == "leader":
                     _last_found[self._site.folder] = name
+                    _found_at[self._site.folder] = time.monotonic()
                     return url
                 if hint and hint not in self._members.values():  # moved since cluster.toml was read
                     moved = (await self._member(hint)).said
