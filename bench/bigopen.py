@@ -26,6 +26,7 @@ from carousel.errors import Conflict, Unavailable
 from carousel.protocol.commands import ChangeCampaign, HoldCartridge, Limit
 
 PART_FILES = 5_000_000
+JOINED_DATASETS = "run00*"  # up to 20 million files
 SAMPLES, ADDS, CROWD = 100, 10, 400
 
 
@@ -66,6 +67,7 @@ class OpenBench(Bench):
         self.kill([self.leader()])
         self.note(failover_s=self.recover(began), rss_failover_gb=self.memory())
         self.time_crowd()
+        self.time_joined()
 
     def small(self):
         first = self.smalls * SMALL_FILES % (len(self.real) - SMALL_FILES)
@@ -121,6 +123,31 @@ class OpenBench(Bench):
         if self.client.campaign("big").tasks != tasks + ADDS * DAILY_FILES:
             raise RuntimeError("the open campaign has not taken in just its own files")
         self.note(**{name: spread(seconds) for name, seconds in times.items()})
+
+    def time_joined(self):
+        """Time requests with four inputs a task, alone and then beside a large such campaign."""
+        large = f"joined{self.run_number}"
+        inputs = f'inputs.datasets = ["{JOINED_DATASETS}"]\ninputs.files_per_task = 4'
+        for key in "alone", "beside":
+            if key == "beside":
+                self.note(
+                    joined_submit_s=timed(self.client.submit, self.campaign_file(large, inputs))
+                )
+                until(lambda: self.client.campaign(large).state == "running")
+            for width in 1, 4:
+                submits, firsts = zip(*(self.run_small(width) for _ in range(ADDS)), strict=True)
+                self.note(**{f"width{width}_{key}_s": [spread(submits), spread(firsts)]})
+        self.client.command(ChangeCampaign(campaign=large, verb="cancel"))
+
+    def run_small(self, width):
+        """Return the seconds to a request's answer, and to its first result."""
+        path = self.small()
+        path.write_text(f"{path.read_text()}inputs.files_per_task = {width}\n")
+        began, submit_s = time.monotonic(), timed(self.client.submit, path)
+        until(lambda: self.client.campaign(path.stem).committed)
+        first_s = time.monotonic() - began
+        self.cancel([path])
+        return submit_s, first_s
 
     def time_crowd(self):
         """Eight clients, each a process, submit at once while the drives are lent out."""
