@@ -229,7 +229,7 @@ class Watch:
         """
         if job := leader.engine_now().scheduler.figures.forecaster.job(leader.rests()):
             self._forecasting = asyncio.create_task(_work_out(job))
-            await asyncio.wait([self._forecasting], timeout=FORECAST_WAIT_S)
+            await asyncio.wait([self._forecasting], timeout=_patience_s(leader))
 
     async def _count_buffer(self, leader: Leader) -> None:
         """Ten million files take some seconds. Meanwhile `status` goes by the last count."""
@@ -245,7 +245,7 @@ class Watch:
             return
         if job := leader.engine_now().scheduler.figures.slow_count():
             self._counting[leader] = counting = asyncio.create_task(count(job))
-            await asyncio.wait([counting], timeout=FORECAST_WAIT_S)
+            await asyncio.wait([counting], timeout=_patience_s(leader))
 
     async def _member(self, node: CoordinatorConfig) -> CoordinatorStatus:
         found = await self._get(node, "/v1/member", CoordinatorStatus)
@@ -261,6 +261,11 @@ class Watch:
                 return msgspec.json.decode(await reply.read(), type=kind)
         except (*http.UNREACHABLE, CarouselError, msgspec.DecodeError, UnicodeDecodeError):
             return None
+
+
+def _patience_s(leader: Leader) -> float:
+    """Return how long an answer waits for a fresh figure. In a crowd it would wait in vain."""
+    return 0 if leader.survey.crowded else FORECAST_WAIT_S
 
 
 async def _work_out(job: Job) -> None:

@@ -2,6 +2,7 @@
 
 import pytest
 
+from carousel.core.views import stalls
 from carousel.protocol.commands import HoldCartridge, Limit
 from tests.support.scheduler import FOR_GOOD, Site, each, groups, inventory, tidy
 
@@ -133,3 +134,15 @@ def test_campaigns_that_wait_their_turn_raise_no_alarm(seconds, slots):
     while any(campaign.unfinished for campaign in site.catalog.campaigns):
         site.wait(max(seconds / slots / 3, 7))
         assert not site.status().alarms
+
+
+def test_a_question_about_one_campaign_of_a_crowd_does_not_look_at_the_others(monkeypatch):
+    monkeypatch.setattr(stalls, "CAMPAIGNS_PER_LOOK_S", 2)
+    site, looked_at, committed = Site(tidy(20)), set(), stalls.committed
+    for number in range(4):
+        site.submit(f"r{number}", each([number]), seconds=6_000)
+    site.wait(300)
+    site.status()
+    monkeypatch.setattr(stalls, "committed", lambda it: looked_at.add(it.id) or committed(it))
+    site.engine.scheduler.figures.campaigns([1])
+    assert looked_at == {1}

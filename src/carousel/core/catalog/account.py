@@ -117,10 +117,9 @@ def _delivered(campaign: Campaign, void: Ints) -> int:
     facts, flags = campaign.facts, campaign.flags
     if not (facts.delivered and facts.counts[TaskState.COMMITTED]):
         return 0
-    delivered = facts.delivered
-    if facts.counts[TaskState.SUPERSEDED]:
-        stands = campaign.state == int(TaskState.COMMITTED)
-        delivered = int(np.count_nonzero((flags & DELIVERED) * stands))
+    delivered = (
+        campaign.delivered_and_valid if facts.counts[TaskState.SUPERSEDED] else facts.delivered
+    )
     return delivered - int(np.count_nonzero(flags[void] & DELIVERED))
 
 

@@ -126,6 +126,7 @@ class Campaign:
     keeper: Any  # these two are a `Shelved` one's
     label: Any
     sealed = False
+    _delivered_and_valid: int | None = None
 
     def __init__(self, id: int, facts: Facts, tasks: TaskBatch) -> None:
         self.id, self.facts, self.tasks = id, facts, tasks
@@ -199,6 +200,15 @@ class Campaign:
         """What one copy of an output takes on a node, going by those that have committed."""
         made = sum(self.facts.counts[TaskState.COMMITTED :])
         return self.facts.output_bytes / max(1, made) + ROW_BYTES
+
+    @property
+    def delivered_and_valid(self) -> int:
+        """How many outputs are both. It takes a pass, and so is kept until the next `touch`."""
+        if self._delivered_and_valid is None:
+            valid = self.state == int(TaskState.COMMITTED)
+            both = (self.flags & int(TaskFlag.DELIVERED)) * valid
+            self._delivered_and_valid = int(np.count_nonzero(both))
+        return self._delivered_and_valid
 
     @property
     def is_sample(self) -> bool:
@@ -362,6 +372,7 @@ class Campaign:
         return self.tasks.inputs[claiming]
 
     def touch(self, tasks: NDArray[Any]) -> None:
+        self._delivered_and_valid = None
         pages = tasks >> PAGE_SHIFT  # mostly in order, so only their changes need counting
         firsts = pages[np.diff(pages, prepend=pages.dtype.type(-1)) != 0]
         self.changed_pages.update(np.flatnonzero(np.bincount(firsts)).tolist())

@@ -33,7 +33,8 @@ class Census:
             for it in catalog.campaigns
         ]
         self.counts = Counter[CampaignState](filter(None, self._states))
-        self.unfinished: dict[int, None] = {}  # the one that was examined longest ago comes first
+        # The one that was examined longest ago comes first. Each has its rank by size.
+        self.unfinished: dict[int, tuple[int, int]] = {}
         self.ended_names = {it.name for it in compress(catalog.campaigns, self._states)}
 
     def catch_up(self, most: int | None = None) -> bool:
@@ -64,11 +65,9 @@ class Census:
             page = ordered[::-1] if query.sort == "newest" else ordered
             return list(page[query.offset : end]), len(matching)
         wanted = matching if isinstance(matching, range) else set(matching)
-        sizes = (
-            (-catalog.campaigns[number].tasks.count, number)
-            for number in (self.unfinished if end else ())
-            if number in wanted
-        )
+        sizes: Iterable[tuple[int, int]] = self.unfinished.values()
+        if wanted is not matching:
+            sizes = (rank for rank in sizes if rank[1] in wanted)
         chosen = dict.fromkeys(number for number in sorted(troubled) if number in wanted)
         chosen |= dict.fromkeys(number for _, number in heapq.nsmallest(end, sizes))
         chosen |= dict.fromkeys(islice((n for n in reversed(matching) if n not in chosen), end))
@@ -103,7 +102,7 @@ class Census:
             self.unfinished.pop(campaign.id, None)
             self.ended_names.add(campaign.name)
         else:
-            self.unfinished[campaign.id] = None
+            self.unfinished[campaign.id] = -campaign.tasks.count, campaign.id
             self.ended_names.discard(campaign.name)
 
     def _glance(self, campaign: Campaign) -> CampaignState:

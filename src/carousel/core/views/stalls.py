@@ -18,6 +18,7 @@ from carousel.core.tasks.attempts import NOT_STARTED, PATIENCE, Run, TaskQueue
 from carousel.protocol.status import Why
 
 MAX_RUNS_EXAMINED = 256  # of a campaign, the oldest first
+CAMPAIGNS_PER_LOOK_S = 1_000  # a look at those with something staged stands a second for so many
 
 
 @dataclass(slots=True)
@@ -49,17 +50,23 @@ class Stalls:
     def __init__(self, context: Context, scheduler: Parts) -> None:
         self._context, self._of = context, scheduler
         self._commits: dict[int, Pulse] = {}
-        self._reads = Pulse(0, context.now)
+        self._reads, self._observed_until = Pulse(0, context.now), context.now
         # These are by earlier leaders' clocks.
         self._steered_before = {n: _steered_at(c) for n, c in context.catalog.unfinished.items()}
         self._found_at_work: tuple[set[str], set[str]] | None = None  # since `observe`
 
     def observe(self) -> None:
-        """Call at each round, and before any question."""
-        now, of, self._found_at_work = self._context.now, self._of, None
+        """Call at each round, and before any question. A crowd is looked at only now and then."""
+        now, of = self._context.now, self._of
+        self._reads.feel(of.visits.read_files, now)
+        if now < self._observed_until:
+            return
+        self._observed_until = now + len(of.queues.running) // CAMPAIGNS_PER_LOOK_S
+        self._found_at_work = None
         for queue in of.queues.running.values():
             self._pulse(queue)
-        self._reads.feel(of.visits.read_files, now)
+        if len(self._commits) > 2 * len(of.queues.all) + CAMPAIGNS_PER_LOOK_S:
+            self._commits = {n: it for n, it in self._commits.items() if n in of.queues.all}
         if not of.visits.reading and any(
             q.runs and q.campaign.reads_tape and self._working(q)
             for q in of.queues.running.values()
