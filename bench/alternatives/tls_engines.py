@@ -3,7 +3,7 @@
     python bench/alternatives/tls_engines.py STREAMS PIECE_KB [WAY...]
 
 One process reads a cached file and sends it, with a thread for each stream. Another receives it
-over loopback and checks its adler32.
+over loopback and checks its adler32. It runs at f013c15, whose native loop it uses.
 
     stdlib    `ssl.SSLSocket`, on the system's OpenSSL
     python    pyOpenSSL, on the OpenSSL inside `cryptography`: a call for each record
@@ -24,12 +24,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
+from carousel.net._bulk import read_all
 from cryptography.hazmat.bindings._rust import _openssl
 from OpenSSL import SSL
 from zlib_ng.zlib_ng import adler32
 
 from carousel.net import ports, security
-from carousel.net._bulk import read_all
 from carousel.site import init
 
 ffi, lib = _openssl.ffi, _openssl.lib

@@ -1,5 +1,6 @@
-/* Threads that carry out errands, and never take the interpreter lock. errands.py says what each
- * step does, and keeps the connection and the steps' buffers alive until it has read the outcome.
+/* Takes the steps of errands without the interpreter lock, on the caller's thread or on its own.
+ * steps.py says what each step does. The caller keeps the connection and the steps' buffers alive
+ * until it has the outcome. journal/errands.md has what this gains.
  *
  * The module is given the addresses of the TLS and checksum functions, so it links to no library.
  */
@@ -21,10 +22,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-enum { SEND, READ, FRAME, OPEN, TAKE, SEND_FILE, CREATE, POUR, PIECES, SYNC, RENAME };
+enum { SEND, READ, FILL, FRAME, OPEN, TAKE, SEND_FILE, CREATE, POUR, PIECES, SYNC, RENAME };
 /* Troubles. A positive one is a file's errno. */
 enum { HUNG_UP = -1, STALLED = -2, MISMATCH = -3, BAD_PIECE = -4, TOO_LONG = -5 };
-enum { MOST_STEPS = 6, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
+enum { VERSION = 2, MOST_STEPS = 6, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
 enum { SSL_WANT_READ = 2, SSL_WANT_WRITE = 3 };
 
 static struct {
@@ -55,13 +56,13 @@ typedef struct {
 typedef struct Runner {
     struct Runner *next_idle;
     sem_t called;
-    int report_to, socket, ticks, step_count, file;
+    char *space;
+    int report_to, socket, ticks, step_count, file, owns_file;
     void *tls;
     Step steps[MOST_STEPS];
     const char *created;
     Outcome outcome;
     uint64_t sha256_state[32];
-    char space[CACHED_BYTES];
 } Runner;
 
 static pthread_mutex_t idle_lock = PTHREAD_MUTEX_INITIALIZER;
@@ -69,19 +70,21 @@ static Runner *idle; /* The last to fall idle is called first, since its memory 
 
 static int64_t least(int64_t a, int64_t b) { return a < b ? a : b; }
 
+static int has_timed_out(Runner *r, int result) {
+    if (!r->tls) return result && (errno == EAGAIN || errno == EINTR);
+    int error = lent.get_error(r->tls, result);
+    lent.clear_errors();
+    return error == SSL_WANT_READ || error == SSL_WANT_WRITE;
+}
+
 /* Moves some bytes. Returns their count, or a trouble. */
 static int move(Runner *r, int is_write, char *data, int64_t size, int ticks) {
-    int wanted = (int)least(size, CACHED_BYTES);
+    int wanted = (int)least(size, CACHED_BYTES), count;
     while (ticks--) {
-        int count;
         if (r->tls) count = (is_write ? lent.write : lent.read)(r->tls, data, wanted);
         else count = is_write ? write(r->socket, data, wanted) : read(r->socket, data, wanted);
         if (count > 0) return count;
-        if (r->tls) {
-            int error = lent.get_error(r->tls, count);
-            lent.clear_errors();
-            if (error != SSL_WANT_READ && error != SSL_WANT_WRITE) return HUNG_UP;
-        } else if (!count || (errno != EAGAIN && errno != EINTR)) return HUNG_UP;
+        if (!has_timed_out(r, count)) return HUNG_UP;
     }
     return STALLED;
 }
@@ -90,6 +93,12 @@ static int move(Runner *r, int is_write, char *data, int64_t size, int ticks) {
 static int move_all(Runner *r, int is_write, char *data, int64_t size) {
     for (int count; size; data += count, size -= count)
         if ((count = move(r, is_write, data, size, r->ticks)) < 0) return count;
+    return 0;
+}
+
+static int fill(Runner *r, Step *step) {
+    for (int64_t *done = &r->outcome.count, count; *done < step->length; *done += count)
+        if ((count = move(r, 0, step->data + *done, step->length - *done, r->ticks)) < 0) return count;
     return 0;
 }
 
@@ -107,13 +116,14 @@ static int read_frame(Runner *r, Step *step) {
 static int open_file(Runner *r, Step *step) {
     struct stat facts;
     if ((r->file = open(step->data, O_RDONLY | O_CLOEXEC)) < 0) return errno;
+    r->owns_file = 1;
     if (step->size < 0) return 0;
     return fstat(r->file, &facts) ? errno : facts.st_size == step->size ? 0 : MISMATCH;
 }
 
 static void close_file(Runner *r) {
-    if (r->file >= 0) close(r->file);
-    r->file = -1;
+    if (r->owns_file) close(r->file);
+    r->file = -1, r->owns_file = 0;
 }
 
 static void cork(Runner *r, int on) { setsockopt(r->socket, IPPROTO_TCP, TCP_CORK, &on, sizeof on); }
@@ -125,10 +135,12 @@ static int send_file(Runner *r, Step *step) {
     while (at < end && !trouble) {
         /* After trouble in the quick way, the plain one tells if it is the file's or the line's. */
         if (!r->tls && sendfile(r->socket, r->file, &at, end - at) > 0) continue;
-        ssize_t count = pread(r->file, r->space, least(end - at, CACHED_BYTES), at);
-        trouble = count < 0 ? errno : count ? move_all(r, 1, r->space, count) : MISMATCH;
-        at += count;
+        int count = pread(r->file, r->space, least(end - at, CACHED_BYTES), at);
+        if (count <= 0) trouble = count ? errno : MISMATCH;
+        else trouble = move_all(r, 1, r->space, count);
+        at += trouble ? 0 : count;
     }
+    r->outcome.count = at - step->number;
     cork(r, 0);
     return trouble;
 }
@@ -185,18 +197,22 @@ static int take_step(Runner *r, Step *step) {
         if ((result = move(r, 0, step->data, step->length, r->ticks)) < 0) return result;
         r->outcome.count = result;
         return 0;
+    case FILL:
+        return fill(r, step);
     case FRAME:
         return read_frame(r, step);
     case OPEN:
         return open_file(r, step);
     case TAKE:
-        return (r->file = fcntl((int)step->number, F_DUPFD_CLOEXEC, 0)) < 0 ? errno : 0;
+        r->file = (int)step->number;
+        return 0;
     case SEND_FILE:
         return send_file(r, step);
     case CREATE:
         r->file = open(r->created = step->data, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
-        return r->file < 0 ? errno : 0;
+        return (r->owns_file = r->file >= 0) ? 0 : errno;
     case POUR:
+        r->outcome.adler32 = (uint32_t)step->number;
         result = keep_with_adler32(r, step->data, step->length);
         return result ? result : pour(r, step->size - step->length, keep_with_adler32);
     case PIECES:
@@ -210,6 +226,12 @@ static int take_step(Runner *r, Step *step) {
     return EINVAL;
 }
 
+static void take_steps(Runner *r) {
+    for (Outcome *so_far = &r->outcome; so_far->steps_done < r->step_count; so_far->steps_done++)
+        if ((so_far->trouble = take_step(r, &r->steps[so_far->steps_done]))) break;
+    close_file(r);
+}
+
 static void fall_idle(Runner *r) {
     pthread_mutex_lock(&idle_lock);
     r->next_idle = idle;
@@ -220,12 +242,8 @@ static void fall_idle(Runner *r) {
 static void *run(void *runner) {
     for (Runner *r = runner;;) {
         while (sem_wait(&r->called)) {}
-        Outcome *so_far = &r->outcome;
-        while (so_far->steps_done < r->step_count &&
-               !(so_far->trouble = take_step(r, &r->steps[so_far->steps_done])))
-            so_far->steps_done++;
-        close_file(r);
-        Outcome outcome = *so_far;
+        take_steps(r);
+        Outcome outcome = r->outcome;
         int report_to = r->report_to;
         fall_idle(r);
         while (write(report_to, &outcome, sizeof outcome) < 0 && errno == EINTR) {}
@@ -239,7 +257,8 @@ static Runner *hire(void) {
     Runner *r = idle;
     if (r) idle = r->next_idle;
     pthread_mutex_unlock(&idle_lock);
-    if (r || !(r = malloc(sizeof *r))) return r;
+    if (r || !(r = malloc(sizeof *r + CACHED_BYTES))) return r;
+    r->space = (char *)(r + 1);
     pthread_t thread;
     pthread_attr_t settings;
     sigset_t all, before;
@@ -266,30 +285,54 @@ static int parse_step(PyObject *row, Step *step) {
     return 1;
 }
 
+/* Gives the runner its errand, or returns 0 with an exception set. */
+static int brief(Runner *r, PyObject *line, PyObject *rows) {
+    unsigned long long tls;
+    if (!PyArg_ParseTuple(line, "iKi", &r->socket, &tls, &r->ticks)) return 0;
+    if ((r->step_count = (int)PyTuple_Size(rows)) > MOST_STEPS)
+        return PyErr_SetString(PyExc_ValueError, "an errand has too many steps"), 0;
+    for (int n = 0; n < r->step_count; n++)
+        if (!parse_step(PyTuple_GetItem(rows, n), &r->steps[n])) return 0;
+    r->tls = (void *)(uintptr_t)tls, r->file = -1, r->owns_file = 0;
+    r->outcome = (Outcome){0};
+    return r->step_count >= 0;
+}
+
 static PyObject *start(PyObject *module, PyObject *arguments) {
     long long errand;
-    unsigned long long tls;
-    int report_to, socket, ticks;
-    PyObject *rows;
-    Step steps[MOST_STEPS];
-    if (!PyArg_ParseTuple(arguments, "Li(iKi)O!", &errand, &report_to, &socket, &tls, &ticks,
-                          &PyTuple_Type, &rows)) return NULL;
-    Py_ssize_t count = PyTuple_Size(rows);
-    if (count > MOST_STEPS) return PyErr_Format(PyExc_ValueError, "an errand has too many steps");
-    for (int n = 0; n < count; n++)
-        if (!parse_step(PyTuple_GetItem(rows, n), &steps[n])) return NULL;
+    int report_to;
+    PyObject *line, *rows;
+    if (!PyArg_ParseTuple(arguments, "LiOO", &errand, &report_to, &line, &rows)) return NULL;
     Runner *r = hire();
     if (!r) return PyErr_SetFromErrno(PyExc_OSError);
-    memcpy(r->steps, steps, count * sizeof *steps);
-    r->step_count = (int)count, r->report_to = report_to, r->file = -1;
-    r->socket = socket, r->tls = (void *)(uintptr_t)tls, r->ticks = ticks;
-    r->outcome = (Outcome){.errand = errand, .adler32 = 1};
+    if (!brief(r, line, rows)) return fall_idle(r), NULL;
+    r->report_to = report_to, r->outcome.errand = errand;
     sem_post(&r->called);
     Py_RETURN_NONE;
 }
 
-static PyObject *lend(PyObject *module, PyObject *addresses) {
-    if (PyBytes_Size(addresses) != sizeof lent)
+static PyObject *take(PyObject *module, PyObject *arguments) {
+    PyObject *line, *rows, *outcome = NULL;
+    Py_buffer space;
+    Runner r;
+    if (!PyArg_ParseTuple(arguments, "OOw*", &line, &rows, &space)) return NULL;
+    if (space.len < CACHED_BYTES) PyErr_SetString(PyExc_ValueError, "the space is too small");
+    else if (brief(&r, line, rows)) {
+        r.space = space.buf;
+        Py_BEGIN_ALLOW_THREADS
+        take_steps(&r);
+        Py_END_ALLOW_THREADS
+        outcome = PyBytes_FromStringAndSize((char *)&r.outcome, sizeof r.outcome);
+    }
+    PyBuffer_Release(&space);
+    return outcome;
+}
+
+static PyObject *lend(PyObject *module, PyObject *arguments) {
+    int version;
+    PyObject *addresses;
+    if (!PyArg_ParseTuple(arguments, "iS", &version, &addresses)) return NULL;
+    if (version != VERSION || PyBytes_Size(addresses) != sizeof lent)
         return PyErr_Format(PyExc_ImportError, "the module is out of date: install again");
     memcpy(&lent, PyBytes_AsString(addresses), sizeof lent);
     Py_RETURN_NONE;
@@ -301,8 +344,9 @@ static void forget_runners(void) {
 }
 
 static PyMethodDef functions[] = {
-    {"lend", lend, METH_O, "Take the addresses of the functions that errands call."},
+    {"lend", lend, METH_VARARGS, "Take the addresses of the functions that errands call."},
     {"start", start, METH_VARARGS, "Start an errand, whose outcome is written to a pipe."},
+    {"take", take, METH_VARARGS, "Take steps on this thread, and return their outcome."},
     {NULL, NULL, 0, NULL},
 };
 

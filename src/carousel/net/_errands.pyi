@@ -1,8 +1,7 @@
-def lend(addresses: bytes, /) -> None: ...
+from carousel.net.steps import Step
+
+def lend(version: int, addresses: bytes, /) -> None: ...
 def start(
-    errand: int,
-    report_to: int,
-    line: tuple[int, int, int],
-    steps: tuple[tuple[int, bytes | memoryview, int, int], ...],
-    /,
+    errand: int, report_to: int, line: tuple[int, int, int], steps: tuple[Step, ...], /
 ) -> None: ...
+def take(line: tuple[int, int, int], steps: tuple[Step, ...], space: memoryview, /) -> bytes: ...

@@ -5,13 +5,10 @@ memory, from core to core. So a server decides everything on its loop, and nativ
 blocks. journal/errands.md has the figures.
 """
 
-import _hashlib
 import asyncio
 import contextlib
-import ctypes
 import itertools
 import os
-import struct
 import weakref
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -19,28 +16,20 @@ from functools import partial
 from typing import TypeVar
 
 from carousel import streams
-from carousel.net.line import ADLER32, Broken, Line, address_of
-from carousel.net.steps import CREATE, Outcome, Step, error_of, take_all
+from carousel.net import native
+from carousel.net.line import Line
+from carousel.net.steps import CREATE, OUTCOME, PIECES, Broken, Outcome, Step, error_of
+from carousel.net.walk import take_all
+
+if NATIVE := native.IS_LOADED:
+    from carousel.net._errands import start
 
 T = TypeVar("T")
 
 MAX_THREADS = 4_096
 # A larger file is written by a thread of Python's, which paces the disk and asks for large pages.
 NATIVE_BYTES = streams.CHUNK_BYTES
-_OUTCOME = struct.Struct("qqiiI32s4x")
 _OUTCOMES_A_TURN = 64
-
-try:
-    from carousel.net._errands import lend, start
-
-    _tls = map(address_of, ("SSL_read", "SSL_write", "SSL_get_error", "ERR_clear_error"))
-    _hashes = ctypes.CDLL(getattr(_hashlib, "__file__", None))
-    _sha256 = (_hashes[f"SHA256_{part}"] for part in ("Init", "Update", "Final"))
-    _sums = ADLER32, *(ctypes.cast(function, ctypes.c_void_p).value for function in _sha256)
-    lend(struct.pack("8P", *_tls, *_sums))
-    NATIVE = True
-except (ImportError, AttributeError):  # no compiler, or a Python that hides its OpenSSL
-    NATIVE = False
 
 # Not the loop's own few threads, which calls to one silent node could all take up.
 threads = ThreadPoolExecutor(MAX_THREADS, "line")
@@ -76,7 +65,9 @@ class Errands:
         """Take the steps. If cancelled, it shuts the line and outlasts the thread."""
         is_native = NATIVE
         for kind, _, size, _ in steps:
-            if kind == CREATE and size > NATIVE_BYTES:
+            if (kind == CREATE and size > NATIVE_BYTES) or (
+                kind == PIECES and not native.HAS_SHA256
+            ):
                 is_native = False
         if not is_native:
             return await in_thread(line, partial(take_all, line, steps))
@@ -100,7 +91,7 @@ class Errands:
             raise
 
     def _collect(self) -> None:
-        rows = _OUTCOME.iter_unpack(os.read(self._outcomes, _OUTCOMES_A_TURN * _OUTCOME.size))
+        rows = OUTCOME.iter_unpack(os.read(self._outcomes, _OUTCOMES_A_TURN * OUTCOME.size))
         for number, size, steps_done, trouble, adler32, sha256 in rows:
             del _in_use[number]
             if not (future := self._waiting.pop(number)).cancelled():

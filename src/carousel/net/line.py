@@ -5,7 +5,6 @@ the cores. The TLS is OpenSSL's, through pyOpenSSL, whose build uses the process
 """
 
 import contextlib
-import ctypes
 import functools
 import io
 import ipaddress
@@ -20,28 +19,24 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
-from cryptography.hazmat.bindings._rust import _openssl
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from OpenSSL import SSL
-from zlib_ng import zlib_ng
 
-from carousel.net import loopback
+from carousel.net import loopback, native, steps
 from carousel.net import proxy as proxies
+from carousel.net.native import ffi as _ffi
+from carousel.net.native import lib as _lib
+from carousel.net.steps import Broken as Broken
 from carousel.streams import Adler32, FileSink, Sink
 
-try:
-    from carousel.net._bulk import read_all, read_frame, receive_file, send_file
-
-    NATIVE = True
-except ImportError:
-    NATIVE = False
+if NATIVE := native.IS_LOADED:
+    from carousel.net._errands import take
 
 log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
 PIECE_BYTES = 1 << 20
-CACHED_BYTES = 1 << 18  # are read, checked and written while they are in a core's own cache
 SLICE_BYTES = 8 << 20  # of a native loop's, between two looks at whether to stop
 RECORD_BYTES = 1 << 14  # of TLS
 WAKE_BYTES = 1 << 17  # a receiver of a long stream sleeps until this much has come
@@ -53,14 +48,8 @@ SPARE_PIECES = 64
 # Those of TLS 1.3, the quickest first, as browsers offer them.
 SUITES = b"TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256"
 
-_ffi: Any = _openssl.ffi
-_lib: Any = _openssl.lib
 _spare: deque[memoryview] = deque(maxlen=SPARE_PIECES)
 _NOWHERE = mmap.mmap(-1, 16 * PIECE_BYTES)  # never written, so it takes no memory
-
-
-class Broken(ConnectionError):
-    """Whatever goes wrong with a line. Any other OSError is a file's."""
 
 
 @contextlib.contextmanager
@@ -72,19 +61,6 @@ def piece() -> Iterator[memoryview]:
         space = memoryview(mmap.mmap(-1, PIECE_BYTES, mmap.MAP_PRIVATE))
     yield space
     _spare.append(space)
-
-
-def _address(pointer: Any) -> int:
-    return int(_ffi.cast("uintptr_t", pointer))
-
-
-def address_of(name: str) -> int:
-    """Return the address of one of OpenSSL's functions, for a native module."""
-    return _address(_ffi.addressof(_lib, name))
-
-
-_SSL_READ, _SSL_WRITE = address_of("SSL_read"), address_of("SSL_write")
-ADLER32 = ctypes.cast(ctypes.CDLL(zlib_ng.__file__).zng_adler32, ctypes.c_void_p).value or 0
 
 
 @functools.cache
@@ -152,9 +128,7 @@ class Line:
         self._expected_bytes = 0
         self._unread = b""
         self._dozing = self._stopped = False
-        # For the native loops.
-        self._read = _SSL_READ if self._tls else 0
-        self._handle = _address(self._tls._ssl) if self._tls else connection.fileno()
+        self._handle = native.address(self._tls._ssl) if self._tls else 0
         connection.setblocking(True)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         loopback.keep_in_cache(connection)
@@ -248,10 +222,15 @@ class Line:
 
     def read_into(self, space: memoryview) -> int:
         """As many bytes as there is space for, or fewer at the end."""
-        rest = space
-        while rest:
-            if not (count := self._read_much(rest) or self.recv_into(rest)):
-                break
+        if NATIVE:
+            self._doze(len(space))
+            count, _ = self._take((steps.FILL, space, 0, 0), excused=steps.HUNG_UP)
+            self.moved_bytes += count
+            rest = space[count:]
+        else:
+            _warn_if_slow()
+            rest = space
+        while rest and (count := self.recv_into(rest)):
             rest = rest[count:]
         return len(space) - len(rest)
 
@@ -259,27 +238,25 @@ class Line:
         """Read a FRAME_LENGTH, and so many bytes if they fit. Returns the count. With `if_soon`
         that is 0 if the line ends, or no frame begins within one tick of the timeout.
         """
-        count, start = 0, FRAME_LENGTH.size
         self._doze(0)
-        if if_soon and self.is_quiet(self._tick_s):
-            return 0
         if NATIVE:
-            self.moved_bytes += (count := read_frame(self._read, self._handle, space))
-        if if_soon and not (count := count or self.recv_into(space[:start])):
+            return self._take(steps.frame(space, if_soon))[0]
+        count, start = 0, FRAME_LENGTH.size
+        if if_soon and (
+            self.is_quiet(self._tick_s) or not (count := self.recv_into(space[:start]))
+        ):
             return 0
-        if count < start:
-            self.fill(space[count:start])
+        self.fill(space[count:start])
         (length,) = FRAME_LENGTH.unpack_from(space)
         end = start + length if 0 <= length <= len(space) - start else start
-        if count < end:
-            self.fill(space[max(count, start) : end])
+        self.fill(space[start:end])
         return end
 
     def hand_over(self) -> tuple[int, int, int]:
         """Return what a native thread needs: the descriptor, the TLS, and the ticks of patience."""
         if self._dozing:
             self._doze(0)
-        return self._socket.fileno(), self._handle if self._tls else 0, self._ticks
+        return self._socket.fileno(), self._handle, self._ticks
 
     def unread(self, data: bytes) -> None:
         """Have the next `makefile` begin with these bytes."""
@@ -296,7 +273,7 @@ class Line:
             while left_bytes := self._expected_bytes - self.moved_bytes:
                 if self._stopped:  # bytes still arrive on a socket that is shut for reading
                     raise Broken("it was stopped")
-                if not self._pour_natively(left_bytes, sink, space[:CACHED_BYTES]):
+                if not self._pour_natively(left_bytes, sink):
                     self.fill(part := space[:left_bytes])
                     sink(part)
 
@@ -309,12 +286,13 @@ class Line:
     def send_file(self, descriptor: int, offset: int, size_bytes: int, head: bytes = b"") -> int:
         """Send `head`, and then part of a file. Returns how much of that part the file had."""
         at, end = offset, offset + size_bytes
-        with self._corked(), piece() as space:
-            self._send(memoryview(head))
-            while at < end:
-                if not (count := self._send_part(descriptor, at, end - at, space)):
-                    break
-                at += count
+        while at < end or head:
+            self._heed()
+            size = min(end - at, PIECE_BYTES if self.interruptible or not NATIVE else SLICE_BYTES)
+            count, head = self._send_part(descriptor, at, size, head), b""
+            at += count
+            if not count:
+                break
         return at - offset
 
     def makefile(self, mode: str = "rb", buffering: int = -1) -> io.BufferedReader:
@@ -322,28 +300,27 @@ class Line:
         start, self._unread = self._unread, b""
         return io.BufferedReader(_Reader(self, start), RECORD_BYTES)
 
-    def _read_much(self, space: memoryview) -> int:
-        """It stops at any trouble, which the next `recv_into` then meets and names."""
-        if not NATIVE:
-            _warn_if_slow()
-            return 0
-        self._doze(len(space))
-        self.moved_bytes += (count := read_all(self._read, self._handle, space))
-        return count
+    def _take(self, *errand: steps.Step, excused: int = 0) -> tuple[int, int]:
+        """Take steps natively. Returns the size and the adler32 of their outcome."""
+        with piece() as space:
+            outcome = take((self._socket.fileno(), self._handle, self._ticks), errand, space)
+        _, size, _, trouble, adler32, _ = steps.OUTCOME.unpack(outcome)
+        if trouble and trouble != excused:
+            raise steps.error_of(trouble)
+        return size, adler32
 
-    def _pour_natively(self, left_bytes: int, sink: Sink, space: memoryview) -> int:
+    def _pour_natively(self, left_bytes: int, sink: Sink) -> bool:
         if not (NATIVE and isinstance(sink, FileSink) and isinstance(sink.digest, Adler32)):
-            return 0
+            return False
         # A long stream's end goes apart, since only there must each packet wake the reader.
         end_bytes = WAKE_BYTES + 2 * RECORD_BYTES if left_bytes > PIECE_BYTES else 0
         self._doze(size := min(left_bytes - end_bytes, SLICE_BYTES))
         sink.will_write(size)
-        count, sink.digest.value = receive_file(
-            self._read, self._handle, space, sink.file.fileno(), size, ADLER32, sink.digest.value
-        )
-        self.moved_bytes += count
-        sink.wrote(count)
-        return count
+        pour = steps.pour(b"", size, sink.digest.value)
+        _, sink.digest.value = self._take(steps.take_file(sink.file.fileno()), pour)
+        self.moved_bytes += size
+        sink.wrote(size)
+        return True
 
     def _doze(self, wanted_bytes: int) -> None:
         after_bytes = self._expected_bytes - self.moved_bytes - wanted_bytes
@@ -352,28 +329,22 @@ class Line:
             least_bytes = WAKE_BYTES if dozing else 1
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, least_bytes)
 
-    def _send_part(self, descriptor: int, offset: int, left_bytes: int, space: memoryview) -> int:
-        """After trouble in a quick way, the plain one tells if it is the file's or the line's."""
-        size, space, count = min(left_bytes, SLICE_BYTES), space[:CACHED_BYTES], 0
-        if self.interruptible:
-            size = min(size, PIECE_BYTES) if self.is_quiet() else 0
-        if not self._tls:
-            with contextlib.suppress(OSError):
-                count = os.sendfile(self._socket.fileno(), descriptor, offset, size)
-        elif NATIVE:
-            count = send_file(_SSL_WRITE, self._handle, space, descriptor, offset, size)
-        self.moved_bytes += count
-        if not count:
-            # A write that timed out must be repeated with the same bytes, as it is here.
-            count = os.preadv(descriptor, [space[:left_bytes]], offset)
-            self._send(space[:count])
-        return count
+    def _send_part(self, descriptor: int, offset: int, size_bytes: int, head: bytes) -> int:
+        if NATIVE:
+            send = steps.send_file(head, offset, size_bytes)
+            return self._take(steps.take_file(descriptor), send, excused=steps.MISMATCH)[0]
+        self.sendall(head)
+        self.sendall(part := os.pread(descriptor, size_bytes, offset))
+        return len(part)
+
+    def _heed(self) -> None:
+        if self.interruptible and not self.is_quiet():
+            raise Broken("the other end has interrupted")
 
     def _send(self, data: memoryview) -> None:
         send: Callable[[Any], int] = (self._tls or self._socket).send
         while data:
-            if self.interruptible and not self.is_quiet():
-                raise Broken("the other end has interrupted")
+            self._heed()
             part, count = data[:PIECE_BYTES], 0
             if self._tls:  # pyOpenSSL would hand the interpreter lock over twice
                 count = _lib.SSL_write(self._tls._ssl, _ffi.from_buffer(part), len(part))

@@ -223,7 +223,7 @@ class StreamServer:
         sent = await self._run(pipe, steps.open_file(path, entry.size), send)
         if not sent.steps_done:  # it has been renamed or harmed, and the buffer finds out which
             with self._buffer.reading(request.copy) as file:
-                sent = await self._run(pipe, steps.take_file(file), send)
+                sent = await self._run(pipe, steps.take_file(file.fileno()), send)
         if head.size == entry.size and not sent.error:
             entry.unreadable_since = math.inf
         return sent
@@ -240,7 +240,7 @@ class StreamServer:
             raise disk.failure(error) from None
         with file:
             send = _sending(request, wire.Reply(size=output.size, sha256=output.sha256))
-            return await self._run(pipe, steps.take_file(file), send)
+            return await self._run(pipe, steps.take_file(file.fileno()), send)
 
     async def _doubt(self, request: Get) -> NoReturn:
         """If the disk fails again, the copy is bad, or may be."""

@@ -1,7 +1,7 @@
 """The simulated library's tape servers, from which storage nodes fetch what the drives have read.
 
-Each is plain HTTPS with a thread for a connection, as a site's disk servers are, and knows nothing
-of drives or time. One runs inside the tape service, unless `[[tape.server]]` lists others.
+Each is plain HTTPS, as a site's disk servers are, and knows nothing of drives or time.
+One runs inside the tape service, unless `[[tape.server]]` lists others.
 """
 
 import asyncio
