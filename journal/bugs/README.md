@@ -41,6 +41,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | entry | about |
 | --- | --- |
 | [cursor-misses-a-forgotten-place](cursor-misses-a-forgotten-place.md) | A cursor passed over a destination that a restore had forgotten |
+| [client-call-hangs](client-call-hangs.md) | A slow call of the Python client could hang for ever. Its probes now end when cancelled |
 | [errand-for-a-lost-service](errand-for-a-lost-service.md) | A request that came as the tape service went waited until the next failover. A stale mark is now cleared |
 | [pilot-outlives-its-token](pilot-outlives-its-token.md) | A pilot that outlived its token failed every task. A refusal now has the node probed on a new connection |
 | [abandon-takes-more-than-asked](abandon-takes-more-than-asked.md) | `abandon` gave up tasks that were held while it asked |
