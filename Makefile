@@ -2,6 +2,8 @@
 PYTHON ?= python3
 VENV ?= .venv
 export PATH := $(abspath $(VENV))/bin:$(PATH)
+# An editable install has no bytecode, so under PYTHONDONTWRITEBYTECODE every process would compile the source.
+COMPILE = @$(VENV)/bin/python -m compileall -q -j0
 
 .PHONY: demo install test open-bugs lint etcd
 
@@ -9,12 +11,15 @@ demo: install
 	$(VENV)/bin/carousel demo
 
 install: $(VENV)/installed etcd
+	$(COMPILE) src
 
 test: $(VENV)/installed-dev etcd
+	$(COMPILE) src checker tests/support
 	$(VENV)/bin/pytest --numprocesses=auto --maxprocesses=22 --dist=worksteal -rfEs -m "not open_bug" $(TESTS)
 
 # The known issues that take a real cluster to show. Each is expected to fail. These need root.
 open-bugs: $(VENV)/installed-dev etcd
+	$(COMPILE) src
 	$(VENV)/bin/pytest --numprocesses=auto --maxprocesses=12 -m open_bug -rxXs tests/open_bugs
 
 lint: $(VENV)/installed-dev
