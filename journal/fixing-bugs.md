@@ -41,6 +41,21 @@ Eleven more had a harmless pipeline, which was refused for a time. Since [the tr
 amend-false-deletes-outputs, cancel-says-it-frees-nothing, bare-wait-answers-for-supplier, drop-takes-shared-copies, both suppliers-step-redo, no-destination-deletes-undelivered,
 redo-gridlocks-output-area, redo-no-intermediate-ignored, slow-link-never-delivers and unstarted-node-takes-share.
 
+## All the scripts again, after the redesigns
+
+The catalog, the worker and delivery were then rewritten, so 277 scripts were run again on `e663fae1`, each once. The ten that need a large site were left out. 241 hold, and none shows a regression.
+
+| scripts | result |
+| --- | --- |
+| 5: `r03`, `r04`, `r20`, `r24`, `k32` | show their known issues |
+| `unknown-positions-idle-the-drives` | showed its bug, which is [now fixed](unknown-positions.md#a-small-archive) |
+| 11 that replace a delivered file, or count a destination's files | ask for the contract that [write-once delivery](write-once.md) replaced. `step-redo-overwritten-by-old-upload` says "BUG", since it looks at the old path. A copy that looks under `redone/` holds |
+| `locale-respells-output-names`, `edited-config-one-revision`, `one-owner-fills-output-area` | say "BUG". The first counts the manifests as outputs, the second does not send its file with the campaign, and the third sets no group's limit |
+| 3 `rotten-task-list-*` | find no file to rot, since a short task list now lies in the log. Copies of two, with 4,000 tasks, hold |
+| `from-disk-too-many-files` | moves a file with no checksum, which now needs `unchanged`. A copy with that holds |
+| 6: five of those above, and `degraded-is-zero-with-most-nodes-gone` | [no longer reach their fault](restores-and-rosters.md) |
+| 6 | did not run, since they need an older release, or another etcd, Python or XRootD |
+
 ## Tests that failed now and then
 
 `test_staged_files_leave_room_on_the_disk_and_never_stop_dispatch` failed once under load. Its stand-in for the disk showed the first node's staged files to the second node too, which rightly called itself full at its next look, a second later.
