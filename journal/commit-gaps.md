@@ -20,7 +20,7 @@ With 20,000 pilots on a quiet machine, one run each, the slowest `status` was 4.
 
 **Two failovers in a row.** In `weeks 3 renew` the leader made way for a coordinator that had yet to replace its own member, and which resigned 2 s later. That gave the run's longest gap, 2.3 s.
 A leader now waits 15 s from the renewal, or from its election. It also moves etcd's lead before it resigns. That used to come afterwards, with half a second's patience, while the process was collecting its old catalog.
-A miss there would add an election of etcd's to the failover; none was seen.
+A miss there would add an election of etcd's to the failover; none was seen. In the next run of `weeks 3` the renewal changed the leader once, and the leader went last.
 
 **Wrong guesses.** The restart of a storage node gave no gap over 1.2 s. A probe saw no fsync on the VM's own disk take over 0.4 s.
 Nodes did start slowly, since the checkout had no compiled bytecode and Python was told to write none.
