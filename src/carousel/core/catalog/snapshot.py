@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from typing import Any, TypeAlias
 
@@ -13,6 +14,7 @@ from numpy.typing import NDArray
 from carousel.core.catalog import columns, records
 from carousel.core.catalog.bulk import Bulk, EnclosedTasks, TaskBatch
 from carousel.core.catalog.campaign import PAGE_SHIFT, Campaign, Facts
+from carousel.core.catalog.files import Files
 from carousel.core.catalog.shelf import Medium
 from carousel.core.catalog.state import Catalog, SiteFacts
 
@@ -196,22 +198,33 @@ def restore_in_turn(
     """Open a snapshot, and shelve its ended campaigns as they come, so that they are never all in
     memory. `load_inventory` stands in for `load`, and may read several at a time.
     """
-    catalog = Catalog(medium)
-    blobs = [record.blob for record in site.inventory]
-    batches = load_inventory(blobs) if load_inventory else map(load, blobs)
-    for record, batch in zip(site.inventory, batches, strict=True):
-        catalog.attach(record.blob, batch)
-        catalog.apply(record)
+    catalog, blobs = Catalog(medium), [record.blob for record in site.inventory]
     catalog.site = site
     catalog.node_ids = {node.name: node.id for node in site.nodes}
-    for facts, pages in campaigns:
-        _add(catalog, facts, pages, load)
-        while catalog.sealing.free_memory():
-            pass
+    with ThreadPoolExecutor(1) as beside:  # filling columns leaves the interpreter lock free
+        batches = load_inventory(blobs) if load_inventory else map(load, blobs)
+        files = beside.submit(_inventory, site, batches)
+        for facts, pages in campaigns:
+            _add(catalog, facts, pages, load)
+            while catalog.sealing.free_memory():
+                pass
+        catalog.files = files.result()
+    for campaign in catalog.unsealed():  # a checkpoint may be from before this sum was kept
+        if campaign.facts.counts[SUPERSEDED] and not campaign.facts.superseded_input_bytes:
+            inputs = campaign.tasks.inputs_of(np.flatnonzero(campaign.state == SUPERSEDED))
+            campaign.facts.superseded_input_bytes = catalog.files.bytes_of(inputs)
     while catalog.site.notes:
         catalog.apply(records.Noted(0, *catalog.site.notes.popitem()))
     catalog.count_claims(catalog.files.claims)
     return catalog
+
+
+def _inventory(site: SiteFacts, batches: Iterable[Bulk]) -> Files:
+    catalog = Catalog()
+    for record, batch in zip(site.inventory, batches, strict=True):
+        catalog.attach(record.blob, batch)
+        catalog.apply(record)
+    return catalog.files
 
 
 def _add(
@@ -228,8 +241,5 @@ def _add(
         catalog.note_changed([campaign.id])
     for number, page in pages:
         _fill(campaign, number, page)
-    if facts.counts[SUPERSEDED] and not facts.superseded_input_bytes:  # from before it was kept
-        inputs = campaign.tasks.inputs_of(np.flatnonzero(campaign.state == SUPERSEDED))
-        facts.superseded_input_bytes = catalog.files.bytes_of(inputs)
     if step := campaign.step:
         step.restore_dissolved(step.key.values[campaign.flags & DISSOLVED > 0])
