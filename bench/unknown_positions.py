@@ -49,6 +49,9 @@ def rehearse(folder: Path, way: str, args: argparse.Namespace) -> dict[str, obje
     python(BENCH / "workloads.py", args.workload, scenario, *sizes)
     days = PASS_DAYS * args.cartridges / HELIX_CARTRIDGES
     add_requests(scenario, args.requests, days, random.Random(args.seed))
+    if args.cartridge_tb:
+        toml, key = scenario / "scenario.toml", f"cartridge_bytes = {args.cartridge_tb * 1e12:.0f}"
+        toml.write_text(toml.read_text().replace("[library]", f"[library]\n{key}"))
     if way == "times":
         add_times(scenario)
     options = ["--time-scale", args.time_scale, "--trace", trace, "--coordinators", 1]
@@ -72,6 +75,9 @@ def main() -> None:
     parser.add_argument("--cartridges", type=int, default=1_200)
     parser.add_argument("--files", type=int, default=120_000)
     parser.add_argument("--requests", type=int, default=0, help="small campaigns beside it")
+    parser.add_argument(
+        "--cartridge-tb", type=float, help="what the cluster is told that one holds"
+    )
     parser.add_argument("--time-scale", type=float, default=4_000)
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     args = parser.parse_args()
