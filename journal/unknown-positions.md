@@ -52,7 +52,21 @@ the ordered sweep too, against 3.64 with positions. So the target seemed met, an
 and the run with positions loses 8% in its last round. Only a longer archive showed the difference, and the benchmark's default is therefore 1,200 cartridges.
 
 There the real cluster reaches 91% by time, with 602 GB a mount where the model has about 900. That gap is not explained. By name alone it reaches **83%, which misses the target**.
-A size that adapts to the measured rate might mend that, and was not tried.
+
+All of that loss is mounts: 27,000 of about 205 s, with their seeks, are 2.65 days of 24 drives. The target needs some 345 GB a mount. These were tried on a fifth of Helix, by name alone:
+
+| | days | GB a mount | of the rate with positions |
+| --- | --- | --- | --- |
+| model | 16.23 | 342 | 85.4% |
+| model, windows topped up by a tenth instead of a quarter | 16.12 | 357 | 86.0% |
+| model, told that a cartridge holds 6.7 TB | 15.99 | 381 | 86.7% |
+| real, told so, 4,000 times as fast as life | 16.67 | 298 | 82.1% |
+| real, told so, 1,500 times as fast | 16.02 | 376 | 85.5% |
+| real, not told, 1,500 times as fast | 16.40 | 324 | 83.5% |
+
+So much of the gap to the model is the rehearsal's pace. At 4,000, a tenth of a second is 400 s in which a file that has been read still takes up its window.
+The real runs are compared with one at 4,000 that had positions, which may flatter them by half a point. Smaller top-ups were not taken: 0.7% is not worth twice the requests and polls.
+Taking a name's letters for a stream, and reading the streams side by side, would suit Helix. It would cost far more where a hundred such names were written one after another, and was not built.
 
 ## The scan
 
