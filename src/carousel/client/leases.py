@@ -137,9 +137,12 @@ class _Verdicts(EventLog):
     def __init__(self) -> None:
         super().__init__(None, "")
         self.accepted: dict[object, bool | None] = {}  # by attempt
+        self.offered = asyncio.Event()
 
     def add(self, *fields: object) -> None:
         match fields:
+            case "end", *_:
+                self.offered.set()
             case "verdict", _, attempt, "accepted" | "refused" as word if attempt in self.accepted:
                 self.accepted[attempt] = word == "accepted"
 
@@ -269,10 +272,16 @@ class Leases:
             stack.push_async_callback(storage.close)
             offer = Offer(f"leases@{socket.gethostname()}", lease_pool(root), at_most)
             worker = Worker(site, offer, self._lender, storage, self._lender.verdicts)
-            self._working = asyncio.create_task(pilot.serve(worker))
+            self._working = asyncio.create_task(first(pilot.serve(worker), self._hurry(worker)))
             self._ending = asyncio.create_task(self._until_over(root))
             self._ending.add_done_callback(lambda _: self._lender.changed.set())
             self._stack = stack.pop_all()
+
+    async def _hurry(self, worker: Worker) -> None:
+        """Report each answer at once. A worker gathers them, but here a caller waits for each."""
+        while await self._lender.verdicts.offered.wait():
+            self._lender.verdicts.offered.clear()
+            await worker.flush()
 
     async def _until_over(self, campaign: str) -> None:
         async def refused() -> None:

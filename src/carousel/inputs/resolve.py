@@ -235,7 +235,7 @@ class _Draft:
         self._leave_out(shared, known=False)
         source, _, line = self._rules.shared_place.rpartition(", line ")
         line_number = pl.lit(int(line) if line.isdecimal() else 1, pl.Int64)
-        place = {"source": pl.lit(source), "line": line_number}
+        place = {"source": pl.lit(source or line), "line": line_number}
         self._left_out[-1] = self._left_out[-1].with_columns(own=False, **place)
 
     def _refuse(self, tasks: NDArray[np.bool_], cause: str) -> None:
