@@ -28,3 +28,16 @@ Three of the leader's guesses about workers would be wrong about an engine, and 
 A lease's time limit runs from when it is taken, not from when it is fetched, since a loop may get to it much later.
 
 A loop that is left closes its leases. Otherwise a notebook's cell that raised would keep them, and wait for ever for those same tasks when it is run again.
+
+## Speed
+
+These are single runs of 1,500 files of up to 50 kB, with one coordinator, on 16 cores that had a load of 90 to 130.
+
+| | at first | reporting each answer at once |
+| --- | --- | --- |
+| a `commit`, in a loop over leases that were held for 4 s | 83 ms | 41 ms |
+| all of them, taken and committed one by one | 52 s | 55 s |
+| all of them, committed from 64 threads | 11 s | 15 s |
+
+A worker with long tasks gathers its reports for 80 ms, which spares the leader and delays no slot. But `commit` waits for its verdict, so a loop paid that for each lease.
+What is left is two stores and a log entry, each with its flush. The last row may be the price, or the higher load.

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from carousel.client import Client
 from carousel.errors import BadInput, Forbidden
+from carousel.protocol.api import InventoryQuery
 from carousel.site import init
 from tests.support.batch_systems import installed, until
 from tests.support.clusters import Shell
@@ -139,6 +140,23 @@ def test_the_task_of_a_lost_holder_is_lent_again_and_one_commit_wins(carousel, s
         assert holder.communicate("\n")[0] == ("False\n" if signal == "SIGSTOP" else "")
     assert outputs(carousel, signal) == {name: '"second"'}
     assert not list(carousel.folder.glob("lent/*"))
+
+
+def test_a_run_of_failures_ends_no_loop_while_a_job_is_out(carousel, monkeypatch):
+    monkeypatch.setattr("carousel.client.leases.BREAKER_PATIENCE_S", 0)
+    name = carousel.engine.inventory(InventoryQuery(by="file"))["file"][0]
+    rows = "".join(f"t{n},{name}\n" for n in range(12))
+    (carousel.folder / "tasks.csv").write_text(f"task,file\n{rows}")
+    submit(carousel, "sick", inputs='tasks = "tasks.csv"')
+    with carousel.engine.leases("sick") as leases:
+        *others, slow = sorted(take(leases, 12), key=lambda lease: lease.attempt)
+        for lease in others:
+            lease.fail("the site is down")
+        until(lambda: carousel.engine.campaign("sick").why.limit == "breaker")
+        while leases.take(timeout_s=1.5):
+            pass
+        assert not leases.ended and slow.commit()
+    carousel("cancel", "sick", "--yes")
 
 
 def test_mistakes_are_refused_and_an_unattended_campaign_says_what_it_waits_for(carousel):

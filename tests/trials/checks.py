@@ -21,6 +21,7 @@ from tests.trials.books import CLAIMING, Account, Books
 from tests.trials.fences import Fences
 from tests.trials.recalls import Recalls
 from tests.trials.sites import Declaration, RandomSite
+from tests.trials.sums import wrong_sums
 
 RELEASE_LIMIT_S = 300
 LOST_WORKERS = 5  # after which a task is held
@@ -323,6 +324,8 @@ class Checker(Observer):
             winners = {task: int(campaign.attempt[task]) for task in account.winners}
             same = campaign.state.tolist() == account.states and winners == account.winners
             require(same, "catalog differs", f"{campaign.name} in {whose}")
+        wrong = wrong_sums(catalog, self.books.accounts)
+        require(not wrong, "sums differ", f"{wrong} in {whose}")
         for file, claims in enumerate(catalog.files.claims.tolist()):
             due = sum(len(account.claimants(file)) for account in self.books.accounts)
             require(claims == due, "claims differ", f"file {file} has {claims} in {whose}")

@@ -17,7 +17,7 @@ from typing import Any, Self
 import msgspec
 
 from carousel import files
-from carousel.client.calls import AsyncClient
+from carousel.client.calls import BREAKER_PATIENCE_S, AsyncClient
 from carousel.errors import BadInput, Conflict, Forbidden, Unavailable
 from carousel.eventlog import EventLog
 from carousel.net import security
@@ -152,7 +152,7 @@ class _Lender:
 
     def __init__(self, folder: Path, run: Run) -> None:
         self.ready: deque[Lease] = deque()
-        self.fetching = 0
+        self.fetching = self.taken = 0
         self.verdicts = _Verdicts()
         self.changed = asyncio.Event()
         self._folder, self._run = folder, run
@@ -166,7 +166,11 @@ class _Lender:
         lease = Lease(job, folder, self._run)
         try:
             await self._fetch(job, lease, storage)
-            names = await lease._names_to_store(job.payload.time_limit_s)
+            self.taken += 1
+            try:
+                names = await lease._names_to_store(job.payload.time_limit_s)
+            finally:
+                self.taken -= 1
             store = partial(storage.store_files, job.key, lease.output, names)
             stored = await store()
         except BaseException:
@@ -287,7 +291,14 @@ class Leases:
         async def refused() -> None:
             await asyncio.shield(self._working)
 
-        await first(self._client.wait([campaign]), refused())
+        async def settled() -> None:
+            """A job that is still out may yet show that a failing campaign works."""
+            while await self._client.wait([campaign], breaker_patience_s=BREAKER_PATIENCE_S):
+                if not self._lender.taken:
+                    return
+                await asyncio.sleep(GATHER_S)
+
+        await first(settled(), refused())
 
     async def _take(self, at_most: int, timeout_s: float | None) -> list[Lease]:
         lender, batch = self._lender, list[Lease]()

@@ -205,6 +205,8 @@ class Worker(Node):
         result = Result(
             number, a.campaign, a.task, a.revision, seconds, 1, _SHA256, _OUTPUT, receipts
         )
+        if pair and first.keeps_outputs:
+            result.cpu_ms = result.peak_kib = measure_of(number)
         if run.script.files:
             result.files = run.script.files(number)
             result.size = sum(file.size for file in result.files)
@@ -289,6 +291,11 @@ class Worker(Node):
         if ended:
             self._news().ended += ended
         self._fill(now)
+
+
+def measure_of(attempt: int) -> int:
+    """Make up an attempt's CPU time and peak memory, so that their sums can be checked."""
+    return attempt % 977 + 1
 
 
 def _ended(

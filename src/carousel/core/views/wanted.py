@@ -23,9 +23,11 @@ class WantedSlots:
         """Return the counts. The arguments have each campaign's bytes in the buffer."""
         now, pools = self._context.now, self._of.workforce.pools
         if now >= self._until:
-            queues = self._of.queues.running
+            queues, blocked = self._of.queues.running, self._of.dispatcher.outputs_blocked
             waiting = Counter[tuple[frozenset[str], Resources]]()
             for number, queue in queues.items():
+                if blocked and not queue.frees_room:
+                    continue
                 coming_bytes = claimed.get(number, 0) - staged.get(number, 0)
                 waiting[queue.pools, queue.needs] += self._waiting_tasks(queue, coming_bytes)
             self._slots = {name: _wanted(pool, waiting) for name, pool in pools.items()}
@@ -36,8 +38,6 @@ class WantedSlots:
         """Count the tasks that would start if they had slots, now or when their files arrive."""
         dispatcher, unstarted = self._of.dispatcher, queue.open_tasks - len(queue.runs)
         if not (queue.campaign.may_run and dispatcher.outputs_allowed(queue)):
-            return 0
-        if dispatcher.outputs_blocked and not queue.frees_room:
             return 0
         tasks = queue.startable_tasks()
         if coming_bytes and not queue.only_probed:
