@@ -41,3 +41,8 @@ These are single runs of 1,500 files of up to 50 kB, with one coordinator, on 16
 
 A worker with long tasks gathers its reports for 80 ms, which spares the leader and delays no slot. But `commit` waits for its verdict, so a loop paid that for each lease.
 What is left is two stores and a log entry, each with its flush. The last row may be the price, or the higher load.
+
+## A lease starts when it is taken
+
+At first an attempt started as soon as the client fetched for it. A model that tested it paused a campaign, and was handed 15 more leases. Fetched leases are now attempts that have gone
+ahead of their slots, which the worker already had. So a pause or a tripped breaker takes them back, and run times leave out their wait.

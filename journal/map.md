@@ -23,3 +23,5 @@ It is wholly the client's: a campaign with `function` and `send`. The cluster kn
 A function with a typo is the common failure, and nobody cancels a campaign that they do not know of. So a map of which nothing has worked is cancelled when its error is raised, and any map may step aside.
 
 Results are all fetched before the first is yielded. Yielding them as they commit would need a cursor over the ledger, which only destinations have.
+
+The function was at first unpickled once for each process. A model that tested it wrote `hist.fill(...); return hist`, as a notebook does, and 16 files summed to 29. It is now unpickled for each task.

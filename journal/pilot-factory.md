@@ -39,3 +39,9 @@ conda-forge's Slurm 22.05.9 has no MUNGE plugin, and its `select/cons_tres` does
 and Debian 12 has none, so HTCondor is not in the tests. It was tried once, from Debian 13 in a chroot.
 Four pilots were submitted and two ran. The factory was killed, and its successor added none and withdrew the two that were queued. Jobs that were held for a wrong
 path were logged with HTCondor's reason, and removed.
+
+## What a model found in testing it
+
+- The script asked for `USR1` an hour before the limit, so in a queue of 30 minutes every pilot drained at once and died young. It now gives the worker a deadline on any Slurm, and asks for no signal.
+- `sbatch` refuses `--mem-per-cpu` beside the script's `--mem`. With any such option, a copy without that line is submitted.
+- The submit host's `CUDA_VISIBLE_DEVICES` reached pilots that had asked for no GPU, and two ran tasks on device 0. It is no longer passed on.

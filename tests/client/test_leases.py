@@ -142,6 +142,18 @@ def test_the_task_of_a_lost_holder_is_lent_again_and_one_commit_wins(carousel, s
     assert not list(carousel.folder.glob("lent/*"))
 
 
+def test_a_pause_takes_back_the_leases_that_are_fetched_and_not_taken(carousel):
+    submit(carousel, "paused")
+    with carousel.engine.leases("paused", lent := carousel.folder / "lent") as leases:
+        (lease,) = leases.take(1)
+        assert lease.output.parents[1].stat().st_mode == lent.stat().st_mode
+        until(lambda: len(list(lent.glob("*/*/in/0/*"))) == FILES)
+        carousel("pause", "paused")
+        assert lease.commit() and not leases.take(timeout_s=0.3)
+        carousel("resume", "paused")
+        assert [lease.commit() for lease in leases] == [True] * (FILES - 1)
+
+
 def test_a_run_of_failures_ends_no_loop_while_a_job_is_out(carousel, monkeypatch):
     monkeypatch.setattr("carousel.client.leases.BREAKER_PATIENCE_S", 0)
     name = carousel.engine.inventory(InventoryQuery(by="file"))["file"][0]

@@ -72,6 +72,14 @@ def test_a_closure_runs_on_each_file_and_a_redo_or_a_later_session_gives_the_sam
         job.results()
 
 
+def test_each_task_has_the_globals_as_they_were_at_submission(client):
+    histogram = []
+    job = client.map(lambda path: histogram.append(1) or histogram, datasets="raw")
+    assert job.results() == [[1]] * FILES
+    with pytest.raises(BadInput, match="must stay on the nodes"):
+        client.map(str, datasets="raw", destination={"url": "out", "drop": True})
+
+
 def test_a_function_gets_all_its_inputs_and_columns_and_may_import_a_sent_module(client):
     def describe(first, second, cut):
         import mine

@@ -1,5 +1,7 @@
 """`carousel pilots` with a real Slurm."""
 
+import re
+
 import pytest
 
 from carousel.client import Client
@@ -31,12 +33,19 @@ def jobs():
     return sorted(output_of("squeue", "--noheader", "--array", "--format=%T").split())
 
 
-def test_pilots_come_with_the_work_outlive_their_factory_and_go_with_the_work(carousel, tmp_path):
+def test_pilots_come_with_the_work_outlive_their_factory_and_go_with_the_work(
+    carousel, tmp_path, monkeypatch
+):
     script = f"until [ -e {tmp_path}/go ]; do sleep 0.1; done; echo $SLURM_JOB_ID > {{output}}/job"
+    script += '; [ -z "$CUDA_VISIBLE_DEVICES" ]'
     carousel("submit", carousel.campaign("reco", ["{script}", script], {"datasets": ["raw"]}))
-    log, words = tmp_path / "log", ["--", "--cpus-per-task=2"]
+    log, words = tmp_path / "log", ["--", "--cpus-per-task=2", "--mem-per-cpu=1G", "--time=30"]
+    monkeypatch.setenv("CUDA_VISIBLE_DEVICES", "0")
     with factory(carousel, log, *words) as first:
         until(lambda: carousel.client.campaign("reco").running == 4)
+        ours = r"--cores 2 --memory 2048MiB --deadline 17\d\ds"
+        pids = re.findall(r"(?m)^\d+", output_of("scontrol", "listpids"))
+        assert re.search(ours, output_of("ps", "-ww", "-o", "args", "-p", ",".join(pids)))
         assert "is in use by another process" in carousel(*PILOTS, status=2)
         first.kill()
     with factory(carousel, again := tmp_path / "again", *words):

@@ -77,11 +77,12 @@ def test_a_script_has_its_files_and_variables_and_a_new_image_is_a_new_revision(
     script = """
     [[ $(cat "$CAROUSEL_INPUT") = xx* && -s $CAROUSEL_SENT/work.py && $PWD = "$TMPDIR" ]]
     [[ ! $PYTEST_VERSION && $PATH = /bin:/usr/bin && ! -s $SECRETS/worker.token && -d $SECRETS ]]
+    [[ $HOME = /opt/reco ]]
     echo n 1 > "$CAROUSEL_COUNTERS"
     echo "$(cat /release) $ODD" | sort > "$CAROUSEL_OUTPUT/said"
     """
     env = {"ODD": ODD, "PATH": "/bin:/usr/bin", "SECRETS": str(carousel.site.secrets)}
-    env["APPTAINER_BIND"] = str(carousel.site.folder)
+    env |= {"APPTAINER_BIND": str(carousel.site.folder), "HOME": "/opt/reco"}
     submit(carousel, "reco", ["{script}", script], env, container="old")
     assert said(carousel, "reco") == [f"old {ODD}"] * FILES
     build = ["apptainer", "build", "new.sif", make_image(carousel.folder / "new", "new")]

@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import tempfile
 import threading
 import weakref
 from abc import ABCMeta
@@ -140,7 +139,7 @@ class Client:
         from carousel.client.leases import Leases
 
         leases = Leases(self._client, self._run, campaign)
-        self._run(leases.open(Path(folder or tempfile.gettempdir()).absolute(), at_most))
+        self._run(leases.open(Path(folder) if folder else None, at_most))
         self._leases.add(leases)
         return leases
 

@@ -6,6 +6,7 @@ retries and the choice of one result are those of any task. Only the running of 
 
 import asyncio
 import contextlib
+import secrets
 import socket
 import tempfile
 from collections import deque
@@ -31,7 +32,8 @@ from carousel.worker import pilot
 from carousel.worker.collect import collect
 from carousel.worker.inputs import fetch_each
 from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
-from carousel.worker.node import Offer, Worker
+from carousel.worker.lending import LendingWorker
+from carousel.worker.node import Offer
 from carousel.worker.removal import remove_tree
 
 MAX_LEASES = 10_000
@@ -258,7 +260,7 @@ class Leases:
             )
         return self._run(call)
 
-    async def open(self, parent: Path, at_most: int) -> None:
+    async def open(self, parent: Path | None, at_most: int) -> None:
         site, name = self._client.site, self._campaign
         if not (isinstance(at_most, int) and 1 <= at_most <= MAX_LEASES):
             raise BadInput(f"`at_most` must be from 1 to {MAX_LEASES:,}")
@@ -275,17 +277,17 @@ class Leases:
             storage = StorageClient(site, "worker")
             stack.push_async_callback(storage.close)
             offer = Offer(f"leases@{socket.gethostname()}", lease_pool(root), at_most)
-            worker = Worker(site, offer, self._lender, storage, self._lender.verdicts)
-            self._working = asyncio.create_task(first(pilot.serve(worker), self._hurry(worker)))
+            self._worker = LendingWorker(site, offer, self._lender, storage, self._lender.verdicts)
+            self._working = asyncio.create_task(first(pilot.serve(self._worker), self._hurry()))
             self._ending = asyncio.create_task(self._until_over(root))
             self._ending.add_done_callback(lambda _: self._lender.changed.set())
             self._stack = stack.pop_all()
 
-    async def _hurry(self, worker: Worker) -> None:
+    async def _hurry(self) -> None:
         """Report each answer at once. A worker gathers them, but here a caller waits for each."""
         while await self._lender.verdicts.offered.wait():
             self._lender.verdicts.offered.clear()
-            await worker.flush()
+            await self._worker.flush()
 
     async def _until_over(self, campaign: str) -> None:
         async def refused() -> None:
@@ -318,7 +320,7 @@ class Leases:
             if self.ended or not (lender.ready or timeout_s is None):
                 break
             while lender.ready and len(batch) < max(at_most, 1):
-                if not (lease := lender.ready.popleft()).lapsed:
+                if self._worker.start((lease := lender.ready.popleft()).attempt):
                     lease._taken.set()
                     batch.append(lease)
         return batch
@@ -331,14 +333,15 @@ class Leases:
 
 
 @contextlib.contextmanager
-def _own_folder(parent: Path) -> Iterator[Path]:
+def _own_folder(named: Path | None) -> Iterator[Path]:
     """Make a folder for the leases' files, and remove any that a killed process has left here."""
+    parent = (named or Path(tempfile.gettempdir())).absolute()
     prefix = f"carousel-leases-{socket.gethostname()}_"
     for lock in parent.glob(f"{prefix}*/{files.LOCK_FILE}"):
         with contextlib.suppress(Conflict, OSError), files.locked(lock.parent):
             remove_tree(str(lock.parent))
     files.make_folder(parent)
-    new = Path(tempfile.mkdtemp(prefix="", dir=parent))
+    (new := parent / secrets.token_hex(6)).mkdir(0o777 if named else 0o700)
     with files.locked(new):
         folder = new.rename(parent / (prefix + new.name))
         try:

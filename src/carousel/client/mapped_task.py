@@ -3,7 +3,6 @@
 It runs under the task's own Python, and so imports nothing of Tape Carousel.
 """
 
-import functools
 import pickle
 import sys
 from pathlib import Path
@@ -19,8 +18,8 @@ def pack(function: Any) -> bytes:
     return pickle.dumps((PYTHON, cloudpickle.dumps(function)), protocol=4)
 
 
-@functools.lru_cache(1)
 def unpack(sent: Path) -> Any:
+    """Load the function anew, so that no task sees what an earlier one did to its globals."""
     python, function = pickle.loads((sent / FUNCTION).read_bytes())
     if python != PYTHON:  # its byte code could crash this one, or mean something else
         sys.exit(

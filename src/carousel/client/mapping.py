@@ -8,7 +8,7 @@ import secrets
 import shutil
 import sys
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -33,6 +33,11 @@ def submit(client: "Client", function: Callable[..., object], keys: dict[str, An
     if not callable(function):
         raise BadInput(f"`map` takes a function, not a {type(function).__name__}")
     keys = {key: value for key, value in keys.items() if value is not None}
+    destination = keys.get("destination")
+    if keys.get("intermediate") or (isinstance(destination, Mapping) and destination.get("drop")):
+        raise BadInput(
+            "a map's results must stay on the nodes: leave out `drop` and `intermediate`"
+        )
     inputs = {key: keys.pop(key) for key in INPUT_KEYS if key in keys}
     label = re.sub(r"[^A-Za-z0-9_]", "", getattr(function, "__name__", ""))[:40].strip("_")
     path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ.get('PATH', os.defpath)}"

@@ -1,6 +1,7 @@
 """Lists, submits and removes one pool's pilots, through Slurm's or HTCondor's own commands."""
 
 import os
+import re
 import subprocess
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -11,6 +12,9 @@ from carousel.errors import BadInput, Unavailable
 
 COMMAND_TIMEOUT_S = 120
 LOG = "carousel.{}.err"  # as worker.sub names it
+# SQUEUE_PARTITION and the like would hide pilots. This host's GPUs are not those of a job.
+_NOT_PASSED_ON = "SQUEUE_", "SCANCEL_", "CUDA_VISIBLE_DEVICES"
+_MEMORY_LINE = re.compile(rb"^#SBATCH\s+--mem(-per-[cg]pu)?[= ]\S+\s*?$", re.MULTILINE)
 
 
 class Pilot(NamedTuple):
@@ -48,8 +52,7 @@ class Recipe:
     def run(self, *words: object) -> str:
         """Run one of the batch system's commands, and return what it printed."""
         path = f"{self.carousel.parent}{os.pathsep}{os.environ.get('PATH', os.defpath)}"
-        # A user's SQUEUE_PARTITION and the like would hide pilots, and more would be submitted.
-        env = {k: v for k, v in os.environ.items() if not k.startswith(("SQUEUE_", "SCANCEL_"))}
+        env = {k: v for k, v in os.environ.items() if not k.startswith(_NOT_PASSED_ON)}
         try:
             done = subprocess.run(
                 list(map(str, words)),
@@ -86,7 +89,12 @@ class Slurm:
     def submit(self, count: int) -> list[str]:
         it = self.recipe
         own = f"--job-name={it.name}", f"--array=1-{count}", f"--output={LOG.format('%A_%a')}"
-        job = it.script, it.bundle, "--pool", it.pool, *it.worker_options
+        script = it.script
+        if any(re.match(r"--mem(-per-|=|$)", word) for word in it.submit_options):
+            # sbatch refuses two ways to ask for memory, even if one is only the script's.
+            script = it.logs / "submitted.sbatch"
+            script.write_bytes(_MEMORY_LINE.sub(b"", it.script.read_bytes()))
+        job = script, it.bundle, "--pool", it.pool, *it.worker_options
         answer = it.run("sbatch", *it.submit_options, "--parsable", *own, *job)
         array = answer.strip().rpartition("\n")[2].partition(";")[0]
         if not array.isdigit():

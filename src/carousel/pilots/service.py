@@ -28,7 +28,7 @@ def serve(client: Client, factory: Factory, pool: str, logs: Path, every_s: floa
                 raise NotFound(f"the leader has no pool named {pool!r}")
             if not status.settling:  # a new leader has yet to hear from the workers
                 factory.step(time.monotonic(), row)
-        except (Unavailable, TooFast, Internal) as outage:
+        except (Unavailable, TooFast, Internal, OSError) as outage:
             log.warning("changing nothing for now: %s", outage)
         if time.monotonic() >= tidy_at:
             tidy_at = time.monotonic() + TIDY_S

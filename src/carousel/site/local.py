@@ -228,6 +228,8 @@ def _commands(site: Site, journal: Path | None) -> dict[str, list[str]]:
             *("worker", "--name", worker.name, "--pool", worker.pool),
             *("--slots", str(worker.slots), "--scratch", str(site.data(worker.name)), *recorded),
         ]
+    for worker in site.cluster.worker[1:]:  # two must not hand out the same devices
+        words[worker.name] += ["--gpus", "none"]
     return {name: [*CAROUSEL, *own, "--cluster", str(site.folder)] for name, own in words.items()}
 
 

@@ -18,11 +18,12 @@ def outside(pilots: Mapping[str, str], inside: Mapping[str, str]) -> dict[str, s
 
 
 class Container:
-    def __init__(self, image: str, may_use_setuid: bool) -> None:
+    def __init__(self, image: str, home: str | None, may_use_setuid: bool) -> None:
         self._image = image
         # Without the first, a shell would expand the variables' values, and so run a task's name.
         self._options = ["--no-eval", "--cleanenv", "--no-home"]
         self._options += ["--userns"] * (not may_use_setuid)
+        self._options += [f"--home={home}"] * bool(home)  # it refuses that variable
         self._options += [_mount(SOFTWARE)] * os.path.isdir(SOFTWARE)
         self._read_only: set[str] = set()
 

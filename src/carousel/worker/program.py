@@ -37,7 +37,9 @@ class Program:
         if payload.container:
             self._env = outside(env, own | payload.env)
             self.container = Container(
-                payload.container, not (setup.hidden or payload.trace_processes)
+                payload.container,
+                payload.env.get("HOME"),
+                not (setup.hidden or payload.trace_processes),
             )
         self._folder_names = [name for name in ("PWD", "TMPDIR") if name not in payload.env]
         self._common_env: tuple[bytes, ...] | None = None

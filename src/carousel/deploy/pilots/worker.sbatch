@@ -11,8 +11,6 @@
 #SBATCH --mem=16G
 #SBATCH --time=24:00:00
 #SBATCH --requeue
-# Drain an hour before the limit. Make this longer than a task takes.
-#SBATCH --signal=B:USR1@3600
 set -euo pipefail
 trap 'exit 0' USR1
 
@@ -21,11 +19,16 @@ shift
 limits=(--cores "$SLURM_CPUS_ON_NODE")
 if [[ ${SLURM_MEM_PER_NODE:-0} != 0 ]]; then
     limits+=(--memory "${SLURM_MEM_PER_NODE}MiB")
+elif [[ ${SLURM_MEM_PER_CPU:-0} != 0 ]]; then
+    limits+=(--memory "$((SLURM_MEM_PER_CPU * SLURM_CPUS_ON_NODE))MiB")
 fi
-if [[ -n ${SLURM_JOB_END_TIME:-} ]]; then # Slurm 23.02 and later
-    left_s=$((SLURM_JOB_END_TIME - $(date +%s) - 30))
+# The worker starts no task that would outlast the job. Slurm sets the variable from 23.02 on.
+end=${SLURM_JOB_END_TIME:-$(SLURM_TIME_FORMAT=%s squeue -h -t R -j "$SLURM_JOB_ID" -o '%A %e' |
+    sed -n "s/^$SLURM_JOB_ID //p" || true)}
+if [[ $end =~ ^[0-9]+$ ]]; then
+    left_s=$((end - $(date +%s) - 30))
     limits+=(--deadline "$((left_s > 0 ? left_s : 0))s")
 fi
 
-# With B:, Slurm signals only this process, so the worker has to take its place.
+# With --signal=B:USR1@N, Slurm signals only this process, so the worker takes its place.
 exec carousel worker --cluster "$bundle" --idle-timeout 10m "${limits[@]}" "$@"
