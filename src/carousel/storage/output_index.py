@@ -31,6 +31,7 @@ FOLDERS = 256
 PAGE_BYTES = 1024  # a commit writes every page that it touches, and a bad sector takes a whole page
 CACHE_KIB = 16 * 1024
 WAL_LIMIT_BYTES = 16 << 20
+CHECKPOINT_BYTES = 1 << 20  # all receipts wait while SQLite copies so much of its log
 BALLAST_STEP_BYTES = 256 << 10
 ROWS_ON_FULL_DISK = 4
 WRITE_VERSION_AT, LAST_WRITE_VERSION = 18, b"\2"  # in the header of SQLite's file
@@ -232,7 +233,7 @@ class OutputIndex:
         try:
             for pragma in (
                 f"page_size = {PAGE_BYTES}",
-                f"wal_autocheckpoint = {WAL_LIMIT_BYTES // PAGE_BYTES // 2}",
+                f"wal_autocheckpoint = {CHECKPOINT_BYTES // PAGE_BYTES}",
                 "auto_vacuum = FULL",
                 "journal_mode = WAL",
                 "synchronous = FULL",

@@ -62,8 +62,8 @@ class Expected(msgspec.Struct):
     may_have_no_byte: bool
 
 
-def clear_up(folder: str, values: Values, expected: Expected, log_tail: str) -> Survey:
-    """Leave only the output, and perhaps a spare in `spare_of(folder)`. Raises NoResult."""
+def take_output(folder: str, values: Values, expected: Expected, log_tail: str) -> Survey:
+    """Check the output, and perhaps put a spare in `spare_of(folder)`. Raises NoResult."""
     spent_bytes, *_ = map(writeback.check, values.inputs)
     if os.access(values.sent, os.F_OK):
         for path in files_under(Path(values.sent)):
@@ -83,9 +83,12 @@ def clear_up(folder: str, values: Values, expected: Expected, log_tail: str) -> 
     if spent_bytes >= spares.LEAST_BYTES:
         spare = Path(spare_of(folder), spares.NAME)
         spares.set_aside(Path(values.inputs[0]), Path(values.inputs_file), spare)
+    return output
+
+
+def leave_only_output(folder: str) -> None:
     remove_tree(f"{folder}/in")
     remove_tree(f"{folder}/work")
-    return output
 
 
 def read_counters(folder: str, log_tail: str) -> str:

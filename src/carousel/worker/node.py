@@ -53,7 +53,7 @@ from carousel.worker.offers import Offers
 KEPT_RESULTS_PER_SLOT = 16
 KEPT_RESULTS_AT_LEAST = 1_000
 SLOTS_PER_AHEAD = 2  # for so many slots, one waiting attempt may fetch its inputs
-LEAD_S = 0.1  # it asks for as many more attempts as it has got through in this time
+LEAD_S = 0.2  # it asks for as many more attempts as it has got through in this time
 SURPLUS_S = 1.0  # and it hands those back that it would no longer start in this time
 GAP_S_PER_EXTRA, MOST_GAP_S = 1e-4, 0.01  # with those in hand, its reports can be fewer
 STALE_PAUSES = Backoff(0.01, 1)

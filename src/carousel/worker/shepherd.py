@@ -136,9 +136,11 @@ class Shepherd:
         size, fresh = output.size, time.monotonic() < self._began + TARGETS_S
         resident_bytes = self._resident.size_bytes if self._resident else 0
         if not (targets and fresh and (begin.terse or size > SMALL_BYTES)):
+            folder.leave_only_output(begin.folder)
             return send(orders.Made(output, [], resident_bytes, measures))
         names = [name for name, _ in targets]
         send(orders.Made(Survey(output.sha256, output.files, b""), names, resident_bytes, measures))
+        folder.leave_only_output(begin.folder)
         key = OutputKey(attempt.campaign, attempt.task, attempt.attempt)
         self._store(orders.Store(key, values.output, output, targets))
 
@@ -209,9 +211,12 @@ class Shepherd:
                 self._tether.send(orders.Freed())
             had_files = work_was_used()
             counters = folder.read_counters(begin.folder, answer.tail)
-            output = folder.clear_up(begin.folder, values, expected, answer.tail)
+            output = folder.take_output(begin.folder, values, expected, answer.tail)
             sizes = [file.size for file in output.files if file.name not in kept]
             had_files |= writeback.wrote_more(answer.written_bytes, sizes)
+            # A short task leaves this until its slot is free, unless the check would flush it all.
+            if self._has_spoken or had_files or answer.removed_in:
+                folder.leave_only_output(begin.folder)
             if had_files or answer.removed_in:
                 writeback.check_disks(begin.folder, since, had_files, answer.removed_in)
         cpu_ms = max(round(1_000 * self._cpu_s()) - round(1_000 * before_s), 0)
