@@ -23,7 +23,7 @@ import msgspec
 from carousel import files, streams
 from carousel.errors import CarouselError, Conflict
 from carousel.protocol.storage import ROW_BYTES, OutputKey
-from carousel.storage import disk
+from carousel.storage import disk, filing
 
 log = logging.getLogger(__name__)
 
@@ -255,12 +255,12 @@ class OutputIndex:
         for path in self._layout.pending.iterdir():
             try:
                 if path.name.isdigit() and self.get(int(path.name)):
-                    self._place(int(path.name))
-                    files.sync(self._layout.folder_of(int(path.name)))
+                    for _, error in self._place([int(path.name)]):
+                        raise error
                 else:
                     path.unlink()
-            except OSError as error:
-                log.error("a pending output cannot be settled: %s", error)
+            except OSError as trouble:
+                log.error("a pending output cannot be settled: %s", trouble)
         files.sync(self._layout.folder)
 
     def usage(self) -> tuple[int, dict[int, int]]:
@@ -327,26 +327,21 @@ class OutputIndex:
             return [verdict for draft in drafts for verdict in self.add_large([draft])]
         held = {row.attempt: row for row in self.get_many(attempts)}
         errors, pending = dict[int, CarouselError](), dict[int, Output]()
+        for output, _ in drafts:
+            with _noting(errors, output.attempt):
+                if (old := held.get(output.attempt)) and old != output:
+                    if self._layout.is_good(old):
+                        old.check_same(output.key, output.sha256)
+                    self.remove([old.attempt])
+                pending[output.attempt] = output
         try:
-            for output, draft in drafts:
-                with _noting(errors, output.attempt):
-                    if (old := held.get(output.attempt)) and old != output:
-                        if self._layout.is_good(old):
-                            old.check_same(output.key, output.sha256)
-                        self.remove([old.attempt])
-                    os.replace(draft, self._pending(output.attempt))
-                    pending[output.attempt] = output
-            if pending:
-                files.sync(self._layout.pending)
-                self._insert(list(pending.values()))
-            placed = []
-            for attempt in list(pending):
-                with _noting(errors, attempt):
-                    self._place(attempt)
-                    placed.append(pending.pop(attempt).attempt)
-            for attempt in placed:  # with a journal, the first fsync does the work of all
-                with _noting(errors, attempt):
-                    files.sync(self._layout.folder_of(attempt))
+            moves = [(path, self._pending(o.attempt)) for o, path in drafts if o.attempt in pending]
+            outcomes = zip(pending, filing.move_all(moves), strict=True)
+            errors |= {attempt: disk.failure(error) for attempt, error in outcomes if error}
+            if added := [attempt for attempt in pending if attempt not in errors]:
+                self._insert([pending[attempt] for attempt in added])
+            errors |= {attempt: disk.failure(error) for attempt, error in self._place(added)}
+            pending = {attempt: pending[attempt] for attempt in pending.keys() & errors}
         finally:
             for attempt in pending:
                 with contextlib.suppress(OSError):
@@ -465,13 +460,20 @@ class OutputIndex:
     def _pending(self, attempt: int) -> str:
         return f"{self._layout.pending}/{attempt}"
 
-    def _place(self, attempt: int) -> None:
-        folder = self._layout.folder_of(attempt)
-        try:
-            os.replace(self._pending(attempt), f"{folder}/{attempt}")
-        except FileNotFoundError:
-            files.make_folder(folder)
-            os.replace(self._pending(attempt), f"{folder}/{attempt}")
+    def _place(self, attempts: list[int]) -> list[tuple[int, OSError]]:
+        """Move these files out of `pending/` durably, and return those that have failed."""
+        moves = [(self._pending(a), f"{self._layout.folder_of(a)}/{a}") for a in attempts]
+        failed = []
+        for attempt, error in zip(attempts, filing.move_all(moves), strict=True):
+            try:
+                if isinstance(error, FileNotFoundError):
+                    files.make_folder(self._layout.folder_of(attempt))
+                    files.move(Path(self._pending(attempt)), self._layout.file(attempt))
+                elif error:
+                    failed.append((attempt, error))
+            except OSError as again:
+                failed.append((attempt, again))
+        return failed
 
 
 @contextlib.contextmanager

@@ -1,0 +1,3 @@
+from array import array
+
+def perform_all(calls: bytes, errors: array[int], /) -> None: ...
