@@ -111,7 +111,9 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [containing-commands](containing-commands.md) | leaving no process behind |
 | [hiding-secrets](hiding-secrets.md) | hiding the cluster's secrets from a payload |
 | [cost-of-the-workers-guards](cost-of-the-workers-guards.md) | what tracing and flushing cost a task. **Replaced** for tracing by [statuses-alone](statuses-alone.md) |
-| [one-process-an-attempt](one-process-an-attempt.md) | shepherds that fetch and store, the native spawner, and Python functions |
+| [one-process-an-attempt](one-process-an-attempt.md) | shepherds that fetch and store, the native spawner, and Python functions. Its roofline is **Replaced** by [small-files](small-files.md) |
+| [small-files](small-files.md) | what limits their rate on 32 cores, and the peers' rates |
+| [calls-of-a-function](calls-of-a-function.md) | what one call may leave to the next |
 | [bad-hosts](bad-hosts.md) | keeping the sound host busy when most hosts fail everything |
 | [greedy-tasks](greedy-tasks.md) | stopping a task before the batch system kills its pilot |
 | [parting-suspects](parting-suspects.md) | finding the task that kills its pilots, without holding its neighbours |
