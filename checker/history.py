@@ -246,6 +246,20 @@ class History:
             written_at[node] = row["at"]
         return copies
 
+    def is_handed_over(self, first: Copy, second: Copy) -> bool:
+        """Return whether the second copy came from the first's node, as that stopped in good order.
+
+        Tape's journal must have a read of the file before the first copy, and none from then on.
+        """
+        faults = self.during(second.came, second.came, "storage")
+        is_stopping = any((fault.node, fault.how) == (first.node, "restart") for fault in faults)
+        if not is_stopping or first.missed < second.came - SLACK_S:
+            return False
+        stamps = (row["at"] for row in self.rows["tape_read"] if row["file"] == first.file)
+        times = (stamp - offset_s for stamp in stamps for offset_s in self._date_offsets)
+        read_at = max((at for at in times if at < second.came + SLACK_S), default=math.inf)
+        return read_at < first.came + SLACK_S
+
     def winner(self, campaign: str, task: str) -> dict | None:
         return self.final.get(campaign, {"winners": {}})["winners"].get(task)
 

@@ -80,6 +80,8 @@ def no_rereads(h: History) -> Found:
                 f.node in (first.node, second.node, "all") and f.how != "restart" for f in faults
             ):
                 continue
+            if h.is_handed_over(first, second):
+                continue
             since = min(first.last_seen, second.came)
             wanted = any(
                 since < high and low < min(high, second.came)

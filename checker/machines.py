@@ -18,6 +18,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
+from checker import tape_reads
 from checker.local import until
 
 FIRST_GROUP, MOST_MACHINES = 61_000, 30
@@ -118,6 +119,8 @@ class Machine:
             words = ["--name", self.name, "--slots", SLOTS, "--scratch", self.data, "--pool", POOL]
         else:
             words = ["--data", self.data, self.name]
+        if self.kind == "tape":
+            words += ["--journal", self._record / tape_reads.FOLDER]
         command = [self.program, self.kind, *words, "--cluster", self.cluster]
         self._node = self._spawn(command, "node.log", env)
 

@@ -5,6 +5,8 @@ import os
 import time
 from pathlib import Path
 
+from checker import tape_reads
+
 FORMAT = 1
 # The least change of the date that is noted.
 JUMP_S = 0.05
@@ -47,7 +49,7 @@ def _origin(path: Path) -> float:
 
 def read(folder: Path) -> list[dict]:
     """Every row under the folder, in order of time."""
-    rows = []
+    rows = list(tape_reads.rows(folder))
     for path in folder.rglob("*.jsonl"):
         if not path.name.endswith(f".v{FORMAT}.jsonl"):
             raise SystemExit(f"{path} is not a record of format {FORMAT}")

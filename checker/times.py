@@ -189,5 +189,6 @@ def _read_again(h: History, start: float, end: float) -> Iterator[set[str]]:
     """The two nodes of each file that came a second time while the first copy was still wanted."""
     for file, copies in h.copies_of.items():
         for first, second in itertools.pairwise(copies):
-            if start < second.came < end and h.claimants(file, first.came, second.came):
+            is_recall = start < second.came < end and not h.is_handed_over(first, second)
+            if is_recall and h.claimants(file, first.came, second.came):
                 yield {first.node, second.node}

@@ -1,0 +1,46 @@
+"""The judge tells a hot file's hand-over from a second recall by the journal of tape."""
+
+import json
+
+import pytest
+
+from checker import judge, tape_reads
+from checker.history import History
+from checker.record import read
+
+
+@pytest.mark.parametrize("is_gateway", [False, True])
+@pytest.mark.parametrize(
+    ("read_at", "stopped", "left_at", "rereads"),
+    [
+        ([9], "s1", 52, 0),
+        ([9, 80], "s1", 52, 0),
+        ([9, 50.5], "s1", 52, 1),
+        ([9, 20], "s1", 52, 1),
+        ([], "s1", 52, 1),
+        ([9], "s3", 52, 1),
+        ([9], "s1", 50.5, 1),
+    ],
+)
+def test_a_second_copy_is_excused_only_if_tape_did_not_bring_it(
+    tmp_path, is_gateway, read_at, stopped, left_at, rereads
+):
+    """The file comes to s1 at second 10, and to s2 at 51. A node restarts from 50 to 55."""
+    events = [["origin", 5, 400]]
+    for at in read_at:
+        mine = ["read", 0, 1, 7, 0, (at - 5) * 400, False]
+        events.append(["copying", at, 1, 7, "/raw/7"] if is_gateway else mine)
+    (folder := tmp_path / tape_reads.FOLDER).mkdir()
+    (folder / "tape.1.1.events").write_text("".join(f"{json.dumps(it)}\n" for it in events) + "[")
+    sample = {"kind": "buffer", "node": "s1", "first": False, "came": [], "went": []}
+    asking = {"verb": "submit", "asked": 0, "tasks": None, "refused": False}
+    rows = [
+        {"kind": "declared", "at": 0, "campaign": "a", "tasks": {"t": [7]}},
+        {"kind": "request", "at": 0, "campaign": "a", **asking},
+        {"kind": "begin", "at": 50, "fault": "storage", "node": stopped, "how": "restart"},
+        {"kind": "end", "at": 55, "node": stopped},
+        sample | {"at": 10, "came": [7]},
+        sample | {"at": 51, "came": [7], "node": "s2"},
+        sample | {"at": left_at, "since": left_at, "went": [7]},
+    ]
+    assert len(list(judge.no_rereads(History(rows + read(tmp_path))))) == rereads
