@@ -4,8 +4,9 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from functools import partial
 
-from checker.holdups import has_idled_the_drives
+from checker import holdups
 
 # Between machines' clocks.
 SLACK_S = 0.1
@@ -20,6 +21,8 @@ PRODUCED = "p-"
 
 # The default number of further attempts after a failure.
 RETRIES = 3
+# So many that fail in a row trip a breaker.
+BREAKER_TASKS = 8
 
 Span = tuple[float, float]
 
@@ -176,9 +179,10 @@ class History:
                 ends = (then for then, words in history[place:] if " open: " in words)
             else:
                 continue
-            yield Yield(at, next(ends, math.inf), tasks, self._may_yield(final["campaign"], at))
+            allowed = self._may_yield(final["campaign"], at, is_whole=not tasks)
+            yield Yield(at, next(ends, math.inf), tasks, allowed)
 
-    def _may_yield(self, campaign: str, at: float) -> bool:
+    def _may_yield(self, campaign: str, at: float, *, is_whole: bool) -> bool:
         """The time runs from the first of the decisions that have followed each other."""
         after_s, since = None, math.inf
         for row in self.rows["yield_after"]:
@@ -187,14 +191,36 @@ class History:
                 since = math.inf if after_s is None else min(since, row["asked"])
         if after_s is None or (start := at + SLACK_S - after_s) < since:
             return False
-        sick = any(fault.node == campaign for fault in self.during(start, start, "campaign"))
-        return sick or self._is_slower_than_a_sharer(campaign, start, at)
+        scenes = self.during(start, start, "campaign")
+        sickness = next((f.how for f in scenes if f.node == campaign and at <= f.end), None)
+        if sickness:
+            holds_up = partial(holdups.is_in_the_way, campaign)
+        else:
+            sharers = self._sharers_ahead(campaign, start, at)
+            holds_up = partial(holdups.keeps_files_out, campaign, sharers)
+        rows = self.between("usage", since, at)
+        rows += [row | {"at": at} for row in rows[-1:]]
+        is_halted = sickness == "no-workers" or (sickness and self._is_halted(campaign, at))
+        if is_whole and not is_halted and not holdups.has_idled_the_drives(rows, holds_up):
+            return False
+        return holdups.has_held_up(rows, holds_up, after_s, is_sick=bool(sickness))
 
-    def _is_slower_than_a_sharer(self, campaign: str, start: float, at: float) -> bool:
-        """Return whether another's task has waited since `start` for one of its files.
+    def _is_halted(self, campaign: str, at: float) -> bool:
+        """Return whether it was paused, or its last runs could have tripped its breaker."""
+        runs = (
+            run for task in self.declared[campaign]["tasks"] for run in self.runs[campaign, task]
+        )
+        ended = [run for run in runs if run["end"] and run["end"]["at"] <= at + SLACK_S]
+        won_at = max((run["at"] for run in ended if not run["end"]["failed"]), default=0)
+        failed = {
+            run["task"] for run in ended if run["end"]["failed"] and run["end"]["at"] > won_at
+        }
+        return len(failed) >= BREAKER_TASKS or self._is_paused(campaign, at, at)
 
-        That task's campaign must not be paused, and must have left this one behind with a copy.
-        This one must have been over budget, and have kept the drives idle.
+    def _sharers_ahead(self, campaign: str, start: float, at: float) -> set[str]:
+        """Return the campaigns with a task that has waited since `start` for one of its files.
+
+        They must not be paused, and must have left this one behind with a copy.
         """
 
         def waits(name: str, task: str) -> bool:
@@ -210,16 +236,13 @@ class History:
             for other, task in self.readers[file]
             if waits(other, task)
         }
-        ahead = {
+        return {
             other
             for other in sharers
             if not self._is_paused(other, start, at)
             for file in pinned
             if not any(name == other and waits(name, task) for name, task in self.readers[file])
         }
-        rows = self.between("usage", 0, at)
-        rows += [row | {"at": at} for row in rows[-1:]]
-        return has_idled_the_drives(rows, campaign, ahead, at + SLACK_S - start)
 
     def _is_paused(self, campaign: str, start: float, end: float) -> bool:
         """Return whether the campaign was surely paused for all of that time."""

@@ -53,3 +53,18 @@ In turn it no longer asks for a sharer that is twice as quick, which the rule ne
 Adding that condition to the scheduler was tried, and lost. With four slots, equal tasks and one campaign on every second file of another, the smaller ends after 81,500 s if the larger yields, and has not ended after 100,000 s if not.
 
 The same run found a fault: the campaign that pinned 0.5 MB stood aside before the one that pinned 4.2 MB. Slow campaigns were weighed by their held tasks' bytes, and so all alike.
+
+## A review of that judge
+
+A second model compared it with the manual, and found it laxer in four ways. Eight forged histories that it had passed now fail.
+
+| It excused | Now |
+| --- | --- |
+| any yield of a scene's sick campaign, even if nobody waited | the statuses must show the holdup, for the whole time |
+| a sick campaign that stood aside though it could run, with busy drives | only if it is paused, has no workers, or its last eight tasks have failed |
+| a yield after the campaign had been resumed | the same |
+| a quarter of each time, which is 3 h of 12 | 2 s. Real yields of sound campaigns showed at least 13.3 s of 15 |
+
+Dropping "twice as quick" was right, since the manual has no such condition. The 111 yields in the record of seed 2 still pass.
+A first version asked idle drives of every campaign with failing tasks. An earlier record refuted that: only its failing tasks were left in the buffer, and they had all failed in a row.
+The judge still cannot see the real budget, and takes the lowest. Nor does it check that a sick campaign is the cause of the other's wait.

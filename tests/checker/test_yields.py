@@ -31,6 +31,7 @@ def record(
     wants=(4,),
     verbs=("submit",),
     usage=lambda at: {"fed_drives": 4},
+    steered=((10, "pause"),),
 ):
     """The tasks t1 and t2 use up their retries. The campaign yields from second 49 to 70."""
     tasks = {f"t{n}": [n] for n in (1, 2, 3, 4)}
@@ -42,7 +43,11 @@ def record(
         {"kind": "declared", "at": 0, "campaign": "b", "tasks": {"t": [*wants]}, "task_s": 1},
         *({"kind": "request", "at": 0, "campaign": "b", **asking, "verb": it} for it in verbs),
         {"kind": "request", "at": 0, "campaign": "a", **asking},
-        {"kind": "begin", "at": sick_at, "fault": "campaign", "node": "a", "how": "paused"},
+        {"kind": "begin", "at": sick_at, "fault": "campaign", "node": "a", "how": "sick"},
+        *(
+            {"kind": "request", "at": at, "campaign": "a", **asking, "verb": it}
+            for at, it in steered
+        ),
         sample | {"at": 2, "came": [1, 2, 3]},
         sample | {"at": left_at, "since": left_at, "went": list(went)},
         {"kind": "status", "at": 51, "alarms": ["a held other campaigns up"] * told},
@@ -66,7 +71,18 @@ def record(
         ({"decisions": ((25, 30),)}, 1, 1),
         ({"sick_at": 25}, 1, 1),
         ({"sick_at": 90}, 1, 1),
+        ({"usage": lambda at: {"others_ready": 1}}, 1, 1),
+        ({"usage": lambda at: {"others_ready": 1}, "what": DEFERRED}, 1, 1),
+        ({"usage": lambda at: {"backlog": 0}}, 1, 1),
+        ({"usage": lambda at: {"others_ready": at < 40}}, 1, 1),
+        ({"usage": lambda at: {"others_ready": 30 < at < 40}}, 0, 0),
+        ({"steered": ((10, "pause"), (40, "resume"))}, 1, 1),
+        ({"steered": ()}, 1, 1),
+        ({"steered": (), "what": DEFERRED}, 0, 0),
+        ({"steered": (), "usage": lambda at: {}}, 0, 0),
         (SLOW, 0, 0),
+        (SLOW | {"usage": lambda at: {"backlog": 3 if at > 24 else 1}}, 1, 1),
+        (SLOW | {"usage": lambda at: {"drive_bytes_per_s": 12}}, 1, 1),
         (SLOW | {"wants": [5]}, 1, 1),
         (SLOW | {"wants": [1, 2, 3, 4]}, 1, 1),
         (SLOW | {"verbs": ["submit", "pause"]}, 1, 1),
@@ -90,3 +106,8 @@ def test_a_yield_excuses_only_its_own_deletes(change, early_deletes, wrong_yield
     history = record(**change)
     assert len(list(judge.claims(history))) == early_deletes
     assert len(list(yields.yields_by_decision(history))) == wrong_yields
+
+
+def test_a_campaign_whose_last_runs_have_all_failed_need_not_idle_the_drives(monkeypatch):
+    monkeypatch.setattr("checker.history.BREAKER_TASKS", 2)
+    assert not list(yields.yields_by_decision(record(steered=())))
