@@ -10,7 +10,9 @@ import shutil
 import signal
 import sys
 import tempfile
+import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 from urllib.parse import urlsplit
@@ -34,6 +36,7 @@ log = logging.getLogger(__name__)
 
 REVIEW_EVERY_S = 1
 TIME_LIMIT_S = 60  # for a hook to take one notice
+FRESH_S = 1  # for so long after a leader was confirmed, no successor has sent a notice
 PAUSES = Backoff(1, 300)
 ERROR_TAIL_BYTES = 300
 TEXT_CHARACTERS = 30_000  # of up to 4 bytes. Linux runs no program with a variable of 128 KiB
@@ -122,13 +125,13 @@ class Notifier:
         leader, name, pause_s = self._leader, spec.name, 0.0
         while (hook := self._notices.hooks.get(name)) and hook.spec == spec and hook.queue:
             notice = replace(hook.queue[0], maybe_repeat=hook.queue[0].id in self._tried)
+            last_check = partial(self._confirm_again, time.monotonic())
             try:
-                await leader.confirm()  # the notice is durable, and no other leader will send it
+                await leader.confirm()  # the notice is durable, and no other leader has sent it
+                self._tried.add(notice.id)
+                await self._give(spec, notice, hook.maker == "owner", last_check)
             except Unavailable:
                 return
-            self._tried.add(notice.id)
-            try:
-                await self._give(spec, notice, hook.maker == "owner")
             except _Refused as refusal:
                 message = f"the hook {name} takes no notices, and is being tried again: {refusal}"
                 way_out = (f"carousel notify remove {shlex.quote(name)}",)
@@ -140,16 +143,34 @@ class Notifier:
                 self._tried.discard(notice.id)
                 pause_s = 0
 
-    async def _give(self, spec: SetHook, notice: Notice, by_owner: bool) -> None:
+    async def _confirm_again(self, asked_at: float) -> None:
+        """Raise Unavailable if this leader was replaced while it stood still since `asked_at`.
+
+        Its first try would else follow its successor's repeat. A slow log gets ever more patience.
+        """
+        patience_s = FRESH_S
+        while time.monotonic() > asked_at + patience_s:
+            asked_at, patience_s = time.monotonic(), 2 * patience_s
+            await self._leader.confirm()
+
+    async def _give(
+        self, spec: SetHook, notice: Notice, by_owner: bool, last_check: webhooks.Check
+    ) -> None:
         try:
-            await (self._run(spec, notice) if spec.program else _post(spec, notice, by_owner))
-        except _Refused:
+            if spec.program:
+                await self._run(spec, notice, last_check)
+            else:
+                await _post(spec, notice, by_owner, last_check)
+        except (_Refused, Unavailable):
             raise
         except Exception as error:  # its words might quote the hook
             raise _Refused(f"the leader failed with {type(error).__name__}") from None
 
-    async def _run(self, spec: SetHook, notice: Notice) -> None:
-        """It ends with this coordinator, since the next leader will run it again."""
+    async def _run(self, spec: SetHook, notice: Notice, last_check: webhooks.Check) -> None:
+        """Run the hook's command, which has the whole notice from its start.
+
+        It ends with this coordinator, since the next leader will run it again.
+        """
         name, *words = spec.program or [""]
         text = notice.text[:TEXT_CHARACTERS].replace("\0", "")
         told = {"ID": notice.id, "EVENT": notice.event, "TEXT": text}
@@ -157,18 +178,21 @@ class Notifier:
             program = shutil.which(self._cwd / name if "/" in name else name)
             if program is None:
                 raise _Refused(f"the leader has no program {name}")
-            with tempfile.TemporaryFile() as errors:
+            with tempfile.TemporaryFile() as errors, open(os.memfd_create("notice"), "wb") as given:
+                given.write(msgspec.json.encode(notice) + b"\n")
+                given.seek(0)
+                await last_check()
                 process = await asyncio.create_subprocess_exec(
                     *[sys.executable, "-I", "-S", die_with_parent.__file__, str(os.getpid())],
                     *[program, *words],
-                    stdin=asyncio.subprocess.PIPE,
+                    stdin=given,
                     stdout=asyncio.subprocess.DEVNULL,
                     stderr=errors,
                     cwd=self._cwd,
                     env=os.environ | {f"CAROUSEL_NOTICE_{key}": x for key, x in told.items()},
                     start_new_session=True,
                 )
-                status = await _feed(process, msgspec.json.encode(notice) + b"\n")
+                status = await _wait_for(process)
                 errors.seek(max(0, errors.seek(0, os.SEEK_END) - ERROR_TAIL_BYTES))
                 said = " ".join(errors.read().decode(errors="replace").split())
         except TimeoutError:
@@ -188,11 +212,9 @@ def _blank(said: str, words: list[str]) -> str:
     return re.sub(r"\w{4,}", lambda found: "***" if found[0] in own else found[0], said)
 
 
-async def _feed(process: asyncio.subprocess.Process, data: bytes) -> int:
+async def _wait_for(process: asyncio.subprocess.Process) -> int:
     try:
         async with asyncio.timeout(TIME_LIMIT_S):
-            with contextlib.suppress(RuntimeError):  # uvloop's word for a pipe that has closed
-                await process.communicate(data)
             return await process.wait()
     finally:
         if process.returncode is None:
@@ -200,7 +222,7 @@ async def _feed(process: asyncio.subprocess.Process, data: bytes) -> int:
                 os.killpg(process.pid, signal.SIGKILL)
 
 
-async def _post(spec: SetHook, notice: Notice, by_owner: bool) -> None:
+async def _post(spec: SetHook, notice: Notice, by_owner: bool, last_check: webhooks.Check) -> None:
     """No error quotes the URL, whose path is often a secret."""
     headers, host = (
         {"Content-Type": "application/json", "Idempotency-Key": notice.id},
@@ -209,7 +231,7 @@ async def _post(spec: SetHook, notice: Notice, by_owner: bool) -> None:
     body = msgspec.json.encode(notice)
     try:
         async with (
-            webhooks.session(TIME_LIMIT_S, by_owner) as session,
+            webhooks.session(TIME_LIMIT_S, by_owner, last_check) as session,
             session.post(
                 spec.url or "", data=body, headers=headers, allow_redirects=False, proxy=spec.proxy
             ) as reply,

@@ -2,6 +2,7 @@
 
 import errno
 import socket
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from ipaddress import IPv6Address, ip_address
 from urllib.parse import urlsplit
@@ -11,6 +12,8 @@ import aiohttp
 from carousel.errors import Forbidden
 
 LOCAL = "a loopback or link-local address, which only an operator's hook may have"
+
+Check = Callable[[], Awaitable[None]]
 
 
 def is_local(address: str) -> bool:
@@ -27,9 +30,12 @@ def require_elsewhere(url: str) -> None:
             raise Forbidden(f"{host} is {LOCAL}")
 
 
-def session(timeout_s: float, by_owner: bool) -> aiohttp.ClientSession:
-    """Not the cluster's own, which would show its token to the webhook."""
+def session(timeout_s: float, by_owner: bool, last_check: Check) -> aiohttp.ClientSession:
+    """Return a session without the cluster's token. Once connected, it awaits `last_check`."""
+    trace = aiohttp.TraceConfig()
+    trace.on_connection_create_end.append(lambda *_: last_check())
     return aiohttp.ClientSession(
+        trace_configs=[trace],
         timeout=aiohttp.ClientTimeout(total=timeout_s),
         cookie_jar=aiohttp.DummyCookieJar(),
         connector=aiohttp.TCPConnector(limit=0, socket_factory=_guarded if by_owner else None),
