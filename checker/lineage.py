@@ -186,7 +186,9 @@ def notifies(h: History) -> Found:
         if len(first) != 1 or later > (first[0] > backup_at - RECORDED_S):
             yield f"the end of {name} was told of under {len(told)} ids"
     seen = set()
-    for notice in (row["notice"] for row in h.rows["notice"]):
+    # A command gets its notice as it starts. It may be paused with its leader before it says so.
+    given = sorted(h.rows["notice"], key=lambda row: row["at"] - row["age_s"])
+    for notice in (row["notice"] for row in given):
         if notice["id"] in seen and not notice["maybe_repeat"]:
             yield f"the notice {notice['id']} came again, and did not say so"
         seen.add(notice["id"])
