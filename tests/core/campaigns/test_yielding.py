@@ -3,6 +3,7 @@
 import pytest
 
 from carousel.protocol.commands import HoldCartridge, Limit, SetGroup
+from tests.support.failing_pilots import broken
 from tests.support.scheduler import FILE_BYTES, FOR_GOOD, Site, each, groups, inventory, tidy
 from tests.support.tight_sites import COLUMNS, ROWS
 
@@ -236,3 +237,18 @@ def test_of_two_slow_campaigns_the_one_that_pins_more_stands_aside_first():
     site.submit("quick", each(range(600)), pools=["grid"])
     site.until(lambda: alarms(site))
     assert alarms(site) == ["large"]
+
+
+def site_with_an_outage(until_s):
+    site = Site(tidy(1_500), pools={"grid": (2, 4)}, events=broken("struck", 0, until_s))
+    site.command(Limit(yield_after_s=AFTER_S))
+    for name in ("struck", "healthy"):
+        site.submit(name, each(range(1_500)))
+    site.finish("healthy")
+    return site
+
+
+def test_a_campaign_that_stood_aside_in_an_outage_runs_again_while_others_still_read():
+    site = site_with_an_outage(1.5 * AFTER_S)
+    assert len(site.catalog.campaign("struck").facts.spans) > 1
+    assert site.status("struck").committed > 500

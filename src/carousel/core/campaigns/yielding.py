@@ -26,6 +26,7 @@ from carousel.protocol.alarms import Alarm
 # A campaign that is only slow stands aside if it keeps more than this share of the drives idle
 # for as long as they would take to fill the buffer. Less is cheaper than reading its files again.
 IDLE_FRACTION = 1 / 2
+PROBATION_FRACTION = 1 / 8  # of its last absence: the longest that others wait for its probe
 UNNOTED_FRACTION = 1 / 32  # of the time that a campaign has held others up: a failover may lose it
 
 
@@ -45,7 +46,8 @@ class Yielding:
         )  # this and the next are by campaign
         self._waste_s: dict[int, float] = {}  # of all drives, past IDLE_FRACTION
         self._holders: dict[int, float] = {}  # at the last look, each with its patience
-        self._idle_share = 0.0  # of the drives, then
+        self._failures_then: dict[int, int] = {}  # when each last stood aside
+        self._idle_share = 0.0  # of the drives, at the last look
         self.is_due = False  # for a review, whatever else happens
         self._looked_at = self._look_at = self._settled_at = context.now
         # Those that have an alarm. It outlasts a short absence, so that hooks hear of it.
@@ -192,13 +194,26 @@ class Yielding:
     def _stand_aside(self, due: list[TaskQueue]) -> bool:
         """Suspend the campaigns that pin the larger half. Say whether there were any."""
         holdups, most_s = self._holdups, IDLE_FRACTION * self._preemption.fill_s()
+        due = [queue for queue in due if not self._awaits_probe(queue)]
         slow = [queue for queue in due if self._waste_s.get(queue.id, 0) > most_s]
         due = list(filter(holdups.is_halted, due)) or slow
         for place in _larger_half(np.array([holdups.charge_bytes(queue) + 1 for queue in due])):
             self._record(due[place], whole=True)
             self._waste_s.pop(due[place].id, None)
+            self._failures_then[due[place].id] = due[place].campaign.facts.failures
             self._context.set_phase(due[place].id, Phase.ASIDE)
         return bool(due)
+
+    def _awaits_probe(self, queue: TaskQueue) -> bool:
+        """Return whether a failing campaign is back, and has had no chance to show a cure."""
+        facts, context = queue.campaign.facts, self._context
+        is_untried = self._failures_then.get(queue.id) == facts.failures and len(facts.spans) > 1
+        if not (is_untried and queue.failing and queue.slots) or facts.paused:
+            return False
+        (_, left_at), (back_at, _) = facts.spans[-2:]
+        enough_s = self._preemption.fill_s() + queue.patience_s(context.durations)
+        away_s = back_at - (left_at or back_at)
+        return context.now < back_at + min(PROBATION_FRACTION * away_s, enough_s)
 
     def _record(self, queue: TaskQueue, *, whole: bool) -> None:
         record = r.Yielded(self._context.now, queue.id, self._holders[queue.id], whole)
