@@ -42,14 +42,14 @@ class Pilots:
                 message.seconds_left = seconds_left
 
 
-def fail_at_once(worker, campaign=0):
-    """Have every task of a campaign, or of all, fail on this worker, in a twentieth of a second."""
+def fail_at_once(worker, campaign=0, after_s=0.05):
+    """Have every task of a campaign, or of all, fail on this worker."""
     start = worker._start
 
     def starting(attempt, now):
         script = worker._scripts[attempt.campaign]
         seconds, worker.faulty = script.seconds, campaign in (None, attempt.campaign)
-        script.seconds = {attempt.task: 0.05} if worker.faulty else seconds
+        script.seconds = {attempt.task: after_s} if worker.faulty else seconds
         start(attempt, now)
         script.seconds = seconds
 

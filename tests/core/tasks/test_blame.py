@@ -2,9 +2,14 @@
 
 import pytest
 
+from carousel.core.tasks.blame import QUICK_FAILURE_S
 from carousel.core.tasks.workforce import MOST_HOSTS_TRIED
 from tests.support.failing_pilots import fail_at_once
 from tests.support.scheduler import FOR_GOOD, Site, each, tidy
+
+BELIEVED_IF_SLOW = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bad-hosts.md"
+)
 
 
 def spoil_four(site):
@@ -71,6 +76,21 @@ def test_a_tiny_campaign_with_no_success_finds_the_one_sound_host(sound, tasks):
     site.until(lambda: not site.status("tiny").open)
     assert site.status("tiny").committed == tasks
     assert site.fates["tiny", "failed"] <= tasks * MOST_HOSTS_TRIED
+
+
+@pytest.mark.parametrize(
+    "after_s", [QUICK_FAILURE_S / 2, pytest.param(20 * QUICK_FAILURE_S, marks=BELIEVED_IF_SLOW)]
+)
+def test_a_lone_task_outlives_four_bad_hosts_however_slowly_they_fail(after_s):
+    site = Site(tidy(6), pools={"grid": (5, 1)})
+    site.submit("long", each([5]), seconds=10 * after_s)
+    site.until(lambda: site.runs)
+    for worker in site.nodes.workers:
+        if not worker.running:
+            fail_at_once(worker, campaign=1, after_s=after_s)
+    site.submit("tiny", each([0]), seconds=10)
+    site.until(lambda: not site.status("tiny").open)
+    assert site.status("tiny").committed
 
 
 @pytest.mark.parametrize(("retries", "attempts"), [(3, MOST_HOSTS_TRIED), (0, 1)])
