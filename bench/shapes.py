@@ -165,9 +165,22 @@ def stormy(s: Site) -> None:
     s.event("pool_slow", 0.6, 0.7, pool="home", factor=4)
 
 
+def newcomer(s: Site) -> None:
+    """A pool is down for long, a pass waits for it, and two others come for files of their own."""
+    s.archive(file_gb=100, cartridges=300, drives=8, buffer_share=0.02)
+    for pool in ("home", "cloud"):
+        s.pool(pool, 60)
+    shared, brisk, long = np.split(s.everything(), [s.files // 2, 3 * s.files // 4])
+    s.campaign("stalled", shared, s.pass_s / 2_000, pools=["cloud"])
+    s.campaign("sharer", shared, s.pass_s / 2_000, pools=["home"])
+    s.campaign("brisk", brisk, s.pass_s / 1_000, at_pass=0.2, pools=["home"])
+    s.campaign("long", long, s.pass_s / 200, at_pass=0.7, pools=["home"])
+    s.event("pool_down", 0.1, 2, pool="cloud")
+
+
 SHAPES: dict[str, Callable[[Site], None]] = {
     shape.__name__: shape
-    for shape in (lab, giant, crowd, wide, chain, pairs, lumpy, cramped, stormy)
+    for shape in (lab, giant, crowd, wide, chain, pairs, lumpy, cramped, stormy, newcomer)
 }
 
 
