@@ -7,6 +7,8 @@ the others leave.
 import heapq
 import math
 from collections import Counter
+from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 
@@ -120,24 +122,29 @@ class GroupRoom:
 
     def limits_bytes(self) -> dict[str, float]:
         """Return how much each group may keep in all, as things stand. With no groups, nothing."""
-        return {name: it.lasting + self._by_group[name] for name, it in self.left_bytes().items()}
+        left_of = self.left_bytes()
+        names = {*self._by_group, *self.passing, *self._catalog.site.groups.by_name}
+        return {name: it.lasting + self._by_group[name] for name in names if (it := left_of(name))}
 
-    def left_bytes(self) -> dict[str, RoomLeft]:
-        """A group's lasting and its passing outputs each count as another's for the other kind."""
-        if not (groups := self._catalog.site.groups.by_name):
-            return {}
+    def left_bytes(self) -> Callable[[str], RoomLeft | None]:
+        """Return a function that gives a group's room, or None if nothing limits it."""
+        if not self._catalog.site.groups.by_name:
+            return lambda _: None
         kept, nodes = self.kept_by_group(), [n for n in self._context.nodes if n.accepting]
-        free_bytes = FREE_AGAIN_FRACTION * capacity_bytes(nodes) - kept.total()
-        left = {}
-        for name in {*kept, *self.passing, *groups}:
-            own, passing, group = kept[name], self.passing[name], groups.get(name)
-            most = math.inf if not group or group.output_bytes is None else group.output_bytes
-            left[name] = RoomLeft(
-                lasting=min(_part_of(free_bytes + own - passing), most) - own,
-                freeing=min(_part_of(free_bytes + own), most) - own,
-                passing=_part_of(free_bytes) - passing,
-            )
-        return left
+        return partial(self._left_of, FREE_AGAIN_FRACTION * capacity_bytes(nodes) - kept.total())
+
+    def _left_of(self, free_bytes: float, name: str) -> RoomLeft | None:
+        """A group's lasting and its passing outputs each count as another's for the other kind."""
+        group = self._catalog.site.groups.by_name.get(name)
+        if not (group or name in self._by_group or name in self.passing):
+            return None
+        own, passing = self._by_group[name], self.passing[name]
+        most = math.inf if not group or group.output_bytes is None else group.output_bytes
+        return RoomLeft(
+            lasting=min(_part_of(free_bytes + own - passing), most) - own,
+            freeing=min(_part_of(free_bytes + own), most) - own,
+            passing=_part_of(free_bytes) - passing,
+        )
 
     def quota_left(self, campaign: Campaign) -> float:
         """Return how many more bytes of its outputs its group's own limit allows."""

@@ -4,6 +4,7 @@ first the tasks that have pinned the buffer longest.
 
 import math
 from collections import defaultdict
+from collections.abc import Callable
 from functools import partial
 from itertools import islice
 
@@ -51,9 +52,7 @@ class Dispatcher:
         self._queues, self._workforce = queues, workforce
         self._nearness = Nearness(buffer)
         self._allowance = 0
-        self._room_bytes: dict[
-            str, RoomLeft
-        ] = {}  # by group: for more outputs. Empty with no groups
+        self._room_of: Callable[[str], RoomLeft | None] = lambda _: None  # for outputs, by group
         self._crowds: defaultdict[str, Crowd] = defaultdict(Crowd)
 
     @property
@@ -63,7 +62,7 @@ class Dispatcher:
     def outputs_allowed(self, queue: TaskQueue) -> int:
         """Return for how many more of its attempts the campaign's group has room."""
         group = queue.parties[0]
-        root, left = queue.campaign.root, self._room_bytes.get(str(group[0]))
+        root, left = queue.campaign.root, self._room_of(str(group[0]))
         if not left or passes_through(root):
             queue.output_bytes = 0
             # One that has begun has its own pace, and its step may wait for further outputs.
@@ -76,8 +75,8 @@ class Dispatcher:
         left_bytes = left.freeing if queue.frees_room or root.supplies else left.lasting
         return max(math.ceil((left_bytes - expected_bytes) / queue.output_bytes), 0)
 
-    def advance(self, room_bytes: dict[str, RoomLeft]) -> None:
-        waiting, self._room_bytes = self._queues.waiting, room_bytes
+    def advance(self, room_of: Callable[[str], RoomLeft | None]) -> None:
+        waiting, self._room_of = self._queues.waiting, room_of
         if self._workforce.last_hello_at == self._context.now:
             self.place_outlasting()
         if not waiting:
