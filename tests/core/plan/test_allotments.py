@@ -182,3 +182,12 @@ def test_a_campaign_that_stands_aside_returns_once_the_others_need_no_more_tape(
     site.until(lambda: site.status("good").committed == 399)
     site.wait(200)
     assert site.status("bad").committed
+
+
+def test_a_short_campaign_with_a_pool_of_its_own_does_not_hurry_to_leave_it_idle():
+    site = Site(tidy(1_000), (60, 60, 60), 4, TWO_POOLS)
+    site.offer("long", each(range(900)), seconds=200, pools=["grid"])
+    site.submit("short", each(range(900, 1_000)), seconds=200, pools=["grid", "partner"])
+    site.wait(2_000)
+    long, short = site.engine.scheduler.queues.all.values()
+    assert short.open_tasks and short.slot_weight == long.slot_weight

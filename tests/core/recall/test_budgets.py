@@ -109,3 +109,18 @@ def test_a_backlog_gets_less_room_while_the_drives_lack_it():
         admission.budgets.update(admission.progress, np.zeros(2), 100, spill=True)
         limits.append(admission.budgets.accounts[1].soft_limit)
     assert limits[1] < limits[0] / 2
+
+
+def test_a_sharer_with_nothing_else_to_read_fills_two_thirds_for_a_paused_campaign():
+    site = Site(tidy(1_000), (120,))
+    site.submit("paused", each(range(600)))
+    site.tell("paused", "pause")
+    site.submit("sharer", each(range(600)))
+    site.wait(5_000)
+    assert 80 <= site.status("sharer").committed <= 88
+    assert site.status("sharer").why.commands == ["carousel suspend paused"]
+    site.submit("new", each(range(600, 1_000)))
+    site.until(lambda: "new" in site.ends, within_s=2_700)  # it takes 2,400 s on an empty site
+    site.tell("paused", "resume")
+    site.finish()
+    assert set(site.reads.values()) == {1}

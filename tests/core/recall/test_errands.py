@@ -163,3 +163,17 @@ def test_no_errand_begins_just_after_the_tape_service_has_gone(steps):
     site.wait(5)
     site.dial()
     site.finish()
+
+
+def test_a_short_production_gets_its_mounts_in_a_stream_of_requests():
+    site = Site(tidy(24_000, PER_CARTRIDGE), (BUFFER,), 6, {"grid": (4, 10)})
+    site.engine.context.record(GroupSet(site.now, "production", 0.2))
+    site.submit("reco", each(range(23_400)), group="production")
+    for number in range(25):
+        site.wait(60)
+        site.submit(f"r{number}", [[number * 7 % 39 * PER_CARTRIDGE + 599 - number]], group="team")
+        if number == 10:
+            site.submit("calib", each(range(23_400, 23_430)), group="production")
+            began = site.now
+    site.finish("calib")
+    assert site.ends["calib"] - began < 30 * READ_S + 2 * VISIT_S

@@ -103,7 +103,7 @@ class _Crowd:
     """The campaigns that compete for some pools."""
 
     slot_s: float  # all but the last are of those that have no other pool
-    most_slot_s: float
+    most_slot_s: float  # and all of these: one that ends first must leave no pool of its own idle
     least_run_s: float
     most_run_s: float
     least_appetite: float
@@ -236,7 +236,7 @@ def _crowd(pools: frozenset[str], by_pools: dict[frozenset[str], list[Load]]) ->
     rivals = [x for its, loads in by_pools.items() if its & pools for x in loads]
     return _Crowd(
         slot_s=sum([load.slot_s for load in inside]),
-        most_slot_s=max([load.slot_s for load in inside], default=0),
+        most_slot_s=max([load.slot_s for load in by_pools[pools]]),
         least_run_s=min([load.run_s for load in inside], default=1),
         most_run_s=max([load.run_s for load in inside if load.unread_fraction], default=0),
         least_appetite=min(filter(None, map(_appetite, rivals)), default=math.inf),

@@ -596,9 +596,11 @@ class Admission:
         library: Library,
         campaigns: list[int],
         but: Iterable[int] = (),
+        *,
+        instead: bool = False,
     ) -> Lack:
         """Begin a visit for the first of these campaigns that has use for one, to any cartridge
-        of the library `but` these.
+        of the library `but` these. `instead` of one that rests, it must be likely to last.
         """
         lack, busy, starter = Lack.FILES, self._busy(course, library), course.starter
         busy[list(but)] = True
@@ -626,7 +628,8 @@ class Admission:
             if wanted and not roomy:
                 lack = Lack.ROOM
             able += [campaign] * (wanted and roomy)
-            bid = bids.bid(campaign, joined_bytes, drive_bytes, fresh=wanted and roomy)
+            lasts = not instead or course.may_lead_batch(joined_bytes)
+            bid = bids.bid(campaign, joined_bytes, drive_bytes, fresh=wanted and roomy and lasts)
             for route in course.router.routes(bid, course.filters, busy):
                 found = self._begin(course, route)
                 if found is Lack.NOTHING or not self.orders.allowance:
@@ -688,7 +691,8 @@ class Admission:
             return False
         bids = self._bids(course, library)
         holders = {number: visits.feeding[number].lane for number in routes}
-        if resting and self._open_visit(course, bids, library, bids.order) is Lack.NOTHING:
+        lack = resting and self._open_visit(course, bids, library, bids.order, instead=True)
+        if lack is Lack.NOTHING:
             visits.close(min(resting, key=lambda visit: len(visit.pending)))
             return True
         for campaign in filter(bids.hungry, bids.order if reshuffle else ()):
@@ -700,7 +704,8 @@ class Admission:
             }
             victim = bids.victim(campaign, fair) if course.room_bytes(campaign) > 0 else None
             if victim and self._open_visit(course, bids, library, [campaign]) is Lack.NOTHING:
-                visits.close(visits.feeding[victim])
+                end = visits.withdraw if self._expects_requests() else visits.close
+                end(visits.feeding[victim])
                 return True
         self._reshuffle_due.discard(library)
         return False

@@ -34,7 +34,8 @@ from carousel.core.tasks.readers import WIDE_READERS
 
 RESERVED_FRACTION = 1 / 2  # of the buffer: the most for all reserves, split by the campaigns' sizes
 # To earn half of what sick campaigns have left, a campaign must commit this many times what they
-# hold. It starts with a credit, and the sick with a little, so that none ever has the whole buffer.
+# hold, or as much as they have left. It starts with a credit, and the sick with a little, so that
+# none ever has the whole buffer.
 CAUTION, CREDIT_FRACTION, DOUBT_FRACTION = 2, 1 / 4, 1 / 128
 LEAST_WINDOW_FRACTION = 1 / 8  # of what they have left: it gets this much if it needs it to stream
 STREAMING_FILES = 4  # for each drive: on order, being read, waiting and running
@@ -44,6 +45,7 @@ BORROW_FACTOR = 4  # times the common room that is free: what long tasks may hol
 # a campaign's own sake. Past the second, it keeps out the files that it shares.
 LADEN_FACTOR, FULL_FACTOR = 1 / 2, 7
 SPILL_FRACTION = 3 / 4  # of the room that nobody holds or needs: for files shared with the crowded
+SICK_FRACTION = 2 / 3  # of the buffer: what sharers may leave to the stalled; the rest is kept
 
 
 @dataclass(slots=True)
@@ -91,11 +93,17 @@ class Budgets:
         self.jammed = False  # nothing at all can go on within the limits, so none applies
         self._reserved: list[Account] = []  # those with a reserve, the largest first
         self._shut_out: frozenset[int] = frozenset()  # others may use their reserves meanwhile
+        self._spilling: frozenset[int] = frozenset()  # have been shut out, and may fill the buffer
         self._base: dict[int, float] = {}
         self._counts = 0  # of those on the loop, which outdate one that is under way beside it
         self._counting = False
         self._uncounted: Progress | None = None  # it waits for that one to end
         self._booked_bytes = self._used_bytes = 0  # at the last update
+
+    @property
+    def held_up(self) -> set[int]:
+        """The campaigns of which some files wait until another's owner or pool acts."""
+        return {other for one, other in self.barring if one in self.standing}
 
     def recount(self, progress: Progress, on_disk: Ints | None = None) -> None:
         """Until the next count, a charge is its base less what is unread or has been committed.
@@ -161,13 +169,24 @@ class Budgets:
         """Only these kinds of file may be read. A campaign with none of them, which waits for
         another's owner or pool, cannot use its reserve. Say whether the room has changed.
         """
-        before, standing = self._shut_out, self.standing
-        held_up = {other for one, other in self.barring if one in standing}
-        left = progress.by_campaign(progress.unread_by_kind * passing) if held_up else ()
-        self._shut_out = frozenset(c for c in held_up if left[progress.column[c]] < 1)
+        before, self._shut_out = self._shut_out, self._left_without(progress, passing)
         if before != self._shut_out:
             self._keep_reserves()
         return before != self._shut_out
+
+    def let_spill(self, progress: Progress, passing: Flags) -> bool:
+        """Let those that have none of these kinds to read go on with a stalled campaign's files.
+        Say whether one is new. Tasks with several inputs never do: they would leave stakes besides.
+        """
+        before, queues = self._spilling, self._queues.all
+        found = {c for c in self._left_without(progress, passing) if queues[c].single}
+        self._spilling = before | found if self.standing else frozenset()
+        return not found <= before
+
+    def _left_without(self, progress: Progress, passing: Flags) -> frozenset[int]:
+        held_up = self.held_up
+        left = progress.by_campaign(progress.unread_by_kind * passing) if held_up else ()
+        return frozenset(c for c in held_up if left[progress.column[c]] < 1)
 
     def churn_bytes(self, progress: Progress) -> float:
         """How much has been booked, ordered or removed since the last update."""
@@ -291,7 +310,7 @@ class Budgets:
             # What the sick hold is not part of the rest, even if this campaign claims it too.
             both_bytes = max(account.charge + others_bytes - all_bytes, 0)
             proof_bytes = _committed_bytes(account.queue) + CREDIT_FRACTION * rest_bytes + 1
-            doubt_bytes = CAUTION * (others_bytes + DOUBT_FRACTION * room_bytes)
+            doubt_bytes = min(CAUTION * (others_bytes + DOUBT_FRACTION * room_bytes), rest_bytes)
             least_bytes = STREAMING_FILES * self._outlook.drives * account.queue.task_bytes
             account.window = both_bytes + max(
                 rest_bytes * proof_bytes / (proof_bytes + doubt_bytes),
@@ -393,11 +412,15 @@ class Budgets:
         self, progress: Progress, crowded: set[int], spill: bool
     ) -> frozenset[tuple[int, int]]:
         """A campaign that is over budget holds up another unless all the files that they share
-        fit. Reading only a part of them would free nobody.
+        fit. Reading only a part of them would free nobody, so that is left until the other has
+        nothing else to read.
         """
         over, others = progress.flags(crowded), progress.flags(self.accounts.keys() - self.hard)
         shared = self.shared * over[:, None] * others
         np.fill_diagonal(shared, 0)
+        if spill and self._spilling and self.sick_bytes < SICK_FRACTION * self._buffer.room_bytes:
+            stalled = progress.flags(c for c in crowded if self.accounts[c].queue.stalled)
+            shared[np.ix_(stalled, progress.flags(self._spilling))] = 0
         one, other = np.nonzero(shared)
         reserved_bytes = sum([account.reserve for account in self.accounts.values()])
         rest_bytes = self._buffer.room_bytes - self.sick_bytes

@@ -61,15 +61,14 @@ class Course:
         self.filters = Filters(progress, self._budgets, self.tangled)
         self.links_outdated = False  # a new plan might free tasks that this one's links hold up
         self._left_at_first = progress.by_campaign(progress.unread_by_kind + progress.owed_by_kind)
-        self.spare_stakes_bytes = math.inf  # below their limit
+        self.spare_stakes_bytes = math.inf  # below their limit; endless until they are weighed
         self._draining: frozenset[int] = frozenset()  # to look at again when their queues run dry
         self._counted_bytes, self._settled = progress.booked_bytes, (-1, -1)
         self._lowest_bytes = math.inf  # of the stakes, since they passed their limit or grew
         self._backfired = False  # they grew under relief, whatever it was reckoned to free
         self._stakes_bytes = self._least_stakes_bytes = self._early_price = 0.0
         self._coming_bytes = 0.0  # what the guard will grant once the started tasks are done
-        if starts and self.starter:
-            self._weigh_stakes(self.starter)
+        if starts:
             early = (self.plan.kinds.role == MINOR)[self.plan.lot_kind[self.plan.lot]]
             early &= starts.turn != NEVER
             cartridges = int(np.count_nonzero(progress.left_bytes()))
@@ -167,11 +166,14 @@ class Course:
         if starter:
             if changed:
                 starter.filters_changed()
+            if self.spare_stakes_bytes == math.inf:  # half-read tasks would pass for stakes
+                self.start_due()
             self._weigh_stakes(starter)
             half_bytes = (self.spare_stakes_bytes - self._stakes_bytes) / 2  # up to half the limit
             self._overtaking.review(starter, room_bytes, half_bytes)
-            held_up = {other for one, other in budgets.barring if one in budgets.standing}
-            self.links_outdated = any(map(self._stopped_since_the_plan, held_up))
+            self.links_outdated = any(map(self._stopped_since_the_plan, budgets.held_up))
+        if budgets.let_spill(progress, self.filters.new_visit):
+            changed |= self.refresh(inflow, lacks_room=lacks_room)
         return changed or room_changed
 
     def room_bytes(self, campaign: int) -> float:
@@ -196,6 +198,9 @@ class Course:
         """Whether a drive may come upon new tasks, or those that are due must go first."""
         clogged = self.spare_stakes_bytes < 0 and self._owed_bytes() > 0
         return not (self.starter and (self.starter.due or clogged))
+
+    def may_lead_batch(self, room_bytes: float) -> bool:
+        return self.may_lead() and room_bytes > self._batch_bytes
 
     def start_due(self) -> None:
         """While stakes are past their limit, the tasks that free them go first. If there are none,

@@ -225,18 +225,16 @@ class Errands:
         on_drives = {drive.visit for it in libraries for _, drive in it.drives.values()}
         lanes = sorted({visit.lane for visit in found if visit.lane}, key=turns.standing)
         ranks = {lane: -rank for rank, lane in enumerate(lanes)} | {None: -len(lanes)}
+        worths = {visit.id: sweep.worth(visit) for visit in found}
+        least = min([worths[v.id][0] for v in found if not v.on_errand], default=0)
 
         def cost(visit: Visit) -> tuple[object, ...]:
             if visit.id in self._loose:
                 return (-1,)
-            waits = visit.id not in on_drives and not visit.on_errand
-            return (
-                not waits,
-                not visit.more,
-                ranks[visit.lane],
-                not visit.mounted,
-                sweep.worth(visit),
-            )
+            worth = worths[visit.id]
+            # One that waits for a drive costs no mount, but a short campaign's has to get there.
+            spare = visit.id not in on_drives and not visit.on_errand and worth[0] <= least
+            return not spare, not visit.more, ranks[visit.lane], not visit.mounted, worth
 
         return sorted(found, key=cost)
 

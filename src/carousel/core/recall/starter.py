@@ -8,6 +8,7 @@ enough, each errand along a chain of tasks would call for the next.
 
 import heapq
 from collections.abc import Iterable
+from functools import partial
 
 import numpy as np
 
@@ -16,11 +17,10 @@ from carousel.core.plan.demand import Flags, Floats, Ints, distinct, spans
 from carousel.core.plan.planner import Starts
 from carousel.core.plan.progress import DONE, UNREAD, Progress
 from carousel.core.recall.filters import Filters
-from carousel.core.recall.relief import rank_relief
+from carousel.core.recall.relief import rank_relief, shortlist
 from carousel.core.tasks.queues import TaskQueues
 
 MAX_AT_ONCE = 4_096  # tasks of a list, or of one file, that are looked at in one go
-MAX_DUE_SINGLY = 256  # of more tasks that come due at once, those with all inputs start together
 NO_ROOM, BARRED = -1, -2
 
 
@@ -80,9 +80,7 @@ class Starter:
             awaited, tasks, np.where(visited, starts.stride[tasks], 1).astype(awaited.dtype)
         )
         due = distinct(tasks[awaited[tasks] <= 0])
-        if len(due) > MAX_DUE_SINGLY:
-            due = self._start_complete(due[~self._started[due]])
-        for task in due.tolist():
+        for task in self._start_complete(due[~self._started[due]]).tolist():
             self._make_due(task)
 
     def _start_complete(self, tasks: Ints) -> Ints:
@@ -212,9 +210,9 @@ class Starter:
         if not len(tasks):
             return
         readers = np.asarray(self._readers)
-        ranked = rank_relief(self._progress, self._starts, tasks, readers, toll_bytes)
-        fits = ranked.gains & (ranked.lacking_bytes <= room_bytes)
-        self.relief = ranked.tasks[fits][::-1].tolist()
+        rank = partial(rank_relief, self._progress, self._starts, readers, toll_bytes)
+        ranked = rank(tasks)
+        self.relief = shortlist(ranked, rank, room_bytes, batch_bytes)[::-1].tolist()
         if not (self.relief or self.due):
             before_bytes = np.cumsum(ranked.read_bytes) - ranked.read_bytes
             for task in ranked.tasks[before_bytes < batch_bytes].tolist():
