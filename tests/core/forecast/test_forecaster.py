@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.forecast import lengths, proposal
 from carousel.protocol.commands import CampaignSpec, HoldCartridge
-from tests.support.scheduler import Site, each, task_table, tidy
+from tests.support.scheduler import Site, each, groups, task_table, tidy
 
 
 def errors(site, every_s):
@@ -153,3 +153,11 @@ def test_the_first_tasks_to_end_are_not_taken_for_typical():
     running = size[~over], np.full(np.count_nonzero(~over), now)
     model = lengths.fit((size[over], seconds[over]), running, 1, seconds[over].mean())
     assert seconds[over].mean() < 50 and model.scale == pytest.approx(100, rel=0.25)
+
+
+def test_an_urgent_campaign_that_half_read_tasks_hold_back_is_forecast_by_its_pace():
+    site = Site(tidy(2_400, 40), (120,), 4)
+    scattered = np.random.default_rng(1).permutation(2_400).tolist()
+    site.submit("pass", groups(scattered, 3), estimate_s=20)
+    site.submit("urgent", groups(range(0, 2_400, 6), 2), priority=1, estimate_s=20)
+    assert np.median(errors(site, 1_000)["urgent"]) > -0.1
