@@ -332,6 +332,8 @@ def a_step_that_read_an_old_output(rows):
 def an_early_delete_in_a_redo(rows):
     h, (look, plan) = History(rows), last_look(rows)
     last = max(look["rows"][plan["make"]], key=lambda row: row["committed_at"])
+    # The redo may have ended before its answer came. No moment would then surely have a claim.
+    last["committed_at"] = max(last["committed_at"], h.redo(plan)["at"] + 0.25)
     middle, file = (h.redo(plan)["at"] + last["committed_at"]) / 2, plan["tasks"][last["task"]]
     for row in of(rows, "buffer"):
         row["came"], row["went"] = ([n for n in row[key] if n != file] for key in ("came", "went"))
