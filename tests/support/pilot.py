@@ -19,6 +19,7 @@ from carousel.protocol.storage import (
 from carousel.protocol.tape import Read
 from carousel.protocol.worker import Assign, Input, Report, WorkerHello
 from carousel.storage import node
+from carousel.worker.node import SURPLUS
 from tests.support.payloads import attempt, payload
 from tests.support.sites import fake_leader, running, until
 from tests.support.sources import Tape
@@ -32,6 +33,7 @@ WAITS += '; until [ -e "$0/go" ]; do sleep 0.01; done; kill $(cat "$0/daemon")'
 class Pilot:
     def __init__(self, leader, process, folder):
         self.leader, self.process, self.folder = leader, process, folder
+        self._given_again = 0
         self.peer = next(p for p, hello in leader.peers.items() if isinstance(hello, WorkerHello))
 
     def send(self, *messages):
@@ -40,7 +42,7 @@ class Pilot:
 
     def assign(self, *command, count=1, **fields):
         source = Input(0, 1, "s1", len(CONTENT), False, "/raw/a")
-        attempts = [attempt(n + 1, source) for n in range(count)]
+        self._attempts = attempts = [attempt(n + 1, source) for n in range(count)]
         self.send(payload(*command, **fields), Assign(attempts))
 
     async def start_waiting_command(self, **fields):
@@ -55,7 +57,15 @@ class Pilot:
         return seen.read_text()
 
     def told(self, part):
-        return [item for report in self.leader.of(Report) for item in getattr(report, part)]
+        """Like a real leader, it gives out again what a worker hands back when it slows down."""
+        items = [item for report in self.leader.of(Report) for item in getattr(report, part)]
+        if part != "ended":
+            return items
+        surplus = [ended.attempt for ended in items if ended.cause == SURPLUS]
+        if new := surplus[self._given_again :]:
+            self._given_again = len(surplus)
+            self.send(Assign([self._attempts[number - 1] for number in new]))
+        return [ended for ended in items if ended.cause != SURPLUS]
 
 
 async def _stage(site, leader):

@@ -55,6 +55,7 @@ KEPT_RESULTS_AT_LEAST = 1_000
 SLOTS_PER_AHEAD = 2  # for so many slots, one waiting attempt may fetch its inputs
 LEAD_S = 0.2  # it asks for as many more attempts as it has got through in this time
 SURPLUS_S = 1.0  # and it hands those back that it would no longer start in this time
+SURPLUS = "the worker would not start it soon"
 GAP_S_PER_EXTRA, MOST_GAP_S = 1e-4, 0.01  # with those in hand, its reports can be fewer
 STALE_PAUSES = Backoff(0.01, 1)
 
@@ -397,7 +398,7 @@ class Worker:
         wanted = round(self._lately_freed() * SURPLUS_S / LEAD_S)
         count = min(self._most_extra, len(self._waiting) - self.offer.slots) - wanted
         if count > 0:
-            self._stop(list(self._waiting)[-count:], NoResult("returned"))
+            self._stop(list(self._waiting)[-count:], NoResult("returned", SURPLUS))
         if wanted and not self._closed:
             asyncio.get_running_loop().call_later(SURPLUS_S, self._return_surplus)
             return
