@@ -46,3 +46,8 @@ What is left is two stores and a log entry, each with its flush. The last row ma
 
 At first an attempt started as soon as the client fetched for it. A model that tested it paused a campaign, and was handed 15 more leases. Fetched leases are now attempts that have gone
 ahead of their slots, which the worker already had. So a pause or a tripped breaker takes them back, and run times leave out their wait.
+
+## A task table's datasets
+
+An external campaign names no placeholder, so its table's column `dataset` was not kept, and a lease had the inventory's. It is now kept. The same test showed that a step with
+`group_by = "dataset"` merged what the table called signal and background. Grouping by the column needs other labels in the former's index, and was not built. Such a step is refused.

@@ -154,6 +154,19 @@ def test_a_pause_takes_back_the_leases_that_are_fetched_and_not_taken(carousel):
         assert [lease.commit() for lease in leases] == [True] * (FILES - 1)
 
 
+def test_a_tables_dataset_is_the_leases_and_no_step_mixes_two(carousel):
+    name = carousel.engine.inventory(InventoryQuery(by="file"))["file"][0]
+    table = f"task,file,dataset\na,{name},signal\nb,{name},background\n"
+    (carousel.folder / "kinds.csv").write_text(table)
+    submit(carousel, "kinds", inputs='tasks = "kinds.csv"')
+    leased = {lease.dataset for lease in carousel.engine.leases("kinds") if lease.commit()}
+    assert leased == {"signal", "background"}
+    for key in ('group_by = "dataset"', "files_per_task = 2"):
+        refusal = submit(carousel, "mixed", inputs=f'outputs_of = "kinds"\n{key}', status=2)
+        assert "'background' and 'signal'" in refusal
+    submit(carousel, "mixed", inputs='outputs_of = "kinds"\ngroup_by = "all"')
+
+
 def test_a_run_of_failures_ends_no_loop_while_a_job_is_out(carousel, monkeypatch):
     monkeypatch.setattr("carousel.client.leases.BREAKER_PATIENCE_S", 0)
     name = carousel.engine.inventory(InventoryQuery(by="file"))["file"][0]

@@ -20,6 +20,7 @@ from carousel.core.campaigns import settings
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import Patterns
 from carousel.core.forecast import proposal, request_proposal, step_proposal
+from carousel.core.steps.cascade import head_of
 from carousel.errors import BadInput, Conflict, NotFound
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol import destination, template
@@ -91,6 +92,10 @@ async def _resolve(
 
 async def _check_reading(leading: LeaderContext, name: str, reading: Reading) -> None:
     known = leading.catalog.campaign_ids
+    if reading.campaign in known and name not in known:
+        head, files = head_of(leading.catalog.campaign(reading.campaign)), leading.catalog.files
+        work = head.name, head.tasks, files.datasets, reading
+        await asyncio.to_thread(steps.require_unmixed, *work)
     if reading.files and reading.campaign in known and name not in known:  # the core refuses others
         await leading.leader.confirm()
         pages = leading.ledger.pages(leading.catalog.campaign(reading.campaign).family)

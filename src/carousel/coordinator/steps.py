@@ -14,6 +14,7 @@ from carousel.coordinator import tables
 from carousel.coordinator.ledger import Pages
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign, Step
+from carousel.core.catalog.datasets import Datasets
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import Ints, ranges
 from carousel.core.catalog.succession import chain_of, through
@@ -37,6 +38,25 @@ async def write_tasks(catalog: Catalog, reading: Reading, path: Path) -> None:
         parent = raw.parent_tasks(catalog.campaign(reading.campaign).root)
         table = await asyncio.to_thread(raw.task_list, parent, reading, catalog.files.datasets)
     await asyncio.to_thread(tables.write, table, path)
+
+
+def require_unmixed(head: str, tasks: TaskBatch, datasets: Datasets, reading: Reading) -> None:
+    """Refuse a step that would join outputs which a task table gives different datasets."""
+    joins = reading.group_by or (reading.files_per_task or 1) > 1 or reading.bytes_per_task
+    if not joins or reading.group_by in ("input", "all") or "dataset" not in tasks.columns:
+        return
+    named = pl.Series(tasks.columns["dataset"].array(np.arange(tasks.count)))
+    pairs = pl.DataFrame(
+        {"own": datasets.numbers(tasks.inputs[tasks.offsets[:-1]]), "named": named}
+    )
+    mixed = pairs.unique().filter(pl.col("own").is_duplicated()).sort("own", "named")
+    if mixed.height:
+        (number, one), (_, other) = mixed.head(2).rows()
+        raise BadInput(
+            f"a step groups by the inventory's datasets, so within {datasets.names[number]!r} it "
+            f"would join what {head}'s task table calls {one!r} and {other!r}. Submit a campaign "
+            'for each, or write group_by = "all" if they may be joined'
+        )
 
 
 def require_a_match(pages: Pages, reading: Reading) -> None:

@@ -31,6 +31,7 @@ from carousel.protocol.commands import (
     Reading,
     Route,
     Strict,
+    is_external,
 )
 
 Names = Annotated[list[str], msgspec.Meta(min_length=1)]
@@ -352,6 +353,7 @@ def _task_table(
     """Keep the columns that the command or the path uses, and those `listed` for later ones."""
     used = template.wanted_columns([*spec.command, *spec.required_outputs])
     used += ["dataset"] * bool(spec.destination and "{dataset}" in spec.destination.path)
+    used += ["dataset"] * is_external(spec.command)
     source, rows = selection.read_task_table(file, [*used, *listed])
     columns = selection.field_names(rows.columns)
     for name in listed:
