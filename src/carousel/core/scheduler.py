@@ -270,7 +270,7 @@ class Scheduler(Observed):
             admission.reconsider()
         self.entrance.advance()
         if not self.buffer.taking_in:  # what has just been let in may claim a retired file
-            self.media.advance(self.buffer.by_file)
+            self.media.check_new_claims(self.buffer.by_file)
         self._order_reads()
         self._preemption_due |= self.replanner.found_blockers() or self.yielding.is_due
         if (self._preemption_due or admission.lack is not lack) and not self.awaits_workers:
