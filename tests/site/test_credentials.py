@@ -36,7 +36,7 @@ COORDINATOR = {
     r"GET /(metrics|v1/(status|cartridges|story))": READERS,
     r"GET /v1/(names|campaigns(/x(/failures|/skipped|/manifest)?)?)": READERS,
     r"GET /v1/(inventory|people|groups|usage|decisions|hooks)": READERS,
-    r"GET /v1/campaigns/x/(outdated|log|deliveries)": READERS,
+    r"GET /v1/campaigns/x/(outdated|log|deliveries|counters)": READERS,
     r"GET /through/v1/x": READERS,
     r"GET /v1/(uploads/x|consensus/backup)": OPERATORS,
     r"POST /v1/(uploads|sent|inventory|campaigns|plan|commands|audit)": OPERATORS,

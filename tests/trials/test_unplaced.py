@@ -41,7 +41,7 @@ def test_unknown_places_break_no_promise_and_all_finish(monkeypatch, kind, seed)
             pl.when(known > 1).then("position"),
             dataset=pl.lit(""),
         )
-        shape = Shape({"main": TapeConfig(drives=1 + seed % 4)})
+        shape = Shape({"main": TapeConfig(drives=2 * (1 + seed % 4))})
         return comparison.placed(files.to_arrow(), shape).select(table.column_names)
 
     whole = sites._inventory
