@@ -1,12 +1,15 @@
 """A coordinator does not believe a shelf that its disk has altered."""
 
+import pytest
+
 from carousel.coordinator import scratch
 from carousel.core.catalog import shelf
 from tests.support.leaders import playing
 from tests.support.requests import prepare
 
 
-async def test_a_leader_whose_shelf_has_rotted_reads_the_log_again(tmp_path, monkeypatch):
+@pytest.mark.parametrize("which", [slice(None), slice(1), slice(1, None)])
+async def test_a_leader_whose_shelf_has_rotted_reads_the_log_again(tmp_path, monkeypatch, which):
     maps, enlarge = [], scratch.Mapping.enlarge
     monkeypatch.setattr(
         scratch.Mapping, "enlarge", lambda *it: maps.append(enlarge(*it)) or maps[-1]
@@ -15,7 +18,7 @@ async def test_a_leader_whose_shelf_has_rotted_reads_the_log_again(tmp_path, mon
     async with playing(tmp_path) as (rig, client), rig.coordinator():
         await prepare(rig, client)
         before = await client.manifest("done")
-        for each in (rotten := maps.copy()):
+        for each in (rotten := maps.copy())[which]:
             each ^= 1
         assert (await client.manifest("done")).equals(before)
         assert len(maps) > len(rotten) > 0

@@ -14,6 +14,7 @@ from polars.exceptions import PanicException
 
 from carousel import waits
 from carousel.coordinator import memory
+from carousel.core.catalog.shelf import ShelfDamaged
 from carousel.errors import CarouselError, Internal, Unavailable
 
 log = logging.getLogger(__name__)
@@ -88,6 +89,8 @@ def alone(work: Callable[..., T], arguments: tuple[Any, ...]) -> T:
         return work(*arguments)
     except (CarouselError, OSError):
         raise
+    except ShelfDamaged as error:  # the core's next step ends the term
+        raise Unavailable(f"the leader has to read its log again: {error}") from None
     except (Exception, PanicException) as error:
         log.exception("bulk work failed")
         raise Internal(f"the leader's bulk work failed: {type(error).__name__}: {error}") from None
