@@ -14,9 +14,10 @@ IMPURE = {
 }  # fmt: skip
 # Each imports only from those before it. docs/architecture.md lists them in this order.
 LAYERS = [
-    "errors", "units", "backoff", "files", "waits", "lane", "pages", "streams", "eventlog",
-    "locality", "protocol", "core", "inputs", "config", "net", "web", "consensus", "coordinator",
-    "storage", "tape", "worker", "client", "pilots", "site", "sim", "rehearsal", "demo", "cli",
+    "errors", "units", "backoff", "files", "waits", "threads", "lane", "pages", "streams",
+    "eventlog", "locality", "protocol", "core", "inputs", "config", "net", "web", "consensus",
+    "coordinator", "storage", "tape", "worker", "client", "pilots", "site", "sim", "rehearsal",
+    "demo", "cli",
     "__main__",
 ]  # fmt: skip
 

@@ -11,7 +11,6 @@ import itertools
 import os
 import weakref
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import TypeVar
 
@@ -20,6 +19,7 @@ from carousel.net import native
 from carousel.net.line import Line
 from carousel.net.steps import CREATE, OUTCOME, PIECES, Broken, Outcome, Step, error_of
 from carousel.net.walk import take_all
+from carousel.threads import Threads
 
 if NATIVE := native.IS_LOADED:
     from carousel.net._errands import start
@@ -32,7 +32,7 @@ NATIVE_BYTES = streams.CHUNK_BYTES
 _OUTCOMES_A_TURN = 64
 
 # Not the loop's own few threads, which calls to one silent node could all take up.
-threads = ThreadPoolExecutor(MAX_THREADS, "line")
+threads = Threads(MAX_THREADS, "line")
 _numbers = itertools.count()
 _in_use: dict[int, object] = {}  # by native threads, even if their loop has gone
 
@@ -60,6 +60,7 @@ class Errands:
         self._outcomes, self._report_to = ends = os.pipe()
         for end in ends:
             weakref.finalize(self, os.close, end)
+        threads.started()
 
     async def run(self, line: Line, *steps: Step) -> Outcome:
         """Take the steps. If cancelled, it shuts the line and outlasts the thread."""

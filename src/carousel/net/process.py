@@ -13,6 +13,8 @@ from typing import Any
 import msgspec
 import uvloop
 
+from carousel.threads import Threads
+
 log = logging.getLogger(__name__)
 
 MAX_OPEN_FILES = 65_536
@@ -89,6 +91,7 @@ async def _until_signalled(main: Coroutine[Any, Any, object]) -> None:
 
     loop = asyncio.get_running_loop()
     loop.set_exception_handler(_report)
+    loop.set_default_executor(Threads(thread_name_prefix="asyncio"))
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop, number.name)
     if os.environ.pop(LIFELINE, None):

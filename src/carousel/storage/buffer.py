@@ -13,7 +13,6 @@ import time
 import zlib
 from collections import OrderedDict
 from collections.abc import Callable, Coroutine, Iterable
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from io import FileIO
 from pathlib import Path
@@ -44,6 +43,7 @@ from carousel.storage.entry import Arrival, Entry, check, entry_of, rename
 from carousel.storage.parting import Parting
 from carousel.storage.removals import Removals
 from carousel.storage.wire import SMALL_BYTES
+from carousel.threads import Threads
 
 log = logging.getLogger(__name__)
 
@@ -94,9 +94,9 @@ class Buffer:
         self._small = Batcher[_Job](self._start_batch)
         self._chores: set[asyncio.Task[None]] = set()
         # Apart, so that a backlog of syncs never holds up a removal.
-        self._syncers = ThreadPoolExecutor(DISK_THREADS, "sync")
-        self._unlinkers = ThreadPoolExecutor(DISK_THREADS, "unlink")
-        self._small_thread = ThreadPoolExecutor(1, "small")
+        self._syncers = Threads(DISK_THREADS, "sync").started()
+        self._unlinkers = Threads(DISK_THREADS, "unlink").started()
+        self._small_thread = Threads(1, "small").started()
 
     @property
     def busy(self) -> bool:

@@ -7,12 +7,12 @@ holds up no receipt, and a disk that is too full for a transaction can still be 
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from carousel.errors import CarouselError, NoRoom
 from carousel.protocol.storage import OutputKey
 from carousel.storage.output_index import Layout, OutputIndex
+from carousel.threads import Threads
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +25,7 @@ class Collector:
     def __init__(self, layout: Layout, write: Write) -> None:
         self._layout, self._write = layout, write
         self.doomed: set[OutputKey] = set()
-        self._thread = ThreadPoolExecutor(1, "collect")
+        self._thread = Threads(1, "collect").started()
         # Orders take turns at the first, so that `settle` waits for one batch at most.
         self._order, self._batch = asyncio.Lock(), asyncio.Lock()
 

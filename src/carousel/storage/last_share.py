@@ -7,20 +7,20 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 
 from carousel import files
 from carousel.protocol.storage import Sharing
+from carousel.threads import Threads
 
 log = logging.getLogger(__name__)
 
 
 class LastShare:
     def __init__(self, path: Path) -> None:
-        self._path, self._thread = path, ThreadPoolExecutor(1, "share")
+        self._path, self._thread = path, Threads(1, "share").started()
         self._saving: asyncio.Future[None] | None = None
         self._sharing_path = path.with_name("sharing")
         self.share_bytes: int | None = None

@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 import os
 from collections.abc import AsyncIterator, Callable
-from concurrent.futures import ThreadPoolExecutor
 from io import FileIO
 from pathlib import Path
 from typing import TypeVar
+
+from carousel.threads import Threads
 
 T = TypeVar("T")
 
@@ -17,7 +18,7 @@ PIECE_BYTES = 4 << 20
 MAX_THREADS = 256
 
 # Not the loop's own few threads, which a hung mount would all take up.
-_threads = ThreadPoolExecutor(MAX_THREADS, "mounted")
+threads = Threads(MAX_THREADS, "mounted")
 
 
 class Unreadable(Exception):
@@ -47,11 +48,11 @@ async def reading(root: str, path: str) -> AsyncIterator[tuple[int, AsyncIterato
     try:
         yield size_bytes, pieces()
     finally:
-        _threads.submit(file.close)
+        threads.submit(file.close)
 
 
 async def _patiently(work: Callable[[], T], path: str) -> T:
     try:
-        return await asyncio.wait_for(asyncio.wrap_future(_threads.submit(work)), SILENCE_S)
+        return await asyncio.wait_for(asyncio.wrap_future(threads.submit(work)), SILENCE_S)
     except OSError as error:
         raise Unreadable(f"{path}: {error.strerror or 'the mount does not answer'}") from None

@@ -16,7 +16,6 @@ import sqlite3
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from io import FileIO
 from pathlib import Path
@@ -49,6 +48,7 @@ from carousel.storage.collector import Collector
 from carousel.storage.output_index import WAL_LIMIT_BYTES, Layout, Output, OutputIndex
 from carousel.storage.pacing import Pacing
 from carousel.storage.wire import SMALL_BYTES
+from carousel.threads import Threads
 
 log = logging.getLogger(__name__)
 
@@ -91,8 +91,8 @@ class Outputs:
         self._damage: Damaged | None = None
         self._broken = asyncio.Event()
         # One thread writes. Another reads, so that no listing holds up a receipt.
-        self._write_thread = ThreadPoolExecutor(1, "write")
-        self._read_thread = ThreadPoolExecutor(1, "read")
+        self._write_thread = Threads(1, "write").started()
+        self._read_thread = Threads(1, "read").started()
         if folder.is_dir() and shutil.disk_usage(folder).free < WAL_LIMIT_BYTES:
             self.layout.drop_ballast()
         try:

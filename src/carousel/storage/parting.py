@@ -8,13 +8,13 @@ the delete took effect in time. With no answer on that connection, the copy come
 import asyncio
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from typing import Generic, TypeVar
 
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.storage import MayUnlink
 from carousel.storage.batcher import Batcher
+from carousel.threads import Threads
 
 Item = TypeVar("Item")
 
@@ -32,7 +32,7 @@ class Parting(Generic[Item]):
     ) -> None:
         self._rename, self._send, self._then = rename, send, then
         self._loop = asyncio.get_running_loop()
-        self._thread = ThreadPoolExecutor(1, "parting")  # ends when this is freed
+        self._thread = Threads(1, "parting").started()  # ends when this is freed
         self._renames = Batcher[tuple[Item, str]](
             lambda batch: self._loop.run_in_executor(self._thread, self._rename_all, batch)
         )

@@ -18,6 +18,7 @@ from carousel.errors import CarouselError, TooFast
 from carousel.net import http
 from carousel.storage import disk
 from carousel.storage.batcher import Batcher, Done
+from carousel.threads import Threads
 
 REQUEST = bytes(2**14)
 ANSWER = bytes(2**17)
@@ -53,7 +54,7 @@ class Answerer:
     def __init__(self, folder: Path) -> None:
         shutil.rmtree(folder, ignore_errors=True)
         self._folder = folder
-        thread = ThreadPoolExecutor(1, "probe")  # ends when this is freed, after its last batch
+        thread = Threads(1, "probe").started()  # ends when this is freed, after its last batch
         run = asyncio.get_running_loop().run_in_executor
         self._writes = Batcher[None](lambda probes: run(thread, self._write, probes))
         self._full_answers = http.RateLimit("probes", FULL_ANSWERS_PER_S)

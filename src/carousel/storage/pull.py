@@ -12,7 +12,6 @@ import re
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from fnmatch import fnmatchcase
 from functools import partial
 from http.client import HTTPException, HTTPMessage, HTTPResponse
@@ -33,6 +32,7 @@ from carousel.storage import disk, mounted, wire
 from carousel.storage.buffer import Buffer
 from carousel.storage.entry import Arrival
 from carousel.storage.meter import Meter
+from carousel.threads import Threads
 
 log = logging.getLogger(__name__)
 
@@ -58,7 +58,7 @@ _PLAIN_HEAD = re.compile(
 _NO_HEADERS = HTTPMessage()
 _UNSENDABLE = re.compile(r"[^!-~]|%(?![0-9A-Fa-f]{2})")
 
-_threads = ThreadPoolExecutor(MAX_THREADS, "pull")
+_threads = Threads(MAX_THREADS, "pull")
 
 
 class SourceBroke(Exception):
@@ -151,6 +151,8 @@ class Puller:
         self._buffer, self._meter, self._errands = buffer, meter, errands
         self._loop = asyncio.get_running_loop()
         self._roots = [tape.root for tape in tapes if isinstance(tape, CommandsConfig)]
+        for threads in (_threads, mounted.threads):
+            threads.started()
         self._trusts: dict[bytes, Tls] = {}
         self._pulls: set[_Pull] = set()
         self._lock = threading.Lock()  # guards the idle lines, and each pull's line and flags

@@ -34,6 +34,7 @@ from carousel.storage.export.place import Draft, PathClosed, Place, Unguarded, W
 from carousel.storage.export.store import Store
 from carousel.storage.output_index import Output
 from carousel.storage.outputs import Outputs
+from carousel.threads import Threads
 
 log = logging.getLogger(__name__)
 
@@ -54,7 +55,7 @@ class _Work:
         self.targets = {"": m.Target(order.url, order.mark, on_tape)}
         self.targets |= {route.url: route for route in self.routes}
         self.jobs: dict[str, Job] = {}  # by route
-        self.threads = ThreadPoolExecutor(PARCELS_AT_ONCE, "export")
+        self.threads = Threads(PARCELS_AT_ONCE, "export").started()
         self._opener, self._wanted = opener, wanted
 
     async def at(self, route: str, call: Callable[[Job], T]) -> T:
