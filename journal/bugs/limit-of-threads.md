@@ -13,12 +13,12 @@ thousands at a peak, and native threads never end.
 
 - A pool starts its first thread at its first work. By then the transfers had taken the whole limit. The error left a `Batcher` busy for good.
 - The standard pool queues work before it starts a thread, so `submit` raised and the work was done all the same, later, on a line that its caller had closed.
-  OpenSSL keeps a descriptor's number, which by then could be another output's. About 1,700 outputs showed no spoilt one, but nothing ruled it out.
+  OpenSSL keeps a descriptor's number, which by then could be another output's. Over 1,500 outputs showed no spoilt one, but nothing ruled it out.
 
 ## The cure
 
 `threads.Threads` lets work wait for the threads that a pool has, and never does work that it has refused. A node starts one thread in each pool as it starts, which makes about ten more on an idle node.
-With limits of 30 and 34 the buffer now empties.
+With limits of 22, 30 and 34 the buffer now empties, and with 46 no draft stays.
 
 | option | verdict |
 | --- | --- |
