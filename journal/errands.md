@@ -55,7 +55,25 @@ On a newer EPYC, which has that, a hop costs 0.8 to 0.9.
 | GB/s that the floor allows on 32 cores | **5.5** | **8.6** |
 
 **So the aims for large files are beyond that machine,** and the job's CPU is within a fifth of its floor. The rate is further off, since a run of 9 s loses 0.6 s to the command line's start,
-and about 1.5 s to its last large files. The peer, nginx with curl, makes the same hops with the same cipher. To be twice as fast over sockets, we would have to be under the floor.
+and about 1.5 s to its last large files.
+
+[The final runs](../docs/performance.md#real-bytes), at `3c24bc6f`, **missed every aim for bytes.** Over sockets they were 1.6 to 1.7 times as fast as nginx with curl at 200 MB, and 1.8 to 1.9 times at 10 MB,
+where the least aim was twice. In place they were 2.3 to 2.7 times as fast, with more data. At 200 MB the gain over `f013c15` is only 5 to 18%, and 1 to 6% of the CPU.
+Twice the peer is within the floor. It would take a shorter end, by giving the largest files room first, which was not tried. Most runs took 8 to 10 s, where we had meant at least 10.
+Threads wrote the input files, with the same bytes. The job was not run on 32 quiet cores with AVX-512.
+
+## What it costs elsewhere
+
+Files of 10 MB, in turns on three seeds, on six cores that other work shared. Like runs differ by half, and the new worker is included. Every output was right.
+
+| GB/s | `f013c15` | now |
+| --- | --- | --- |
+| 2.5 GB on tmpfs | 0.20, 0.22, 0.27 | 0.36, 0.34, 0.32 |
+| on a disk | 0.21, 0.26, 0.31 | 0.26, 0.43, 0.30 |
+| 1 GB, with a proxy that adds 50 ms to each round trip to a storage node, but not to its downloads | 0.16, 0.14, 0.18 | 0.16, 0.20, **0.13** |
+| with a storage node killed after 3 s, and started 2 s later | 0.21, 0.23, 0.21 | 0.28, 0.30, 0.24 |
+
+So no gain has been shown with delay.
 
 ## What did not work
 
