@@ -24,5 +24,16 @@ The worker now sends the `KILL` itself, and the next run peaked at 955 MB, with 
 A model tester then had a task of 560 MB stopped for using 1.11 GB. Between `vfork` and its exec, a child shows all its parent's pages, even as its proportional size.
 Such a child is now left out, and sizes are read together with their shares.
 
+On quiet cores the lab lost a pilot again, at 1,208 MB. Near the limit, looks are 10 ms apart, so the guard saw only 20 ms ahead. One close look at 590 MB takes 17 ms of CPU.
+Growth is now expected to last for 0.2 s at least. In twelve alternating tries each of the guard alone, on overloaded cores, with a limit of 1 GB:
+
+| least time ahead, s | median peak, MB | worst | over the limit |
+| --- | --- | --- | --- |
+| none | 1,030 | 1,103 | 9 |
+| 0.1 | 951 | 1,010 | 1 |
+| **0.2** | 890 | 1,036 | 1 |
+
+The cost: a task that is over its `memory` and growing fast can be stopped though it would have levelled off just under the mark.
+
 **Limit.** It samples, so a fast enough command wins. With a cgroup the kernel then usually kills the largest process, which also counts for `memory_growth`.
 It has not been tried under a real Slurm or HTCondor.

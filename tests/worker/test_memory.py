@@ -1,5 +1,6 @@
 """A worker stops the greediest task before its own memory runs out."""
 
+import asyncio
 import os
 import signal
 import subprocess
@@ -73,6 +74,31 @@ def test_a_function_is_blamed_only_in_a_process_of_its_own(number, outcome):
     job = Job(attempt(1), payload("x"), shepherd=Mock(resident_bytes=500))
     job.attempt.number = number
     assert memory.greediest({1: job}, memory.Use(990, {1: 990}), 1_000, 0)[1].outcome == outcome
+
+
+async def test_a_quick_task_is_stopped_in_time_though_one_close_look_is_slow(monkeypatch):
+    """In virtual time, the task takes 1 GB a second. The look that could stop it takes 0.1 s."""
+    waits_s = []
+
+    def used_bytes():
+        return int(10**9 * sum(waits_s))
+
+    async def sleep(seconds):
+        waits_s.append(seconds)
+
+    async def look_closely(_):
+        await sleep(0.1 * (used_bytes() > 0.9 * 10**9))
+        return memory.Use(used_bytes(), {1: used_bytes()})
+
+    gauge = Mock(look=used_bytes, look_closely=look_closely)
+    monkeypatch.setattr(memory, "Gauge", lambda _: gauge)
+    monkeypatch.setattr(memory, "time", Mock(monotonic=lambda: sum(waits_s), thread_time=int))
+    monkeypatch.setattr(memory, "asyncio", Mock(sleep=sleep))
+    monkeypatch.setattr(memory, "_kill_at_once", Mock(side_effect=asyncio.CancelledError))
+    job = Mock(root=1, shepherd=None, payload=payload("x", resources=Resources(memory_bytes=10**8)))
+    with pytest.raises(asyncio.CancelledError):
+        await memory.guard(10**9, lambda: [job], Mock(), lambda: False)
+    assert used_bytes() < 10**9
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the guard samples")

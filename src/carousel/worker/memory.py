@@ -21,6 +21,7 @@ FULL_FRACTION = 0.95  # of the limit
 TELLING_FRACTION = 0.01  # of the limit: once memory is full, such an excess is enough
 FASTEST_BYTES_PER_S = 1e10  # at which commands are taken to fill memory
 LOOKS_AHEAD = 2  # a growth is expected to go on for so many times as long as it was seen
+REACTION_S = 0.2  # and at least for the time that a close look and a wait for a core can take
 LEAST_GAP_S, MOST_GAP_S = 0.01, 2.0
 REST_FACTOR = 20  # between two looks, times the CPU that the last one took
 
@@ -40,11 +41,12 @@ async def guard(
 ) -> None:
     """Watch the running `jobs` until cancelled. Before any is stopped, `shed` may free memory."""
     full_bytes, before_bytes = FULL_FRACTION * limit_bytes, limit_bytes
-    gauge = Gauge(machine.limited_group(limit_bytes))
+    gauge, before_at = Gauge(machine.limited_group(limit_bytes)), time.monotonic()
     while True:
         began_s = time.thread_time()
         used_bytes = gauge.look()
-        growth_bytes = min(LOOKS_AHEAD * max(used_bytes - before_bytes, 0), limit_bytes // 4)
+        ahead = max(LOOKS_AHEAD, REACTION_S / max(time.monotonic() - before_at, LEAST_GAP_S))
+        growth_bytes = min(int(ahead * max(used_bytes - before_bytes, 0)), limit_bytes // 4)
         rest_s = REST_FACTOR * (time.thread_time() - began_s)
         if used_bytes + growth_bytes > full_bytes:
             running = {job.root: job for job in jobs() if job.root}
@@ -53,7 +55,7 @@ async def guard(
             if (found or used_bytes > full_bytes) and not shed() and found and found[0].root:
                 _kill_at_once(found[0])
                 stop(*found)
-        left_bytes, before_bytes = full_bytes - used_bytes, used_bytes
+        left_bytes, before_bytes, before_at = full_bytes - used_bytes, used_bytes, time.monotonic()
         if growth_bytes > abs(left_bytes) / REST_FACTOR:
             rest_s = 0
         gap_s = max(left_bytes / FASTEST_BYTES_PER_S, rest_s, LEAST_GAP_S)
