@@ -112,6 +112,7 @@ class Leader:
         self._step_begun = False  # some of its records are in the batch already
         self._left_undone = False  # the last step asked for another at once
         self._pacer = Pacer(self.now())
+        self.hurrying = self._pacer.hurrying
         self._alarm_at = 0.0
         self._alarm: asyncio.TimerHandle | None = None
         self.ended: asyncio.Future[None] = self._loop.create_future()

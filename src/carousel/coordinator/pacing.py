@@ -9,7 +9,8 @@ So they give way to it, but for one period at most, since a slow log must not st
 """
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 # Between these shares of a core, the period of the steps grows from nothing to its longest.
 IDLE_FRACTION, BUSY_FRACTION = 0.4, 0.6
@@ -26,13 +27,23 @@ class Pacer:
     def __init__(self, now: float, cpu_s: Callable[[], float] = time.thread_time) -> None:
         self._cpu_s = cpu_s
         self._window = now, cpu_s()  # when it began, and the loop's CPU time then
-        self._period_s = 0.0
+        self._period_s, self._hurried = 0.0, False
         self._stepped_at = now
         self._appending_since: float | None = None
 
     def busy(self, now: float) -> bool:
         """A late append counts too, since a leader that is short of processors uses little CPU."""
-        return (self._period_s > 0 or self.append_is_late(now)) and now < self._stepped_at + STALE_S
+        pressed = self._period_s > 0 or self.append_is_late(now)
+        return self._hurried or (pressed and now < self._stepped_at + STALE_S)
+
+    @contextmanager
+    def hurrying(self) -> Iterator[None]:
+        """Count as busy meanwhile, since somebody waits for what the loop is working out."""
+        self._hurried = True
+        try:
+            yield
+        finally:
+            self._hurried = False
 
     def appending(self, now: float) -> None:
         self._appending_since = now

@@ -35,6 +35,7 @@ T = TypeVar("T")
 
 POLL_S = 1
 FORECAST_WAIT_S = 0.3
+TAKEOVER_S = 10  # for so long, the new leader of a crowd has no time for a forecast
 HISTORY_COPY_S = 10
 POLL_TIMEOUT_S = 2
 GLANCES_PER_TURN = 5_000
@@ -129,7 +130,8 @@ class Watch:
             if self._answers.get(leader) is answer:
                 del self._answers[leader]
         if answer.status is None:
-            answer.status = self._status(leader, answer.campaigns)
+            with leader.hurrying():
+                answer.status = self._status(leader, answer.campaigns)
         return answer.status
 
     def _status(self, leader: Leader, campaigns: set[int]) -> Status:
@@ -227,6 +229,8 @@ class Watch:
         """A large site's takes a second or so, and ten if the leader is busy. Meanwhile `status`
         gives the last one.
         """
+        if leader.survey.crowded and leader.now() < leader.engine.context.started_at + TAKEOVER_S:
+            return
         if job := leader.engine_now().scheduler.figures.forecaster.job(leader.rests()):
             self._forecasting = asyncio.create_task(_work_out(job))
             await asyncio.wait([self._forecasting], timeout=_patience_s(leader))

@@ -17,6 +17,7 @@ from carousel.protocol.storage import OutputKey
 
 PAGE_TASKS = 1 << 17
 LEAST_PAGE_TASKS = 1 << 10  # a smaller campaign costs as much to look through
+MOST_BARE_PAGES = 64  # that keep no output are passed over at a time
 DROPPED = np.uint8(r.TaskFlag.DROPPED)
 
 Tasks = NDArray[Any]
@@ -218,8 +219,11 @@ class Needs:
 
     def scan(self) -> bool:
         """Bring one more stretch up to date. False if all are."""
-        if not (stretch := next(self._unscanned, None)):
-            return False
+        for _ in range(MOST_BARE_PAGES):
+            if not (stretch := next(self._unscanned, None)):
+                return False
+            if len(stretch) > 1 or stretch[0][0].id in self._columns or kept(*stretch[0]).any():
+                break
         holders, wanted = _end_to_end(stretch)
         needy = {c for c, _ in _by_campaign(stretch, (self.of_pairs(holders) > 0) & wanted)}
         for campaign, page in stretch:
