@@ -20,6 +20,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from carousel.core.buffer.copies import Buffer
+from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import LAST_CLAIMING
 from carousel.core.context import Context
 from carousel.core.plan.allotments import FED_FRACTION, backlog_limits
@@ -98,6 +99,7 @@ class Budgets:
         self._counts = 0  # of those on the loop, which outdate one that is under way beside it
         self._counting = False
         self._uncounted: Progress | None = None  # it waits for that one to end
+        self._copies: dict[int, Ints] = {}  # of the tasks' states, for such a count
         self._booked_bytes = self._used_bytes = 0  # at the last update
 
     @property
@@ -148,7 +150,9 @@ class Budgets:
         for campaign, unread_bytes in zip(progress.campaigns, claimed, strict=True):
             base[campaign] = unread_bytes + _committed_bytes(queues[campaign])
             state = queues[campaign].campaign.state
-            states[campaign] = state.copy() if later else state
+            states[campaign] = self._frozen(campaign, state) if later else state
+        if later:
+            self._copies = states
 
         def work() -> dict[int, float]:
             known = files[files < len(sizes)]
@@ -161,6 +165,12 @@ class Budgets:
             return base
 
         return work
+
+    def _frozen(self, campaign: int, state: Ints) -> Ints:
+        """Copy the states over the last count's, since fresh pages could take the loop a second."""
+        spare = extended(self._copies.get(campaign, state[:0].copy()), len(state))
+        spare[:] = state
+        return spare
 
     def reshare(self, progress: Progress) -> None:
         self.shared = progress.shared_bytes()

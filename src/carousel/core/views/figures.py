@@ -570,13 +570,13 @@ class Figures:
                 return False
             return queue.open_tasks > len(queue.runs) and not queue.ready_tasks()
 
-        hungry = list(islice(filter(is_hungry, self._of.queues.live.values()), MAX_HUNGRY))
+        free = [it for it in pool.workers.values() if it.usable and it.load < it.slots]
+        live = self._of.queues.live.values() if free else ()
+        hungry = list(islice(filter(is_hungry, live), MAX_HUNGRY))
         return sum(
             worker.slots - worker.load
-            for worker in pool.workers.values()
-            if worker.usable
-            and worker.load < worker.slots
-            and any(worker.suits(queue, self._context.now) for queue in hungry)
+            for worker in free
+            if any(worker.suits(queue, self._context.now) for queue in hungry)
         )
 
     def _node(self, node: LiveNode) -> s.NodeStatus:
