@@ -70,3 +70,10 @@ def test_a_leader_whose_append_is_late_is_busy_however_little_cpu_it_gets():
     assert not pacer.busy(LATE_APPEND_S / 2) and pacer.busy(2 * LATE_APPEND_S)
     pacer.appended()
     assert not pacer.busy(2 * LATE_APPEND_S)
+
+
+def test_the_loop_counts_as_busy_while_somebody_waits_for_its_answer():
+    pacer = Pacer(0)
+    with pacer.hurrying():
+        assert pacer.busy(5)
+    assert not pacer.busy(5)

@@ -130,13 +130,13 @@ class Watch:
             if self._answers.get(leader) is answer:
                 del self._answers[leader]
         if answer.status is None:
-            with leader.hurrying():
-                answer.status = self._status(leader, answer.campaigns)
+            answer.status = self._status(leader, answer.campaigns)
         return answer.status
 
     def _status(self, leader: Leader, campaigns: set[int]) -> Status:
         engine = leader.engine_now()
-        status = leader.survey.status(campaigns)
+        with leader.hurrying():
+            status = leader.survey.status(campaigns)
         unchecked = engine.outputs.unchecked()
         for node in status.storage:
             node.checking = node.name in unchecked
