@@ -220,7 +220,7 @@ class Needs:
     def scan(self) -> bool:
         """Bring one more stretch up to date. False if all are."""
         for _ in range(MOST_BARE_PAGES):
-            if not (stretch := next(self._unscanned, None)):
+            if not (stretch := next(self._unscanned, [])):
                 return False
             if len(stretch) > 1 or stretch[0][0].id in self._columns or kept(*stretch[0]).any():
                 break

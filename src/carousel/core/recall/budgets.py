@@ -18,6 +18,7 @@ from copy import copy
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog.bulk import extended
@@ -99,7 +100,7 @@ class Budgets:
         self._counts = 0  # of those on the loop, which outdate one that is under way beside it
         self._counting = False
         self._uncounted: Progress | None = None  # it waits for that one to end
-        self._copies: dict[int, Ints] = {}  # of the tasks' states, for such a count
+        self._copies: dict[int, NDArray[np.uint8]] = {}  # of the states, for such a count
         self._booked_bytes = self._used_bytes = 0  # at the last update
 
     @property
@@ -166,7 +167,7 @@ class Budgets:
 
         return work
 
-    def _frozen(self, campaign: int, state: Ints) -> Ints:
+    def _frozen(self, campaign: int, state: NDArray[np.uint8]) -> NDArray[np.uint8]:
         """Copy the states over the last count's, since fresh pages could take the loop a second."""
         spare = extended(self._copies.get(campaign, state[:0].copy()), len(state))
         spare[:] = state
