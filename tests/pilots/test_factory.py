@@ -17,6 +17,7 @@ class Farm:
         self.jobs, self.ids, self.started = {}, count(1), {}
         self.now = self.submitted = self.others = 0
         self.room, self.life_s, self.joins, self.answers = 10_000, float("inf"), True, True
+        self.has_files = True
         self.restart(most)
 
     def restart(self, most=1_000):
@@ -45,7 +46,8 @@ class Farm:
                 if job in self.started and self.now - self.started[job] >= self.life_s:
                     del self.jobs[job], self.started[job]
             slots = self.others + CORES * len(self.started) * self.joins
-            counts = {"slots": slots, "busy": min(slots, wanted), "wanted_slots": wanted}
+            busy = min(slots, wanted) * self.has_files
+            counts = {"slots": slots, "busy": busy, "wanted_slots": wanted}
             pool = PoolStatus(name="grid", workers=0, quarantined=[], drained=[], **counts)
             self.factory.step(self.now, pool)
 
@@ -112,3 +114,12 @@ def test_a_pilot_that_the_batch_system_holds_for_a_fault_is_replaced_after_a_pau
     assert not farm.jobs
     farm.run(120, wanted=8)
     assert farm.jobs == {"2": "running"}
+
+
+def test_pilots_that_leave_while_tape_is_slow_have_not_died():
+    farm = Farm()
+    farm.life_s, farm.has_files = IDLE_S, False
+    farm.run(3 * 3_600, wanted=400)
+    farm.life_s, farm.has_files = float("inf"), True
+    farm.run(2 * EVERY_S, wanted=400)
+    assert len(farm.started) == 50

@@ -1,6 +1,8 @@
 """The slots that each pool says it wants."""
 
-from carousel.protocol.commands import DrainWorker
+import pytest
+
+from carousel.protocol.commands import DrainWorker, Limit
 from tests.support.scheduler import Site, each, tidy
 
 
@@ -55,3 +57,23 @@ def test_the_slots_of_a_drained_host_do_not_pass_for_room():
     site.submit("few", each(range(2)), 5_000)
     site.wait(1_000)
     assert wanted(site)["grid"] > 16
+
+
+@pytest.mark.parametrize("has_workers", [True, False])
+def test_a_request_counts_while_it_only_waits_for_tape(has_workers):
+    site = Site(tidy(6_000, 600), (640,), 2, {"grid": (1, 2)})
+    site.set_pool("grid", has_workers)
+    site.wait(1_000)
+    site.submit("few", each(range(4)), 5_000)
+    site.wait(5)
+    assert not site.status("few").ready and wanted(site) == {"grid": 4}
+
+
+def test_a_request_with_no_worker_wants_one_before_anything_is_ordered():
+    site = Site(tidy(6_000, 600), (640,), 2, {"grid": (1, 2)})
+    site.set_pool("grid", False)
+    site.wait(1_000)
+    site.command(Limit(drives=0))
+    site.submit("few", each(range(4)), 5_000)
+    site.wait(5)
+    assert not site.status().buffer.files and wanted(site) == {"grid": 1}

@@ -23,7 +23,7 @@ class WantedSlots:
         """Return the counts. The arguments have each campaign's bytes in the buffer."""
         now, pools = self._context.now, self._of.workforce.pools
         if now >= self._until:
-            queues, blocked = self._of.queues.running, self._of.dispatcher.outputs_blocked
+            queues, blocked = self._counted(claimed), self._of.dispatcher.outputs_blocked
             waiting = Counter[tuple[frozenset[str], Resources]]()
             for number, queue in queues.items():
                 if blocked and not queue.frees_room:
@@ -33,6 +33,12 @@ class WantedSlots:
             self._slots = {name: _wanted(pool, waiting) for name, pool in pools.items()}
             self._until = now + len(queues) // CAMPAIGNS_PER_COUNT_S
         return self._slots
+
+    def _counted(self, claimed: dict[int, int]) -> dict[int, TaskQueue]:
+        """Give the campaigns that may want slots. `running` lacks requests that only await tape."""
+        queues = self._of.queues
+        requests = {n: it for n, it in queues.requests.items() if n in claimed or not it.slots}
+        return requests | queues.running
 
     def _waiting_tasks(self, queue: TaskQueue, coming_bytes: int) -> int:
         """Count the tasks that would start if they had slots, now or when their files arrive."""
