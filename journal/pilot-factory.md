@@ -45,3 +45,8 @@ path were logged with HTCondor's reason, and removed.
 - The script asked for `USR1` an hour before the limit, so in a queue of 30 minutes every pilot drained at once and died young. It now gives the worker a deadline on any Slurm, and asks for no signal.
 - `sbatch` refuses `--mem-per-cpu` beside the script's `--mem`. With any such option, a copy without that line is submitted.
 - The submit host's `CUDA_VISIBLE_DEVICES` reached pilots that had asked for no GPU, and two ran tasks on device 0. It is no longer passed on.
+- `wanted_slots` passed over the running campaigns, which lack the requests that only wait for tape. So a small campaign wanted 0 for its whole mount of 90 s.
+  Requests now count if they have files on order or no worker. With 1,000 of them and no worker, the pass takes 12 ms.
+- That cure alone made matters worse. With an idle timeout of 8 s, pilots came early, left during the mount and "died young", and a task that had taken 94 s was not done after 210 s.
+  Any campaign whose files take longer than the idle timeout could meet this. A pilot is now excused if it has lived for half that timeout, and the pool has had wanted slots idle meanwhile.
+  No pilot is excused while a host is drained or quarantined, since that host's slots look the same. The price is that pilots idle for as long as files stay on order.
