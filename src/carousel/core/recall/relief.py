@@ -1,6 +1,5 @@
 """Which tasks to start when stakes clog the buffer: those that free most for the least reading."""
 
-from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -21,7 +20,7 @@ class Relief:
 
 
 def rank_relief(
-    progress: Progress, starts: Starts, readers: Ints, toll_bytes: float, tasks: Ints
+    progress: Progress, starts: Starts, tasks: Ints, readers: Ints, toll_bytes: float
 ) -> Relief:
     """`readers` counts, by file, the tasks that have not started. A file on disk is freed in equal
     parts by those. One on tape, and its mount, are paid for in equal parts by these `tasks`.
@@ -43,21 +42,3 @@ def rank_relief(
     order = order[(freed > left)[order]]
     gains, lacking = freed > 2 * left, by_task(unread * size)
     return Relief(tasks[order], gains[order], read[order], lacking[order])
-
-
-def shortlist(
-    ranked: Relief, rank: Callable[[Ints], Relief], room_bytes: float, batch_bytes: float
-) -> Ints:
-    """Return at least a batch of the best tasks that gain and fit the room, if there are so many.
-
-    A task shares its mounts only with those that start with it. So the best quarter is ranked again
-    by itself until little more than a batch is left, which then lies on few cartridges.
-    """
-    while True:
-        fits = ranked.gains & (ranked.lacking_bytes <= room_bytes)
-        best, quarter = ranked.tasks[fits], np.count_nonzero(fits) // 4
-        if quarter < 2 or ranked.read_bytes[fits][:quarter].sum() <= batch_bytes:
-            return best
-        ranked = rank(best[:quarter])
-        if not ranked.gains.any():
-            return best

@@ -8,7 +8,6 @@ enough, each errand along a chain of tasks would call for the next.
 
 import heapq
 from collections.abc import Iterable
-from functools import partial
 
 import numpy as np
 
@@ -17,7 +16,7 @@ from carousel.core.plan.demand import Flags, Floats, Ints, distinct, spans
 from carousel.core.plan.planner import Starts
 from carousel.core.plan.progress import DONE, UNREAD, Progress
 from carousel.core.recall.filters import Filters
-from carousel.core.recall.relief import rank_relief, shortlist
+from carousel.core.recall.relief import rank_relief
 from carousel.core.tasks.queues import TaskQueues
 
 MAX_AT_ONCE = 4_096  # tasks of a list, or of one file, that are looked at in one go
@@ -210,9 +209,9 @@ class Starter:
         if not len(tasks):
             return
         readers = np.asarray(self._readers)
-        rank = partial(rank_relief, self._progress, self._starts, readers, toll_bytes)
-        ranked = rank(tasks)
-        self.relief = shortlist(ranked, rank, room_bytes, batch_bytes)[::-1].tolist()
+        ranked = rank_relief(self._progress, self._starts, tasks, readers, toll_bytes)
+        fits = ranked.gains & (ranked.lacking_bytes <= room_bytes)
+        self.relief = ranked.tasks[fits][::-1].tolist()
         if not (self.relief or self.due):
             before_bytes = np.cumsum(ranked.read_bytes) - ranked.read_bytes
             for task in ranked.tasks[before_bytes < batch_bytes].tolist():
