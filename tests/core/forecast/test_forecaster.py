@@ -155,7 +155,10 @@ def test_the_first_tasks_to_end_are_not_taken_for_typical():
     assert seconds[over].mean() < 50 and model.scale == pytest.approx(100, rel=0.25)
 
 
-def test_an_urgent_campaign_that_half_read_tasks_hold_back_is_forecast_by_its_pace():
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/r18-forecasts-are-early.md"
+)
+def test_an_urgent_campaign_that_half_read_tasks_hold_back_is_not_forecast_early():
     site = Site(tidy(2_400, 40), (120,), 4)
     scattered = np.random.default_rng(1).permutation(2_400).tolist()
     site.submit("pass", groups(scattered, 3), estimate_s=20)

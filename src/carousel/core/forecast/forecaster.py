@@ -7,7 +7,6 @@ from functools import partial
 from carousel.core.context import Context
 from carousel.core.forecast import replay, requests
 from carousel.core.forecast.measures import Measures
-from carousel.core.forecast.paces import Paces
 from carousel.core.forecast.scene import Scene
 from carousel.core.interface import Job
 from carousel.core.parts import Parts
@@ -27,19 +26,13 @@ class _Made:
     basis: object = None
     asked: frozenset[int] = frozenset()  # the campaigns that were in it
     ends: dict[int, replay.End] = field(default_factory=dict)
-    last_s: float = 0  # the latest of those
 
 
 class Forecaster:
     def __init__(self, context: Context, parts: Parts) -> None:
         self._context, self._of = context, parts
-        self.measures, self._paces = Measures(context, parts), Paces(context, parts)
+        self.measures = Measures(context, parts)
         self._made, self._making = _Made(), False
-
-    def observe(self) -> None:
-        """Take the measures of this round."""
-        self.measures.observe()
-        self._paces.observe()
 
     def job(self, rest: Callable[[], None]) -> Job | None:
         """If a new forecast is due. Its `then` must be called, with None if the work has failed."""
@@ -99,12 +92,8 @@ class Forecaster:
         if queue := self._of.queues.requests.get(campaign):
             wait_s = requests.wait_s(self._of, queue)
             return None if wait_s is None else self._context.now + wait_s
-        made, now = self._made, self._context.now
-        if not (end := made.ends.get(campaign)):
-            return None
-        # It ends no sooner than its pace allows, unless all that could slow it have ended by then.
-        paced_at = now + self._paces.left_s(self._of.queues.all[campaign], end.after_s / 2)
-        return max(made.at + end.after_s, min(paced_at, made.at + made.last_s), now)
+        end = self._made.ends.get(campaign)
+        return max(self._made.at + end.after_s, self._context.now) if end else None
 
     def limit(self, campaign: int) -> Limiter | None:
         """What will set its pace for most of the time."""
@@ -116,5 +105,4 @@ class Forecaster:
     ) -> None:
         ends, self._making = ends or replay.Ends({}, 10_000), False
         until = at + KEEP_S_PER_EFFORT * ends.effort
-        last_s = max([end.after_s for end in ends.by_campaign.values()], default=0)
-        self._made = _Made(at, until, basis, asked, ends.by_campaign, last_s)
+        self._made = _Made(at, until, basis, asked, ends.by_campaign)

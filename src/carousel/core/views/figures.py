@@ -91,7 +91,7 @@ class Figures:
 
     def mark(self) -> None:
         self.stalls.observe()
-        self.forecaster.observe()
+        self.forecaster.measures.observe()
         done = {queue.id: committed(queue) for queue in self._of.queues.running.values()}
         now, visits = self._context.now, self._of.visits
         taken = sum([visit.mounted for visit in visits.open.values()])
