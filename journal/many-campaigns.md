@@ -166,6 +166,8 @@ Compressing the buffer, or keeping it on disk, would save at most 1.7 of the 5.8
 
 ### What is left
 
+[Sealing](sealing.md) has since dealt with these.
+
 - **History still takes memory**: 6.5 kB for a request of 100 tasks, and 20 bytes a task for a larger campaign, which is 4 GB for a pass over 200 million files. Only sealing removes that.
 - A new leader looks at each ended campaign once, which adds 2.4 s for 100,000.
 - `Stalls.observe` passes over all campaigns that have something staged, for each question about any one.

@@ -34,3 +34,42 @@ An ended pass over 200 million files kept 4 GB. Reading the code showed more tha
   It was found by logging every place that read a shelved column whole, during the tests. The view is now the campaign's, and follows the shelf.
 - The first restart built each campaign in full and then shelved it: 2.0 CPU-s for 10,000, of which parsing the list and making the views were over half. A small final campaign now goes straight to the shelf, and its list is parsed afterwards, in the background: 0.88 s.
 - A checkpoint kept all its volumes in memory until the last was drafted, and a restart read them all before it opened one. Both would have brought the memory back as a peak.
+
+## What it gains and costs
+
+| `bench.ended 100000`, one run each, CPU-s | dormant | sealed |
+| --- | --- | --- |
+| memory, GB | 0.7 | 0.08 |
+| a new leader, and its first `status` | 2.3 | 0.06 |
+| opening a checkpoint | 2.6 | **12** |
+| listing a node's outputs | 1.1 | **1.8** |
+| a whole checkpoint | 1.6 | **4.5** |
+| an ended pass over 200 million files, GB | 4 | 0.013 |
+
+The second column had a load of about 100. A restart is the price: no one part is large, and the counting of outputs is a fifth. The campaigns are therefore opened beside the inventory, whose time goes to page faults. That change was not measured by itself.
+A model tester took twelve kinds of ended campaign, of up to 70,000 tasks, through wiped nodes, a restore, redos, new destinations and late steps on real processes, and found no wrong answer.
+Another found that a damaged shelf, if met in bulk work, failed the request for good. It is now tried again.
+
+## At 200 million files
+
+[The figures](../docs/performance.md#a-large-inventory) are from a shared machine. The 100,000 campaigns were put into the log by a patched leader, already cancelled, since submitting them would have taken half an hour.
+The rounds before and after them differ in too much else to show "within 20%". Sampling the leader's loop did show what stalls it, and none of that was history:
+
+| seen | done |
+| --- | --- |
+| Each count of a large buffer copied the 200 MB of states on the loop. With memory fragmented, that took 1.2 to 1.7 s | The copy is reused. An add that the open campaign takes in fell from a median of 2.4 s to 1.0 |
+| Each plan makes a fresh column of open tasks there: 0.4 to 1.0 s | Nothing |
+| `status` waited 0.3 s for a forecast that is never ready by then | It does not wait in a crowd. The guess that this was the whole 0.39 s was wrong: the slowest was then 0.33 |
+| A new leader scanned all pages for needs before its first answer, and a forecast took a third of its samples | Pages that keep no output are passed over, and a crowd's first forecast waits 10 s. Measured together, one failover took 6.4 s, after 8.4 and 11.5 |
+| `Stalls.observe` passed over all campaigns with something staged, for each question | A look now stands for a second for each thousand. Not measured by itself |
+| A round passes over 11,000 campaigns with staged files in 0.15 to 0.25 s | Nothing |
+
+**200 submits a second was not reached.** The profile is flat: the request's handler is a ninth of the leader's samples, and the core a tenth. Reading a campaign costs the client 0.9 CPU-ms, and resolving it a resident 2.7.
+Eight threads that each make a new client keep their process at 0.8 cores at 59 a second, with the leader at 0.55. A new client now skips the search for a leader that its process has just found, whose gain the noise hid.
+
+## What is left
+
+- A restart reads all history, large task lists included.
+- Ended steps stay in memory, since a redo makes them grow in place. A campaign with a redo, a step, abandoned tasks or a lost output is shelved, but keeps its facts, and a new leader looks at it.
+- A correction that changes the size of a file opens each campaign that read it, on the loop.
+- Each sealed campaign keeps its name and a label: 0.3 to 0.7 kB.
