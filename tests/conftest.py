@@ -22,6 +22,22 @@ for _number in signal.SIGHUP, signal.SIGINT, signal.SIGQUIT:
         signal.signal(_number, signal.SIG_DFL)
 
 
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Have every other process begin with trials, so that the run does not end on a long one.
+
+    xdist gives each process an equal stretch of the list.
+    """
+    takers = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "0")) // 2
+    trials = [item for item in items if item.path.parent.name == "trials"] if takers else []
+    stretch = len(items) / max(takers, 1)
+    for item in trials:
+        items.remove(item)
+    for taker in range(takers):
+        start = round(taker * stretch)
+        items[start:start] = trials[taker::takers]
+
+
 @pytest.fixture(autouse=True)
 def no_hidden_failure(request, caplog) -> Iterator[None]:
     """A leader outlives a bug in its side work, which must still fail the test that met it."""
