@@ -1,7 +1,12 @@
 """Campaigns from dicts and from functions, on a live cluster."""
 
+import contextlib
 import datetime as dt
+import multiprocessing
+import os
+import signal
 import threading
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -110,3 +115,37 @@ def test_another_version_of_python_is_named_and_never_runs_the_function(client, 
     monkeypatch.setattr(mapped_task, "PYTHON", "3.4")
     with pytest.raises(Incomplete, match=r"comes from Python 3\.4"):
         client.map(str, files="*000.dat", retries=0).results()
+
+
+@pytest.mark.xfail(strict=True, raises=Incomplete, reason="pickle finds a function by its name")
+def test_a_helper_of_the_caller_can_be_given_to_a_pool(client, monkeypatch):
+    def square(number):
+        return number**2
+
+    square.__module__, square.__qualname__ = "__main__", "square"  # as in a notebook
+    monkeypatch.setattr("__main__.square", square, raising=False)
+
+    def squares(path):
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            return pool.map(square, [3])
+
+    assert client.map(squares, datasets="raw", retries=0).results() == [[9]] * FILES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux adds it to no process")
+def test_cpu_time_counts_a_child_that_nobody_waits_for(client):
+    def burn(*paths):
+        if not (parent := os.fork()):
+            signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+            if os.fork():
+                with contextlib.suppress(ChildProcessError):
+                    os.wait()
+            else:
+                while time.process_time() < 2:
+                    pass
+            os._exit(0)
+        os.waitpid(parent, 0)
+
+    job = client.map(burn, datasets="raw", files_per_task=FILES)
+    job.results()
+    assert min(client.manifest(job.name)["cpu_seconds"].to_pylist()) >= 2
