@@ -22,3 +22,10 @@ outputs take their room twice until the old folder is removed.
 
 **On the way.** Checking on a second connection while the node ran looked cheaper. But closing a plain descriptor of the file
 drops SQLite's locks, and the copies would have counted as good meanwhile.
+
+**Later: reads that fail now and then.** Another model tester had one read in 500 fail for 20 s, while the other holder's disk was
+lost. The check makes thousands of small reads, and so failed twice. The test of the disk makes a few large ones, and passed. The
+salvage then stepped over each row at its first failed read: 66 of 600 outputs were lost. It now asks six times for a row, or for a
+file's size (`storage/test_salvage.py`). The errors were injected above the page cache, which stands for a database that is not
+cached. A real bad sector is now read six times as often. A spell that covers six tries in a row, and is over when the salvage
+ends, would still leave rows behind. They stay in `outputs.damaged/`, and a start without its file `salvaged` looks there again.

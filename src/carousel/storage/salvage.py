@@ -22,6 +22,7 @@ log = logging.getLogger(__name__)
 ASIDE = "outputs.damaged"
 SALVAGED = "salvaged"  # a file, in a folder that has nothing more to give
 BATCH = 1_000
+TRIES = 6  # of a read, before what it asks for is left behind for good
 MAX_ATTEMPT = 2**63 - 1
 
 
@@ -78,7 +79,8 @@ def _salvage(old: Layout, new: Layout, limit_bytes: int) -> None:
 
 def _usable(old: Layout, row: tuple[object, ...]) -> Output | None:
     with contextlib.suppress(sqlite3.DatabaseError):
-        if old.is_there(output := output_index.parse(row)):
+        output = output_index.parse(row)
+        if any(old.is_there(output) for _ in range(TRIES)):
             return output
     return None
 
@@ -91,13 +93,14 @@ def _rows(layout: Layout) -> Iterator[tuple[object, ...]]:
 
         def first(after: int) -> list[tuple[object, ...]] | None:
             query = "SELECT * FROM outputs WHERE attempt > ? ORDER BY attempt LIMIT 1"
-            try:
-                rows = db.execute(query, (after,)).fetchall()
-            except sqlite3.DatabaseError as error:
-                if not output_index.is_damage(error):
-                    raise
-                return None
-            return None if rows and rows[0][0] <= after else rows
+            for _ in range(TRIES):
+                try:
+                    rows = db.execute(query, (after,)).fetchall()
+                    return None if rows and rows[0][0] <= after else rows
+                except sqlite3.DatabaseError as error:
+                    if not output_index.is_damage(error):
+                        raise
+            return None
 
         after = -1
         while (rows := first(after)) != []:
