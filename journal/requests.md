@@ -92,4 +92,4 @@ That decides whether it may have a drive. It did not do for the order among requ
 The gain on `monday` is not the order's. In its burst 509 of 2,247 mounts read nothing, since errands ended one another before their cartridges were in. An errand now has a turn first. With the same key as order, that gave 191 and 211.
 The last row of `picks` has that change too. We had guessed at the seeks between groups' files on one cartridge, and now serve those by position; no gain from that was seen.
 
-Still missed: `calib` of `picks` on two fresh seeds of three, and its stretch of 2. Neither was worked on.
+Still missed: `calib` of `picks` on two fresh seeds of three, and its stretch of 2. The first has [since been cured](mounts-and-sharers.md).

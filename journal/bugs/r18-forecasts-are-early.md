@@ -34,3 +34,19 @@ The first was expected to work, and does not: a wrong forecast mostly stays as w
 None was kept. The real scheduler, run forward, [misses too](../forecast-errors.md#a-second-design-the-real-scheduler-run-forward).
 
 The same test on seed 3 is expected to fail.
+
+## Failed: never sooner than the measured pace
+
+Beside tasks with several inputs, some campaigns advance steadily at half the pace of the replay. So dddede19 gave no end sooner than the recent pace allowed, once a campaign had committed for 16 run times, nor later for it than the last campaign's.
+
+| Campaigns of over a day | Forecasts | Within 10% | Over 25% early | Over 25% late |
+| --- | --- | --- | --- | --- |
+| about 30 sites from 3100, on which it was chosen | 628 | 539 to 542 | 18 to 13 | 16 to 22 |
+| 20 fresh sites from 3200 | 590 | 484 to 478 | 23 to 18 | **17 to 36** |
+
+It was taken out. A campaign that is held back for a while and then let go looks the same as one that stays so. And the worst errors, up to 87%, did not move: some come before there is a pace, and others from a tail. On site 529 the last 4% of a campaign take a third of its time.
+
+Some forty variants were judged on saved runs. Scaling by what earlier replays had promised gave 12 early and 17 late on the first set, but 58 late against 17 for short campaigns. Taking the faster of two windows, and only far from the end,
+removed the harm and the gain alike. The cure is more likely in the scheduler, which should give an urgent campaign what the replay assumes.
+
+`test_an_urgent_campaign_that_half_read_tasks_hold_back_is_not_forecast_early` shows the steady kind, 33% early, and is expected to fail.
