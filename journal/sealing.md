@@ -67,8 +67,14 @@ The rounds before and after them differ in too much else to show "within 20%". S
 **200 submits a second was not reached.** The profile is flat: the request's handler is a ninth of the leader's samples, and the core a tenth. Reading a campaign costs the client 0.9 CPU-ms, and resolving it a resident 2.7.
 Eight threads that each make a new client keep their process at 0.8 cores at 59 a second, with the leader at 0.55. A new client now skips the search for a leader that its process has just found, whose gain the noise hid.
 
+## The commit rate
+
+`bench/coordinators.py --files 300000 --connections 100 --slots 10000 --rate 3000 --processes 2` ran for 12 s, three times for each release in turn, at a load of 60 to 110. Both kept up, and no commit was wrong.
+The leader took 0.43 to 0.47 cores in 0.3.0, and **0.50 to 0.56** now. A commit's p99 was 149 to 254 ms, and is **339 to 397**. Which change that is due to was not found, and the highest rate was not measured.
+
 ## What is left
 
+- On real processes 100,000 campaigns added 0.25 GB to a follower, where the benchmark has 0.08. The rest was not traced. The guess is freed memory from opening the checkpoint and the log.
 - A restart reads all history, large task lists included.
 - Ended steps stay in memory, since a redo makes them grow in place. A campaign with a redo, a step, abandoned tasks or a lost output is shelved, but keeps its facts, and a new leader looks at it.
 - A correction that changes the size of a file opens each campaign that read it, on the loop.
