@@ -3,11 +3,13 @@
 import asyncio
 import time
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
 from carousel.consensus import fitness
 from carousel.consensus.peers import Peers
+from tests.support.logs import needs_etcd, started
 from tests.support.sites import make_site
 
 
@@ -26,3 +28,26 @@ async def test_a_stall_during_a_trial_is_not_blamed_on_the_disk(tmp_path: Path, 
     if slow == "loop":
         asyncio.get_running_loop().call_later(fitness.WRITE_GAP_S, time.sleep, 2)
     assert await judge._is_slow() == (slow == "disk")
+
+
+@needs_etcd
+@pytest.mark.parametrize("can_pass_it", [True, False])
+async def test_a_slow_follower_gives_up_the_lead_of_etcd(tmp_path: Path, monkeypatch, can_pass_it):
+    async with started(tmp_path) as cluster:
+        leader = await cluster.leader()
+        slow = next(keeper for keeper in cluster.keepers.values() if keeper is not leader)
+        others = [keeper for keeper in cluster.keepers.values() if keeper is not slow]
+        local = slow.log.membership.store.gateway
+        for keeper in cluster.keepers.values():
+            if await (gateway := keeper.log.membership.store.gateway).is_leader():
+                await gateway.move_leader((await local.status()).header.member_id)
+        while not await local.is_leader():
+            await asyncio.sleep(0.05)
+        monkeypatch.setattr(fitness, "PATROL_S", 0)
+        if not can_pass_it:
+            monkeypatch.setattr(local, "move_leader", AsyncMock(side_effect=TimeoutError))
+        monkeypatch.setattr(slow.log._fitness, "_is_slow", AsyncMock(return_value=True))
+        async with asyncio.timeout(30):
+            while not any([await one.log.membership.leads_etcd() for one in others]):
+                await cluster.write(1)
+        await cluster.settled()

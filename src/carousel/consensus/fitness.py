@@ -1,12 +1,14 @@
 """Whether a leader's own network or disk is so slow that another coordinator would lead better.
 
 The rule is the one for every peer. A leader that finds most of its followers slow suspects itself,
-and is sure once one of them finds the rest quick. Its disk is timed along with them.
+and is sure once one of them finds the rest quick. Its disk is timed along with them. A follower
+whose member leads etcd tries itself in the same way, since every write passes through that member.
 """
 
 import asyncio
 import logging
 import time
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -52,14 +54,15 @@ class Fitness:
         if seconds > LATE_WRITE_S or time.monotonic() > self._tried_at + PATROL_S:
             self._late.set()
 
-    async def until_outdone(self) -> str:
-        """Return the name of a coordinator that would lead better."""
+    async def until_outdone(self, leads: Callable[[], Awaitable[bool]] | None = None) -> str:
+        """Return the name of a coordinator that would lead better. Trials wait for `leads`."""
         while True:
             self._late.clear()
             await self._late.wait()
-            self._tried_at = time.monotonic()
-            if await self._is_slow() and (rival := await self._find_rival()):
-                return rival
+            if leads is None or await leads():
+                self._tried_at = time.monotonic()
+                if await self._is_slow() and (rival := await self._find_rival()):
+                    return rival
             await asyncio.sleep(PAUSE_S)
 
     async def _find_rival(self) -> str | None:

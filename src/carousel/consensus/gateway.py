@@ -171,6 +171,10 @@ class Gateway:
     async def status(self) -> Status:
         return await self._call("maintenance/status", {}, Status)
 
+    async def is_leader(self) -> bool:
+        status = await self.status()
+        return status.leader == status.header.member_id
+
     async def move_leader(self, member_id: str) -> None:
         await self._call("maintenance/transfer-leadership", {"targetID": member_id}, dict)
 

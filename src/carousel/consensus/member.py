@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -22,6 +23,7 @@ EXIT_POLL_S = 0.05
 ROOM_BYTES = 200 * 10**6  # etcd begins by setting aside two files of 64 MB
 QUOTA_BYTES = 8 * 2**30
 QUOTA_PER_SEED_BYTE = 4  # at least, so that a log that has filled one database fits in the next
+SILENCE_S = 1.5  # three election timeouts, within which the other members choose a new leader
 FLAGS = (
     "--heartbeat-interval=50",
     "--election-timeout=500",
@@ -127,6 +129,15 @@ class Process:
             raise Unavailable(f"a new etcd member: signal {-self._child.returncode} ended the last")
         tail = log.read_bytes()[-LOG_TAIL_BYTES:].decode(errors="replace") if log.exists() else ""
         raise Unavailable(f"etcd, which exited with {self._child.returncode} ({log}: {tail})")
+
+    async def fall_silent(self) -> None:
+        """Pause the member for an election. It loses nothing, even if the others can hold none."""
+        if child := self._child:
+            child.send_signal(signal.SIGSTOP)
+            try:
+                await asyncio.sleep(SILENCE_S)
+            finally:
+                child.send_signal(signal.SIGCONT)
 
     async def stop(self) -> None:
         """There is nothing to shut down for, since its folder is only ever read again."""

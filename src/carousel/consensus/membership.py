@@ -377,10 +377,23 @@ class Membership:
         if self.term:
             await self.term.resign()
 
+    async def leads_etcd(self) -> bool:
+        with suppress(Unavailable):
+            return bool(self.store and await self.store.gateway.is_leader())
+        return False
+
+    async def step_back(self) -> None:
+        """Hand over from a slow machine. etcd passes its lead only to a member that has caught up,
+        which none may do over this link. Then the others have to hold an election.
+        """
+        if self.store:
+            await self.hand_over(self.store.gateway)
+        if await self.leads_etcd():
+            await self.process.fall_silent()
+
     async def _move_etcd_leader(self, local: Gateway) -> None:
         """Spare the others an election, if this member is etcd's leader."""
-        status = await local.status()
-        if status.leader != status.header.member_id:
+        if not await local.is_leader():
             return
         others = await self.gate.survey()
         for one in await local.members():

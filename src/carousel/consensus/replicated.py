@@ -1,12 +1,14 @@
 """The log of several coordinators, kept in etcd: following it, and standing for election."""
 
 import asyncio
+import logging
 import math
 import secrets
 import time
 from collections.abc import AsyncIterator, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from typing import NoReturn
 
 from aiohttp import web
 
@@ -29,6 +31,8 @@ from carousel.consensus.witness import Ask
 from carousel.errors import CarouselError, Corrupt, Unavailable
 from carousel.net import fair_clock
 from carousel.waits import first
+
+log = logging.getLogger(__name__)
 
 POLL_S = 0.05
 SUSPECT_S = 2 * BEAT_S  # of silence, before a follower asks the leader whether it is there
@@ -106,6 +110,7 @@ class ReplicatedLog:
                         self._peers.keep_in_touch(),
                         self._peers.keep_bystanders_told(),
                         self.blobs.maintain(),
+                        self._shed_etcd_lead(),
                     )
                 finally:
                     await self._end_term()
@@ -144,9 +149,7 @@ class ReplicatedLog:
         while True:
             if store := self.membership.store:
                 with self._reading(store):
-                    silence.asking()
-                    view = await store.open_view(cursor.sequence, cursor.count)
-                    silence.note(view)
+                    view = await self._read(store, cursor, silence)
                     self.blobs.sequence = view.head.sequence
                     self.membership.leader = view.tenure.name or None
                     if view.base_sequence > min(cursor.collected, cursor.sequence):
@@ -164,6 +167,31 @@ class ReplicatedLog:
                         yield term
                         return
             await asyncio.sleep(POLL_S)
+
+    async def _read(self, store: Store, cursor: _Cursor, silence: _Silence) -> View:
+        """Read the log, and tell `Fitness` of the leader's writes and of its late heartbeats."""
+        silence.asking()
+        late = asyncio.get_running_loop().call_later(SUSPECT_S, self._fitness.wrote, SUSPECT_S)
+        try:
+            view = await store.open_view(cursor.sequence, cursor.count)
+        finally:
+            late.cancel()
+        silence.note(view)
+        if view.links or silence.longer_than(SUSPECT_S):
+            self._fitness.wrote(silence.read_at - silence.since)
+        return view
+
+    async def _shed_etcd_lead(self) -> NoReturn:
+        """Give up etcd's lead whenever this coordinator has it as a slow follower."""
+
+        async def leads_only_etcd() -> bool:
+            return not self.membership.term and await self.membership.leads_etcd()
+
+        while True:
+            rival = await self._fitness.until_outdone(leads_only_etcd)
+            log.info("too slow to lead etcd", extra={"quicker": rival})
+            self._rested_at = time.monotonic() + OUTDONE_REST_S
+            await self.membership.step_back()
 
     @contextmanager
     def _reading(self, store: Store) -> Iterator[None]:
@@ -245,10 +273,11 @@ class ReplicatedLog:
         if term:
             await term.resign()
             if term.won:
-                self._rested_at = term.ended_at + (OUTDONE_REST_S if term.outdone else REST_S)
+                rest_s = OUTDONE_REST_S if term.outdone else REST_S
+                self._rested_at = max(self._rested_at, term.ended_at + rest_s)
             if term.outdone:
                 self._outdone_at = term.ended_at
-                await self.membership.hand_over(term.store.gateway)
+                await self.membership.step_back()
 
     async def _reaches_witnesses(self, _: None) -> bool:
         async def ask(name: str) -> None:
