@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from tests.support.scheduler import Site, each, tidy
+from tests.support.scheduler import FOR_GOOD, Site, each, tidy
 
 TWO_POOLS = {"grid": (3, 4), "partner": (2, 4)}
 
@@ -73,3 +73,13 @@ def test_a_campaign_that_is_fed_just_what_its_pool_can_take_is_told_of_the_pool(
         site.wait(610)
         told.append(site.status("train").why.blockers)
     assert told.count(["gpu"]) >= 10
+
+
+def test_tasks_that_pause_between_retries_are_not_taken_to_lack_slots():
+    site = Site(tidy(600))
+    fails = dict.fromkeys(range(0, 600, 3), FOR_GOOD)
+    site.submit("flawed", each(range(600)), fails=fails, retries=100, seconds=1)
+    site.submit("healthy", each(range(600)), seconds=1)
+    site.wait(1_500)
+    why = site.status("healthy").why
+    assert (why.blockers, why.commands) == (["flawed"], ["carousel suspend flawed"])

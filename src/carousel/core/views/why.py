@@ -320,6 +320,9 @@ def _by_others(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         found = _blocked("campaign", message, standing)
         found.blocked = not of.visits.reading
         return found
+    if pausing := [it for it in blockers if it.resting and it.resting_bytes > it.ready_bytes]:
+        message = f"its remaining files wait for {_names(pausing)}, whose tasks are being retried"
+        return replace(_blocked("campaign", message, pausing), blocked=False)
     blockers = sorted(blockers, key=lambda other: -other.pinned_bytes)[:MAX_RIVALS]
     pools = sorted({pool for other in blockers for pool in other.pools})
     return Why(
