@@ -321,8 +321,8 @@ def retries(lab: Lab) -> None:
 def stalls(lab: Lab) -> None:
     scenes.stall(lab, "no-workers", range(1, FILES, 5))
     scenes.stall(lab, "bad-release", range(FILES // 3, FILES * 2 // 3))
-    # A third of these fail, and their inputs alone are more than the buffer holds.
-    scenes.stall(lab, "failing-tasks", range(2, FILES))
+    scenes.stall(lab, "retrying", range(2, FILES, 2))
+    scenes.held_tasks(lab, range(2, FILES, 2))
     scenes.stall(lab, "paused", range(3, FILES, 5))
 
 

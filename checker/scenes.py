@@ -38,6 +38,7 @@ STALLS = {
     "no-workers": f'pools = ["{EMPTY_POOL}"]',
     "bad-release": f'env.{payload.FAIL} = "1"',
     "failing-tasks": f'env.{payload.FAIL} = "3"',
+    "retrying": f'retries = 100\nenv.{payload.FAIL} = "3"',
     "paused": "",
 }
 # Its command never fails, so any retry that it is charged holds a task.
@@ -113,6 +114,33 @@ def with_no_retries(lab: Lab, name: str, files: range, task_s: float) -> Held:
     look(lab)
 
 
+def add_strangers(lab: Lab, how: str) -> list[str]:
+    """Submit campaigns that share no file with the others, and return their names."""
+    spare = range(lab.files, lab.files + SPARE_FILES - 3)
+    joined = {f"t{n}": list(range(n, n + 2 + n % 3)) for n in spare[::2]}
+    campaigns = {f"joined-after-{how}": joined, f"single-after-{how}": singles(spare)}
+    for name, tasks in campaigns.items():
+        lab.owner.submit(name, tasks, TASK_S)
+    return list(campaigns)
+
+
+@by_the_client
+def held_tasks(lab: Lab, files: range) -> None:
+    """Have held tasks pin most of the buffer. Their sharer and strangers must end all the same."""
+
+    def see_through(*names: str) -> None:
+        for name in names:
+            until(lambda it=name: bool(lab.campaign(it).finished_at), name, STILL_WITHIN_S)
+
+    how = "failing-tasks"
+    lab.owner.submit(how, singles(files), TASK_S, STALLS[how])
+    lab.owner.submit(f"beside-{how}", singles(range(1, lab.files)), TASK_S)
+    see_through(f"beside-{how}")
+    see_through(*add_strangers(lab, how))
+    look(lab)
+    lab.owner.steer(how, "cancel")
+
+
 @by_the_client
 def stall(lab: Lab, how: str, files: range) -> None:
     """A campaign holds on to these files, until it is suspended."""
@@ -123,11 +151,7 @@ def stall(lab: Lab, how: str, files: range) -> None:
     with noted(lab.recorder, "campaign", how, how):
         lab.owner.submit(f"beside-{how}", singles(range(1, lab.files)), TASK_S)
         until_still(lab)
-        # Now that it has done its worst, campaigns arrive that have nothing to do with it.
-        spare = range(lab.files, lab.files + SPARE_FILES - 3)
-        joined = {f"t{n}": list(range(n, n + 2 + n % 3)) for n in spare[::2]}
-        lab.owner.submit(f"joined-after-{how}", joined, TASK_S)
-        lab.owner.submit(f"single-after-{how}", singles(spare), TASK_S)
+        add_strangers(lab, how)  # now that it has done its worst
         until_still(lab)
         look(lab)
     lab.owner.steer(how, "suspend")
