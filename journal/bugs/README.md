@@ -41,6 +41,7 @@ Names that begin with `r` and a number were known from earlier entries.
 
 | entry | about |
 | --- | --- |
+| [slow-follower-leads-etcd](slow-follower-leads-etcd.md) | A follower with a slow link stopped commits for 20 s, if its member led etcd. It now gives that lead up |
 | [limit-of-threads](limit-of-threads.md) | A storage node that once could not start a thread never deleted, or never gave a receipt, again. Work now waits for the threads that are there |
 | [returned-campaign-gets-no-probe](returned-campaign-gets-no-probe.md) | A campaign that stood aside in an outage stayed out until all others had ended. Each return now lasts for one probe |
 | [first-notice-after-its-repeat](first-notice-after-its-repeat.md) | A paused leader's first try of a notice came after its successor's repeat. It now checks its lead again just before it sends |

@@ -40,3 +40,8 @@ The step from 50 to 95 follows from the cap, since nothing is evicted. The rest 
 It was left. `test_a_newcomer_beside_a_stalled_campaign_is_as_fast_as_in_the_room_that_is_left`, in `tests/core/test_scheduler_known_issues.py`, is expected to fail.
 
 Even those 50 s keep only 3.9 slots busy, where the check asks for 4. So `pause` can break `delays_only_the_linked` with no stall to blame. The check was not changed.
+
+**The scene with failing tasks.** Held tasks now keep their sharers out only at seven eighths of the buffer, so the scene never came to rest. Twice as many failing tasks were tried first. They came to pin 91% of the buffer,
+the newcomers stood still with less room left than their largest file, and commits still trickled after 400 s. So the old workload is now played twice. With `retries = 100` it stops its sharers, and is judged as before. With held tasks, the sharer and the newcomers must all end.
+
+In one run on overloaded cores they did. The first scene broke the check in two ways. Sharers were told to add workers, which is mended. And the newcomers kept 2 to 3 slots busy with 7 MB free, where the check asks for 4. That looks like the third cause, and is open.

@@ -1,0 +1,19 @@
+# A slow machine stopped all commits, if its member led etcd
+
+In the lab's `partial 371`, on overloaded cores, a leader at 2 Mbit/s lost its lease. So did its sound successor, and nothing was committed for 19.7 s. On quiet cores that seed gave 2.8 s, which suggested that only the load was to blame.
+
+**Cause.** etcd has a leader of its own, through which every write passes. Only the cluster's leader ever tried its own speed. A slow follower that led etcd kept that lead, cost each sound leader
+its lease, and then won the election, being nearest to the log. The lab meets this only by chance. Moving etcd's lead to the victim first showed it on quiet cores too.
+
+| A follower that leads etcd has 2 Mbit/s for 30 s | cores | longest gap in each try, s |
+| --- | --- | --- |
+| as it was | overloaded | 7.1, 7.6 |
+| | quiet | under 1.2, but a sound follower lost its member |
+| a trial after a late read, then etcd's own transfer | overloaded | 5.0, 10.4 |
+| | quiet | 6.4, over 20; it never moved the lead |
+| **a trial every 3 s too, and a pause of the member if the transfer fails** | busy | under 1.2 three times, with no election; it acted within 3 s |
+
+The likely reasons for the second design's failure: reads are quickest at etcd's leader, and a transfer needs a member that has caught up over the slow link. A leader's own hand-over failed once in that run, and now has the pause too.
+Killing the member would also force an election, but it would then fetch the whole log over that link.
+
+**Left.** A process that waits for a processor does not judge its link, so on overloaded cores the gaps remain.
