@@ -51,6 +51,7 @@ class Books:
     def __init__(self, site: RandomSite) -> None:
         self.declarations = {declared.spec.name: declared for declared in site.campaigns}  # by blob
         self.deleted: set[int] = set()  # winners whose owners have deleted their outputs
+        self.withdrawn: set[int] = set()  # winners whose revision a redo has withdrawn
         self.corrected: dict[str, list[int]] = {}  # the files of each blob that corrects some
         self.file_floors: dict[int, int] = {}  # copies below these have an old content
         self.accounts: list[Account] = []

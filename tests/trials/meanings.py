@@ -78,7 +78,13 @@ class Meanings:
             case r.Amended() if record.command:
                 self._amended[record.campaign].append(record.command)
             case r.RevisionWithdrawn():
-                self._withdrawn.add((accounts[record.campaign].declared.spec.name, record.revision))
+                account = accounts[record.campaign]
+                self._withdrawn.add((account.declared.spec.name, record.revision))
+                self._books.withdrawn.update(
+                    output.attempt
+                    for output in self.outputs[root_of(account)]
+                    if output.account is account and output.revision == record.revision
+                )
             case r.Committed():
                 for result in record.results:
                     self._committed(result.campaign, result.task, result.attempt, result.revision)

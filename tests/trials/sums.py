@@ -9,7 +9,7 @@ from carousel.sim.workers import measure_of
 from tests.trials.books import Account
 
 
-def wrong_sums(catalog: Catalog, accounts: list[Account]) -> list[str]:
+def wrong_sums(catalog: Catalog, accounts: list[Account], withdrawn: set[int]) -> list[str]:
     """Name the campaigns with a wrong CPU time or peak, or counters from the wrong outputs."""
     wrong = []
     for campaign, account in zip(catalog.campaigns, accounts, strict=True):
@@ -22,7 +22,7 @@ def wrong_sums(catalog: Catalog, accounts: list[Account]) -> list[str]:
             (member.id, task)
             for member in campaign.family
             for task, state in enumerate(accounts[member.id].states)
-            if state == TaskState.COMMITTED
+            if state == TaskState.COMMITTED and accounts[member.id].winners[task] not in withdrawn
             if task not in member.lost() or member.flags[task] & TaskFlag.DELIVERED
         ]
         tasks = (head_of(campaign) if campaign.step else campaign).longest
