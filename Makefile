@@ -15,7 +15,7 @@ install: $(VENV)/installed etcd
 
 test: $(VENV)/installed-dev etcd
 	$(COMPILE) src checker tests/support
-	$(VENV)/bin/pytest --numprocesses=auto --maxprocesses=22 --dist=worksteal -rfEs -m "not open_bug" $(TESTS)
+	$(VENV)/bin/pytest --numprocesses=auto --maxprocesses=26 --dist=worksteal -rfEs -m "not open_bug" $(TESTS)
 
 # The known issues that take a real cluster to show. Each is expected to fail. These need root.
 open-bugs: $(VENV)/installed-dev etcd
