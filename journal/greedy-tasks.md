@@ -34,6 +34,7 @@ Growth is now expected to last for 0.2 s at least. In twelve alternating tries e
 | **0.2** | 890 | 1,036 | 1 |
 
 The cost: a task that is over its `memory` and growing fast can be stopped though it would have levelled off just under the mark.
+It was not enough for the lab. The next run lost a pilot too, as it passed 1,000 MB.
 
 **Limit.** It samples, so a fast enough command wins. With a cgroup the kernel then usually kills the largest process, which also counts for `memory_growth`.
 It has not been tried under a real Slurm or HTCondor.

@@ -15,6 +15,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [lowered-cap-stops-all-work](lowered-cap-stops-all-work.md) | A cap that is lowered below what half-read tasks hold stops all work |
 | [one-input-waits-behind-wide-tasks](one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
 | [paused-step-paces-anothers-campaign](paused-step-paces-anothers-campaign.md) | Another owner's paused step paces a campaign that is later made intermediate, or given `drop` |
+| [power-cut-loses-a-whole-copy](power-cut-loses-a-whole-copy.md) | A whole copy that came just before a power cut is removed at the next start |
 | [r03-old-disk-copies-deleted](r03-old-disk-copies-deleted.md) | Claimed copies that an old disk brings back are deleted |
 | [r04-queued-campaign-has-no-claims](r04-queued-campaign-has-no-claims.md) | A queued campaign is accepted with no claims, and its staged inputs are deleted |
 | [stakes-fill-the-buffer](stakes-fill-the-buffer.md) | Half-read tasks can fill the buffer, and all work then crawls |

@@ -448,3 +448,15 @@ async def test_a_full_disk_is_no_room_and_leaks_no_space(rig, monkeypatch):
             await rig.tape.deliver(read_of(copy, data), data)
     assert (await rig.barrier()).buffer_bytes == 0
     assert sorted(rig.removed()) == [0, 1] and not rig.buffer_files()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/power-cut-loses-a-whole-copy.md"
+)
+async def test_a_whole_copy_is_kept_though_a_power_cut_has_undone_its_rename(rig):
+    await rig.tape.deliver(read_of(1, LARGE), LARGE)
+    await rig.stop("s1")
+    (path,) = rig.buffer_files()
+    path.rename(path.with_suffix(".part"))
+    await rig.start("s1")
+    assert list(rig.listed()) == [1]
