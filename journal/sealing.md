@@ -70,7 +70,36 @@ Eight threads that each make a new client keep their process at 0.8 cores at 59 
 ## The commit rate
 
 `bench/coordinators.py --files 300000 --connections 100 --slots 10000 --rate 3000 --processes 2` ran for 12 s, three times for each release in turn, at a load of 60 to 110. Both kept up, and no commit was wrong.
-The leader took 0.43 to 0.47 cores in 0.3.0, and **0.50 to 0.56** now. A commit's p99 was 149 to 254 ms, and is **339 to 397**. Which change that is due to was not found, and the highest rate was not measured.
+The leader took 0.43 to 0.47 cores in 0.3.0, and **0.50 to 0.56** now. A commit's p99 was 149 to 254 ms, and is **339 to 397**.
+
+A quiet VM confirmed it at 20,500 a second ([the command and the runs](../docs/performance.md#commits), at `e89a058d`). The leader took 0.83 to 0.90 cores in 0.3.0, with a p99 of 376 to 609 ms.
+It is now saturated, at **0.98 to 1.04**, with a p99 of **1,174 to 3,268**, and one run of three made only 18,332 a second.
+
+Three leaders were then sampled with `py-spy --gil`, for 12 s at 200 Hz, at 8,000 commits a second with 80,000 slots. Each is one run on a busy machine. The first two ran side by side, and the third later.
+
+| samples in | 0.3.0 | 0.4.0 | 0.4.0 with prefetching |
+| --- | --- | --- | --- |
+| taking in news and stepping the core | 665 | 954 | 678 |
+| of that, applying records | 65 | 182 | 79 |
+| the forecast's replay | 68 | 16 | 40 |
+| the search for stragglers | 7 | 11 | 2 |
+
+**The first guess was wrong.** The forecast and the stragglers had 14% and 8% of a profile at 3,000 a second, but here each has under 1% of 0.4.0's 1,765 samples.
+The growth was in the loops that [had lost their prefetching](node-transfers.md). So that was put back, and the full command ran four times in turn with 0.3.0, on another quiet VM. No commit was wrong.
+
+| | commits a second | median wait, ms | p99 wait, ms | leader's cores |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | 20,376; 20,526; 19,425; 20,613 | 213; 140; 274; 141 | 718; 454; 691; 357 | 0.93; 0.85; 0.93; 0.82 |
+| 0.4.0 with prefetching | 21,544; 22,205; 21,544; 20,446 | 440; 1,133; 587; 1,386 | 1,273; 1,762; 1,980; 1,862 | 1.00; 1.03; 1.00; 1.04 |
+
+**So the second guess is at most a part of it.** The leader is still saturated, and its cores and the waits are within the range of the runs without prefetching. It was left out.
+`bench/alternatives/prefetch.patch` has it, against `6052be7e`, with a guard for the columns of shelved campaigns. Only half of the core's tests were run on it.
+
+The cause is still open, and the highest rate was not measured. Three leads were not followed:
+
+- Rates above what was offered mean that a backlog forms in the warm-up. The workers now connect in 3 s instead of 8, which may make it larger. A longer warm-up would tell.
+- The memory of etcd and the leader's other children, bulk ones apart, has doubled to 0.27 GB.
+- Files' names now come from the index, which has 2% of the samples.
 
 ## What is left
 
