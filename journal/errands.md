@@ -94,3 +94,9 @@ So no gain has been shown with delay.
 | without | 0.44 | 0.47 | 0.40 | 0.50 |
 
 With [the two earlier pairs](node-transfers.md#the-modules-for-the-leaders-memory), it has won five of six and lost none, by 4% on average. That is little, but it is of the one thread that a site cannot multiply.
+
+## On the machine with AVX-512
+
+Its cheaper hop should have given a higher rate. One quiet run of 45 GB in files of 200 MB gave **1.70 GB/s** at 16.9 CPU-seconds a GB, and nginx 1.39 at 19.8.
+Its memory had not been touched beforehand, and that VM gets each fresh page from its host, so the runs probably measured that. A run in place took about 25 s, and was cut off while its outputs were checked.
+So the question is still open.

@@ -21,7 +21,7 @@ Once those two moved their bytes on native threads, the job made 830, and the ma
 | A worker asks for 0.2 s of attempts, not 0.1 | As a function it had none waiting for 14 to 29% of the time. With 0.25 s, that was 1% after the start. No gain in the rate showed |
 | SQLite's checkpoints come after 1 MiB, not 8 | The longest insert of three 30 kB outputs: 19 → 2 ms in memory, 37 → 9 ms on ext4. **On ext4 the mean rises by a fifth.** No gain in the rate showed |
 | A short task's inputs are removed after its slot is free | 0.3 ms of a slot's time |
-| A batch of outputs over 64 KiB is renamed and fsynced in two native calls | **None has been shown.** With it a function made 968 and 1,087, within the range without. A run of the two in turns is still owed, and if that shows nothing the module should go |
+| A batch of outputs over 64 KiB is renamed and fsynced in two native calls | **None has been shown.** In turns on 32 quiet cores, 1,105, 1,205 and 1,061 files a second with it, and 826, 1,052 and 1,200 without. It was taken out, and is `bench/alternatives/filing.c` |
 
 Binding each shepherd to one core for good gained about as much (946 → 1,081 files of 5 kB a second), but every command would then see one CPU. So the binding is to whichever core the
 kernel has just chosen, only on a busy worker, only after a task of under 50 ms, and for 50 ms at most. A program that counts its CPUs in that time still sees one.

@@ -58,7 +58,6 @@ def site(tmp_path: Path) -> Site:
 def disks(monkeypatch) -> Iterator[Disks]:
     disks = Disks()
     monkeypatch.setattr("carousel.net.errands.NATIVE", False)  # whose fsyncs are not `os`'s
-    monkeypatch.setattr("carousel.storage.filing.NATIVE", False)
     for call in ("fsync", "fdatasync"):
         monkeypatch.setattr(os, call, disks.sync)
     yield disks

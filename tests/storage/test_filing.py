@@ -3,17 +3,11 @@
 import subprocess
 import sys
 
-import pytest
-
 from carousel.storage import filing
 from tests.support.bench import AS_USER, needs_namespaces
 
-WAYS = sorted({False, filing.NATIVE})
 
-
-@pytest.mark.parametrize("native", WAYS)
-def test_each_move_has_its_own_outcome(tmp_path, monkeypatch, native):
-    monkeypatch.setattr(filing, "NATIVE", native)
+def test_each_move_has_its_own_outcome(tmp_path):
     (tmp_path / "tö").mkdir()
     for name in "abc":
         (tmp_path / name).write_text(name)
@@ -24,11 +18,10 @@ def test_each_move_has_its_own_outcome(tmp_path, monkeypatch, native):
 
 
 @needs_namespaces
-@pytest.mark.parametrize("native", WAYS)
-def test_a_move_fails_if_its_folder_cannot_be_fsynced(tmp_path, native):
+def test_a_move_fails_if_its_folder_cannot_be_fsynced(tmp_path):
     (tmp_path / "a").touch()
     (tmp_path / "shut").mkdir(0o300)
-    code = f"from carousel.storage import filing; filing.NATIVE = {native}\n"
+    code = "from carousel.storage import filing\n"
     code += "print(*filing.move_all([('a', 'shut/a')]))"
     told = subprocess.check_output([*AS_USER, sys.executable, "-c", code], cwd=tmp_path, text=True)
     assert "Permission denied: 'shut'" in told

@@ -159,7 +159,6 @@ def fail_to_send_files(spell) -> None:
         raise OSError(errno.EIO, "Input/output error")
 
     spell.setattr(errands, "NATIVE", False)
-    spell.setattr("carousel.storage.filing.NATIVE", False)
     spell.setattr(Line, "send_file", fail)
 
 

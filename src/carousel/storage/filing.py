@@ -1,48 +1,23 @@
-"""Renames many files, and then fsyncs their folders.
+"""Renames many files, and then fsyncs each of their folders once."""
 
-Beside a busy event loop, a thread waits longer for the interpreter lock after each call than the
-call takes. So a native module makes them all at one go. journal/small-files.md has the figures.
-"""
-
-import errno
 import os
-from array import array
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from carousel import files
 
-try:
-    from carousel.storage._filing import perform_all
-
-    NATIVE = True
-except ImportError:
-    NATIVE = False
-
 
 def move_all(moves: Sequence[tuple[str, str]]) -> list[OSError | None]:
     """Give each file its new name durably. Return the error of each that has failed."""
+    errors = [_error_of(os.replace, *move) for move in moves]
     folders = [os.path.dirname(target) for _, target in moves]
-    calls = [*moves, *((folder, "") for folder in dict.fromkeys(folders))]
-    codes = array("i", [0] * len(calls) if NATIVE else [_perform(*call) for call in calls])
-    if NATIVE:
-        perform_all(os.fsencode("".join(f"{path}\0{target}\0" for path, target in calls)), codes)
-    errors = {
-        path: OSError(code, os.strerror(code), path)
-        for (path, _), code in zip(calls, codes, strict=True)
-        if code
-    }
-    pairs = zip(moves, folders, strict=True)
-    return [errors.get(path) or errors.get(folder) for (path, _), folder in pairs]
+    unsynced = {folder: _error_of(files.sync, Path(folder)) for folder in dict.fromkeys(folders)}
+    return [error or unsynced[folder] for error, folder in zip(errors, folders, strict=True)]
 
 
-def _perform(path: str, target: str) -> int:
-    """Rename a path, or with no target fsync it. Return an errno, or 0."""
+def _error_of(call: Callable[..., object], *paths: str | Path) -> OSError | None:
     try:
-        if target:
-            os.replace(path, target)
-        else:
-            files.sync(Path(path))
+        call(*paths)
     except OSError as error:
-        return error.errno or errno.EIO
-    return 0
+        return error
+    return None

@@ -1,3 +1,0 @@
-from array import array
-
-def perform_all(calls: bytes, errors: array[int], /) -> None: ...
