@@ -13,7 +13,7 @@ import msgspec
 import pytest
 import uvloop
 
-from carousel import protocol, streams
+from carousel import files, protocol, streams
 from carousel.errors import (
     Conflict,
     Corrupt,
@@ -310,7 +310,7 @@ async def test_a_restart_keeps_whole_copies_and_removes_torn_and_partial_ones(ri
     paths[1].write_bytes(b"")
     paths[2].write_bytes(bytes(len(SMALL)))
     flip(paths[4].rename(paths[4].with_suffix(".new")))
-    paths[5].rename(paths[5].with_suffix(".part"))
+    paths[5].rename(paths[5].with_suffix(".part")).write_bytes(LARGE[:-1])
     (paths[0].parent / "stray").write_bytes(bytes(5))
 
     await rig.start("s1", share_bytes=None)
@@ -450,13 +450,30 @@ async def test_a_full_disk_is_no_room_and_leaks_no_space(rig, monkeypatch):
     assert sorted(rig.removed()) == [0, 1] and not rig.buffer_files()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/power-cut-loses-a-whole-copy.md"
-)
 async def test_a_whole_copy_is_kept_though_a_power_cut_has_undone_its_rename(rig):
-    await rig.tape.deliver(read_of(1, LARGE), LARGE)
+    held, arriving = await begin(rig, 1)
+    (first_name,) = rig.buffer_files()
+    held.go.set()
+    await arriving
     await rig.stop("s1")
     (path,) = rig.buffer_files()
-    path.rename(path.with_suffix(".part"))
+    path.rename(first_name)
     await rig.start("s1")
     assert list(rig.listed()) == [1]
+    assert await rig.worker.fetch(input_of(1, LARGE)) == LARGE
+    await until(lambda: rig.buffer_files()[0].suffix == ".ok")
+
+
+@pytest.mark.parametrize("has_checksum", [True, False])
+async def test_only_a_name_that_alone_has_the_checksum_is_fsynced(rig, monkeypatch, has_checksum):
+    durable_names = []
+
+    def sync(path):
+        durable_names.extend(it.suffix for it in (path.iterdir() if path.name == "buffer" else ()))
+
+    monkeypatch.setattr(files, "sync", sync)
+    read = read_of(1, LARGE)
+    if not has_checksum:
+        read = msgspec.structs.replace(read, adler32=NO_CHECKSUM)
+    await rig.tape.deliver(read, LARGE)
+    assert len(durable_names) == (not has_checksum) and ".part" not in durable_names

@@ -261,7 +261,7 @@ class OutputsLost(Message):
 
 
 class OutputsFound(Message):
-    """These were reported lost, and have now been read through without fault."""
+    """These were reported lost or missing, and have now been read through without fault."""
 
     keys: list[OutputKey]
 

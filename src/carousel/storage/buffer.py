@@ -22,7 +22,7 @@ import numpy as np
 from carousel import files, streams, waits
 from carousel.errors import CarouselError, Conflict, Corrupt, NoRoom, NotFound, Unavailable
 from carousel.eventlog import EventLog
-from carousel.protocol.base import Message
+from carousel.protocol.base import NO_CHECKSUM, Message
 from carousel.protocol.listing import Rows, among, joined, pack
 from carousel.protocol.room import CopiesSynced
 from carousel.protocol.storage import Copy, CopyListing, ListCopies, NewsPace, Removed, Staged
@@ -144,7 +144,7 @@ class Buffer:
             if whole and entry.copy not in self._entries:
                 entry.unchecked, self._entries[entry.copy] = False, entry
                 self.used_bytes += entry.size
-                if entry.suffix == "leaving":
+                if entry.suffix in ("part", "leaving"):
                     self._try_to_rename(entry, "new")
                 self._settle_later(entry)
             else:
@@ -329,9 +329,11 @@ class Buffer:
             return
         try:
             async with deadline:
-                with arrival.begin() as sink:
+                with arrival.begin(adler32) as sink:
                     got_bytes = await source(sink)
             arrival.finish(got_bytes, adler32)
+            if adler32 == NO_CHECKSUM:
+                await waits.in_thread(arrival.sync_name)
         except (OSError, Corrupt) as error:
             raise self.arrived(arrival) or disk.operating(error) from None
         except BaseException:
@@ -461,7 +463,7 @@ class Buffer:
     def _whole(self, entry: Entry) -> bool:
         path = self._path(entry)
         try:
-            if entry.suffix == "part" or os.stat(path).st_size != entry.size:
+            if os.stat(path).st_size != entry.size:
                 return False
             if entry.suffix == "ok":
                 return True

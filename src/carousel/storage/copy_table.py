@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from carousel.protocol.listing import ROW, Rows
 
 # `part`: arriving. `new`: checked, but power loss may tear it. `ok`: checked and fsynced.
-# `leaving`: deleted, unless the leader fails to confirm that.
+# `leaving`: deleted, unless the leader fails to confirm that. A start checks all but `ok` alike.
 SUFFIXES = ("part", "new", "ok", "leaving")
 PART, NEW, OK, LEAVING = range(len(SUFFIXES))
 # `unchecked`: it is from before the node's start, and only its name has been read since.

@@ -9,9 +9,10 @@ import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from io import FileIO
+from pathlib import Path
 from typing import Literal
 
-from carousel import streams, waits
+from carousel import files, streams, waits
 from carousel.errors import Corrupt
 from carousel.eventlog import EventLog
 from carousel.net import steps
@@ -99,9 +100,9 @@ class Arrival:
         self._checksum, self._is_synced = streams.Adler32(), False
 
     @contextlib.contextmanager
-    def begin(self) -> Iterator[streams.FileSink]:
+    def begin(self, wanted_adler32: int) -> Iterator[streams.FileSink]:
         """Give a sink for its bytes."""
-        entry = self._spend()
+        entry = self._spend(wanted_adler32)
         with FileIO(self._prefix + entry.name, "x+") as file:
             try:
                 yield streams.PacedSink(file, self._checksum, entry.size)
@@ -121,9 +122,18 @@ class Arrival:
         check(self.entry, got_bytes, adler32, wanted_adler32)
         rename(self.entry, self._prefix, adler32, "ok" if self._is_synced else "new")
 
+    def sync_name(self) -> None:
+        """Fsync the name of a finished copy that was ordered with no checksum. Its first name has
+        none, so a power cut that undid the rename would leave no proof that it is whole.
+        """
+        try:
+            files.sync(Path(self._prefix))
+        except OSError as error:
+            log.warning("the name of copy %d could not be fsynced: %s", self.entry.copy, error)
+
     async def pour(self, errands: Errands, line: Line, start: bytes, adler32: int) -> None:
         """Do all of the above in one errand. The bytes are `start`, and then the line's."""
-        entry = self._spend()
+        entry = self._spend(adler32)
         settled = name_of((entry.copy, entry.file, entry.size, adler32, OK, False))
         errand = (
             steps.create(self._prefix + entry.name, entry.size),
@@ -133,7 +143,7 @@ class Arrival:
         )
         came = await errands.run(line, *errand)
         if came.steps_done == len(errand) or not came.error:
-            entry.adler32, entry.suffix = adler32, "ok"
+            entry.suffix = "ok"
             return
         failed = errand[came.steps_done][0]
         if failed in (steps.SYNC, steps.RENAME):
@@ -143,10 +153,12 @@ class Arrival:
         self._distrust(came.error)
         await waits.in_thread(lambda: rename(entry, self._prefix, adler32, "new"))
 
-    def _spend(self) -> Entry:
-        """From now on the copy's number is spent, however it ends."""
+    def _spend(self, wanted_adler32: int) -> Entry:
+        """From now on the copy's number is spent, however it ends. Its name has the checksum from
+        the start, so that a restart can tell whether it is whole.
+        """
         entry = self.entry
-        entry.begun = True
+        entry.begun, entry.adler32 = True, 0 if wanted_adler32 == NO_CHECKSUM else wanted_adler32
         self._events.add_at_once("begin", time.time(), entry.copy, entry.file, entry.size)
         return entry
 

@@ -55,12 +55,11 @@ RELAPSE_S, MAX_RELAPSES = (
 
 async def run(site: Site, name: str, data: Path, journal: Path | None = None) -> None:
     """Until cancelled. Then transfers under way finish, and the leader hears of them."""
-    config, layout = site.storage(name), Layout(data / "outputs")
-    relapses = 0
+    site.storage(name)  # an unknown name claims no folder
+    layout, relapses = Layout(data / "outputs"), 0
     while True:
         with files.locked(data):
             files.claim_folder(data, "storage", f"{site.cluster.id}/{name}")
-            await waits.in_thread(partial(salvage.salvage, layout, config.output_bytes))
             began = time.monotonic()
             try:
                 with contextlib.closing(EventLog(journal, f"storage-{name}")) as events:
@@ -123,6 +122,7 @@ class StorageNode:
             stack.push_async_callback(self._client.close)
             stack.push_async_callback(self.outputs.close)
             stack.push_async_callback(self.buffer.close)
+            await salvage.salvage(self.outputs)
             await self.buffer.open()
             await self._space.measure()
             await stack.enter_async_context(
@@ -135,6 +135,7 @@ class StorageNode:
             self._spawn(self._space.watch())
             for chore in (scrub.scrub_for_ever, scrub.patrol_for_ever, scrub.look_again_for_ever):
                 self._spawn(chore(self.outputs))
+            self._spawn(salvage.salvage_for_ever(self.outputs))
             self._spawn(self._exporter.tidy_for_ever())
             log.info("serving", extra={"buffer_bytes": self.buffer.used_bytes})
             raise await asyncio.shield(self._failed)

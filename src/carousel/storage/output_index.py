@@ -348,17 +348,21 @@ class OutputIndex:
                     os.unlink(self._pending(attempt))
         return list(map(errors.get, attempts))
 
-    def take_over(self, outputs: Sequence[Output], old: Layout) -> None:
-        """From a folder that was set aside. Rows come first, so that it can be done again."""
+    def take_over(self, outputs: Sequence[Output], old: Layout) -> set[OutputKey]:
+        """Add outputs from a folder that was set aside, and return those that are now here. Rows
+        come first, so that it can be done again.
+        """
         self._insert(outputs)
-        moved = set()
+        moved, errors = set(), dict[int, CarouselError]()
         for attempt in (output.attempt for output in outputs if output.data is None):
-            if not (path := self._layout.file(attempt)).exists():
-                files.make_folder(path.parent)
-                old.file(attempt).replace(path)
-                moved.add(path.parent)
+            with _noting(errors, attempt):
+                if not (path := self._layout.file(attempt)).exists():
+                    files.make_folder(path.parent)
+                    old.file(attempt).replace(path)
+                    moved.add(path.parent)
         for folder in moved:
             files.sync(folder)
+        return {output.key for output in outputs if output.attempt not in errors}
 
     def rename(self, key: OutputKey, sha256: bytes) -> None:
         """Mend the campaign and the task of a row, which no checksum covers."""

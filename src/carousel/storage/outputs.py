@@ -278,6 +278,13 @@ class Outputs:
         finally:
             self._reserve(key, -size - ROW_BYTES)
 
+    async def take_over(self, found: Sequence[Output], old: Layout) -> set[OutputKey]:
+        """Add outputs from a folder that was set aside, and return those that are now here."""
+        taken = await self.write(lambda shelf: shelf.take_over(found, old)) if found else set()
+        if taken:
+            self._send(OutputsFound(list(taken)))
+        return taken
+
     async def get_many(self, keys: Sequence[OutputKey]) -> list[Output | CarouselError]:
         """A small output is checked here; a large one only has to be there."""
 

@@ -302,12 +302,14 @@ class Puller:
             if pull.is_stopped:
                 raise _stopped()
             pull.is_writing = True
-        with arrival.begin() as sink:
+        with arrival.begin(adler32) as sink:
             with self._meter.counting(line.connection):
                 got_bytes = _pour(line, answer, order, sink)
             self._put_away(pull, place, _has_ended(answer))
             arrival.sync(sink)
         arrival.finish(got_bytes, adler32)
+        if adler32 == NO_CHECKSUM:
+            arrival.sync_name()
 
     async def _read_mounted(self, order: wire.PullCopy, path: str) -> None:
         """The node's own settings say where it may read, whatever the order says."""

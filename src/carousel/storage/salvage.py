@@ -1,29 +1,40 @@
 """What a node does with a database that seems damaged, while nothing else has it open.
 
-SQLite reports a read that fails as damage, so one report proves nothing. A database that is really
-damaged is set aside, and every output that can still be read from it is taken over.
+SQLite reports a read that fails as damage, so no report proves anything. A database that stays
+damaged is set aside, and its outputs are taken over as they can be read. Nothing is ever given up:
+the folder has a list of the attempts that may still be in it, and the node keeps asking for those.
 """
 
+import asyncio
 import bisect
 import contextlib
 import itertools
 import logging
 import sqlite3
+import time
 from collections.abc import Iterator
 from enum import Enum, auto
+from functools import partial
 from pathlib import Path
+from typing import Any
 
-from carousel import files, streams
+import msgspec
+
+from carousel import files, streams, waits
+from carousel.errors import CarouselError
 from carousel.storage import output_index
-from carousel.storage.output_index import Layout, Output, OutputIndex
+from carousel.storage.output_index import Layout, Output
+from carousel.storage.outputs import Outputs
+from carousel.storage.scrub import DISK_FRACTION, SECOND_LOOK
 
 log = logging.getLogger(__name__)
 
 ASIDE = "outputs.damaged"
-SALVAGED = "salvaged"  # a file, in a folder that has nothing more to give
+UNREAD = "unread.json"  # the gaps of a folder that was set aside
 BATCH = 1_000
-TRIES = 6  # of a read, before what it asks for is left behind for good
 MAX_ATTEMPT = 2**63 - 1
+
+Gap = tuple[int, int]  # the attempts above the first number, up to the second
 
 
 class Health(Enum):
@@ -52,67 +63,93 @@ def folders_aside(layout: Layout) -> list[Path]:
     return sorted(layout.folder.parent.glob(f"{ASIDE}*"))
 
 
-def salvage(layout: Layout, limit_bytes: int) -> None:
-    """Whatever stops it, the next start goes on. The leader finds what it brings in a listing."""
-    for folder in folders_aside(layout):
+async def salvage(outputs: Outputs) -> None:
+    """Take over all that can be read now."""
+    for folder in await waits.in_thread(partial(folders_aside, outputs.layout)):
         try:
-            if not (folder / SALVAGED).exists():
-                _salvage(Layout(folder), layout, limit_bytes)
-        except (OSError, sqlite3.DatabaseError) as error:
+            gaps = await waits.in_thread(partial(_gaps, folder))
+            while gaps and gaps != (left := await _take_over(Layout(folder), gaps, outputs)):
+                listed = msgspec.json.encode(gaps := left)
+                await waits.in_thread(partial(files.write_atomic, folder / UNREAD, listed))
+        except (OSError, sqlite3.DatabaseError, CarouselError) as error:
             log.warning("cannot take outputs over yet", extra={"from": folder, "cause": str(error)})
 
 
-def _salvage(old: Layout, new: Layout, limit_bytes: int) -> None:
-    readable, count = _is_readable(old), 0
-    with contextlib.closing(OutputIndex(new)) as shelf:
-        shelf.recover()
-        outputs = filter(None, (_usable(old, row) for row in _rows(old)))
-        while batch := list(itertools.islice(outputs, BATCH)):
-            if shelf.usage()[0] >= limit_bytes:
-                return
-            shelf.take_over(batch, old)
-            count += len(batch)
-    log.warning("took over %d outputs from %s", count, old.folder)
-    if readable and _is_readable(old):
-        files.write_atomic(old.folder / SALVAGED, b"")
+async def salvage_for_ever(outputs: Outputs) -> None:
+    """Keep asking for what is left, for as long as its folder is there."""
+    pause_s = took_s = 0.0
+    while True:
+        await asyncio.sleep(max(pause_s := SECOND_LOOK.following(pause_s), took_s / DISK_FRACTION))
+        began = time.monotonic()
+        await salvage(outputs)
+        took_s = time.monotonic() - began
 
 
-def _usable(old: Layout, row: tuple[object, ...]) -> Output | None:
+def _gaps(folder: Path) -> list[Gap]:
+    try:
+        return msgspec.json.decode((folder / UNREAD).read_bytes(), type=list[Gap])
+    except (FileNotFoundError, msgspec.DecodeError):
+        return [(-1, MAX_ATTEMPT)]
+
+
+async def _take_over(old: Layout, gaps: list[Gap], outputs: Outputs) -> list[Gap]:
+    """Read through the gaps once, and return what is left of them."""
+    finds, left, count = _read(old, gaps), list[Gap](), 0
+    while batch := await waits.in_thread(lambda: list(itertools.islice(finds, BATCH))):
+        if outputs.used_bytes >= outputs.limit_bytes:
+            (reached, _), _ = batch[0]
+            left += [(max(after, reached), last) for after, last in gaps if last > reached]
+            break
+        taken = await outputs.take_over([output for _, output in batch if output], old)
+        left += [gap for gap, output in batch if not (output and output.key in taken)]
+        count += len(taken)
+    if count:
+        log.warning("took over %d outputs from %s", count, old.folder)
+    return left
+
+
+def _read(old: Layout, gaps: list[Gap]) -> Iterator[tuple[Gap, Output | None]]:
+    """Yield each part of the gaps that is not known to be empty, with its output if that is usable.
+    Each row has a query of its own, since the next may be damaged.
+    """
+    try:
+        old.database.stat()
+    except FileNotFoundError:
+        return
+    with contextlib.closing(output_index.connect(old, "ro")) as db:
+        for after, last in gaps:
+            while after < last and (row := _first(db, after)) != ():
+                if row is None:
+                    yield (after, after := _end_of_damage(db, after, last)), None
+                elif (after := row[0]) <= last:
+                    yield (after - 1, after), _usable(old, row)
+
+
+def _first(db: sqlite3.Connection, after: int) -> tuple[Any, ...] | None:
+    """Return the row that follows an attempt: an empty one at the end, and None at a failure."""
+    query = "SELECT * FROM outputs WHERE attempt > ? ORDER BY attempt LIMIT 1"
+    try:
+        row = db.execute(query, (after,)).fetchone() or ()
+    except sqlite3.DatabaseError:
+        return None
+    return None if row and row[0] <= after else row
+
+
+def _end_of_damage(db: sqlite3.Connection, after: int, last: int) -> int:
+    """Find the next attempt that can be read on from, by doubling the step and then bisecting."""
+
+    def works(at: int) -> bool:
+        return at == last or _first(db, at) is not None
+
+    end = next(filter(works, (min(after + 2**power, last) for power in range(64))))
+    return after + 1 + bisect.bisect_left(range(after + 1, end), True, key=works)
+
+
+def _usable(old: Layout, row: tuple[Any, ...]) -> Output | None:
     with contextlib.suppress(sqlite3.DatabaseError):
-        output = output_index.parse(row)
-        if any(old.is_there(output) for _ in range(TRIES)):
+        if old.is_there(output := output_index.parse(row)):
             return output
     return None
-
-
-def _rows(layout: Layout) -> Iterator[tuple[object, ...]]:
-    """All that can be reached. Each has a query of its own, since the next may be damaged."""
-    if not layout.database.exists():
-        return
-    with contextlib.closing(output_index.connect(layout, "ro")) as db:
-
-        def first(after: int) -> list[tuple[object, ...]] | None:
-            query = "SELECT * FROM outputs WHERE attempt > ? ORDER BY attempt LIMIT 1"
-            for _ in range(TRIES):
-                try:
-                    rows = db.execute(query, (after,)).fetchall()
-                    return None if rows and rows[0][0] <= after else rows
-                except sqlite3.DatabaseError as error:
-                    if not output_index.is_damage(error):
-                        raise
-            return None
-
-        after = -1
-        while (rows := first(after)) != []:
-            if rows:
-                yield rows[0]
-                after = int(str(rows[0][0]))
-                continue
-            ends = (min(after + 2**power, MAX_ATTEMPT - 1) for power in range(64))
-            if (end := next((end for end in ends if first(end) is not None), None)) is None:
-                return
-            gap = range(after + 1, end + 1)
-            after = gap[bisect.bisect_left(gap, True, key=lambda at: first(at) is not None)]
 
 
 def _is_sound(layout: Layout) -> bool:
