@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from carousel.core.catalog import records as r
 from carousel.core.outputs import group_room
+from carousel.core.outputs.deletion import ways_to_room
 from carousel.protocol.commands import IssueToken, RevokeToken, SetGroup
 from carousel.protocol.storage import ROW_BYTES
 from carousel.protocol.worker import Result
@@ -104,3 +105,17 @@ def test_outputs_of_unknown_size_pass_the_limit_by_at_most_one(monkeypatch):
     assert (site.status("skim").committed, site.status("skim").failures) == (3, 0)
     site.command(SetGroup(name="students", unset=["output_bytes"]))
     site.finish()
+
+
+def test_lost_outputs_leave_their_groups_room_until_they_are_found():
+    site = Site(tidy(60), (200, 200), 1, {"grid": (2, 4)})
+    site.command(SetGroup(name="students", output_bytes=20 * OUTPUT_BYTES))
+    site.submit("skim", each(range(50)), group="students")
+    site.wait(5_000)
+    skim = site.catalog.campaign("skim")
+    lost = np.flatnonzero(skim.state == r.TaskState.COMMITTED)
+    site.engine.context.record(r.OutputsGone(site.now, 0, r.pack(lost)))
+    assert len(lost) == 20 and not ways_to_room([skim])
+    assert not site.engine.scheduler.group_room.kept_by_group()["students"]
+    site.wait(1_000)  # the nodes still have them
+    assert site.engine.scheduler.group_room.kept_by_group()["students"] == 20 * OUTPUT_BYTES

@@ -12,6 +12,7 @@ from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.succession import unreplaced, unvouched, withdrawn
 from carousel.core.context import Context
+from carousel.core.outputs.needs import count_removed
 from carousel.core.outputs.owed import owed
 from carousel.protocol.commands import DeleteOutputs, Outcome
 from carousel.units import count, size
@@ -115,10 +116,10 @@ def ways_to_room(campaigns: Iterable[Campaign]) -> list[str]:
     for member in campaigns:
         facts = member.facts
         if made := sum(facts.counts[TaskState.COMMITTED :]):
-            kept = made - int(np.count_nonzero(member.flags & DROPPED))
+            kept = made - count_removed(member, slice(None))
             if member.destination:
                 kept -= int(np.count_nonzero(owed(member, slice(None))))
-            if kept and not member.root.supplies:  # its step needs those in any redo
+            if kept > 0 and not member.root.supplies:  # its step needs those in any redo
                 share = facts.output_bytes * kept / made
                 kept_bytes[member.root] = kept_bytes.get(member.root, 0) + share
     largest = sorted(kept_bytes, key=kept_bytes.__getitem__, reverse=True)[:MAX_NAMED]

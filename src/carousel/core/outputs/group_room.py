@@ -19,13 +19,14 @@ from carousel.core.catalog.groups import RoomLeft
 from carousel.core.catalog.state import COMMITTED
 from carousel.core.context import Context
 from carousel.core.outputs.deletion import MAX_NAMED
-from carousel.core.outputs.needs import DROPPED, PAGE_TASKS, pages
+from carousel.core.outputs.needs import PAGE_TASKS, count_removed, pages
 from carousel.core.outputs.room import capacity_bytes
 from carousel.protocol.storage import FREE_AGAIN_FRACTION
 
 GROUP_FRACTION = 3 / 4  # of the room that the other groups leave
 
 _MayDrop = r.OutputsFlagged | r.OutputsUnflagged | r.OutputsDeleted | r.DropsUndone
+_MayRemove = _MayDrop | r.OutputsGone | r.OutputsMoved
 
 
 class GroupRoom:
@@ -33,7 +34,7 @@ class GroupRoom:
 
     def __init__(self, context: Context) -> None:
         self._context, self._catalog = context, context.catalog
-        self._dropped: dict[int, dict[int, int]] = {}  # by campaign, then by a page's first task
+        self._removed: dict[int, dict[int, int]] = {}  # by campaign, then by a page's first task
         self._stale: dict[int, set[int]] = {}  # likewise: pages to count again
         self._counted: dict[int, tuple[str, bool, int]] = {}  # by root: group, passing, bytes
         self._regrouped = {campaign.id for campaign in self._catalog.unsealed()}
@@ -45,7 +46,7 @@ class GroupRoom:
         self._largest: dict[str, list[Campaign]] = {}  # by group, until anything changes
 
     def applied(self, record: r.Record) -> None:
-        if isinstance(record, _MayDrop) and record.campaign in self._dropped:
+        if isinstance(record, _MayRemove) and record.campaign in self._removed:
             starts = np.flatnonzero(np.bincount(r.unpack(record.tasks) // PAGE_TASKS)) * PAGE_TASKS
             self._stale.setdefault(record.campaign, set()).update(starts.tolist())
             self._context.wake(self._context.now)
@@ -60,7 +61,7 @@ class GroupRoom:
     def _forget(self, root: Campaign) -> None:
         """It has been sealed, and now counts in the catalog's sums."""
         self._uncount(root)
-        self._dropped.pop(root.id, None)
+        self._removed.pop(root.id, None)
         self._stale.pop(root.id, None)
 
     def _uncount(self, root: Campaign) -> None:
@@ -79,14 +80,13 @@ class GroupRoom:
     def kept_bytes(self, campaign: Campaign) -> int:
         if campaign.sealed:
             return int(campaign.label.kept_bytes)
-        if campaign.id not in self._dropped:
-            self._dropped[campaign.id] = {}
+        if campaign.id not in self._removed:
+            self._removed[campaign.id] = {}
             self._stale[campaign.id] = {page.start for page in pages(campaign)}
-        dropped = self._dropped[campaign.id]
+        removed = self._removed[campaign.id]
         for start in self._stale.pop(campaign.id, ()):
-            flags = campaign.flags[start : start + PAGE_TASKS]
-            dropped[start] = int(np.count_nonzero(flags & DROPPED))
-        kept = sum(campaign.facts.counts[COMMITTED:]) - sum(dropped.values())
+            removed[start] = count_removed(campaign, slice(start, start + PAGE_TASKS))
+        kept = sum(campaign.facts.counts[COMMITTED:]) - sum(removed.values())
         return int(kept * campaign.mean_output_bytes)
 
     def kept_by_group(self) -> Counter[str]:

@@ -83,6 +83,13 @@ def kept(campaign: Campaign, tasks: Tasks | slice) -> NDArray[np.bool_]:
     return (campaign.state[tasks] >= COMMITTED) & wanted
 
 
+def count_removed(campaign: Campaign, tasks: slice) -> int:
+    """Count these tasks' outputs that take no room any more, because they were dropped or lost."""
+    holders, dropped = campaign.holders[tasks], campaign.flags[tasks] & DROPPED != 0
+    unheld = (holders[:, 0] < 0) & (holders[:, 1] < 0)
+    return int(np.count_nonzero((campaign.state[tasks] >= COMMITTED) & (dropped | unheld)))
+
+
 def pages(campaign: Campaign) -> Iterator[slice]:
     """None for a campaign without a commit."""
     if (campaign.sealed and campaign.label.kept_bytes) or any(campaign.facts.counts[COMMITTED:]):
