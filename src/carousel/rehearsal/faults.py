@@ -229,15 +229,18 @@ class Faults:
         finished, or had claims when it was released."""
         kept = set(map(_ids, _staged(self._stage.site.data(node))))
         deleted = {path for path in _staged(self._old_disk(node)) if _ids(path) not in kept}
-        if kind == "resurrect" or not deleted:
+        if not deleted:
             return deleted
+        rows = list(eventlog.read(self._stage.folders.journal, f"storage-{node}."))
+        if kind == "resurrect":  # a listing can miss a copy that the node is renaming
+            removed = {row[2] for row in rows if row[0] == "removed"}
+            return {path for path in deleted if _ids(path)[0] in removed}
         spent_after = np.full(len(self._stage.inventory), -math.inf)  # by file
         for part in self._stage.parts:
             if part.spec.name not in self._finished:
                 since = self._claims_since.get(part.spec.name, math.inf)
                 files = part.files.values.to_numpy()
                 np.maximum.at(spent_after, files, math.inf if part.spec.may_step_aside else since)
-        rows = eventlog.read(self._stage.folders.journal, f"storage-{node}.")
         released_at = {r[2]: r[1] for r in rows if r[0] == "removed" and r[5] == "released"}
         return {
             path
