@@ -10,11 +10,12 @@ from unittest.mock import Mock
 import pytest
 
 from carousel.protocol.worker import Resources
-from carousel.worker import machine, memory, proc
+from carousel.worker import footprint, machine, memory, proc
 from carousel.worker.job import Job
 from tests.support.payloads import attempt, payload
 from tests.support.sites import until
 
+MB = 10**6
 # The first attempt takes more and more. The others hold 60 MB in six processes, until it is gone.
 EATS = """
 import os, sys, time
@@ -44,28 +45,33 @@ async def test_only_the_greedy_task_is_stopped_and_shared_pages_count_once(pilot
     assert "has a `memory` of 100 MB" in ended.log_tail
 
 
+def greediest(running, used_mb):
+    use = memory.Use(sum(used_mb) * MB, {n: mb * MB for n, mb in enumerate(used_mb)})
+    return memory.greediest(running, use, 10_000 * MB)
+
+
 @pytest.mark.parametrize(
-    ("declared", "used", "growth", "stopped"),
+    ("declared", "used", "stopped"),
     [
-        ([100, 600], [340, 620], 0, (0, "failed")),  # the furthest over, and not the largest
-        ([100, 100], [700, 100], 0, None),  # there is room for it
-        ([100, 100], [700, 100], 200, (0, "failed")),  # but not for long
-        ([500, 500], [490, 490], 0, None),
-        ([500, 500], [501, 490], 0, None),  # its excess is not the trouble
-        ([500, 400], [501, 300], 200, None),  # nor here, where the other grows within its rights
-        ([0, 0, 0], [100, 800, 60], 0, (1, "failed")),
-        ([980], [2_000], 0, (0, "failed")),
-        ([0], [960], 0, (0, "failed")),
-        ([0, 0], [480, 490], 0, (1, "failed")),
-        ([900, 0], [890, 100], 0, (1, "returned")),
+        ([1_000, 6_000], [3_400, 6_200], (0, "failed")),  # the furthest over, and not the largest
+        ([1_000, 1_000], [7_000, 1_000], None),  # there is room for it
+        ([5_000, 5_000], [4_900, 4_900], None),
+        ([5_000, 5_000], [5_010, 4_800], None),  # its excess is not the trouble
+        ([5_000, 5_000], [5_010, 4_980], (1, "returned")),  # but one has to go
+        ([0, 0, 0], [1_000, 8_000, 600], (1, "failed")),
+        ([9_800], [20_000], (0, "failed")),
+        ([0], [9_600], (0, "failed")),
+        ([0, 0], [4_800, 4_900], (1, "failed")),
+        ([9_000, 0], [8_900, 1_000], (1, "returned")),
+        ([100] * 20, [7_400] + [100] * 19, (0, "failed")),  # many commands need a larger reserve
     ],
 )
-def test_who_is_stopped(declared, used, growth, stopped):
+def test_who_is_stopped(declared, used, stopped):
     running = {
-        n: Job(attempt(n), payload("x", resources=Resources(memory_bytes=memory_bytes)))
-        for n, memory_bytes in enumerate(declared)
+        n: Job(attempt(n), payload("x", resources=Resources(memory_bytes=mb * MB)), started=n)
+        for n, mb in enumerate(declared)
     }
-    found = memory.greediest(running, memory.Use(sum(used), dict(enumerate(used))), 1_000, growth)
+    found = greediest(running, used)
     assert (found and (found[0].attempt.attempt, found[1].outcome)) == stopped
 
 
@@ -73,48 +79,47 @@ def test_who_is_stopped(declared, used, growth, stopped):
 def test_a_function_is_blamed_only_in_a_process_of_its_own(number, outcome):
     job = Job(attempt(1), payload("x"), shepherd=Mock(resident_bytes=500))
     job.attempt.number = number
-    assert memory.greediest({1: job}, memory.Use(990, {1: 990}), 1_000, 0)[1].outcome == outcome
+    assert greediest({0: job}, [9_900])[1].outcome == outcome
 
 
-async def test_a_quick_task_is_stopped_in_time_though_one_close_look_is_slow(monkeypatch):
-    """In virtual time, the task takes 1 GB a second. The look that could stop it takes 0.1 s."""
-    waits_s = []
-
-    def used_bytes():
-        return int(10**9 * sum(waits_s))
-
-    async def sleep(seconds):
-        waits_s.append(seconds)
-
-    async def look_closely(_):
-        await sleep(0.1 * (used_bytes() > 0.9 * 10**9))
-        return memory.Use(used_bytes(), {1: used_bytes()})
-
-    gauge = Mock(look=used_bytes, look_closely=look_closely)
-    monkeypatch.setattr(memory, "Gauge", lambda _: gauge)
-    monkeypatch.setattr(memory, "time", Mock(monotonic=lambda: sum(waits_s), thread_time=int))
-    monkeypatch.setattr(memory, "asyncio", Mock(sleep=sleep))
-    monkeypatch.setattr(memory, "_kill_at_once", Mock(side_effect=asyncio.CancelledError))
-    job = Mock(root=1, shepherd=None, payload=payload("x", resources=Resources(memory_bytes=10**8)))
-    with pytest.raises(asyncio.CancelledError):
-        await memory.guard(10**9, lambda: [job], Mock(), lambda: False)
-    assert used_bytes() < 10**9
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the guard samples")
-@pytest.mark.parametrize("flags", [["--memory", "300MB"]])
-async def test_no_task_passes_the_workers_limit_between_two_looks(pilot, tmp_path):
-    """The pause stands for a worker that waits for a core."""
-    script = 'touch $0/up; until [ -e $0/go ]; do sleep 0.02; done; "$1" -c "$2" && touch $0/past'
-    pilot.assign("sh", "-c", script, str(tmp_path), sys.executable, "b'x' * 4 * 10**8", ">", "x")
-    await until((tmp_path / "up").exists)
+async def run_while_the_worker_is_paused(pilot, tmp_path, code, count=1):
+    """Return once each command has ended or stands still. The worker might wait so for a core."""
+    script = 'touch $0/up$$; until [ -e $0/go ]; do sleep 0.02; done; "$1" -c "$2" && touch $0/past'
+    command = "sh", "-c", f"{script}; echo", str(tmp_path), sys.executable, code, ">", "x"
+    pilot.assign(*command, count=count)
+    await until(lambda: len(list(tmp_path.glob("up*"))) == count)
+    shells = [int(path.name[2:]) for path in tmp_path.glob("up*")]
     pilot.process.send_signal(signal.SIGSTOP)
     try:
         (tmp_path / "go").touch()
-        await until(lambda: "sh" not in map(proc.name_of, proc.family_of(pilot.process.pid)))
+        seen = []
+        while len(seen) < 10 or seen[-10:] != [seen[-1]] * 10:
+            seen.append([footprint.sizes(proc.family_of(shell)) for shell in shells])
+            await asyncio.sleep(0.05)
+        return (tmp_path / "past").exists()
     finally:
         pilot.process.send_signal(signal.SIGCONT)
-    assert not (tmp_path / "past").exists()
+
+
+@pytest.mark.parametrize("flags", [["--slots", "3", "--memory", "400MB"]])
+@pytest.mark.parametrize(
+    ("code", "count"),
+    [
+        ("b'x' * 4 * 10**8", 1),
+        ("b'x' * 4 * 10**8", 3),
+        ("from mmap import *; mmap(-1, 4 * 10**8, MAP_PRIVATE | MAP_POPULATE)", 1),
+    ],
+)
+async def test_no_task_passes_the_workers_limit_between_two_looks(pilot, tmp_path, code, count):
+    assert not await run_while_the_worker_is_paused(pilot, tmp_path, code, count)
+    await until(lambda: len(pilot.told("ended")) == count)
+    assert {(x.cause, x.exceeded) for x in pilot.told("ended")} == {("out of memory", "memory")}
+
+
+@pytest.mark.parametrize("flags", [["--slots", "4", "--memory", "1GB"]])
+async def test_a_task_that_has_waited_for_room_goes_on(pilot, tmp_path):
+    assert not await run_while_the_worker_is_paused(pilot, tmp_path, "b'x' * 4 * 10**8")
+    await until(lambda: pilot.told("results"))
 
 
 @pytest.mark.parametrize("text", ["anon 5\nfile 90\nshmem 2", "rss 1\ntotal_rss 5\ntotal_shmem 2"])

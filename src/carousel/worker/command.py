@@ -28,6 +28,7 @@ from carousel.worker.folder import remove_all, spare_of
 from carousel.worker.function import home_of
 from carousel.worker.job import Job, NoResult, Output
 from carousel.worker.machine import using_scratch
+from carousel.worker.memory import Guard
 from carousel.worker.processes import Processes, Shepherd
 from carousel.worker.sent import SentFiles
 from carousel.worker.staging import Staging, supply
@@ -67,7 +68,8 @@ class CommandRunner:
         self._processes = processes = Processes(Path(root), cluster_id, modules)
         encoded = {os.fsencode(name): os.fsencode(value) for name, value in environment.items()}
         processes.setup = replace(processes.setup, environment=encoded, slot_cores=slot_cores)
-        processes.on_gone = self._shepherd_is_gone
+        self.guard = Guard(self.shed)
+        processes.on_gone, processes.on_growth = self._shepherd_is_gone, self.guard.look_now
         self._token = self._give_access(site) if site else str
         self._staging = Staging(Path(root), cache_bytes)
         self._sent = site and SentFiles(site, Path(root))
@@ -237,7 +239,7 @@ class CommandRunner:
         for wanted, source in zip(job.attempt.inputs, begin.sources or (), strict=False):
             if source and source.url:
                 storage.lookout.watch(wanted.node, lambda: shepherd.heard != heard)
-        job.on_slot = lambda: shepherd.send(orders.Go(storage.targets(), job.gpus))
+        job.on_slot = lambda: shepherd.send(orders.Go(storage.targets(), job.gpus, self.guard.room))
         if not job.is_ahead:
             job.on_slot()
 

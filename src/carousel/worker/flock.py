@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable
 
 from carousel.worker import footprint, proc, reaping, tracer
+from carousel.worker.growth import Growth
 from carousel.worker.log import Log
 from carousel.worker.orders import Answer, LogEnd, Order, Setup
 from carousel.worker.spawning import Child
@@ -64,6 +65,8 @@ class Flock:
         self._child.release()
         os.chdir("/")
         self._tracer, self._printed = tracer.Tracer(self.pid), Log(keep=False)
+        processes = self._tracer.processes if self._traced else _descendants
+        self._growth = Growth(tether, processes, order.memory_bytes)
         self._sources = select.poll()
         for source in (woken, self._log, tether.descriptor):
             self._sources.register(source, select.POLLIN)
@@ -97,11 +100,11 @@ class Flock:
                 self._weigh()
             while self._tether.wants_log():
                 self._tether.send(LogEnd(self._printed.end(LIVE_TAIL_BYTES)))
-            wait_s = min(self._deadline - now, max(due - now, 0), self._weigh_at - now)
-            for source, _ in self._sources.poll(1_000 * wait_s):
+            wake_at = min(self._deadline, due, self._weigh_at, self._growth.check(now))
+            for source, _ in self._sources.poll(1_000 * max(wake_at - now, 0)):
                 if source == self._woken:
                     self._signals.update(reaping.take_signals(source))
-                    self._runs = self._attend()
+                    self._runs = self._growth.must_wait or self._attend()
                 elif source == self._log:
                     self._printed.add(os.read(source, READ_BYTES))
                 elif source == self._tether.descriptor:
@@ -112,8 +115,8 @@ class Flock:
 
     def _weigh(self) -> None:
         """The kernel keeps each process's own peak, but not that of several together."""
-        began_s, pids = time.thread_time(), proc.family_of(os.getpid())[1:]
-        self._peak_bytes = footprint.raised_peak(self._peak_bytes, pids)
+        began_s = time.thread_time()
+        self._peak_bytes = footprint.raised_peak(self._peak_bytes, _descendants())
         rest_s = max(WEIGH_REST_FACTOR * (time.thread_time() - began_s), WEIGH_S)
         self._weigh_at = time.monotonic() + rest_s
 
@@ -206,6 +209,10 @@ class Flock:
         os.waitpid(pid, 0)
         if resource.getrusage(resource.RUSAGE_CHILDREN) != before:
             self._tracer.orphaned(pid)
+
+
+def _descendants() -> list[int]:
+    return proc.family_of(os.getpid())[1:]
 
 
 def _dirtied_bytes() -> int:

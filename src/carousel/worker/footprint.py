@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+from collections.abc import Iterable
 
 from carousel.worker import proc
 
@@ -11,6 +12,15 @@ FORKED_WITHOUT_EXEC = 0x40  # among a process's flags
 def resident_bytes(pid: int) -> int:
     """Count a process's pages, with all those that it shares."""
     return _sum_of(proc.read(pid, "status"), b"RssAnon:", b"RssShmem:")
+
+
+def sizes(pids: Iterable[int]) -> dict[int, int]:
+    """Give the `resident_bytes` of each that still exists."""
+    found = {}
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            found[pid] = resident_bytes(pid)
+    return found
 
 
 def own_bytes(pid: int) -> int:

@@ -55,6 +55,7 @@ class Order(_Message):
     more_env: tuple[bytes, ...] = ()  # each as NAME=VALUE
     reads_input: bool = False  # `stdin` is a file that the worker has made
     has_gpus: bool = False  # which are another task's once it has ended
+    memory_bytes: int = 0  # that its task declares
 
 
 class Answer(msgspec.Struct):
@@ -97,9 +98,17 @@ class Supplied(_Message):
     pass
 
 
+class Room(_Message):
+    """By how much a command's memory may grow from now on. It replaces the last. 0 is no limit."""
+
+    own_bytes: int = 0
+    spare_bytes: int = 0  # all that the worker has beyond that, for one that cannot be halted
+
+
 class Go(_Message):
     targets: list[Target]  # for the output, if that comes soon
-    gpus: tuple[str, ...] = ()
+    gpus: tuple[str, ...]
+    room: Room
 
 
 class Store(_Message):
@@ -134,6 +143,10 @@ class LogEnd(_Message):
     text: str
 
 
+class Grown(_Message):
+    """The command has used half of its `Room`."""
+
+
 class Freed(_Message):
     """The command has ended well, and none of its processes needs the slot."""
 
@@ -153,8 +166,8 @@ class Outcome(_Message):
     pickled: bytes
 
 
-ToShepherd = Setup | Order | Begin | Supplied | Go | Store | ShowLog | Leave
-ToWorker = Born | Fetched | Declined | LogEnd | Freed | Made | Put | Outcome
+ToShepherd = Setup | Order | Begin | Supplied | Go | Room | Store | ShowLog | Leave
+ToWorker = Born | Fetched | Declined | LogEnd | Grown | Freed | Made | Put | Outcome
 
 _encode = msgspec.msgpack.Encoder().encode
 

@@ -16,7 +16,7 @@ from carousel.net import security
 from carousel.storage.client import StorageClient
 from carousel.storage.probe import OwnDisk
 from carousel.waits import first
-from carousel.worker import machine, memory
+from carousel.worker import machine
 from carousel.worker.command import CommandRunner, payload_environment
 from carousel.worker.node import Offer, Worker
 
@@ -65,7 +65,7 @@ async def run(site: Site, settings: Settings) -> None:
         worker = Worker(site, offer, runner, storage, events, runner.overlaps)
         asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, worker.drain)
         limit_bytes = offer.resources.memory_bytes or machine.memory_bytes()
-        guard = memory.guard(limit_bytes, worker.jobs, worker.stop, runner.shed)
+        guard = runner.guard.watch(limit_bytes, offer.slots, worker.jobs, worker.stop)
         await first(serve(worker, settings.idle_timeout_s), guard)
 
 

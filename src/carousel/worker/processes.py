@@ -39,7 +39,11 @@ PROBE = Order(["/bin/true"], "/", {}, None, None, None)
 
 class Shepherd(asyncio.Protocol):
     def __init__(
-        self, setup: Setup, function: bytes, on_gone: Callable[["Shepherd"], None]
+        self,
+        setup: Setup,
+        function: bytes,
+        on_gone: Callable[["Shepherd"], None],
+        on_growth: Callable[[], None],
     ) -> None:
         self.setup = setup
         self.function = function  # the encoded payload, if it is kept for one with a `function`
@@ -50,7 +54,8 @@ class Shepherd(asyncio.Protocol):
         self.resident_bytes = 0
         self.idle_since = 0.0
         self.payloads: dict[int, bytes] = {}  # by campaign: the last that it was sent
-        self._on_gone, self._loop = on_gone, asyncio.get_running_loop()
+        self._on_gone, self._on_growth = on_gone, on_growth
+        self._loop = asyncio.get_running_loop()
         self._reader = orders.Reader(orders.ToWorker)
         self._inbox: deque[orders.ToWorker] = deque()
         self._news: asyncio.Future[None] | None = None
@@ -67,6 +72,9 @@ class Shepherd(asyncio.Protocol):
                 self.pid = message.pid
             elif isinstance(message, orders.LogEnd):
                 self._tell_log(message.text)
+            elif isinstance(message, orders.Grown):
+                self.has_command = True
+                self._on_growth()
             else:
                 self._inbox.append(message)
                 self._stir(has_command=isinstance(message, orders.Fetched))
@@ -141,6 +149,7 @@ class Processes:
     def __init__(self, scratch: Path, cluster_id: str, modules: Sequence[str] = ()) -> None:
         self.setup = Setup(strays.label(cluster_id))  # a shepherd with an earlier one is not used
         self.on_gone: Callable[[Shepherd], None] = lambda _: None
+        self.on_growth: Callable[[], None] = lambda: None
         self._arguments = [str(scratch), *modules]
         self._idle: dict[bytes, list[Shepherd]] = {}  # by `function`, the longest idle first
         self._leaving: dict[Shepherd, float] = {}  # with a function's process, and since when
@@ -212,7 +221,7 @@ class Processes:
             on_failure.enter_context(ours)
             socket.send_fds(self._control, [b"."], [theirs.fileno()])
             on_failure.pop_all()
-        shepherd = Shepherd(self.setup, function, self.on_gone)
+        shepherd = Shepherd(self.setup, function, self.on_gone, self.on_growth)
         await asyncio.get_running_loop().create_unix_connection(lambda: shepherd, sock=ours)
         return shepherd
 

@@ -98,6 +98,7 @@ class Program:
             more_env=self._common_env,
             reads_input=call.stdin in values.inputs,
             has_gpus=bool(gpus),
+            memory_bytes=payload.resources.memory_bytes,
         )
 
 

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import signal
+from collections.abc import Iterable
 
 from carousel.worker import hiding, proc
 
@@ -29,12 +30,16 @@ def take_signals(descriptor: int) -> bytes:
     return os.read(descriptor, 8 * SIGINFO_BYTES)[::SIGINFO_BYTES]
 
 
+def kill(pids: Iterable[int]) -> None:
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            os.kill(pid, signal.SIGKILL)
+
+
 def kill_descendants() -> None:
     with contextlib.suppress(ChildProcessError):
         while True:
             if os.waitpid(-1, os.WNOHANG)[0] == 0:
-                for pid in proc.children_of(os.getpid()):
-                    with contextlib.suppress(PermissionError):
-                        os.kill(pid, signal.SIGKILL)
+                kill(proc.children_of(os.getpid()))
                 # For any: a traced process is reported only after its threads.
                 os.waitpid(-1, 0)

@@ -97,7 +97,7 @@ class Shepherd:
                     self._tether.send(orders.Outcome(pickle.dumps(self._run(message))))
         except Exception as error:
             reaping.kill_descendants()
-            self._tether.send(orders.Outcome(pickle.dumps(error)))
+            self._tether.send_last(orders.Outcome(pickle.dumps(error)))
 
     def _attempt(self, begin: Begin) -> None:
         attempt, send = begin.attempt, self._tether.send
@@ -188,8 +188,7 @@ class Shepherd:
 
     def _check_fitness(self) -> None:
         if self._heritage.has_changed():
-            self._tether.send(orders.Declined())
-            raise Dismissed
+            self._tether.send_last(orders.Declined())
         if self._signals.poll(0):  # they came before this command's time
             reaping.take_signals(self._woken)
 

@@ -2,6 +2,7 @@
 
 import socket
 from collections import deque
+from typing import NoReturn
 
 from carousel.worker import orders
 
@@ -17,12 +18,19 @@ class Tether:
         self._channel, self.descriptor = channel, channel.fileno()
         self._reader = orders.Reader(orders.ToShepherd)
         self._unread: deque[orders.ToShepherd] = deque()
+        self.room = orders.Room()  # the last that the worker has given
 
     def send(self, message: orders.ToWorker) -> None:
         try:
             self._channel.sendall(orders.framed(message))
         except ConnectionError:
             raise Dismissed from None
+
+    def send_last(self, message: orders.ToWorker) -> NoReturn:
+        """Wait for the worker to hang up. If it wrote to a closed socket, it would read no more."""
+        self.send(message)
+        while True:
+            self.next()
 
     def next(self) -> orders.ToShepherd:
         """Wait for a message. Questions about a log that come with no command are dropped."""
@@ -39,7 +47,13 @@ class Tether:
             data = b""
         if not data:
             raise Dismissed
-        self._unread += self._reader.add(data)
+        for message in self._reader.add(data):
+            if isinstance(message, orders.Room):
+                self.room = message
+                continue
+            if isinstance(message, orders.Go):
+                self.room = message.room
+            self._unread.append(message)
 
     def wants_log(self) -> bool:
         return (

@@ -93,6 +93,14 @@ def seize(pid: int) -> bool:
     return not _libc.ptrace(PTRACE_SEIZE, pid, None, options | MARK_RETURNS)
 
 
+def halt(pid: int) -> None:
+    """Stop a traced process's threads until they are tended. Those that sleep are left alone."""
+    with contextlib.suppress(OSError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            if not proc.read(pid, f"task/{thread}/stat").rpartition(b") ")[2].startswith(b"S"):
+                _libc.ptrace(PTRACE_INTERRUPT, int(thread), None, None)
+
+
 def show_own_kills() -> None:
     """For a traced process, before its exec."""
     seccomp.install(FILTER)
@@ -191,6 +199,9 @@ class Tracer:
         """Note that a process which has ended has fallen to the shepherd."""
         if process := self._processes.get(pid):
             process.becomes("orphan")
+
+    def processes(self) -> list[int]:
+        return [pid for pid in self._live if pid in self._processes]
 
     def ends(self) -> list[End]:
         return [

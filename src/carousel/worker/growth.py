@@ -1,0 +1,84 @@
+"""Keeps a command from taking more memory than the worker has found room for.
+
+Its shepherd weighs the command, the more often the less room is left, and asks for more once half
+is used. Without an answer the command waits. So a slow worker costs time, and never the pilot.
+"""
+
+import math
+import signal
+import time
+from collections.abc import Callable
+
+from carousel.units import size
+from carousel.worker import footprint, orders, reaping, tracer
+from carousel.worker.job import NoResult
+from carousel.worker.tether import Tether
+
+FASTEST_BYTES_PER_S = 1e10  # at which a command is taken to fill memory
+LEAST_GAP_S = 0.002
+REST_FACTOR = 10  # between two looks, times the CPU that the last one took
+CROWDED_OUT = "crowded out of the worker's memory"
+
+
+class Growth:
+    """Follows one command's `processes`. Nobody may tend them while they `must_wait`."""
+
+    def __init__(
+        self, tether: Tether, processes: Callable[[], list[int]], declared_bytes: int
+    ) -> None:
+        self._tether, self._processes, self._declared_bytes = tether, processes, declared_bytes
+        self._sizes: dict[int, int] = {}  # by process, at the last look
+        self._looked_at, self._rest_s = time.monotonic(), LEAST_GAP_S
+        self._accept(tether.room)
+
+    @property
+    def must_wait(self) -> bool:
+        return bool(self._halted)
+
+    def check(self, now: float) -> float:
+        """Weigh the command if that is due, and return when it next will be."""
+        if self._tether.room is not self._room:
+            if self.must_wait:
+                signal.raise_signal(signal.SIGCHLD)  # so that the shepherd tends the halted
+            self._accept(self._tether.room)
+        if now >= self._due_at():
+            began_s = time.thread_time()
+            self._look()
+            self._rest_s = max(REST_FACTOR * (time.thread_time() - began_s), LEAST_GAP_S)
+            self._looked_at = now
+        return self._due_at()
+
+    def _accept(self, room: orders.Room) -> None:
+        self._room, self._at_first = room, self._sizes
+        self._grown_bytes, self._has_asked = 0, False
+        self._halted: dict[int, int] = {}  # their sizes at that time
+
+    def _due_at(self) -> float:
+        if not self._room.own_bytes:
+            return math.inf
+        left_s = (self._room.own_bytes - self._grown_bytes) / FASTEST_BYTES_PER_S
+        return self._looked_at + max(left_s, self._rest_s)
+
+    def _look(self) -> None:
+        before, sizes = self._sizes, footprint.sizes(self._processes())
+        self._sizes = sizes
+        self._grown_bytes = sum(max(sizes[pid] - self._at_first.get(pid, 0), 0) for pid in sizes)
+        if self._grown_bytes > self._room.own_bytes:
+            for pid in sizes.keys() & before.keys():
+                if sizes[pid] > before[pid]:
+                    tracer.halt(pid)
+                    self._halted.setdefault(pid, sizes[pid])
+        if 2 * self._grown_bytes > self._room.own_bytes and not self._has_asked:
+            self._has_asked = True
+            self._tether.send(orders.Grown())
+        # Only a KILL interrupts one long system call, such as the `read` of a whole file.
+        unchecked_bytes = sum(sizes.get(pid, then) - then for pid, then in self._halted.items())
+        if 0 < self._room.spare_bytes < unchecked_bytes:
+            reaping.kill(sizes)
+            raise self._out_of_memory(sum(sizes.values()))
+
+    def _out_of_memory(self, used_bytes: int) -> NoResult:
+        if used_bytes <= self._declared_bytes:
+            return NoResult("returned", CROWDED_OUT)
+        advice = f"The task used {size(used_bytes)}, which was the last of the worker's memory."
+        return NoResult("failed", "out of memory", advice, exceeded="memory")
