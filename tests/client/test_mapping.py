@@ -132,7 +132,6 @@ def test_a_helper_of_the_caller_can_be_given_to_a_pool(client, monkeypatch):
     assert client.map(squares, datasets="raw", retries=0).results() == [[9]] * FILES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux adds it to no process")
 def test_cpu_time_counts_a_child_that_nobody_waits_for(client):
     def burn(*paths):
         if not (parent := os.fork()):

@@ -44,7 +44,7 @@ class Flock:
 
     def __init__(self, order: Order, setup: Setup, tether: Tether, woken: int) -> None:
         self.status: int | None = None  # the command's own
-        self._peak_bytes = 0
+        self._peak_bytes, self._cpu_s = 0, 0.0
         self._tether, self._woken = tether, woken
         self._orphans: dict[End, None] = {}  # all that is seen with no trace
         self._signals: set[int] = set()  # that have reached the shepherd
@@ -144,6 +144,7 @@ class Flock:
         except OSError as error:
             return Answer(f"the log cannot be kept: {error}", errno=error.errno)
         removed_in, self._tracer.removed_in = self._tracer.removed_in, set()
+        before_s, self._cpu_s = self._cpu_s, self._tracer.cpu_s() if self._traced else 0
         return Answer(
             self._printed.end(LOG_TAIL_BYTES),
             status,
@@ -152,6 +153,7 @@ class Flock:
             ends=self._tracer.ends() or list(self._orphans),
             removed_in=list(removed_in),
             peak_bytes=self._peak_bytes,
+            cpu_ms=round(1_000 * self._cpu_s) - round(1_000 * before_s),
         )
 
     def end(self, order: Order) -> Answer:

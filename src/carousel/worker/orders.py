@@ -69,6 +69,7 @@ class Answer(msgspec.Struct):
     removed_in: list[str] = []  # the folders in which it removed files
     written_bytes: int = 0  # of the pages that its processes dirtied on any disk
     peak_bytes: int = 0  # of memory
+    cpu_ms: int = 0  # if it was traced
 
 
 class Source(msgspec.Struct, array_like=True, gc=False):

@@ -10,10 +10,12 @@ import os
 import select
 import stat
 import struct
+import time
 
 from carousel.worker.seccomp import CALLS
 
 AT_FDCWD, AT_STATX_DONT_SYNC, STATX_TYPE = -100, 0x4000, 1
+CPUCLOCK_SCHED = 2
 STATX_BYTES, PATH_BYTES = 256, 4_096
 
 _libc = ctypes.CDLL(None)
@@ -59,6 +61,11 @@ def read(pid: int, file: str) -> bytes:
         return os.read(descriptor, 1 << 16)
     finally:
         os.close(descriptor)
+
+
+def cpu_s(pid: int) -> float:
+    """Give the CPU time of all of a process's own threads, even once they have ended."""
+    return time.clock_gettime(~pid << 3 | CPUCLOCK_SCHED)
 
 
 def name_of(pid: int) -> str:

@@ -200,7 +200,7 @@ class Shepherd:
         # An empty file is a fair result of empty inputs.
         fair = allowed or not any(wanted.size for wanted in begin.attempt.inputs)
         expected = folder.Expected(required, kept, may_have_no_file=allowed, may_have_no_byte=fair)
-        before_s = self._cpu_s()
+        before_ms = 0 if order.trace else self._awaited_cpu_ms()
         work_was_used = writeback.watch_for_files(order.cwd)
         with writeback.watching(begin.folder) as since:
             answer = self._run(order, values)
@@ -218,13 +218,14 @@ class Shepherd:
                 folder.leave_only_output(begin.folder)
             if had_files or answer.removed_in:
                 writeback.check_disks(begin.folder, since, had_files, answer.removed_in)
-        cpu_ms = max(round(1_000 * self._cpu_s()) - round(1_000 * before_s), 0)
-        return output, (cpu_ms, answer.peak_bytes >> 10, counters)
+        cpu_ms = answer.cpu_ms if order.trace else self._awaited_cpu_ms() - before_ms
+        return output, (max(cpu_ms, 0), answer.peak_bytes >> 10, counters)
 
-    def _cpu_s(self) -> float:
-        """Return the CPU time of all its commands so far."""
+    def _awaited_cpu_ms(self) -> int:
+        """Return the CPU time of all its commands so far, as far as it shows without a trace."""
         ended = resource.getrusage(resource.RUSAGE_CHILDREN)
-        return ended.ru_utime + ended.ru_stime + (self._resident.cpu_s if self._resident else 0)
+        living_s = self._resident.cpu_s if self._resident else 0
+        return round(1_000 * (ended.ru_utime + ended.ru_stime + living_s))
 
     def _flock(self, order: Order) -> Flock:
         order = self._wrap(order) if self._wrap else order

@@ -139,6 +139,7 @@ class Tracer:
     def __init__(self, command: int) -> None:
         self.signalled: tuple[int, str] | None = None  # the first signal from outside, and to whom
         self.removed_in: set[str] = set()  # folders
+        self._ended_cpu_s = 0.0
         self._ends: dict[End, Process] = {}  # each kind once, in order
         self._processes = {command: Process(command, None, self._report)}  # the lately ended too
         self._live = {command}  # threads too
@@ -193,6 +194,8 @@ class Tracer:
                 if status:
                     end = End(fields.name, status, stopped_by=self._stopper(fields, status))
                     self._process(thread).failed(end, fields)
+                if thread in self._live:
+                    self._ended_cpu_s += proc.cpu_s(thread)
         self._gone(thread)
 
     def orphaned(self, pid: int) -> None:
@@ -202,6 +205,14 @@ class Tracer:
 
     def processes(self) -> list[int]:
         return [pid for pid in self._live if pid in self._processes]
+
+    def cpu_s(self) -> float:
+        """Add up each process's own time. Linux gives a parent only that of children it awaits."""
+        total_s = self._ended_cpu_s
+        for pid in self.processes():
+            with contextlib.suppress(OSError):
+                total_s += proc.cpu_s(pid)
+        return total_s
 
     def ends(self) -> list[End]:
         return [
