@@ -13,6 +13,11 @@ A copy that was read in place and kept open was read again after its node had em
 So after a call the process flushes, restores `os.environ`, and lives on only if its exit would have nothing to finish. Otherwise it exits, and is judged as a script. An exit function that a
 module registers as it loads does not count, or a call that imports `logging` would end every process.
 
+**A second try at one contract.** "Each call starts from the process as the import left it" would replace the list, and only a fork gives that. A fork, a trivial call and its exit took this much CPU,
+in three runs of 300, untraced: 1.5 to 1.7 ms with nothing imported, 3.2 to 3.3 with NumPy, and 5.8 to 6.4 with PyArrow too. A whole call's overhead was then 2.2 to 2.5 ms, against a target of 1.5.
+A fork also has a wrong answer of its own: a generator that the import has made gives every task the same random numbers. So the contract stays that of a loop, as in `multiprocessing.Pool` and Dask.
+The list does not grow with libraries: it has only what the worker itself hands to a call (its folder, variables and streams), and what decides whether its output is whole.
+
 **Memory.** A leak made modest tasks fail for what earlier calls had left. A process now ends once it is over the campaign's `memory`, a first attempt that is stopped in a used process
 uses no retry, and every retry gets a new process. The guard also stopped a task while a dismissed process was still leaving, and now gives that 2 s.
 

@@ -36,5 +36,40 @@ Growth is now expected to last for 0.2 s at least. In twelve alternating tries e
 The cost: a task that is over its `memory` and growing fast can be stopped though it would have levelled off just under the mark.
 It was not enough for the lab. The next run lost a pilot too, as it passed 1,000 MB.
 
-**Limit.** It samples, so a fast enough command wins. With a cgroup the kernel then usually kills the largest process, which also counts for `memory_growth`.
-It has not been tried under a real Slurm or HTCondor.
+## Room to grow
+
+That was the fourth patch to a forecast of growth. All four left the same contract: a task may grow until the worker stops it, so any delay of the worker's loop loses the pilot.
+The contract is now the reverse. **A task may grow only by the room that the worker has given it.**
+
+| option | |
+| --- | --- |
+| child cgroups, where they are delegated | exact, but most pilots have none, so the other way is needed as well |
+| `RLIMIT_DATA`, or a seccomp stop at each large `mmap` | both see address space. Nothing tells 600 MB that will be touched from Java's heap or a `numpy.zeros` that will not |
+| a `perf` counter of page faults that signals | the kernel itself would stop the task. But Debian and Docker forbid it, and without privileges it misses the faults of a `read` |
+| the old guard in a native thread | quicker, but still one race, against a close look of 30 ms a GB |
+| **each shepherd keeps its own command within a room** | chosen. It is idle, has no other thread, and as the tracer knows the processes and can halt them unseen |
+
+The worker shares half of what is free among its slots, 10 MB at least. A shepherd looks when 10 GB/s could have used its room, 2 ms apart at least. It asks for more at half, and at the
+whole it halts the running threads of each process that is still growing. The worker can then take as long as it likes to count shared pages, so the forecast went, and with it the stopping
+of tasks that would have levelled off. One long system call (`MAP_POPULATE`, the `read` of a whole file) heeds only `KILL`, so a halted process that still takes all that the worker has spare is killed by its shepherd.
+
+Sleeping threads are left alone, since a halt can cut a blocked `write` to a pipe short. Asking at half keeps halts rare.
+
+With the worker stopped by `SIGSTOP`, one or three tasks of 400 MB under a limit of 400 MB now never get there. Before, they all did.
+With two tasks of 600 MB and two of 150 MB under 1 GB, on two cores beside six busy loops, three alternating runs peaked at 892, 891 and 889 MB, and the old guard's at 817, 874 and 832. So that scene does not show a gain:
+the old one stopped them earlier when it was in time.
+
+What it costs, in percent of a core, with four idle tasks that bring the pilot to 1.1 GB (one run each, on shared cores):
+
+| limit | each shepherd | before | the worker | before |
+| --- | --- | --- | --- | --- |
+| 8 GB | 0.3 | 0.02 | 0.3 | 0.3 |
+| 2.5 GB | 1.3 | 0.02 | 1.0 | 0.9 |
+| 1.3 GB, which is 30 MB from full | 4.0 | 0.02 | 8.0 | 8.0 |
+
+A command that ends before 10 GB/s could have used its room is never looked at: 100 ms with 2 GB free for each slot.
+
+The first version lost failures' causes. The worker sent a room to a shepherd that had just exited, and the broken pipe closed the socket before its last message was read. A shepherd now waits for the worker to hang up.
+
+**Limits.** It is not the kernel that halts a task, so a shepherd that waits for a core while its task has one can still be late by more than the reserve. Only a cgroup would close that.
+Files on a tmpfs and pages copied after a fork do not show in a process's size, and are sampled by the worker as before. It has not been tried under a real Slurm or HTCondor.

@@ -42,6 +42,8 @@ Names that begin with `r` and a number were known from earlier entries.
 
 | entry | about |
 | --- | --- |
+| [cpu-time-omits-children](cpu-time-omits-children.md) | A task's CPU time omitted the children of a process that ignored `SIGCHLD`. The tracer now adds up each process's own |
+| [tape-service-grows](tape-service-grows.md) | The tape service seemed to leak. It was garbage that awaited its collection |
 | [slow-follower-leads-etcd](slow-follower-leads-etcd.md) | A follower with a slow link stopped commits for 20 s, if its member led etcd. It now gives that lead up |
 | [limit-of-threads](limit-of-threads.md) | A storage node that once could not start a thread never deleted, or never gave a receipt, again. Work now waits for the threads that are there |
 | [returned-campaign-gets-no-probe](returned-campaign-gets-no-probe.md) | A campaign that stood aside in an outage stayed out until all others had ended. Each return now lasts for one probe |
