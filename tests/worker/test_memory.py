@@ -139,3 +139,11 @@ async def test_a_child_that_has_yet_to_start_its_program_does_not_double_its_par
         use = await gauge.look_closely([root.pid])
         gate.write_text("")
     assert 10**8 < use.by_root[root.pid] < 1.5 * 10**8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no process grows")
+@pytest.mark.parametrize("flags", [["--slots", "1", "--memory", "500MB"]])
+async def test_pages_that_are_copied_after_a_fork_do_not_pass_the_limit(pilot, tmp_path):
+    code = "import os; x = bytearray(b'x') * 10**8\nfor _ in range(5):\n"
+    code += "    if os.fork(): os.wait(); break\n    x[::4000] = b'y' * 25_000"
+    assert not await run_while_the_worker_is_paused(pilot, tmp_path, code)
