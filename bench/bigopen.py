@@ -1,13 +1,15 @@
 """Small requests beside one open campaign over a very large inventory. Prints one JSON line.
 
     python bench/bigopen.py FOLDER --files 200000000    # builds the site, and stops it
-    python bench/bigopen.py FOLDER                      # starts it and times it; repeat at will
+    python bench/bigopen.py FOLDER --ended 100000       # submits and cancels so many requests
+    python bench/bigopen.py FOLDER --unfinished 10000   # starts it and times it; repeat at will
 
 The site is that of bigsite.py, but `big` is open. A coordinator needs 0.1 GB of memory and 0.06 GB
 of disk for each million files.
 """
 
 import argparse
+import asyncio
 import contextlib
 import json
 import multiprocessing
@@ -18,11 +20,13 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import bigsite
+import msgspec
 import polars as pl
 from bigsite import DAILY_FILES, SMALL_FILES, Bench, spread, timed, until, write_listing
 
-from carousel.client import Client
+from carousel.client import AsyncClient, Client
 from carousel.errors import Conflict, Unavailable
+from carousel.inputs.campaign import read
 from carousel.protocol.commands import ChangeCampaign, HoldCartridge, Limit
 
 PART_FILES = 5_000_000
@@ -51,7 +55,7 @@ class OpenBench(Bench):
         self.commits()
         self.note(rss_big_campaign_gb=self.memory())
 
-    def measure(self, run):
+    def restart(self, run):
         self.real = pl.read_csv(self.folder / "cluster/real.csv")["file"].to_list()
         self.run_number, self.client = run, self.connect()
         threading.Thread(target=self.watch_memory, daemon=True).start()
@@ -59,6 +63,29 @@ class OpenBench(Bench):
         with ThreadPoolExecutor(1) as pool:
             pool.submit(self.cli, "up")
             self.note(restart_s=self.recover(began), rss_restart_gb=self.memory())
+
+    def add_history(self, count):
+        """Submit and cancel so many requests, as fast as the leader takes them."""
+        self.client.command(Limit(drives=0))
+        pools, numbers = self.client.site.cluster.pools, iter(range(count))
+        campaigns, began = [read(self.small(), pools) for _ in range(SAMPLES)], time.monotonic()
+
+        async def keep_ending():
+            async with AsyncClient(self.client.site, bigsite.PATIENCE_S) as client:
+                for number in numbers:
+                    spec, files = campaigns[number % SAMPLES]
+                    name = f"ended{self.run_number}-{number}"
+                    await client.submit((msgspec.structs.replace(spec, name=name), files))
+                    await client.command(ChangeCampaign(campaign=name, verb="cancel"))
+
+        async def side_by_side():
+            await asyncio.gather(*(keep_ending() for _ in range(64)))
+
+        asyncio.run(side_by_side())
+        self.note(ended_per_s=round(count / (time.monotonic() - began)), rss_ended_gb=self.memory())
+        self.client.command(Limit(lift=True))
+
+    def measure(self):
         self.time_submits()
         self.time_adds()
         self.note(plan_cli_s=[timed(self.cli, "plan", self.small()) for _ in range(3)])
@@ -173,17 +200,23 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("folder", type=Path)
     parser.add_argument("--files", type=int, help="to build the site with")
+    parser.add_argument("--ended", type=int, help="requests to add to its history")
+    parser.add_argument("--unfinished", type=int, default=CROWD, help="requests in the crowd")
     parser.add_argument("--memory-gb", type=float, default=100, help="past which the run stops")
     args = parser.parse_args()
     building, saved = args.files is not None, args.folder / "site.json"
     args.folder.mkdir(parents=True, exist_ok=not building)
     site = {"files": args.files, "runs": 0} if building else json.loads(saved.read_text())
     saved.write_text(json.dumps(site | {"runs": site["runs"] + (not building)}))
-    vars(args).update(files=site["files"], coordinators=3, campaigns=CROWD, samples=SAMPLES)
+    vars(args).update(files=site["files"], coordinators=3, campaigns=9_500, samples=SAMPLES)
     bigsite.FILE_BYTES = 10**6  # so that any 100 files are a request, in the buffer of 10 GB
     bench = OpenBench(args)
     try:
-        bench.build() if building else bench.measure(site["runs"])
+        if building:
+            bench.build()
+        else:
+            bench.restart(site["runs"])
+            bench.add_history(args.ended) if args.ended else bench.measure()
     finally:
         bench.cli("down")
         print(json.dumps(bench.figures), flush=True)

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import aclosing
 from typing import Any, NoReturn, cast
 
@@ -57,7 +57,6 @@ class CheckpointBody(msgspec.Struct):
     span_sequences: dict[int, list[int]] = {}
 
 
-_Stored = Iterator[tuple[Facts, Iterable[tuple[int, snapshot.Page]]]]
 Spans = dict[int, Sequence[int]]
 
 
@@ -67,13 +66,13 @@ def _open(
     """Return the checkpoint's catalog, and its campaigns' `span_sequences`. It blocks."""
     path, spans = blobs.path, Spans(body.span_sequences)
 
-    def in_volumes() -> _Stored:
+    def in_volumes() -> Iterator[snapshot.Stored]:
         for blob in body.volumes:
             for number, it in volumes.read(path(blob)).items():
                 spans[number] = tuple(it.span_sequences)
                 yield msgspec.msgpack.decode(it.facts, type=Facts), it.pages(path)
 
-    def in_the_body(campaigns: list[Facts]) -> _Stored:
+    def in_the_body(campaigns: list[Facts]) -> Iterator[snapshot.Stored]:
         pages = defaultdict(list)
         for (number, page), blob in body.pages:
             pages[number].append((page, blob))
@@ -132,7 +131,7 @@ class Replica:
                             self._applying = True
                             await self._apply(item.sequence, data)
                             self._applying = False
-                            self.catalog.sealing.advance()
+                            self.catalog.sealing.free_memory()
                     case Checkpoint():
                         await self._restore(item)
                     case Restored():

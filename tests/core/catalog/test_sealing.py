@@ -134,6 +134,27 @@ def test_a_restart_parses_no_short_task_list(monkeypatch):
     assert restored(catalog).campaigns[0].attempt.tolist() == [10, 11, 12]
 
 
+def test_a_restart_seals_whole_runs_and_comes_to_the_same_sums(monkeypatch):
+    catalog = site()
+    for number in range(11):
+        campaign = start(catalog, [[n] for n in range(2 + number)])
+        if number != 4:
+            finish(catalog, campaign)
+    catalog.apply(r.OutputsDeleted(4, 1, r.pack([0])))
+    catalog.apply(r.OutputsMoved(4, 6, r.pack([1]), r.pack([-1, 0])))
+    catalog.apply(r.OutputsMoved(4, 9, r.pack([1]), r.pack([2, 0])))
+    seal(catalog)
+    monkeypatch.setattr(snapshot, "RUN_CAMPAIGNS", 3)
+    monkeypatch.setattr(sealing.Sealing, "_seal", pytest.fail)
+    seal(again := restored(catalog))
+    assert [it.id for it in again.unsealed()] == [4, 6]
+    assert again.sealing.use == catalog.sealing.use
+    assert [it.id for it in again.sealing.largest()] == [10, 9, 8, 7, 5, 3, 2, 1]
+    for one, other in zip(again.campaigns, catalog.campaigns, strict=True):
+        assert (one.name, one.facts) == (other.name, other.facts)
+    assert snapshot.take(again, whole=True)[1] == snapshot.take(catalog, whole=True)[1]
+
+
 def test_a_correction_opens_only_the_campaigns_that_read_its_files():
     catalog = site()
     for inputs in SINGLE, JOINED, SINGLE:

@@ -3,6 +3,7 @@
 Checkpoints store that buffer as it is, so its layout is part of their format.
 """
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -29,3 +30,11 @@ def are_packed(declared: Declared, tasks: int) -> bool:
 def view(packed: bytes | bytearray, name: str) -> NDArray[Any]:
     count, (kind, before_bytes) = len(packed) // TASK_BYTES, LAYOUT[name]
     return np.ndarray(count, kind, packed, count * before_bytes)
+
+
+def end_to_end(each: Sequence[bytes], name: str) -> NDArray[Any]:
+    """Return one column of several campaigns."""
+    kind, start = LAYOUT[name]
+    end = start + kind.itemsize
+    parts = [it[len(it) // TASK_BYTES * start : len(it) // TASK_BYTES * end] for it in each]
+    return np.frombuffer(b"".join(parts), kind)

@@ -10,10 +10,11 @@ import sys
 from array import array
 from bisect import bisect_left, insort
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from heapq import nlargest
 from itertools import chain
+from operator import attrgetter
 from typing import Any, cast
 from weakref import WeakValueDictionary
 
@@ -34,7 +35,8 @@ from carousel.core.catalog.shelved import (
     shelve_list,
     short_inputs,
 )
-from carousel.core.catalog.tally import ByHolders, OutputTally
+from carousel.core.catalog.tally import ByHolders, Counts, OutputTally, tally_packed
+from carousel.protocol.commands import SUPPLY
 
 PORTION_ROWS = 2**17
 CAMPAIGN_ROWS = 2**11  # a campaign, however small, costs as much as so many rows
@@ -45,6 +47,7 @@ OPEN_FACTS = 1_024  # of sealed campaigns, the latest to be asked for
 _LINKS = "facts", "spec", "root", "family", "readers", "supplies", "waiting", "versions"
 _PAGES = "changed_pages", "used_pages"
 _decode_facts = msgspec.msgpack.Decoder(Facts).decode
+_rank = attrgetter("label.kept_bytes", "id")
 
 Party = tuple[str | None, str | None]  # a campaign's owner, and the group that it names
 
@@ -64,14 +67,15 @@ def peak_bytes(facts: Facts) -> int:
     return -(-facts.peak_kib >> 10) << 20
 
 
-def _rank(campaign: Campaign) -> tuple[int, int]:
-    return campaign.label.kept_bytes, campaign.id
-
-
 def _is_final(facts: Facts) -> bool:
     """Say whether none of its tasks can ever run again."""
     done = facts.settled and not any(facts.counts[: TaskState.COMMITTED])
     return done or facts.phase == Phase.CANCELLED
+
+
+def may_be_taken_in(facts: Facts) -> bool:
+    """Say whether a stored campaign with packed columns can go to the shelf unparsed."""
+    return bool(facts.declared.enclosed) and _is_final(facts)
 
 
 def _is_alone_and_final(campaign: Campaign) -> bool:
@@ -81,7 +85,7 @@ def _is_alone_and_final(campaign: Campaign) -> bool:
     return _is_final(facts) and not (linked or redone or campaign.spec.intermediate)
 
 
-def _is_provided_for(campaign: Campaign, tally: OutputTally) -> bool:
+def _is_provided_for(campaign: Campaign, tally: Counts) -> bool:
     """Say whether each output has its two holders, and its destination has heard of all."""
     facts = campaign.facts
     behind = tally.undelivered or (tally.unlisted and facts.manifests) or campaign.manifests_unread
@@ -145,12 +149,32 @@ class Sealing:
                 self._latest.append(facts)
             return facts
 
-    def take_in(self, number: int, facts: Facts, packed: bytes) -> Shelved | None:
-        """Make a campaign of these, already shelved, if it is final and encloses its list."""
-        with suppress(OSError):
-            if facts.declared.enclosed and _is_final(facts):
-                return Shelved(number, facts, self, self._put_columns(packed))
-        return None
+    def take_in(self, first: int, stored: Sequence[tuple[Facts, bytes]]) -> list[Shelved]:
+        """Make campaigns of these facts and columns, numbered from `first`, and shelve them in one
+        go. Most come sealed, and the others have yet to be `added`. It may raise OSError.
+        """
+        packed = [its for _, its in stored]
+        encoded = [msgspec.msgpack.encode(facts) for facts, _ in stored]
+        data = b"".join(packed + encoded)
+        self.shelf.write(at := self.shelf.allot(len(data)), data)
+        campaigns, facts_at = [], at + sum(map(len, packed))
+        for number, ((facts, its), text) in enumerate(zip(stored, encoded, strict=True), first):
+            label = Label(len(its) // columns.TASK_BYTES, at, 0, 0, facts_at, len(text))
+            label.facts_room_bytes = label.facts_bytes
+            campaigns.append(Shelved(number, facts, self, label))
+            at, facts_at = at + len(its), facts_at + len(text)
+        counts, sizes = tally_packed(packed, [round(it.mean_output_bytes) for it in campaigns])
+        self.output_bytes.add(sizes, 1)
+        for campaign, count in zip(campaigns, counts, strict=True):
+            declared = campaign.facts.declared
+            unlinked = declared.parent is None and declared.spec.command != SUPPLY
+            if unlinked and _is_alone_and_final(campaign) and _is_provided_for(campaign, count):
+                self._close(campaign, count.kept)
+                self._listed_apart[campaign.id] = campaign
+            else:
+                self._count_holders(campaign, self._tally(campaign), -1)
+        self._unparsed += campaigns
+        return campaigns
 
     def _put_columns(self, packed: bytes | bytearray) -> Label:
         self.shelf.write(at := self.shelf.allot(len(packed)), packed)
@@ -158,8 +182,6 @@ class Sealing:
 
     def added(self, campaign: Campaign) -> None:
         self._unsealed[campaign.id] = self._listed_apart[campaign.id] = campaign
-        if isinstance(campaign, Shelved):
-            self._unparsed.append(campaign)
 
     def ended(self, campaign: Campaign) -> None:
         """Hear that it has ended, or has changed since."""
@@ -171,7 +193,8 @@ class Sealing:
         if campaign.sealed:
             cast(Shelved, campaign).hold_facts()
             self._unsealed[campaign.id] = self._due[campaign.id] = campaign
-            self._count(campaign, self._tally(campaign), -1)
+            self._count_holders(campaign, tally := self._tally(campaign), -1)
+            self._count(campaign, tally.counts.kept, -1)
 
     def follows(self, campaigns: Collection[int]) -> bool:
         """Say whether `recount` has to hear of a change to their tasks."""
@@ -233,7 +256,7 @@ class Sealing:
             self._copied[campaign.id] = 0
             self._tallies[campaign.id] = OutputTally(campaign, slice(0))
             return
-        if tally and _is_provided_for(campaign, tally):
+        if tally and _is_provided_for(campaign, tally.counts):
             self._seal(campaign, tally)
 
     def _copy(self, campaign: Campaign, label: Label, rows: int) -> Iterator[int]:
@@ -282,27 +305,35 @@ class Sealing:
                 label.facts_at, label.facts_room_bytes = self.shelf.allot(room_bytes), room_bytes
             self.shelf.write(label.facts_at, stored)
             label.facts_bytes, self._open[campaign.id] = len(stored), facts
-        label.kept_bytes = int(tally.kept * campaign.mean_output_bytes)
+        self._count_holders(campaign, tally, 1)
+        self._close(campaign, tally.counts.kept)
+        del self._unsealed[campaign.id]
+        for listener in self._listeners.values():
+            listener(campaign)
+
+    def _close(self, campaign: Campaign, outputs: int) -> None:
+        """Let go of its facts, which are on the shelf."""
+        facts, label = campaign.facts, cast(Label, campaign.label)
+        label.kept_bytes = int(outputs * campaign.mean_output_bytes)
         label.cancelled = facts.phase == Phase.CANCELLED
         label.group = campaign.spec.group and sys.intern(campaign.spec.group)
-        self._count(campaign, tally, 1)
+        self._count(campaign, outputs, 1)
         own = vars(campaign)
         if kept := {name: own[name] for name in ("tasks", *_PAGES) if name in own}:
             campaign.__dict__ = kept
         else:
             del campaign.__dict__
-        del self._unsealed[campaign.id]
-        for listener in self._listeners.values():
-            listener(campaign)
 
     def _tally(self, campaign: Campaign) -> OutputTally:
         return self._tallies.get(campaign.id) or OutputTally(campaign, slice(None))
 
-    def _count(self, campaign: Campaign, tally: OutputTally, times: int) -> None:
-        """Add it to the sums over the sealed campaigns, or with -1 take it out."""
-        label = campaign.label
-        self.outputs += times * tally.kept
+    def _count_holders(self, campaign: Campaign, tally: OutputTally, times: int) -> None:
         self.output_bytes.add(tally.by_holders, times * round(campaign.mean_output_bytes))
+
+    def _count(self, campaign: Campaign, outputs: int, times: int) -> None:
+        """Add it to the other sums over the sealed campaigns, or with -1 take it out."""
+        label = campaign.label
+        self.outputs += times * outputs
         sums = self.use[party := (self._owner_of(campaign), label.group)]
         own = use_of(campaign.facts) | {"kept_bytes": label.kept_bytes, "campaigns": 1}
         for name, amount in own.items():

@@ -3,7 +3,8 @@
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
+from itertools import groupby, islice
 from typing import Any, TypeAlias
 
 import msgspec
@@ -15,13 +16,16 @@ from carousel.core.catalog import columns, records
 from carousel.core.catalog.bulk import Bulk, EnclosedTasks, TaskBatch
 from carousel.core.catalog.campaign import PAGE_SHIFT, Campaign, Facts
 from carousel.core.catalog.files import Files
+from carousel.core.catalog.sealing import may_be_taken_in
 from carousel.core.catalog.shelf import Medium
 from carousel.core.catalog.state import Catalog, SiteFacts
 
 PageKey = tuple[int, int]  # campaign, page
 Page: TypeAlias = pa.Table | bytes  # the second is all of a campaign's packed columns
 Columns = dict[str, NDArray[Any]]
+Stored = tuple[Facts, Iterable[tuple[int, Page]]]  # a campaign, with its pages by number
 
+RUN_CAMPAIGNS = 256
 SUPERSEDED = records.TaskState.SUPERSEDED
 DISSOLVED = np.uint8(records.TaskFlag.DISSOLVED)
 
@@ -190,7 +194,7 @@ def restore(
 
 def restore_in_turn(
     site: SiteFacts,
-    campaigns: Iterable[tuple[Facts, Iterable[tuple[int, Page]]]],
+    campaigns: Iterable[Stored],
     load: Callable[[str], Bulk],
     load_inventory: Callable[[list[str]], Iterable[Bulk]] | None = None,
     medium: Callable[[], Medium] = Medium,
@@ -204,10 +208,7 @@ def restore_in_turn(
     with ThreadPoolExecutor(1) as beside:  # filling columns leaves the interpreter lock free
         batches = load_inventory(blobs) if load_inventory else map(load, blobs)
         files = beside.submit(_inventory, site, batches)
-        for facts, pages in campaigns:
-            _add(catalog, facts, pages, load)
-            while catalog.sealing.free_memory():
-                pass
+        _add_all(catalog, campaigns, load)
         catalog.files = files.result()
     for campaign in catalog.unsealed():  # a checkpoint may be from before this sum was kept
         if campaign.facts.counts[SUPERSEDED] and not campaign.facts.superseded_input_bytes:
@@ -227,13 +228,33 @@ def _inventory(site: SiteFacts, batches: Iterable[Bulk]) -> Files:
     return catalog.files
 
 
+def _add_all(catalog: Catalog, campaigns: Iterable[Stored], load: Callable[[str], Bulk]) -> None:
+    """Add them in order. Small ones that have ended come in runs, which cost far less."""
+    for ended, alike in groupby(map(_with_packed, campaigns), lambda it: bool(it[1])):
+        while run := list(islice(alike, RUN_CAMPAIGNS if ended else 1)):
+            with suppress(OSError):  # the disk is full, so they stay in memory
+                if ended:
+                    catalog.add_shelved([(stored[0], packed) for stored, packed in run])
+                    run.clear()
+            for stored, _ in run:
+                _add(catalog, *stored, load)
+            while catalog.sealing.free_memory():
+                pass
+
+
+def _with_packed(stored: Stored) -> tuple[Stored, bytes]:
+    """Return it with its columns if it can go straight to the shelf, and else with nothing."""
+    facts, pages = stored
+    if may_be_taken_in(facts) and columns.are_packed(facts.declared, sum(facts.counts)):
+        pages = list(pages)
+        if pages and isinstance(page := pages[0][1], bytes):
+            return (facts, pages), page
+    return (facts, pages), b""
+
+
 def _add(
     catalog: Catalog, facts: Facts, pages: Iterable[tuple[int, Page]], load: Callable[[str], Bulk]
 ) -> None:
-    if columns.are_packed(facts.declared, sum(facts.counts)):
-        pages = list(pages)
-        if pages and isinstance(page := pages[0][1], bytes) and catalog.add_shelved(facts, page):
-            return
     tasks, waiting = task_lists(facts, load)
     campaign = catalog.add_campaign(facts, tasks)
     if waiting:

@@ -297,10 +297,16 @@ class Catalog:
             tasks = Step(tasks, self.campaign(reading.campaign))
         return self._link(Campaign(len(self.campaigns), facts, tasks))
 
-    def add_shelved(self, facts: Facts, packed: bytes) -> Campaign | None:
-        """Add a stored campaign straight to the shelf, if that needs no parsing."""
-        campaign = self.sealing.take_in(len(self.campaigns), facts, packed)
-        return campaign and self._link(campaign)
+    def add_shelved(self, stored: Sequence[tuple[Facts, bytes]]) -> None:
+        """Add stored campaigns straight to the shelf. After OSError, none has been added."""
+        campaigns = self.sealing.take_in(len(self.campaigns), stored)
+        for campaign in campaigns:
+            if campaign.sealed:
+                self.campaigns.append(campaign)
+                self.campaign_ids[campaign.name] = campaign.id
+            else:
+                self._link(campaign)
+        self.changes.note([campaign.id for campaign in campaigns])
 
     def _link(self, campaign: Campaign) -> Campaign:
         if campaign.step:
