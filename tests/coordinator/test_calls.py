@@ -17,6 +17,7 @@ from carousel.core.scheduler import Scheduler
 from carousel.errors import Conflict, Unavailable
 from carousel.net import security
 from carousel.protocol import commands as c
+from carousel.protocol.api import Submission
 from carousel.protocol.people import CALL_HEADER
 from tests.support.leaders import playing
 from tests.support.requests import PAUSE, RESUME, campaign, head, post, prepare, small
@@ -111,6 +112,26 @@ async def test_a_plain_call_that_was_given_up_on_its_way_is_dropped(tmp_path):
         assert (await client.campaign("reco")).state != "paused"
         assert await post(rig, body, {}) == 200
         assert (await client.campaign("reco")).state == "paused"
+
+
+async def test_a_submission_that_was_given_up_on_its_way_is_dropped(tmp_path):
+    async with small(tmp_path) as (rig, client):
+        spec, files = campaign(tmp_path, "new")
+        body = msgspec.json.encode(Submission(spec=spec, upload=await client.upload(files)))
+        start = head(security.token(rig.site, "operator"), body).replace(b"commands", b"campaigns")
+        reader, writer = await asyncio.open_connection("127.0.0.1", rig.site.coordinator("c1").port)
+        writer.write(start[:-2] + f"{CALL_HEADER}: {'a' * 16}.1\r\n\r\n".encode() + body)
+        writer.write_eof()
+        await reader.read()
+        writer.close()
+        assert (await client.submit((spec, files))).submitted.outcome.changed
+
+
+async def test_a_submission_waits_for_no_append_before_its_own(tmp_path, monkeypatch):
+    async with small(tmp_path) as (_, client):
+        with monkeypatch.context() as patch:
+            patch.delattr(Leader, "confirm")
+            assert (await client.submit(campaign(tmp_path, "new"))).submitted.accepted
 
 
 async def test_a_token_is_judged_again_once_the_body_has_come(tmp_path):

@@ -1,7 +1,7 @@
 """The client for code that has no event loop."""
 
-import asyncio
 import functools
+import os
 import threading
 import weakref
 from abc import ABCMeta
@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, Self, TypeVar, cast
 
 from carousel.client.calls import PATIENCE_S, AsyncClient
+from carousel.client.loops import Loop
 from carousel.config import Site
 from carousel.errors import BadInput
 from carousel.protocol.status import CampaignQuery, CampaignStatus, Status
@@ -63,19 +64,9 @@ class Client:
     """AsyncClient's calls, on a loop in a thread of its own, so that it works in a notebook too."""
 
     def __init__(self, site: Site | Path | str, patience_s: float = PATIENCE_S) -> None:
-        async def create() -> AsyncClient:
-            return AsyncClient(site, patience_s)
-
         self._leases: weakref.WeakSet[Leases] = weakref.WeakSet()
-        self._runner = asyncio.Runner(loop_factory=asyncio.new_event_loop)
-        self._loop = self._runner.get_loop()
-        self._thread = threading.Thread(target=self._serve, name="carousel", daemon=True)
-        self._thread.start()
-        try:
-            self._client = self._run(create())
-        except BaseException:
-            self._stop()
-            raise
+        self._loop, self._pid = Loop.take(site, patience_s), os.getpid()
+        self._client, self._closed = self._loop.client, threading.Lock()
         self.site, self._patience_s = self._client.site, patience_s
 
     def __enter__(self) -> Self:
@@ -85,32 +76,25 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        if self._thread.is_alive():
+        if self._pid == os.getpid() and not self._closed.locked():
+            self._require_callable()
             for leases in list(self._leases):
                 leases.close()
-            self._run(self._client.close())
-            self._stop()
+            if self._closed.acquire(blocking=False):
+                self._loop.leave()
 
-    def _serve(self) -> None:
-        with self._runner:
-            self._loop.run_forever()
-
-    def _stop(self) -> None:
-        self._loop.call_soon_threadsafe(self._loop.stop)
-        self._thread.join()
-
-    def _run(self, call: Coroutine[Any, Any, T]) -> T:
-        if threading.current_thread() is self._thread or not self._thread.is_alive():
-            call.close()
+    def _require_callable(self, call: Coroutine[Any, Any, object] | None = None) -> None:
+        if self._closed.locked() or not self._loop.may_be_called:
+            if call:
+                call.close()
             raise BadInput(
                 "a Client cannot be called once it is closed, from its own `watch`, or in a forked "
                 "process: make another Client there"
             )
-        future = asyncio.run_coroutine_threadsafe(call, self._loop)
-        try:
-            return future.result()
-        finally:
-            future.cancel()  # after Ctrl-C
+
+    def _run(self, call: Coroutine[Any, Any, T]) -> T:
+        self._require_callable(call)
+        return self._loop.run(call)
 
     def status(self, query: CampaignQuery | None = None) -> Status:
         """Return the site's figures with one page of campaigns, or without a query with all.

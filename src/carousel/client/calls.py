@@ -108,6 +108,11 @@ class AsyncClient:
     async def close(self) -> None:
         await self._transport.close()
 
+    def begin_anew(self) -> None:
+        """Forget that the cluster has answered, so that a call fails at once if it is down."""
+        self._transport.has_answered = False
+        self._reach = Reach(self._transport.answers)
+
     async def status(self, query: CampaignQuery | None = None) -> Status:
         """Return the site's figures with one page of campaigns, or without a query with all."""
         asking = self._get(f"/v1/status?{_encoded(query or CampaignQuery())}", Status)

@@ -72,7 +72,7 @@ class Transport:
         self._patience_s = patience_s
         self._leader: str | None = None
         self._leader_until = math.inf  # a detour is given up now and then, for the direct way
-        self._has_answered = False
+        self.has_answered = False
         self._guess: str | None = None  # the leader's URL, for the first try of the first request
         if time.monotonic() < _found_at.get(site.folder, -math.inf) + FRESH_S:
             self._guess = self._members.get(_last_found[site.folder])
@@ -86,7 +86,7 @@ class Transport:
 
     def never_up(self, error: CarouselError) -> bool:
         """Whether the cluster is simply not running, rather than in trouble."""
-        return isinstance(error, _Down) and not self._has_answered
+        return isinstance(error, _Down) and not self.has_answered
 
     async def with_leader(self, attempt: Attempt[T]) -> T:
         """Try again through a failover, until there has been no leader for `patience_s`."""
@@ -96,7 +96,7 @@ class Transport:
             with suppress(Unavailable, TooFast):
                 result = await self._watched(attempt, guess)
                 self._leader, self._leader_until = guess, time.monotonic() + LEADER_KEPT_S
-                self._has_answered = True
+                self.has_answered = True
                 return result
         while True:
             sent_at = math.inf
@@ -155,7 +155,7 @@ class Transport:
     async def _member(self, url: str) -> _Answer:
         async def read(response: aiohttp.ClientResponse) -> _Answer:
             found = _decode(url, await response.read(), CoordinatorStatus)
-            self._has_answered = True
+            self.has_answered = True
             headers = response.headers
             return _Answer(found, headers.get(wire.LEADER_HEADER), wire.HEARS_HEADER in headers)
 
@@ -175,7 +175,7 @@ class Transport:
         """
         answers: dict[str, CoordinatorStatus | CarouselError] = {}
         hearing_since: dict[str, float] = {}
-        likely = None if self._has_answered else _last_found.get(self._site.folder)
+        likely = None if self.has_answered else _last_found.get(self._site.folder)
 
         async def poll(name: str) -> str:
             if likely not in (None, name):  # which mostly spares the others a TLS handshake

@@ -1,5 +1,6 @@
 """A change acts at most once, never after its answer, and only by a right that still holds."""
 
+import asyncio
 import re
 import time
 from collections.abc import Callable, Coroutine
@@ -23,6 +24,7 @@ T = TypeVar("T")
 _CALL = re.compile(r"([\w-]{16,64})\.([1-9]\d{0,8})", re.ASCII)
 _ON_SOME_TASKS = ("retry", "abandon", "defer")
 LATE_S = 1  # from the opening of a connection to the end of its request
+HANG_UP_S = 0.005  # a submission waits for so long to see whether its connection has ended
 
 
 async def begin(
@@ -91,9 +93,18 @@ async def prove_wanted(leading: LeaderContext, caller: Caller) -> None:
 
 
 async def proving_wanted(leading: LeaderContext, caller: Caller, work: Coroutine[Any, Any, T]) -> T:
-    """Do `prove_wanted` beside some work that changes nothing, and return the work's result."""
-    both: list[Coroutine[Any, Any, Any]] = [prove_wanted(leading, caller), work]
-    return cast(T, (await caller.awaits(waits.together(both)))[1])
+    """Do the same for a submission, beside some work that changes nothing, and return its result.
+
+    An append would double its wait in a crowd. It can undo no later change, so a short pause will
+    do, unless the connection is all that its caller can take it back by.
+    """
+    signature = SIGNATURE.get()
+    wait = asyncio.sleep(HANG_UP_S) if signature and signature.call else leading.leader.confirm()
+    both: list[Coroutine[Any, Any, Any]] = [wait, work]
+    result = (await caller.awaits(waits.together(both)))[1]
+    caller.require_present()
+    leading.engine.signer.admit(signature)
+    return cast(T, result)
 
 
 def _is_plain(request: web.Request) -> bool:

@@ -68,14 +68,16 @@ def resolve_tasks(
     and the tasks that are left out for those.
     """
     tasks, unknown, left = paths
-    check_payload(submission.spec, field_names(upload), lenient)
+    schema = tables.upload_schema(upload)
+    check_payload(submission.spec, selection.field_names(schema.names), lenient)
     resolved = resolve.resolve_parts(tables.upload_parts(upload), archive, submission.skip_unknown)
     if len(resolved.tasks):
         count = submission.sample
         tables.write(
             sample.sample(resolved.tasks, archive, count) if count else resolved.tasks, tasks
         )
-    found = patterns(upload) if len(resolved.tasks) and not submission.sample else None
+    is_open = len(resolved.tasks) and not submission.sample and selection.rules_of(schema).open
+    found = _patterns(upload) if is_open else None
     if not len(resolved.unknown):
         return Resolution(patterns=found)
     pq.write_table(resolved.unknown, unknown)
@@ -86,15 +88,8 @@ def resolve_tasks(
     return Resolution(len(resolved.unknown), news, found)
 
 
-def field_names(upload: Path) -> tuple[str, ...]:
-    """Name the columns of a selection that are placeholders."""
-    return selection.field_names(tables.upload_schema(upload).names)
-
-
-def patterns(upload: Path) -> Patterns | None:
-    """If the upload is the selection of an open campaign, whose patterns go into the log."""
-    if not selection.rules_of(tables.upload_schema(upload)).open:
-        return None
+def _patterns(upload: Path) -> Patterns | None:
+    """Read the selection of an open campaign, whose patterns go into the log."""
     if tables.upload_weight(upload, THREAD_LIMIT_ROWS) > THREAD_LIMIT_ROWS:
         raise TooLarge("an open campaign's patterns may take 1 MiB at most")
     if found := selection.patterns_of(tables.read_upload(upload)):

@@ -29,7 +29,10 @@ def write(table: pa.Table, path: Path, compression: str | None = None) -> None:
     """The same rows always give the same bytes, which is how a repeated submission is known."""
     table = table.replace_schema_metadata().combine_chunks()
     options = pa.ipc.IpcWriteOptions(compression=compression)
-    with pa.ipc.new_file(str(path), table.schema, options=options) as writer:
+    with (
+        pa.OSFile(str(path), "wb") as sink,
+        pa.ipc.new_file(sink, table.schema, options=options) as writer,
+    ):
         writer.write_table(table)
 
 
@@ -75,7 +78,7 @@ def load_files(path: Path, index: Segment | None = None) -> bulk.FileBatch:
 @contextmanager
 def _upload(path: Path, dictionaries: list[str] | None = None) -> Iterator[pq.ParquetFile]:
     try:
-        with pq.ParquetFile(path, read_dictionary=dictionaries) as file:
+        with pq.ParquetFile(path, read_dictionary=dictionaries, pre_buffer=False) as file:
             yield file
     except FileNotFoundError:
         raise NotFound(UPLOAD_GONE) from None
@@ -85,7 +88,11 @@ def _upload(path: Path, dictionaries: list[str] | None = None) -> Iterator[pq.Pa
 
 def upload_rows(path: Path) -> int:
     with _upload(path) as file:
-        rows: int = file.metadata.num_rows
+        return _rows(file)
+
+
+def _rows(file: pq.ParquetFile) -> int:
+    rows: int = file.metadata.num_rows
     if rows > MAX_ROWS:
         raise TooLarge(f"the upload has {rows:,} rows; the limit is {MAX_ROWS:,}")
     return rows
@@ -101,8 +108,8 @@ def upload_weight(path: Path, most_rows: int) -> int:
 
     Parquet stores a repeated name once, so a file's size says little of that.
     """
-    rows = upload_rows(path)
     with _upload(path) as file:
+        rows = _rows(file)
         _require_plain(file.schema_arrow)
         groups = map(file.metadata.row_group, range(file.metadata.num_row_groups))
         chunks = [group.column(n) for group in groups for n in range(group.num_columns)]

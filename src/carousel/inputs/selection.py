@@ -86,7 +86,8 @@ def unpack(selection: pa.Table) -> tuple[Rules, Source, pl.DataFrame]:
     others |= set(fields if rules.kind == "tasks" else ())
     if not needed <= set(names) <= needed | _OPTIONAL | others or len(set(names)) < len(names):
         raise BadInput(f"the selection must have the columns {', '.join(sorted(needed))}")
-    source, rows = Source(rules.source, rules.unit), pl.DataFrame(selection)
+    source = Source(rules.source, rules.unit)
+    rows = pl.DataFrame([pl.Series(name, selection[name]) for name in names])  # with no threads
     if not rows.height or not rows.schema["line"].is_integer() or rows["line"].has_nulls():
         raise BadInput("the selection must have rows, each with a number in `line`")
     checked = values.text(source, rows, "name", values.MAX_FILE_NAME_BYTES)

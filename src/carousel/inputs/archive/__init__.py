@@ -160,7 +160,7 @@ class Archive:
             part = names.slice(start, PART_FILES)
             asked, found = keys.find(self._runs[NAMES], part, keys.NAME)
             if len(found):
-                same = (self.names(found) == part.gather(asked)).to_numpy()
+                same = (self.names(found) == part[asked]).to_numpy()
                 ids[start + asked[same]] = found[same]
         return ids
 

@@ -1,0 +1,69 @@
+"""A program that makes a client for each call."""
+
+import multiprocessing
+import threading
+
+import pytest
+
+from carousel.client import AsyncClient, Client, loops
+from carousel.errors import BadInput, Unavailable
+from carousel.net import security
+from tests.support.sites import PATIENCE_S, eventually, make_site
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    """Its clients answer `hooks` with their thread and their role. One has just been closed."""
+
+    async def hooks(client):
+        client._transport.has_answered = True
+        return threading.current_thread(), client._role
+
+    monkeypatch.setattr(AsyncClient, "_get", lambda client, *_: hooks(client))
+    monkeypatch.setattr(loops, "KEPT_S", 600)
+    call(site := make_site(tmp_path / "cluster"))
+    yield site
+    loops._stop_the_idle()
+
+
+def call(site):
+    with Client(site.folder) as client:
+        return client.hooks()
+
+
+def test_the_next_client_takes_over_and_the_closed_one_stays_closed(site):
+    with Client(site.folder) as first:
+        used = first.hooks()
+    with Client(site.folder) as second:
+        first.close()
+        assert second.hooks() == used != call(site)
+        with pytest.raises(BadInput, match="closed"):
+            first.hooks()
+
+
+def test_a_new_token_is_used_at_once(site):
+    thread, role = call(site)
+    security.token_path(site, "operator").rename(security.token_path(site, "personal"))
+    assert (role, call(site)[1], thread.is_alive()) == ("operator", "personal", False)
+
+
+def test_a_cluster_that_has_stopped_is_not_waited_for(site):
+    with Client(site.folder, patience_s=600) as client:
+        client.hooks()
+    with Client(site.folder, 600) as client, pytest.raises(Unavailable, match="carousel up"):
+        client.submit_upload(None)
+
+
+def test_a_forked_child_takes_over_nothing(site):
+    call(site)
+    (child := multiprocessing.get_context("fork").Process(target=call, args=[site])).start()
+    child.join(PATIENCE_S)
+    child.kill()
+    assert child.exitcode == 0
+
+
+def test_a_thread_that_nobody_takes_over_ends(site, monkeypatch):
+    monkeypatch.setattr(loops, "KEPT_S", 0.1)
+    monkeypatch.setattr(loops, "_left_at", float("inf"))
+    thread, _ = call(site)
+    eventually(lambda: not thread.is_alive())
