@@ -2,7 +2,7 @@
 
     python bench/bigopen.py FOLDER --files 200000000    # builds the site, and stops it
     python bench/bigopen.py FOLDER --ended 100000       # submits and cancels so many requests
-    python bench/bigopen.py FOLDER --unfinished 10000   # starts it and times it; repeat at will
+    python bench/bigopen.py FOLDER                      # starts it and times it; repeat at will
 
 The site is that of bigsite.py, but `big` is open. A coordinator needs 0.1 GB of memory and 0.06 GB
 of disk for each million files.
@@ -12,26 +12,28 @@ import argparse
 import asyncio
 import contextlib
 import json
-import multiprocessing
 import random
 import threading
 import time
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from statistics import mean
 
 import bigsite
 import msgspec
 import polars as pl
 from bigsite import DAILY_FILES, SMALL_FILES, Bench, spread, timed, until, write_listing
 
-from carousel.client import AsyncClient, Client
+from carousel.client import AsyncClient
 from carousel.errors import Conflict, Unavailable
 from carousel.inputs.campaign import read
 from carousel.protocol.commands import ChangeCampaign, HoldCartridge, Limit
 
 PART_FILES = 5_000_000
 JOINED_DATASETS = "run00*"  # up to 20 million files
-SAMPLES, ADDS, CROWD = 100, 10, 400
+SAMPLES, ADDS = 100, 10
+SLEEP = "sh", "-c", "sleep 1; echo ok", ">", "said"
+PARTS = ["submits", "adds", "faults", "crowd", "joined"]
 
 
 class OpenBench(Bench):
@@ -50,7 +52,7 @@ class OpenBench(Bench):
         for number in range(-(-files // self.cartridge_files)):
             self.client.command(HoldCartridge(cartridge=f"BIG{number}", held=True))
         inputs = 'inputs.datasets = ["run*", "steady"]\ninputs.open = true'
-        big = self.campaign_file("big", inputs, ("sh", "-c", "sleep 1; echo ok", ">", "said"))
+        big = self.campaign_file("big", inputs, SLEEP)
         self.note(big_submit_s=timed(self.client.submit, big))
         self.commits()
         self.note(rss_big_campaign_gb=self.memory())
@@ -59,10 +61,7 @@ class OpenBench(Bench):
         self.real = pl.read_csv(self.folder / "cluster/real.csv")["file"].to_list()
         self.run_number, self.client = run, self.connect()
         threading.Thread(target=self.watch_memory, daemon=True).start()
-        began = time.monotonic()
-        with ThreadPoolExecutor(1) as pool:
-            pool.submit(self.cli, "up")
-            self.note(restart_s=self.recover(began), rss_restart_gb=self.memory())
+        self.note(start_s=self.up(), rss_start_gb=self.memory())
 
     def add_history(self, count):
         """Submit and cancel so many requests, as fast as the leader takes them."""
@@ -86,21 +85,14 @@ class OpenBench(Bench):
         self.client.command(Limit(lift=True))
 
     def measure(self):
-        self.time_submits()
-        self.time_adds()
-        self.note(plan_cli_s=[timed(self.cli, "plan", self.small()) for _ in range(3)])
-        self.note(rss_requests_gb=self.memory())
-        began = time.monotonic()
-        self.kill([self.leader()])
-        self.note(failover_s=self.recover(began), rss_failover_gb=self.memory())
-        self.time_crowd()
-        self.time_joined()
+        for part in self.args.parts:
+            getattr(self, f"time_{part}")()
 
-    def small(self):
+    def small(self, **keys):
         first = self.smalls * SMALL_FILES % (len(self.real) - SMALL_FILES)
         self.smalls += 1
         name = f"small{self.run_number}-{self.smalls}"
-        return self.listed(name, self.real[first : first + SMALL_FILES], priority=9)
+        return self.listed(name, self.real[first : first + SMALL_FILES], **{"priority": 9} | keys)
 
     def recover(self, began):
         """Until `status` answers, a new request commits, and `big` commits 16 more."""
@@ -132,11 +124,15 @@ class OpenBench(Bench):
             times = [timed(self.client.submit, path) for path in paths]
             self.note(**{f"submit_{kind.__name__}_s": spread(times)})
             self.cancel(paths)
+        self.note(plan_cli_s=[timed(self.cli, "plan", self.small()) for _ in range(3)])
 
     def cancel(self, paths):
-        for path in paths:
+        def cancel_one(path):
             with contextlib.suppress(Conflict):  # it has ended
                 self.client.command(ChangeCampaign(campaign=path.stem, verb="cancel"))
+
+        with ThreadPoolExecutor(32) as pool:
+            list(pool.map(cancel_one, paths))
 
     def time_adds(self):
         times, tasks = {"add_s": [], "add_taken_in_s": []}, self.client.campaign("big").tasks
@@ -177,23 +173,50 @@ class OpenBench(Bench):
         return submit_s, first_s
 
     def time_crowd(self):
-        """Eight clients, each a process, submit at once while the drives are lent out."""
+        """Eight threads submit while the drives are lent out, and then the requests all run."""
+
+        def submit(path):
+            with self.connect() as client:
+                return timed(client.submit, path)
+
         self.client.command(Limit(drives=0))
-        paths = [self.small() for _ in range(CROWD)]
-        with ProcessPoolExecutor(8, multiprocessing.get_context("spawn")) as pool:
-            found = list(pool.map(submit_all, [self.folder] * 8, [paths[n::8] for n in range(8)]))
-        began, ended, times = zip(*found, strict=True)
-        rate = round((CROWD - 8) / (max(ended) - min(began)))
-        self.note(submits_per_s=rate, crowded_submit_s=spread([s for its in times for s in its]))
-        self.cancel(paths)
+        paths = [self.small(command=SLEEP, priority=0) for _ in range(self.args.unfinished)]
+        began = time.monotonic()
+        with ThreadPoolExecutor(8) as pool:
+            times = list(pool.map(submit, paths))
+        rate = round(len(paths) / (time.monotonic() - began))
+        self.note(submits_per_s=rate, crowded_submit_s=spread(times), waiting=self.look())
         self.client.command(Limit(lift=True))
+        time.sleep(5)
+        self.note(running=self.look(), rss_crowded_gb=self.memory())
+        self.time_faults("crowded_")
+        self.cancel(paths)
 
+    def look(self):
+        """Time `status`, and see how many campaigns are unfinished and how busy the slots are."""
+        times, busy = [], []
+        for _ in range(SAMPLES):
+            time.sleep(0.1)
+            began, status = time.monotonic(), self.client.status()
+            times.append(time.monotonic() - began)
+            busy.append(sum(it.busy for it in status.pools) / sum(it.slots for it in status.pools))
+        running = status.campaign_counts.get("running")
+        return {"status_s": spread(times), "busy": round(mean(busy), 3), "campaigns": running}
 
-def submit_all(folder, paths):
-    with Client(folder / "cluster") as client:
-        client.submit(paths[0])  # which imports the readers of tables
-        began, times = time.monotonic(), [timed(client.submit, path) for path in paths[1:]]
-    return began, time.monotonic(), times
+    def time_faults(self, prefix=""):
+        """Kill the leader, and then the other coordinators too."""
+        leader, began = self.leader(), time.monotonic()
+        self.kill([leader])
+        self.note(**{f"{prefix}failover_s": self.recover(began)})
+        self.kill(set(self.names) - {leader})
+        time.sleep(2)
+        self.note(**{f"{prefix}restart_s": self.up(), f"{prefix}rss_gb": self.memory()})
+
+    def up(self):
+        began = time.monotonic()
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(self.cli, "up")
+            return self.recover(began)
 
 
 def main():
@@ -201,7 +224,8 @@ def main():
     parser.add_argument("folder", type=Path)
     parser.add_argument("--files", type=int, help="to build the site with")
     parser.add_argument("--ended", type=int, help="requests to add to its history")
-    parser.add_argument("--unfinished", type=int, default=CROWD, help="requests in the crowd")
+    parser.add_argument("--unfinished", type=int, default=10_000, help="requests in the crowd")
+    parser.add_argument("--parts", nargs="*", choices=PARTS, default=PARTS, help="to time")
     parser.add_argument("--memory-gb", type=float, default=100, help="past which the run stops")
     args = parser.parse_args()
     building, saved = args.files is not None, args.folder / "site.json"
