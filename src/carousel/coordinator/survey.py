@@ -21,6 +21,7 @@ from carousel.protocol.status import CampaignQuery, CampaignStatus, Status, Why
 from carousel.units import count
 
 TURN_CAMPAIGNS = 200
+MOST_TURN_PARTS, WORKERS_PER_PART = 5, 1_000
 MAX_ALARMS_OF_A_KIND = 100
 # These are read off a campaign's row, or its deliveries.
 _OF_A_ROW = (
@@ -64,10 +65,16 @@ class Survey:
             raise NotFound(f"there is no campaign named {name!r}{hint}")
         return known[name]
 
-    def next_turn(self) -> list[int]:
+    @property
+    def parts(self) -> int:
+        """Into how many a turn is cut, to keep waits short. Each passes over all workers."""
+        return max(MOST_TURN_PARTS - self._engine.scheduler.workforce.count // WORKERS_PER_PART, 1)
+
+    def next_part(self) -> list[int]:
         """Return those that were examined longest ago, and a few that had an alarm then."""
-        alarmed = islice(self._alarms, TURN_CAMPAIGNS // 4)
-        return [*alarmed, *islice(self.census.unfinished, TURN_CAMPAIGNS)]
+        most = TURN_CAMPAIGNS / self.parts
+        alarmed = islice(self._alarms, math.ceil(most / 4))
+        return [*alarmed, *islice(self.census.unfinished, math.ceil(most))]
 
     def status(self, wanted: Collection[int]) -> Status:
         """Return the site's figures and alarms, with the rows of these campaigns and maybe more."""

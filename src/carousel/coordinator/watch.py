@@ -102,12 +102,12 @@ class Watch:
     async def survey_crowd(self, leader: Leader) -> NoReturn:
         """Examine the unfinished campaigns in turns, if they are too many for each answer."""
         while True:
-            await asyncio.sleep(POLL_S)
+            await asyncio.sleep(POLL_S / (leader.survey.parts if leader.survey.crowded else 1))
             with leader.alone("the search for campaigns in trouble"):
                 await self._take_census(leader)
                 if leader.survey.crowded:
                     await self._count_buffer(leader)
-                    await self._shared_status(leader, leader.survey.next_turn())
+                    await self._shared_status(leader, leader.survey.next_part())
 
     async def _prepare(self, leader: Leader) -> None:
         await self._take_census(leader)

@@ -299,14 +299,13 @@ class Catalog:
 
     def add_shelved(self, stored: Sequence[tuple[Facts, bytes]]) -> None:
         """Add stored campaigns straight to the shelf. After OSError, none has been added."""
-        campaigns = self.sealing.take_in(len(self.campaigns), stored)
-        for campaign in campaigns:
-            if campaign.sealed:
-                self.campaigns.append(campaign)
-                self.campaign_ids[campaign.name] = campaign.id
-            else:
-                self._link(campaign)
-        self.changes.note([campaign.id for campaign in campaigns])
+        for campaign in self.sealing.take_in(len(self.campaigns), stored):
+            (self._list if campaign.sealed else self._link)(campaign)
+
+    def _list(self, campaign: Campaign) -> None:
+        self.campaigns.append(campaign)
+        self.campaign_ids[campaign.name] = campaign.id
+        self.changes.note([campaign.id])
 
     def _link(self, campaign: Campaign) -> Campaign:
         if campaign.step:
@@ -316,17 +315,13 @@ class Catalog:
             campaign.root = self.campaigns[parent].root
             campaign.family = campaign.root.family
             campaign.family.append(campaign)
-        self._link_supplier(campaign)
-        self.campaigns.append(campaign)
-        self.campaign_ids[campaign.name] = campaign.id
-        self.sealing.added(campaign)
-        self.note_changed([campaign.id])
-        return campaign
-
-    def _link_supplier(self, campaign: Campaign) -> None:
         user = self.step_supplied_by(campaign.name)
         if user and user.step and campaign.facts.declared.spec.command == SUPPLY:
             user.step.supplier, campaign.supplies = campaign, user
+        self._list(campaign)
+        self.sealing.added(campaign)
+        self.note_changed([campaign.id])
+        return campaign
 
     def _files_changed(self, record: r.FilesAdded | r.FilesMoved) -> None:
         batch = self._attached.pop(record.blob)
