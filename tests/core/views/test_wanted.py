@@ -77,3 +77,26 @@ def test_a_request_with_no_worker_wants_one_before_anything_is_ordered():
     site.submit("few", each(range(4)), 5_000)
     site.wait(5)
     assert not site.status().buffer.files and wanted(site) == {"grid": 1}
+
+
+def test_a_campaign_that_has_yielded_wants_the_worker_with_which_it_returns():
+    site = Site(tidy(600), pools={"grid": (2, 4), "other": (2, 4)})
+    site.command(Limit(yield_after_s=100))
+    site.submit("guest", each(range(600)), pools=["grid"])
+    site.submit("host", each(range(600)), pools=["other"])
+    site.wait(300)
+    site.set_pool("grid", False)
+    site.finish("host")
+    assert (site.status("guest").state, wanted(site)["grid"]) == ("aside", 1)
+    site.tell("guest", "pause")
+    assert wanted(site)["grid"] == 0
+
+
+def test_deferred_tasks_want_the_worker_that_their_later_sweep_needs():
+    site = without_workers()
+    site.submit("all", each(range(2)), pools=["grid"])
+    site.tell("all", "defer", tasks=[0, 1])
+    site.wait(1_000)
+    assert (site.status("all").deferred, wanted(site)["grid"]) == (2, 1)
+    site.set_pool("grid", True)
+    site.finish()

@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from functools import cache, partial
 
+from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.parts import Parts
 from carousel.core.tasks.attempts import Pool, TaskQueue, Worker
@@ -37,12 +38,14 @@ class WantedSlots:
     def _counted(self, claimed: dict[int, int]) -> dict[int, TaskQueue]:
         """Give the campaigns that may want slots. `running` lacks requests that only await tape."""
         queues = self._of.queues
-        requests = {n: it for n, it in queues.requests.items() if n in claimed or not it.slots}
-        return requests | queues.running
+        idle = {n: it for n, it in queues.on_tape.items() if n in claimed or not it.slots}
+        return idle | queues.running
 
     def _waiting_tasks(self, queue: TaskQueue, coming_bytes: int) -> int:
         """Count the tasks that would start if they had slots, now or when their files arrive."""
         dispatcher, unstarted = self._of.dispatcher, queue.open_tasks - len(queue.runs)
+        if _returns_with_a_worker(queue) and not (queue.live and unstarted):
+            return min(dispatcher.outputs_allowed(queue), 1)
         if not (queue.campaign.may_run and dispatcher.outputs_allowed(queue)):
             return 0
         tasks = queue.startable_tasks()
@@ -53,6 +56,13 @@ class WantedSlots:
         if not queue.slots:  # little is read for it, and nothing is probed, until it has a worker
             tasks = max(tasks, 1)
         return max(min(tasks, unstarted, queue.max_running - queue.load), 0)
+
+
+def _returns_with_a_worker(queue: TaskQueue) -> bool:
+    """Say whether the campaign has given up claims, and needs a worker to get them back."""
+    facts = queue.campaign.facts
+    deferred = queue.live and facts.counts[TaskState.DEFERRED] and not facts.swept
+    return bool(facts.phase == Phase.ASIDE or deferred) and not (queue.slots or facts.paused)
 
 
 def _wanted(pool: Pool, waiting: Counter[tuple[frozenset[str], Resources]]) -> int:
