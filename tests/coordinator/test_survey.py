@@ -94,6 +94,7 @@ async def test_a_status_of_more_than_a_page_can_be_saved_as_json(crowd, monkeypa
 async def test_asking_about_one_campaign_works_out_one_row(crowd, monkeypatch):
     _, client = crowd
     monkeypatch.setattr(watch, "POLL_S", 1_000)
+    monkeypatch.setattr(survey, "MOST_TURN_PARTS", 1)
     await client.status()
     sizes, rows = [], Figures.campaigns
     monkeypatch.setattr(Figures, "campaigns", lambda it, ids: sizes.append([*ids]) or rows(it, ids))

@@ -1,6 +1,6 @@
 """The running campaigns' ends, worked out when somebody asks and kept for a while."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -44,11 +44,7 @@ class Forecaster:
         of, course, now = self._of, self._of.admission.course, self._context.now
         if self._making or not (course and of.timing and of.buffer.room_bytes):
             return None
-        queues = [
-            queue
-            for queue in self.played()
-            if queue.id in course.progress.column or not queue.campaign.reads_tape
-        ]
+        queues = self._played(course.progress.column)
         timed = [(q.id, q.campaign.facts.priority, not q.times.done_bytes) for q in queues]
         basis, asked = (timed, of.drives), frozenset(queue.id for queue in queues)
         if not queues or (basis == self._made.basis and now < self._made.until):
@@ -69,12 +65,13 @@ class Forecaster:
         self._making = True
         return Job(partial(replay.ends, scene, rest), partial(self._keep, now, basis, asked))
 
-    def played(self) -> list[TaskQueue]:
+    def _played(self, planned: Collection[int]) -> list[TaskQueue]:
         """Those that run, or whose workers are away for now. The others wait for a person."""
-        loads = self._of.admission.outlook.loads
+        loads, queues = self._of.admission.outlook.loads, self._of.queues
         return [
             queue
-            for queue in self._of.queues.running.values()
+            for number, queue in queues.running.items()
+            if number in planned or not (number in queues.requests or queue.campaign.reads_tape)
             if (queue.open_tasks or queue.forming)
             and not (queue.campaign.facts.paused or queue.breaker.tripped)
             and (queue.slots or (queue.id in loads and loads[queue.id].usual_slots))

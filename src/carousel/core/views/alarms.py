@@ -65,7 +65,8 @@ def _of_work(context: Context, of: Observed, status: Status) -> Iterator[Alarm]:
     yield from of.blame.retries.alarms()
     yield from of.yielding.alarms()
     yield from room.alarms(context, of)
-    for queue in of.queues.running.values():
+    found = of.queues.troubled.keys() | {queue.id for queue in of.figures.ranking.by_runs}
+    for queue in filter(None, map(of.queues.running.get, sorted(found))):
         if queue.failing and not (queue.outlasting and queue.outlasted):
             name = queue.campaign.name
             message = f"every task of {name} is failing"

@@ -31,7 +31,7 @@ def why_unknown(context: Context, of: Observed, forecaster: Forecaster, queue: T
         if any(is_tranche(files.cartridge_names[cartridge]) for cartridge in left or ()):
             return "only the site knows how many mounts its files need"
         return _own_tasks(context, of, queue)
-    if reason := _own_tasks(context, of, queue) or _others(of, forecaster, queue):
+    if reason := _own_tasks(context, of, queue) or _others(context, of, forecaster, queue):
         return reason
     if not forecaster.covers(queue.id):
         return "the leader is still working it out"
@@ -51,10 +51,12 @@ def _own_tasks(context: Context, of: Observed, queue: TaskQueue) -> str:
     return ""
 
 
-def _others(of: Observed, forecaster: Forecaster, queue: TaskQueue) -> str:
+def _others(context: Context, of: Observed, forecaster: Forecaster, queue: TaskQueue) -> str:
     progress, shared = of.admission.progress, of.admission.budgets.shared
     columns = progress.column if progress and len(shared) == len(progress.campaigns) else {}
-    for other in of.queues.running.values():
+    small = RIVAL_FRACTION * queue.open_tasks < context.settings.seats.request_inputs
+    harmless = () if small and forecaster.limit(queue.id) == "slots" else of.queues.requests
+    for other in [it for n, it in of.queues.running.items() if n not in harmless or n in columns]:
         name = other.campaign.name
         if other is queue or not other.open_tasks:
             continue
