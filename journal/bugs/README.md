@@ -9,8 +9,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | --- | --- |
 | [absent-share-is-not-lent](absent-share-is-not-lent.md) | Work waits for an absent node whose share leaves too little of the cap |
 | [crawl-beside-stalled-campaign](crawl-beside-stalled-campaign.md) | Tasks that nothing links to a stalled campaign crawled beside it |
-| [drain-waits-with-no-alarm](drain-waits-with-no-alarm.md) | A drain waits with no alarm while no other node can fsync a hot file |
-| [lift-offered-for-task-above-the-cap](lift-offered-for-task-above-the-cap.md) | `limit --lift` was offered for a task that the whole cap could not hold |
 | [lone-needs-more-than-16-mb](lone-needs-more-than-16-mb.md) | A single coordinator needed more free room than it said |
 | [lowered-cap-stops-all-work](lowered-cap-stops-all-work.md) | A cap that is lowered below what half-read tasks hold stops all work |
 | [one-input-waits-behind-wide-tasks](one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
@@ -132,6 +130,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [drain-unchecked-by-new-leader](drain-unchecked-by-new-leader.md) | A drain was not checked for room while a new leader had yet to hear a node |
 | [drain-undo-counts-a-removed-copy](drain-undo-counts-a-removed-copy.md) | Draining and undraining the target of a copy left outputs with one copy, unseen |
 | [drain-waits-for-shared-input](drain-waits-for-shared-input.md) | A drain waited for the last reader of a shared input on that node |
+| [drain-waits-with-no-alarm](drain-waits-with-no-alarm.md) | A drain waits with no alarm while no other node can fsync a hot file |
 | [drained-node-keeps-forgotten-outputs](drained-node-keeps-forgotten-outputs.md) | A node was called drained while it had outputs that a restore had forgotten |
 | [drained-node-keeps-share](drained-node-keeps-share.md) | A node was called `drained` before it had given its share back |
 | [drained-nodes-hide-too-large-output](drained-nodes-hide-too-large-output.md) | Beside two drained nodes, an output larger than any area waited for ever |
@@ -240,6 +239,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [latin1-task-name-kills-every-leader](latin1-task-name-kills-every-leader.md) | A task name that was not UTF-8 ended every leader |
 | [leader-keeps-file-lists](leader-keeps-file-lists.md) | Behind a slow destination, the leader kept the file lists of 20,000 outputs in memory |
 | [lift-offered-above-the-cap](lift-offered-above-the-cap.md) | An alarm offered `limit --lift` for a limit above the cap |
+| [lift-offered-for-task-above-the-cap](lift-offered-for-task-above-the-cap.md) | `limit --lift` was offered for a task that the whole cap could not hold |
 | [linked-folders-lose-outputs](linked-folders-lose-outputs.md) | Two paths of one fetch were one file, and both outputs were deleted as verified |
 | [links-do-not-follow-a-move](links-do-not-follow-a-move.md) | `outputs --link` did not follow a campaign to another folder |
 | [locale-respells-names](locale-respells-names.md) | Under a Latin-1 locale, delivered and fetched files got other names |

@@ -11,5 +11,5 @@ out still is.
 
 **Cost.** Where a drain and a limit are both in the way, the lift is named only once the drain is undone.
 
-**Open** for the site's alarm, `buffer_too_small`, which offers it under any limit that binds.
-`the_alarm_offers_no_lift_that_would_leave_the_buffer_too_small` is expected to fail.
+**The site's alarm,** `buffer_too_small`, went on offering it under any limit that binds. It now does so only if the size that its message names is within the cap
+(`the_alarm_offers_no_lift_that_would_leave_the_buffer_too_small`). Asking whether some campaign is too large for the cap was tried first, and misses half-read tasks that hold more than a lowered cap.

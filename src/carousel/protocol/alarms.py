@@ -34,6 +34,7 @@ AlarmKind = Literal[
     "storage_awaited",
     "storage_away",
     "disk_too_small",
+    "drain_stuck",
     "node_runs_twice",
     "witness_needed",
     "outputs_forgotten",

@@ -240,9 +240,6 @@ def test_a_move_whose_copy_cannot_be_fsynced_is_tried_again_at_a_slackening_pace
     assert site.reads[0] == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/drain-waits-with-no-alarm.md"
-)
 def test_an_alarm_names_a_draining_node_whose_shared_input_no_other_can_fsync():
     site, node = sharing_one_file()
     site.tell("reco", "pause")

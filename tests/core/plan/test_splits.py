@@ -275,9 +275,6 @@ def test_after_the_cap_is_lowered_the_advice_is_to_suspend_the_campaign_that_hol
     site.finish()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/lift-offered-for-task-above-the-cap.md"
-)
 def test_the_alarm_offers_no_lift_that_would_leave_the_buffer_too_small():
     site = with_a_cap_below_what_half_read_tasks_hold([[120]])
     site.command(Limit(buffer_bytes=20 * FILE_BYTES))

@@ -5,6 +5,7 @@ the second copy, and none need: either it fails, or the first goes, whatever the
 """
 
 from collections import Counter
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -15,6 +16,7 @@ from carousel.core.context import Context
 from carousel.protocol.room import TakeCopy
 
 MAX_MOVES = 64  # from one node at once
+STUCK_TRIES = 3  # in a row, in which every move failed
 SLOW_BYTES_PER_S = 10**7  # slower moves are begun anew, each time with twice the patience
 
 
@@ -27,6 +29,7 @@ class _Departure:
     patience: int = 1  # a factor of their time
     moves: dict[Copy, Copy] = field(default_factory=dict)  # the latest: each copy, and its new one
     failures: Counter[Store] = field(default_factory=Counter)  # of moves, by their target
+    failed_tries: int = 0  # in a row
 
 
 def _is_moving(departure: _Departure) -> bool:
@@ -55,6 +58,12 @@ class Mover:
             elif self._departures:
                 self._departures.pop(store, None)
 
+    def stuck(self) -> Iterator[tuple[str, list[str]]]:
+        """Yield each node whose moves keep failing, with the nodes at which they have failed."""
+        for store, departure in self._departures.items():
+            if departure.failed_tries >= STUCK_TRIES:
+                yield store.name, [target.name for target, _ in departure.failures.most_common()]
+
     def _give_up(self, departure: _Departure) -> None:
         """A node whose disk hangs, or that cannot unlink what it has begun, never answers."""
         departure.patience *= 2
@@ -67,7 +76,9 @@ class Mover:
             departure.pause_s = 0
         if context.now >= departure.due_at:
             moves = departure.moves.items()
-            departure.failures.update(new.store for old, new in moves if old.state is STAGED)
+            failed = [new.store for old, new in moves if old.state is STAGED]
+            departure.failures.update(failed)
+            departure.failed_tries = (departure.failed_tries + 1) * (0 < len(failed) == len(moves))
             started = ((old, self._move(old, departure.failures)) for old in self._hottest(store))
             spares = {old: new for old, new in moves if old.state is DELETING}
             departure.moves = spares | {old: new for old, new in started if new}

@@ -24,6 +24,12 @@ def alarms(context: Context, of: Observed) -> Iterator[Alarm]:
     if progress and not progress.plan.fits(of.buffer.shares) and progress.state.any():
         why = too_small(context, of)
         yield Alarm("buffer_too_small", "", why.message, tuple(why.commands))
+    for name, targets in of.mover.stuck():
+        message = (
+            f"storage node {name} cannot finish draining, since its much-read files fail to be "
+            f"copied to {', '.join(targets[:MAX_NAMED])}: look at the logs and disks there"
+        )
+        yield Alarm("drain_stuck", name, message, (f"carousel node drain {name} --undo",))
 
 
 def too_large(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
@@ -85,16 +91,19 @@ def too_small(context: Context, of: Observed, asking: TaskQueue | None = None) -
         f"the live buffer of {size(sum(shares))}, on {count(len(shares), 'node')}, is too small "
         "for the campaigns that are running"
     )
-    if progress and (largest_bytes := progress.plan.largest_bytes) > max(shares, default=0):
-        message += f": they have yet to read a file of {size(largest_bytes)}"
+    if progress and (need_bytes := progress.plan.largest_bytes) > max(shares, default=0):
+        message += f": they have yet to read a file of {size(need_bytes)}"
     elif progress and (proof := progress.plan.fallback):
-        message += f": they need {size(proof.need_bytes + proof.early_bytes)}"
+        need_bytes = proof.need_bytes + proof.early_bytes
+        message += f": they need {size(need_bytes)}"
     else:
-        message += f": no order of their tasks fits beside the {size(of.buffer.used_bytes)} on disk"
+        need_bytes = of.buffer.used_bytes
+        message += f": no order of their tasks fits beside the {size(need_bytes)} on disk"
     culprits = _to_suspend(of)
     suspend = [f"carousel suspend {queue.campaign.name}" for queue in culprits]
     others = [queue.campaign.name for queue in culprits if queue is not asking]
-    commands = _ways_to_more(context) + suspend
+    cap_suffices = need_bytes <= context.settings.cap_bytes
+    commands = ways_past_limit(context) * cap_suffices + _ways_to_nodes(context) + suspend
     return Why(limit="buffer", message=message, blockers=others, commands=commands)
 
 
