@@ -1,16 +1,17 @@
 """The C modules may be given anything, and must change nothing."""
 
+import random
 import subprocess
 import sys
 import tomllib
-from importlib.util import find_spec
 from pathlib import Path
 
+import numpy as np
 import pytest
 
-needs_compiler = pytest.mark.skipif(
-    not find_spec("carousel.locality._heap"), reason="installed without a C compiler"
-)
+from carousel.locality import prefetch
+
+needs_compiler = pytest.mark.skipif(not prefetch.NATIVE, reason="installed without a C compiler")
 
 
 def test_the_install_compiles_every_c_file():
@@ -20,6 +21,42 @@ def test_the_install_compiles_every_c_file():
     declared = {module["name"]: module["sources"] for module in modules["ext-modules"]}
     found = [path.relative_to(root) for path in root.glob("src/**/*.c")]
     assert declared == {".".join(p.with_suffix("").parts[1:]): [str(p)] for p in found}
+
+
+class Plain:
+    def __init__(self) -> None:
+        self.field = 1
+
+
+class Touchy:
+    def __hash__(self) -> int:
+        raise AssertionError("a hint ran Python code")
+
+
+@needs_compiler
+def test_hints_leave_tables_of_every_size_and_kind_as_they_were():
+    rng = random.Random(1)
+    odd = [None, (), (1, 2.5), "text", b"", [], {}, Plain(), Plain, 2**80, -1, np.int64(3)]
+    tables = [{}, {"a": 1}, Plain().__dict__]
+    for size in (1, 7, 200, 50_000):
+        table = {rng.randrange(-(2**41), 2**41): rng.choice(odd) for _ in range(size)}
+        table |= {Plain(): 1, 2**80: 2, -1: 3}
+        for key in rng.sample(list(table), size // 2):
+            del table[key]
+        tables.append(table)
+    before = [dict(table) for table in tables]
+    for table in tables:
+        keys = [*table, *range(100), *odd, Touchy()]
+        prefetch.entries(table, keys)
+        prefetch.entries(rng.choices([*tables, *odd], k=len(keys) - 5), keys)
+    prefetch.objects(odd * 20)
+    column = np.arange(10)
+    prefetch.rows([0, 9, 10, -1, 2**62, 2**80, None], column, column.data, np.zeros((0, 2)), b"")
+
+    assert tables == before
+    assert column.tolist() == list(range(10))
+    with pytest.raises(TypeError):
+        prefetch.rows([1], "no buffer")
 
 
 CHURN = """

@@ -30,7 +30,7 @@ from carousel.coordinator.uploads import Uploads
 from carousel.coordinator.watch import Watch
 from carousel.core.catalog.shelf import ShelfDamaged
 from carousel.errors import Forbidden, Unavailable
-from carousel.locality import heap
+from carousel.locality import heap, prefetch
 from carousel.net import http, search, security, wire
 from carousel.net.relay import Relay
 from carousel.net.relay_processes import RelayProcesses
@@ -202,7 +202,7 @@ class Coordinator:
 async def run(site: Site, name: str, data: Path) -> None:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     memory.return_freed_columns()
-    if not heap.reuse_warm_blocks():
+    if not (heap.reuse_warm_blocks() and prefetch.NATIVE):
         log.warning("a C module is missing or cannot load, so each commit may cost more")
     with files.locked(data):
         await _serve(site, name, data)

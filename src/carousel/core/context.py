@@ -19,7 +19,7 @@ from carousel.errors import CarouselError
 from carousel.protocol.alarms import Alarm, AlarmKey, AlarmKind
 from carousel.protocol.base import Message, first_id
 from carousel.protocol.commands import CampaignSpec
-from carousel.protocol.worker import Result
+from carousel.protocol.worker import Report, Result
 
 T = TypeVar("T")
 
@@ -53,6 +53,9 @@ class Scheduling(Part, Protocol):
 
     def moved(self, presence: Presence, before: State) -> None:
         """A peer's state has changed."""
+
+    def expect(self, reports: list[tuple[Peer, Report]]) -> None:
+        """A hint that these are about to be received."""
 
     def dismissed(self, results: list[Result]) -> None:
         """Every offer so far is judged. These were refused, or had won already, and are over."""

@@ -29,6 +29,7 @@ from carousel.core.people.notices import HookCommand, Notices
 from carousel.core.people.tokens import Change, TokenCommand, Tokens
 from carousel.core.tasks.commits import Judge
 from carousel.errors import CarouselError
+from carousel.locality import prefetch
 from carousel.protocol import relay, room, storage, tape, worker
 from carousel.protocol.base import Message
 from carousel.protocol.commands import CampaignSpec, Command, DeleteOutputs, Outcome, Redo
@@ -108,7 +109,10 @@ class Engine(Generic[S]):
                 route(peer, message)
 
     def receive_all(self, now: float, news: News) -> None:
-        """Call `receive` or `gone` for each in turn."""
+        """Like `receive` or `gone` for each in turn, but quicker."""
+        if len(news) >= prefetch.LEAST_BATCH:
+            firsts = [(peer, messages[0]) for peer, messages in news if messages]
+            self.scheduler.expect([(p, m) for p, m in firsts if type(m) is worker.Report])
         for peer, messages in news:
             if messages is None:
                 self.gone(now, peer)

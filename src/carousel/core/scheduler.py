@@ -86,6 +86,9 @@ class Scheduler(Observed):
         if presence.state is DOWN:
             self.buffer.set_aside(store)
 
+    def expect(self, reports: list[tuple[Peer, worker.Report]]) -> None:
+        self.workforce.expect(reports)
+
     def dismissed(self, results: list[worker.Result]) -> None:
         self.workforce.dismissed(results)
 

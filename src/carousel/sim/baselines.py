@@ -140,6 +140,9 @@ class Baseline:
         self._mount()
         self._dispatch(live)
 
+    def expect(self, reports: list[tuple[Peer, Report]]) -> None:
+        pass
+
     def dismissed(self, results: list[Result]) -> None:
         """No attempt is ever duplicated, so none is refused."""
 

@@ -3,10 +3,12 @@
 import math
 from bisect import insort
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from heapq import heappop, heappush
 from itertools import chain
 from typing import Generic, TypeVar
+
+from carousel.locality import prefetch
 
 T = TypeVar("T")
 
@@ -18,7 +20,9 @@ class Calendar(Generic[T]):
     out is compared with a dozen others that have left the processor's caches.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, expect: Callable[[list[T]], None] = prefetch.objects) -> None:
+        """`expect` is told what will soon be due."""
+        self._expect = expect
         self._first: deque[tuple[float, int, T]] = deque()  # empty only if all the pages are
         self._first_number = -math.inf
         self._pages: dict[float, list[tuple[float, int, T]]] = {}
@@ -51,5 +55,8 @@ class Calendar(Generic[T]):
             item = first.popleft()[2]
             if not first and self._numbers:
                 self._first_number = heappop(self._numbers)
-                first += sorted(self._pages.pop(self._first_number))
+                prefetch.objects(page := self._pages.pop(self._first_number))
+                first += sorted(page)
+                if len(page) >= prefetch.LEAST_BATCH:
+                    self._expect([entry[2] for entry in page])
             yield item

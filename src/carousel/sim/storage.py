@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 
+from carousel.locality import prefetch
 from carousel.protocol import listing
 from carousel.protocol.base import Message
 from carousel.protocol.room import CopiesSynced, SyncCopies, TakeCopy
@@ -195,6 +196,7 @@ class StorageNode(Node):
 
     def _delete(self, copies: list[int], reason: Reason, now: float, ordered: bool) -> None:
         self.flush()
+        prefetch.entries(self.staged, copies)
         for number in copies:
             whole = self.staged.pop(number, None)
             copy = whole or self.arriving.pop(number, None)

@@ -1,12 +1,13 @@
 """Workers in virtual time. Only they know how long a task runs, and whether it fails."""
 
 from array import array
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Mapping, Sequence
 from typing import Literal
 
 import msgspec
 
+from carousel.locality import prefetch
 from carousel.protocol.base import Message
 from carousel.protocol.storage import Directory, OutputKey
 from carousel.protocol.worker import (
@@ -73,13 +74,19 @@ class WorkerObserver:
         """An attempt is over, and its worker knows what came of it."""
 
 
+def _expect(runs: list[Run]) -> None:
+    prefetch.objects(runs)
+    prefetch.objects(attempts := [run.attempt for run in runs])
+    prefetch.entries([run.worker.running for run in runs], [a.attempt for a in attempts])
+
+
 class Farm:
     """One agenda for all workers, so that the first of two rival results is heard first."""
 
     def __init__(self, storage: Mapping[str, StorageNode], events: list[Event]) -> None:
         self.storage, self.events = storage, events
         self.scripts: dict[str, Script] = {}
-        self.agenda: Calendar[Run] = Calendar()
+        self.agenda: Calendar[Run] = Calendar(_expect)
         self.unstored: list[Run] = []  # finished, and waiting for two storage nodes
         self.lives = 0
 
@@ -150,6 +157,8 @@ class Worker(Node):
 
     def receive(self, message: Message, now: float) -> None:
         if type(message) is Assign:  # a failed `isinstance` of a struct costs as much as two calls
+            if len(message.attempts) >= prefetch.LEAST_BATCH:
+                self._prefetch(message.attempts)
             self.waiting.extend(message.attempts)
             self._fill(now)
             if not message.attempts:
@@ -163,6 +172,16 @@ class Worker(Node):
         elif isinstance(message, Directory):
             self._targets = [self._farm.storage[n.name] for n in message.nodes if n.accepting]
             self._domains = {node.name: node.domain for node in message.nodes}
+
+    def _prefetch(self, attempts: list[Attempt]) -> None:
+        tasks: defaultdict[int, list[int]] = defaultdict(list)  # by campaign
+        for attempt in attempts:
+            tasks[attempt.campaign].append(attempt.task)
+        for campaign, its in tasks.items():
+            script = self._scripts[campaign]
+            prefetch.rows(its, script.starts, script.seconds, script.straggle, script.fails)
+        storage, inputs = self._farm.storage, [attempt.inputs[0] for attempt in attempts]
+        prefetch.entries([storage[each.node].staged for each in inputs], [i.copy for i in inputs])
 
     def finish(self, run: Run) -> None:
         attempt = run.attempt

@@ -202,3 +202,13 @@ def test_with_a_full_disk_it_stays_in_memory():
         finish(catalog, campaign := start(catalog, SINGLE, enclosed))
         seal(catalog)
         assert (campaign.sealed, campaign.attempt.tolist()) == (False, [10, 11, 12])
+
+
+@pytest.mark.parametrize("enclosed", [True, False], ids=["enclosed", "blob"])
+@pytest.mark.parametrize("inputs", [SINGLE, JOINED], ids=["single", "joined"])
+def test_late_results_may_be_prefetched_before_they_are_refused(inputs, enclosed):
+    finish(catalog := site(), campaign := start(catalog, inputs, enclosed))
+    seal(catalog)
+    campaign.prefetch([0, 1, 2])
+    assert campaign.sealed
+    assert not campaign.can_win(0, 20)

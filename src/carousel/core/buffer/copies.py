@@ -31,6 +31,7 @@ from carousel.core.catalog.bulk import extended
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.plan.demand import Flags, Ints
+from carousel.locality import prefetch
 from carousel.protocol import listing, storage
 from carousel.protocol.listing import NO_ROWS, Rows, among, bytes_of, without
 from carousel.protocol.room import CopiesSynced, SyncCopies
@@ -196,6 +197,11 @@ class Buffer(Room):
             self._put_aside(store, listing.pack(rows))
             return []
         copies, claims, up = store.copies, self._files.claims_at, store.node.up
+        if len(rows) >= prefetch.LEAST_BATCH:
+            files, index = [row.file for row in rows], self.index
+            prefetch.rows(files, claims, self.servable_at, index.holder_at, index.place_at)
+            prefetch.entries(self.ordered, files)
+            prefetch.entries(copies, [row.copy for row in rows])
         arrived, rows = self._staged_as_ordered(store, rows)
         for row in rows:
             copy = copies.get(row.copy) or self.by_file.find(store, row.copy, row.file)
@@ -258,6 +264,7 @@ class Buffer(Room):
             self._set_surplus(store, without(store.surplus, numbers))
         freed_bytes, copies, others = 0, store.copies, []
         deleting, usual = self.deleting, not (self._spares or store.marked)
+        prefetch.entries(copies, numbers)
         for number in numbers:
             copy = copies.get(number)
             if copy is None:
@@ -353,6 +360,7 @@ class Buffer(Room):
         on a node out of reach is left until it is back: a new claim would wait for the delete.
         """
         servable, stores, holder = self.servable_at, self.stores, self.index.holder_at
+        prefetch.rows(files, servable, self.counted_at, holder, self.index.place_at)
         counted, deleting, now = self.counted_at, self.deleting, self._context.now
         for file in files:
             if servable[file]:  # as `_move` would

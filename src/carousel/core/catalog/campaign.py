@@ -23,6 +23,7 @@ from carousel.core.catalog.records import (
     unpack,
 )
 from carousel.core.catalog.steps import Column, FormedTasks, Ints
+from carousel.locality import prefetch
 from carousel.protocol.braces import Scope
 from carousel.protocol.commands import CampaignSpec, Destination, Redo, Sent
 from carousel.protocol.location import manifest_folder, place_of
@@ -290,6 +291,12 @@ class Campaign:
         if self.single:  # a slice costs four times as much
             return (self._input_at[task],)
         return self._input_at[self._offset_at[task] : self._offset_at[task + 1]]
+
+    def prefetch(self, tasks: list[int]) -> None:
+        """Hint at the rows that a commit of these tasks needs, unless they are on the shelf."""
+        inputs = self._input_at if self.single else self._offset_at
+        if isinstance(inputs, memoryview) and isinstance(self.holders, np.ndarray):
+            prefetch.rows(tasks, self.state_at, self.attempt_at, self.holders, inputs)
 
     def all_inputs(self, tasks: list[int]) -> list[int]:
         if self.single:

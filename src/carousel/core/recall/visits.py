@@ -13,6 +13,7 @@ from carousel.core.plan.fairness import Lane
 from carousel.core.recall.failing import mount_cost_s
 from carousel.core.recall.libraries import Library
 from carousel.core.recall.media import Media
+from carousel.locality import prefetch
 from carousel.protocol.listing import among
 from carousel.protocol.tape import (
     Drive,
@@ -186,6 +187,7 @@ class Visits:
         if copies:
             self._credit(copies)
             self._media.arrived(copies)
+        prefetch.entries(self.visit_of, copies)
         for copy in copies:
             visit = self.visit_of.get(copy)
             if visit is not None:

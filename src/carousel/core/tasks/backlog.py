@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Collection
 from dataclasses import dataclass
 from enum import IntEnum
+from itertools import islice
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +13,7 @@ from numpy.typing import NDArray
 from carousel.core.catalog.bulk import extended
 from carousel.core.plan.demand import Ints
 from carousel.core.tasks.overflow import Entry, Overflow
+from carousel.locality import prefetch
 
 MAX_RETRIES_EXAMINED = 8  # for one that need not avoid the worker at hand
 MAX_PROBES_EXAMINED = 256  # ready tasks, for one that has not failed
@@ -51,6 +53,8 @@ class Backlog:
         self.again: deque[tuple[int, int, str]] = deque()  # task, input bytes, a host to avoid
         self.bulk: deque[Ints] = deque()  # ready too, and yet to be listed one by one
         self.ready_bytes = 0  # summed over `ready`, `overflow` and `again`
+        # How many `take` has given in this step, and how many of the next are prefetched.
+        self.taken = self.prefetched = 0
         self.resting: dict[int, Rest] = {}  # by task
         self.resting_bytes = 0
         self.outlasting: dict[int, None] = {}  # the resting tasks that wait for a lasting worker
@@ -112,9 +116,21 @@ class Backlog:
             place[entry[1]] = NOWHERE  # what is in `ready` is QUEUED, so this needs no check
             self.ready_bytes -= entry[2]
             most -= 1
+        self.taken += len(taken)
+        self.prefetched -= len(taken)
         if self.overflow.count:
             self._top_up()
         return taken
+
+    def begin_step(self) -> None:
+        self.taken = self.prefetched = 0
+
+    def prefetch_ready(self, count: int) -> list[int]:
+        """Return the tasks of the first so many entries."""
+        entries = list(islice(self.ready, count))
+        self.prefetched = len(entries)
+        prefetch.objects(entries)
+        return [entry[1] for entry in entries]
 
     def rest(self, task: int, size: int, until: float, *, for_input: bool = False) -> None:
         """With no end, it waits for a worker that has time for it."""

@@ -11,6 +11,7 @@ from carousel.core.catalog.state import COMMITTED
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.node import LiveNode
+from carousel.locality import prefetch
 from carousel.protocol.storage import ROW_BYTES
 from carousel.protocol.worker import Cancel, Ended, Held, Report, Result, Verdicts, WorkerHello
 
@@ -60,6 +61,7 @@ class Judge:
             if (facts := node.facts).standing == "good"
             if not facts.draining and facts.absent_s < grace_s
         }
+        self._prefetch()
         if any(
             its.output_bytes is not None for its in context.catalog.site.groups.by_name.values()
         ):
@@ -106,6 +108,14 @@ class Judge:
             if its:
                 tasks = r.pack(list(its))
                 context.record(r.AttemptsVoided(context.now, number, tasks, list(its.values())))
+
+    def _prefetch(self) -> None:
+        tasks: defaultdict[int, list[int]] = defaultdict(list)  # by campaign
+        for _, _, results in self._offers if len(self._offers) >= prefetch.LEAST_BATCH else ():
+            for result in results:
+                tasks[result.campaign].append(result.task)
+        for number, its in tasks.items():
+            self._context.catalog.campaigns[number].prefetch(its)
 
     def _known(self, attempt: Held | Result | Ended) -> bool:
         """A deposed leader may have assigned work under records that never became durable, and a

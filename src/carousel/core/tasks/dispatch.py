@@ -31,6 +31,7 @@ from carousel.core.tasks.slot_shares import (
 )
 from carousel.core.tasks.suspects import set_aside
 from carousel.core.tasks.workforce import Workforce
+from carousel.locality import prefetch
 from carousel.protocol.worker import Assign, Attempt, Input, Payload
 
 # Attempts wait on busy workers only while at least this many tasks for each slot of the pool are
@@ -100,6 +101,8 @@ class Dispatcher:
         """Give the pool's workers about so many tasks of these, at most. Say if any were taken."""
         before, floor = self._allowance, max(self._allowance - most, 0)
         urgency = urgency_in(pool, queues, self._context.catalog.site.groups)
+        for queue in queues:
+            queue.begin_step()
         if pool.passed and any(queue.id not in pool.refused for queue in queues):
             self._workforce.recall_passed(pool)
         if pool.idle:
@@ -294,6 +297,7 @@ class Dispatcher:
             # To find its first, a dict steps over all that have left it. So take many at a time.
             if not turns:
                 turns = list(islice(workers, backlog))[::-1]
+                prefetch.objects(turns)
             count, worker = -(-backlog // len(turns)), turns.pop()
             peer = workers.pop(worker)
             room = (worker.most if ahead else worker.slots) - worker.load

@@ -19,12 +19,14 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.backlog import PARKED, RESTING
 from carousel.core.tasks.queue_table import QueueTable
 from carousel.core.tasks.readers import WIDE_READERS, Readers, Run
+from carousel.locality import prefetch
 from carousel.protocol.listing import among
 
 HELD_STATES = (TaskState.HELD, TaskState.UNREADABLE)
 # A file can make millions of tasks ready at once. They join the queue this many at a time, so
 # that other campaigns get their turn.
 BULK_CHUNK = 1_024
+MAX_PREFETCHED = 96  # of the ready tasks of a queue
 MAX_READY = 10**7  # a campaign with this many ready tasks gets no more reads, however small
 MAX_INPUTS_SEARCHED = 2**20  # in one step, for tasks that have them all: about 20 ms
 FEW_HELD = 2**14  # tasks: more are weighed from the files on disk, if those are fewer
@@ -371,6 +373,8 @@ class TaskQueues:
         self._gained(queue, size)
 
     def take(self, queue: TaskQueue, most: int) -> list[tuple[float, int, int]]:
+        if queue.prefetched <= 0 and queue.taken + most >= prefetch.LEAST_BATCH:
+            self._prefetch_ready(queue, min(2 * queue.taken + most, MAX_PREFETCHED))
         before_bytes, taken = queue.ready_bytes, queue.take(most)
         self.churn_bytes += before_bytes - queue.ready_bytes
         return taken
@@ -484,6 +488,16 @@ class TaskQueues:
             if queue.live and len(tasks):
                 found.append((queue, distinct(tasks)))
         return found
+
+    def _prefetch_ready(self, queue: TaskQueue, count: int) -> None:
+        """All that dispatch needs of the next tasks."""
+        tasks, campaign, files = queue.prefetch_ready(count), queue.campaign, self._files
+        prefetch.rows(tasks, queue.place_at, queue.suspect_at)
+        campaign.prefetch(tasks)
+        inputs = campaign.all_inputs(tasks) if campaign.single else []
+        prefetch.rows(inputs, self._buffer.servable_at, files.claims_at, files.floor)
+        prefetch.rows(inputs, self._buffer.index.holder_at, self._buffer.index.place_at)
+        prefetch.entries(queue.runs, tasks)
 
     def _gained(self, queue: TaskQueue, size: int) -> None:
         self.churn_bytes += size

@@ -11,6 +11,7 @@ from carousel.core.peers.presence import UP
 from carousel.core.tasks.attempts import NOT_STARTED, Worker
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.workforce import Workforce
+from carousel.locality import prefetch
 from carousel.protocol.worker import Assign
 
 QUIET_FRACTION = 1 / 4  # of the patience: a worker that has said nothing for so long is polled
@@ -37,6 +38,7 @@ def review(context: Context, queues: TaskQueues, workforce: Workforce, patience_
 
 def _duplicate_late(now: float, queues: TaskQueues, worker: Worker) -> int:
     runs, count = list(worker.runs.values()), 0
+    prefetch.objects(runs)
     for run in runs:
         queue, task = run.queue, run.task
         late = run.started == NOT_STARTED or now - run.started > (queue.times.typical_s or math.inf)

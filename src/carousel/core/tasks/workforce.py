@@ -17,6 +17,7 @@ from carousel.core.tasks.attempts import (
 from carousel.core.tasks.capacity import Census
 from carousel.core.tasks.nearness import machine_of
 from carousel.core.tasks.queues import TaskQueues
+from carousel.locality import prefetch
 from carousel.protocol.worker import LEASE_POOL, Cancel, Ended, Report, Result, WorkerHello
 
 CROWD = 1_000  # workers: the waits in `Durations` that grow with their number do so by this unit
@@ -122,6 +123,18 @@ class Workforce:
             worker.detour = context.now, context.now + context.durations.detour_s + crowd_s
             context.presences.extend_grace(worker.presence, crowd_s)
 
+    def expect(self, reports: list[tuple[Peer, Report]]) -> None:
+        prefetch.entries(self._by_peer, [peer for peer, _ in reports])
+        tables: list[dict[int, Run]] = []
+        attempts: list[int] = []
+        for peer, report in reports:
+            if worker := self._by_peer.get(peer):
+                attempts += report.started
+                for result in report.results:
+                    attempts.append(result.attempt)
+                tables += [worker.runs] * (len(attempts) - len(tables))
+        prefetch.entries(tables, attempts)
+
     def report(self, peer: Peer, report: Report) -> None:
         worker = self._by_peer.get(peer)
         if worker is None:
@@ -177,6 +190,9 @@ class Workforce:
     def committed(self, results: list[Result]) -> bool:
         """Say whether one of the tasks was held: an attempt from before can still win."""
         queues, was_held = self._queues.all, False
+        if len(results) >= prefetch.LEAST_BATCH:
+            tables = [queues[result.campaign].runs for result in results]
+            prefetch.entries(tables, [result.task for result in results])
         for result in results:
             queue, task = queues[result.campaign], result.task
             for run in queue.runs.pop(task, ()):

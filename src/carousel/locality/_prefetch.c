@@ -1,5 +1,3 @@
-/* It gained nothing on a real leader. It runs as src/carousel/locality/_prefetch.c at f7c8cf6c. */
-
 /* Hints that bring a batch's scattered objects into the processor's cache.
  *
  * The interpreter waits for each load from memory before it finds the next. Here each step along
