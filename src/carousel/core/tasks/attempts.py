@@ -2,7 +2,7 @@
 
 import math
 import sys
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -17,6 +17,7 @@ from carousel.core.peers.presence import Presence
 from carousel.core.plan.fairness import Party
 from carousel.core.tasks.backlog import Backlog
 from carousel.core.tasks.breaker import Breaker
+from carousel.core.tasks.overflow import Entry
 from carousel.core.tasks.runtimes import RunTimes
 from carousel.protocol.commands import is_external
 from carousel.protocol.worker import Input, Resources, WorkerHello, lease_pool
@@ -269,6 +270,17 @@ class Host:
         self.bars: dict[int, float] = {}  # campaign: its last bar in this bad spell, in run times
 
 
+class Holding:
+    """What one group, or one owner in a group, has of a pool."""
+
+    __slots__ = ("attempts", "expected_bytes", "served")
+
+    def __init__(self) -> None:
+        self.attempts = 0  # that hold a slot or wait for one
+        self.served = 0  # the latest one's id
+        self.expected_bytes = 0  # of their outputs, for a group
+
+
 class Pool:
     def __init__(self, name: str) -> None:
         self.name = name
@@ -280,10 +292,7 @@ class Pool:
         self.spare: dict[Worker, Peer] = {}  # those with none, but with room for a waiting attempt
         self.passed: dict[Worker, None] = {}  # taken out of those two: they fit none of `refused`
         self.refused: set[int] = set()
-        # By group and by owner: the attempts that hold a slot or wait for one, and the latest's id.
-        self.held: Counter[Party] = Counter()
-        self.served: Counter[Party] = Counter()
-        self.expected_bytes: Counter[Party] = Counter()  # by group: of those attempts' outputs
+        self.holdings: defaultdict[Party, Holding] = defaultdict(Holding)
 
 
 class Worker:
@@ -395,30 +404,34 @@ class Worker:
         for attempt in attempts:
             self.runs[attempt].kept_since = since
 
-    def take(self, attempt: int, queue: TaskQueue, task: int, size: int) -> "Run":
-        """Enter the attempt in the books of the worker and of the queue."""
-        host, runs = self.host, queue.runs
-        run = self.runs[attempt] = Run(
-            attempt, queue, task, size, self, queue.assigned, host.assigned, queue.parties
-        )
-        runs[task] = (*runs[task], run) if task in runs else (run,)
-        if not queue.suspect_at[task]:
-            queue.assigned += 1
-        host.assigned += 1
-        self.load += 1
-        queue.load += 1
-        if queue.output_bytes:
-            run.output_bytes = queue.output_bytes
-            self.pool.expected_bytes[queue.parties[0]] += run.output_bytes
-        for party in queue.parties:
-            self.pool.held[party] += 1
-            self.pool.served[party] = attempt
-        if queue.has_needs:
-            run.needs = (
-                queue.grown(task)[0] if task in queue.campaign.facts.shortfalls else queue.needs
+    def take(self, attempt: int, queue: TaskQueue, entries: Sequence[Entry]) -> None:
+        """Enter an attempt of each task in the books, with ids that rise from `attempt`."""
+        if not entries:
+            return
+        host, holdings, own, runs = self.host, self.pool.holdings, self.runs, queue.runs
+        group, owner = holdings[queue.parties[0]], holdings[queue.parties[1]]
+        serial, host_serial, suspect = queue.assigned, host.assigned, queue.suspect_at
+        output_bytes = queue.output_bytes
+        for _, task, size in entries:
+            run = own[attempt] = Run(
+                attempt, queue, task, size, self, serial, host_serial, group, owner, output_bytes
             )
-            self.count(run.needs, 1)
-        return run
+            runs[task] = (*runs[task], run) if task in runs else (run,)
+            if not suspect[task]:
+                serial += 1
+            host_serial += 1
+            attempt += 1
+            if queue.has_needs:
+                is_grown = task in queue.campaign.facts.shortfalls
+                run.needs = queue.grown(task)[0] if is_grown else queue.needs
+                self.count(run.needs, 1)
+        queue.assigned, host.assigned, count = serial, host_serial, len(entries)
+        self.load += count
+        queue.load += count
+        group.attempts += count
+        owner.attempts += count
+        group.served = owner.served = attempt - 1
+        group.expected_bytes += count * output_bytes
 
     def count(self, needs: Resources, sign: int) -> None:
         self.taken = [
@@ -434,11 +447,12 @@ class Run(msgspec.Struct, eq=False):
     worker: Worker
     serial: int  # how many of the queue's attempts came before it
     host_serial: int  # and of the host's
-    parties: Parties  # the queue's, as they were when it was assigned
+    group: Holding  # these two are the queue's, as they were when it was assigned
+    owner: Holding
+    output_bytes: int  # as expected
     started: float = NOT_STARTED
     in_slot: bool = True
     is_appeal: bool = False  # its host was chosen for being known to work
-    output_bytes: int = 0  # as expected
     needs: Resources | None = None  # as they were when it was assigned
     kept_since: float = math.inf  # if it fills a gap: since when its worker has been kept
     cramped_since: float = math.inf  # if its output waits for room

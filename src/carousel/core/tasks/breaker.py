@@ -82,8 +82,9 @@ class Breaker:
 
     def note_success(self, host: str) -> None:
         self.proven.add(host)
-        self.doubted.discard(host)
-        self.losses.pop(host, None)
+        if self.doubted or self.losses:
+            self.doubted.discard(host)
+            self.losses.pop(host, None)
 
     def distrusts(self, host: str) -> bool:
         """Whether a host has failed several tasks since its last success, or one with none."""

@@ -4,7 +4,7 @@ first the tasks that have pinned the buffer longest.
 
 import math
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import islice
 
@@ -18,6 +18,7 @@ from carousel.core.interface import Peer
 from carousel.core.peers import domains
 from carousel.core.tasks.attempts import DEADLINE_MARGIN, NOT_STARTED, Pool, Run, TaskQueue, Worker
 from carousel.core.tasks.nearness import Nearness
+from carousel.core.tasks.overflow import Entry
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.runtimes import OVERDUE_FACTOR, RunTimes
 from carousel.core.tasks.slot_shares import (
@@ -32,7 +33,7 @@ from carousel.core.tasks.slot_shares import (
 from carousel.core.tasks.suspects import set_aside
 from carousel.core.tasks.workforce import Workforce
 from carousel.locality import prefetch
-from carousel.protocol.worker import Assign, Attempt, Input, Payload
+from carousel.protocol.worker import Assign, Attempt, Input, Payload, Resources
 
 # Attempts wait on busy workers only while at least this many tasks for each slot of the pool are
 # queued. With fewer, one could wait on one worker while another had nothing to do.
@@ -70,7 +71,7 @@ class Dispatcher:
             may_run = not left or left.passing > 0 or queue.frees_room or root.facts.output_bytes
             return MAX_ASSIGNED_PER_STEP if may_run else 0
         expected_bytes = sum(
-            [pool.expected_bytes[group] for pool in self._workforce.pools.values()]
+            [pool.holdings[group].expected_bytes for pool in self._workforce.pools.values()]
         )
         queue.output_bytes = math.ceil(queue.campaign.mean_output_bytes)
         left_bytes = left.freeing if queue.frees_room or root.supplies else left.lasting
@@ -390,27 +391,35 @@ class Dispatcher:
         claims, revision = context.catalog.files.claims_at, campaign.revision
         floors = context.catalog.files.floor.data
         find_inputs, shortfalls = queue.find_inputs, campaign.facts.shortfalls
-        attempts, attempt = [], context.next_id
-        for _, task, size in self._queues.take(queue, most):
-            if campaign.state_at[task]:
+        states, failures, tries = campaign.state_at, campaign.failures_at, queue.tries
+        attempts, attempt, chosen = [], context.next_id, list[Entry]()
+        grown: tuple[Resources | None, float | None] = None, None
+        outputs: Sequence[Input] | None = ()
+        unusual = bool(least_s or queue.deaths or shortfalls or find_inputs)
+        for entry in self._queues.take(queue, most):
+            if states[task := entry[1]]:
                 continue
-            if task in least_s and not worker.lasts(least_s[task], context.now):
-                self._queues.rest(queue, task)
-                continue
-            if task in queue.deaths and set_aside(context, self._queues, queue, task, worker):
-                continue
-            number = queue.tries.get(task) or queue.campaign.failures_at[task]
+            if unusual:
+                worker.take(attempt - len(chosen), queue, chosen)  # a suspect may be among them
+                chosen = []
+                if task in least_s and not worker.lasts(least_s[task], context.now):
+                    self._queues.rest(queue, task)
+                    continue
+                if task in queue.deaths and set_aside(context, self._queues, queue, task, worker):
+                    continue
+            number = (tries and tries.get(task)) or failures[task]
             if task in runs:
                 if len(runs[task]) > (task in queue.overdue):
                     continue
                 number += runs[task][0].started != NOT_STARTED
-            grown = queue.grown(task) if task in shortfalls else (None, None)
-            if grown[0] and not worker.has(grown[0]):
-                least_s.setdefault(task, 0)
-                self._queues.rest(queue, task)
-                continue
-            if (outputs := find_inputs(task) if find_inputs else ()) is None:
-                continue
+            if unusual:
+                grown = queue.grown(task) if task in shortfalls else (None, None)
+                if grown[0] and not worker.has(grown[0]):
+                    least_s.setdefault(task, 0)
+                    self._queues.rest(queue, task)
+                    continue
+                if find_inputs and (outputs := find_inputs(task)) is None:
+                    continue
             inputs: list[Input] = []
             for file in campaign.inputs(task):
                 if not servable[file]:
@@ -419,12 +428,15 @@ class Dispatcher:
                 copy = store.table.get(file)
                 inputs.append(Input(file, copy[0], store.name, copy[2], shared, "", floors[file]))
             else:
-                inputs += outputs
-                worker.take(attempt, queue, task, size)
+                if outputs:
+                    inputs += outputs
+                needs, limit_s = grown
+                chosen.append(entry)
                 attempts.append(
-                    Attempt(attempt, queue.id, task, revision, number, inputs, "", *grown)
+                    Attempt(attempt, queue.id, task, revision, number, inputs, "", needs, limit_s)
                 )
                 attempt += 1
+        worker.take(attempt - len(chosen), queue, chosen)
         context.next_id = queue.last_served = attempt
         return attempts
 

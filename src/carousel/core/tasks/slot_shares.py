@@ -28,17 +28,18 @@ def urgency_in(pool: Pool, queues: list[TaskQueue], known: Groups) -> Urgency:
     parties = {queue.parties for queue in queues}
     if len(parties) <= 1:
         return own_urgency
-    held, served = pool.held, pool.served
+    holdings = pool.holdings
     groups: set[Party] = {group for group, _ in parties}
-    groups.update([(name,) for name in ("", *known.by_name) if held[name,]])
-    slots = max(pool.slots, sum([held[group] for group in groups]))
+    groups.update([(name,) for name in ("", *known.by_name) if holdings[name,].attempts])
+    slots = max(pool.slots, sum([holdings[group].attempts for group in groups]))
     due = {group: part * slots for group, part in fractions(list(groups), known.shares).items()}
+    books = {both: (holdings[both[0]], holdings[both[1]], due[both[0]]) for both in parties}
 
     def urgency(queue: TaskQueue) -> tuple[float, ...]:
-        group, owner = queue.parties
-        excess = held[group] - due[group] if held[group] else -math.inf
-        turns = excess, served[group], held[owner], served[owner]
-        return queue.comes_last, *turns, *own_urgency(queue)
+        group, owner, share = books[queue.parties]
+        excess = group.attempts - share if group.attempts else -math.inf
+        load, served = own_urgency(queue)
+        return queue.comes_last, excess, group.served, owner.attempts, owner.served, load, served
 
     return urgency
 

@@ -357,7 +357,8 @@ class Workforce:
             run = worker.runs.get(held.attempt)
             if run is None:
                 size = self._queues.input_bytes(queue, held.task)
-                run = worker.take(held.attempt, queue, held.task, size)
+                worker.take(held.attempt, queue, [(0, held.task, size)])
+                run = worker.runs[held.attempt]
                 self._queues.stir(queue)
             if held.running_s >= 0:
                 run.started = self._context.now - held.running_s
@@ -405,10 +406,10 @@ class Workforce:
         run.in_slot = False
         run.worker.load -= 1
         run.queue.load -= 1
+        run.group.attempts -= 1
+        run.owner.attempts -= 1
         if run.output_bytes:
-            run.worker.pool.expected_bytes[run.parties[0]] -= run.output_bytes
-        for party in run.parties:
-            run.worker.pool.held[party] -= 1
+            run.group.expected_bytes -= run.output_bytes
         if run.started != NOT_STARTED:
             run.queue.times.slot_s += self._context.now - run.started
         if run.needs:
