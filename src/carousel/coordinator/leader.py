@@ -389,10 +389,12 @@ def _add_names(catalog: Catalog, sends: list[tuple[Peer, Message]]) -> None:
                 for one in attempt.inputs:
                     if one.part is None:  # the core names outputs itself
                         files.append(one)
-                        # A restore may give an id and a name other bytes
-                        one.edition = max(one.edition, catalog.site.restored_floor)
         elif type(message) is Recall:
             files += message.reads
+    if floor := catalog.site.restored_floor:  # a restore may give an id and a name other bytes
+        for item in files:
+            if isinstance(item, Input):
+                item.edition = max(item.edition, floor)
     for campaign, its in attempts.items():
         names = catalog.campaigns[campaign].tasks.names.take([attempt.task for attempt in its])
         for attempt, name in zip(its, names, strict=True):
