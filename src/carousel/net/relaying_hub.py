@@ -14,7 +14,6 @@ from carousel.core.interface import Peer
 from carousel.net import wire
 from carousel.net.hub import SILENT_TICKS, Hub
 from carousel.net.link_server import new_peer
-from carousel.net.parts import in_parts
 from carousel.protocol.base import Message
 from carousel.protocol.relay import (
     SHARED,
@@ -40,7 +39,8 @@ _decode_batches = msgspec.msgpack.Decoder(Batches).decode
 class _Relay:
     peer: Peer
     peers: dict[int, Peer] = field(default_factory=dict)  # by the relay's numbers
-    unsent: ToWorkers | None = None
+    unsent: list[ToWorkers] = field(default_factory=list)
+    room_bytes: int = 0  # in the last of those
     shared: Message | None = None  # as it was last told
     headcount: int = 0  # likewise
     doubted_ticks: int = 0
@@ -71,19 +71,26 @@ class RelayingHub(Hub):
             super().send(peer, message)
             return
         relay, number = route
-        messages = (relay.unsent or self._begin(relay)).messages
         if type(message) is not Directory:
-            messages.append((number, msgspec.Raw(_encode(message))))  # the relay never decodes it
+            self._add(relay, number, msgspec.Raw(_encode(message)))  # the relay never decodes it
             return
         if message is not relay.shared:
             relay.shared = message
-            messages.append((SHARED, msgspec.Raw(_encode(message))))
-        messages.append((number, THE_SHARED))
+            self._add(relay, SHARED, msgspec.Raw(_encode(message)))
+        self._add(relay, number, THE_SHARED)
+
+    def _add(self, relay: _Relay, number: int, data: msgspec.Raw) -> None:
+        if len(data) > relay.room_bytes:
+            self._begin(relay)
+        relay.room_bytes -= len(data)
+        relay.unsent[-1].messages.append((number, data))
 
     def drop(self, peer: Peer) -> None:
         if route := self._relayed.pop(peer, None):
             relay, number = route
-            (relay.unsent or self._begin(relay)).drops.append(number)
+            if not relay.unsent:
+                self._begin(relay)
+            relay.unsent[-1].drops.append(number)
         else:
             super().drop(peer)
 
@@ -106,19 +113,16 @@ class RelayingHub(Hub):
         for peer in relay.peers.values():
             self._deliver(peer, [Detour()])
 
-    def _begin(self, relay: _Relay) -> ToWorkers:
-        relay.unsent = ToWorkers()
-        asyncio.get_running_loop().call_soon(self._flush, relay)
-        return relay.unsent
+    def _begin(self, relay: _Relay) -> None:
+        if not relay.unsent:
+            asyncio.get_running_loop().call_soon(self._flush, relay)
+        relay.unsent.append(ToWorkers())
+        relay.room_bytes = wire.FULL_FRAME_BYTES
 
     def _flush(self, relay: _Relay) -> None:
-        unsent, relay.unsent = relay.unsent, None
-        if unsent:
-            parts = in_parts(unsent.messages, lambda item: len(item[1]), wire.FULL_FRAME_BYTES)
-            orders = [ToWorkers(part) for part in parts] or [ToWorkers()]
-            orders[-1].drops = unsent.drops
-            for order in orders:
-                self._put(relay.peer, order, 1 + len(relay.peers))
+        unsent, relay.unsent, relay.room_bytes = relay.unsent, [], 0
+        for orders in unsent:
+            self._put(relay.peer, orders, 1 + len(relay.peers))
 
     def _sort(self, peer: Peer, messages: list[Message]) -> None:
         if isinstance(messages[0], RelayHello):

@@ -9,8 +9,10 @@ import asyncio
 import functools
 import logging
 import operator
+import re
 from collections import deque
 from collections.abc import Iterable
+from itertools import filterfalse
 from typing import get_args
 
 import msgspec
@@ -73,7 +75,8 @@ SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
 
 _encode = msgspec.msgpack.Encoder().encode
 # An encoded message is a list, whose first item is its tag.
-_WORK = tuple(_encode(kind.__name__) for kind in (worker.Assign, worker.Payload))
+_WORK = b"|".join(_encode(kind.__name__) for kind in (worker.Assign, worker.Payload))
+_is_work = re.compile(b".(?:%b)" % _WORK, re.DOTALL).match
 
 
 class Welcome(msgspec.Struct):
@@ -103,12 +106,8 @@ def _lag_bytes(message: Message, data: msgspec.Raw) -> int:
     come all at once. A relay has them encoded already. Nor does the listing that opens a link.
     """
     if type(message) is relay.ToWorkers:
-        return sum(len(each) for _, each in message.messages if not _is_work(each))
+        return sum(map(len, filterfalse(_is_work, map(operator.itemgetter(1), message.messages))))
     return 0 if type(message) is storage.StagedPage or _is_work(data) else len(data)
-
-
-def _is_work(data: msgspec.Raw) -> bool:
-    return bytes(memoryview(data)[1:16]).startswith(_WORK)
 
 
 class Outbox:

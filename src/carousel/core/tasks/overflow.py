@@ -1,5 +1,6 @@
 """The ready tasks that are far from the head of their queue, at 20 bytes each."""
 
+import struct
 from collections import deque
 from collections.abc import Iterator
 
@@ -10,7 +11,8 @@ from carousel.core.plan.demand import Ints
 
 Entry = tuple[float, int, int]  # since when a task is ready, the task, and its input bytes
 ENTRY = np.dtype([("since", "f8"), ("task", "i4"), ("size", "i8")])
-MAX_UNPACKED = 1_024
+_ROW = struct.Struct("=diq")  # the same
+MAX_LATEST_BYTES = 1_024 * _ROW.size
 
 
 class Overflow:
@@ -19,17 +21,17 @@ class Overflow:
     def __init__(self) -> None:
         self.count = 0
         self._packed: deque[NDArray[np.void]] = deque()
-        self._latest: list[Entry] = []
+        self._latest = bytearray()
 
     def __iter__(self) -> Iterator[Entry]:
         for entries in self._packed:
             yield from entries.tolist()
-        yield from self._latest
+        yield from _ROW.iter_unpack(bytes(self._latest))
 
     def append(self, entry: Entry) -> None:
-        self._latest.append(entry)
+        self._latest += _ROW.pack(*entry)
         self.count += 1
-        if len(self._latest) == MAX_UNPACKED:
+        if len(self._latest) == MAX_LATEST_BYTES:
             self._pack()
 
     def extend(self, since: float, tasks: Ints, sizes: Ints) -> None:
@@ -46,7 +48,7 @@ class Overflow:
         if len(entries) > most:
             self._packed.appendleft(entries[most:])
         self.count -= min(len(entries), most)
-        return list(entries[:most].tolist())
+        return list(_ROW.iter_unpack(entries[:most].tobytes()))
 
     def take_out(self, by_task: NDArray[np.uint8]) -> NDArray[np.void]:
         """Remove and return the entries of the tasks for which this column is not zero."""
@@ -63,5 +65,5 @@ class Overflow:
 
     def _pack(self) -> None:
         if self._latest:
-            self._packed.append(np.array(self._latest, ENTRY))
-            self._latest = []
+            self._packed.append(np.frombuffer(self._latest, ENTRY))
+            self._latest = bytearray()
