@@ -33,6 +33,8 @@ static void touch_fields(PyObject **objects, int count) {
         PyObject *object = objects[n];
         void **fields = (void **)(object + 1);
         Py_ssize_t size = (Py_TYPE(object)->tp_basicsize - sizeof(PyObject)) / sizeof(void *);
+        if (PyType_IS_GC(Py_TYPE(object)) && !PyType_Check(object)) /* freeing it changes these two */
+            touch(((void **)object)[-1]), touch(((void **)object)[-2]);
         if (PyTuple_CheckExact(object))
             fields = (void **)&PyTuple_GET_ITEM(object, 0), size = PyTuple_GET_SIZE(object);
         for (Py_ssize_t field = 0; field < Py_MIN(size, MAX_FIELDS); field++) touch(fields[field]);

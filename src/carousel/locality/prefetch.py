@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 K = TypeVar("K")  # an int, or an object that is equal only to itself
 
 LEAST_BATCH = 8  # a smaller one is not worth a list made for the purpose
+GOOD_BATCH = 32  # about so many loads can be under way at once
 
 
 def entries(tables: dict[K, Any] | list[dict[K, Any]], keys: list[K], /) -> None:

@@ -4,7 +4,7 @@ first the tasks that have pinned the buffer longest.
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from itertools import islice
 
@@ -225,12 +225,7 @@ class Dispatcher:
         if queue.breaker.tripped or queue.external or not queue.campaign.may_run:
             return
         before = now - max(times.least_overdue_s, (times.typical_s or 0) + least_s)
-        old = []
-        for runs in islice(queue.runs.values(), MAX_RUNS_EXAMINED):
-            if runs[0].started >= before:
-                break
-            if not runs[0].worker.on_its_way(now):
-                old.append(runs[0])
+        old = [run for run in _started_before(queue, before) if not run.worker.on_its_way(now)]
         overdue = [
             (lateness, run.task, run)
             for run, lateness in _late(old, times, now)
@@ -444,6 +439,18 @@ class Dispatcher:
 def _takes(worker: Worker, queue: TaskQueue, now: float) -> bool:
     breaker = queue.breaker
     return (not breaker.spared or breaker.admits(worker.host.name)) and worker.suits(queue, now)
+
+
+def _started_before(queue: TaskQueue, before: float) -> Iterator[Run]:
+    """Yield the oldest tasks' first attempts, up to one that started later than that."""
+    tasks = islice(queue.runs.values(), MAX_RUNS_EXAMINED)
+    while some := list(islice(tasks, prefetch.GOOD_BATCH)):
+        prefetch.objects(some)
+        prefetch.objects(firsts := [runs[0] for runs in some])
+        for run in firsts:
+            if run.started >= before:
+                return
+            yield run
 
 
 def _late(runs: list[Run], times: RunTimes, now: float) -> list[tuple[Run, float]]:

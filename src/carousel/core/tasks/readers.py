@@ -6,6 +6,7 @@ merged whenever two runs are of like size, so their number grows only with the l
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
+from operator import itemgetter
 
 import numpy as np
 from scipy.sparse import csr_array
@@ -18,7 +19,8 @@ WIDE_READERS = 64  # a file with more in one run is handled with arrays rather t
 MAX_MERGED = 2**20  # pairs of a file and a task: a merge happens on the loop
 TABLE_SPAN = 16  # a large run has a table by file, unless its files lie this thinly
 RANGE_FILES = 64  # it has a list of ranges instead, if they are so long on average
-FEW_FILES = 16  # are quicker to look up one by one
+FEW_SEARCHED = 8  # files are quicker to search a run for one by one
+FEW_FILES = 128  # are quicker to pair with their readers one by one
 
 Pair = tuple[int, int, int]  # a file's place among those asked for, a campaign and a task
 
@@ -44,6 +46,13 @@ class Run:
         if start == len(files) or files[start] != file:
             return start, start
         return start, bisect_right(files, file, start)
+
+    def rows_of(self, files: list[int]) -> Iterable[tuple[int, int]]:
+        """Return what `row` would for each."""
+        if len(files) < FEW_SEARCHED or type(self) is not Run:
+            return map(self.row, files)
+        wanted, search = np.array(files, self.files.dtype), self.files.searchsorted
+        return zip(search(wanted).tolist(), search(wanted, "right").tolist(), strict=True)
 
     def without(self, campaigns: set[int]) -> "Run":
         kept = np.flatnonzero(~np.isin(self.campaigns, list(campaigns)))
@@ -236,19 +245,17 @@ class Readers:
         """Return the readers of these files in their order, and apart the files that are wide."""
         if len(files) >= FEW_FILES:
             return self._many_pairs(np.array(files, np.int32))
-        pairs, wide = list[Pair](), []
-        for place, file in enumerate(files):
-            before = len(pairs)
-            for run in self._runs:
-                row, end = run.row(file)
+        pairs = list[Pair]()
+        for run in self._runs:
+            campaigns, tasks = run.campaign_at, run.task_at
+            for place, (row, end) in enumerate(run.rows_of(files)):
                 if end - row > WIDE_READERS:
-                    wide.append(file)
-                    del pairs[before:]
-                    break
+                    return self._many_pairs(np.array(files, np.int32))
                 while row < end:
-                    pairs.append((place, run.campaign_at[row], run.task_at[row]))
+                    pairs.append((place, campaigns[row], tasks[row]))
                     row += 1
-        return pairs, wide
+        pairs.sort(key=itemgetter(0))
+        return pairs, []
 
     def _many_pairs(self, files: Ints) -> tuple[Iterable[Pair], list[int]]:
         found, wide = [run.rows(files) for run in self._runs], np.zeros(len(files), np.bool_)
