@@ -195,9 +195,9 @@ def _workforce(workforce: Workforce, queues: TaskQueues) -> None:
     for pool in workforce.pools.values():
         _same(f"slots of {pool.name}", pool.slots, sum(w.slots for w in pool.workers.values()))
         runs = [run for w in pool.workers.values() for run in w.runs.values() if run.in_slot]
-        held = {its: its.attempts for its in pool.holdings.values() if its.attempts}
+        booked = {its: its.attempts for its in pool.holdings.values() if its.attempts}
         counted = Counter(its for run in runs for its in (run.group, run.owner))
-        _same(f"slots held in {pool.name}", held, dict(counted))
+        _same(f"slots held in {pool.name}", booked, dict(counted))
     loads = Counter(run.queue.id for w in workers for run in w.runs.values() if run.in_slot)
     _same(
         "loads of campaigns", {q.id: q.load for q in queues.all.existing() if q.load}, dict(loads)

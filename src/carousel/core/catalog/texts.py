@@ -1,6 +1,5 @@
 """Columns of names, whose parts may be in memory, on disk, or only numbers."""
 
-from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol
@@ -11,7 +10,6 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 ABSENT = -1  # in place of the row of a name that is not there
-MAX_DIRECT_ROWS = 4_096  # more are quicker to take as an array
 Rows = Sequence[int] | NDArray[Any]
 
 
@@ -23,17 +21,8 @@ class Chunk(Protocol):
     def take(self, rows: NDArray[Any], /) -> pa.Array: ...
 
 
-class DirectChunk(ABC):
-    """A chunk that gives a few names sooner as strings than as an array."""
-
-    __slots__ = ()
-
-    @abstractmethod
-    def strings(self, rows: list[int], /) -> list[str]: ...
-
-
 @dataclass(frozen=True, slots=True)
-class Numerals(DirectChunk):
+class Numerals:
     """Names that are numbers in decimal, and so take no memory as text."""
 
     numbers: range | NDArray[Any]
@@ -45,11 +34,6 @@ class Numerals(DirectChunk):
         numbers = self.numbers
         chosen = rows + numbers.start if isinstance(numbers, range) else numbers[rows]
         return pa.array(chosen).cast(pa.large_string())
-
-    def strings(self, rows: list[int], /) -> list[str]:
-        if isinstance(numbers := self.numbers, range):
-            return [str(row + numbers.start) for row in rows]
-        return list(map(str, numbers[np.array(rows, np.int64)].tolist()))
 
     def rows_of(self, names: list[str]) -> NDArray[Any]:
         """Return each name's row, or ABSENT."""
@@ -119,16 +103,11 @@ class Texts:
 
     def take(self, rows: Rows) -> list[str]:
         """Five times quicker than one at a time, since the waits for memory overlap."""
-        wanted, names = np.asarray(rows, np.int64), np.empty(len(rows), object)
-        for part, places in by_part(self._firsts, wanted):
-            chunk, its = self._chunks[part], wanted[places] - self._firsts[part]
-            if isinstance(chunk, DirectChunk) and len(its) <= MAX_DIRECT_ROWS:
-                strings = chunk.strings(its.tolist())
-            else:
-                strings = decoded(chunk.take(its))
+        names = np.empty(len(rows), object)
+        for places, its in self._taken(rows):
             if isinstance(places, slice):
-                return strings
-            names[places] = strings
+                return decoded(its)
+            names[places] = decoded(its)
         return list(names)
 
     def array(self, rows: Rows) -> pa.Array:

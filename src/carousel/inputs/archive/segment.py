@@ -1,9 +1,9 @@
 """One change of the inventory, as a sheet: its names, its other columns, and its keys."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
-from functools import lru_cache, partial
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from carousel.core.catalog.texts import DirectChunk, decoded
+from carousel.core.catalog.texts import decoded
 from carousel.core.plan.demand import distinct
 from carousel.inputs import values
 from carousel.inputs.archive import keys
@@ -25,8 +25,7 @@ BLOCK_NAMES = 64  # are compressed together
 PAGE_FILES = 64  # a key of a folder, dataset or cartridge stands for so many files from its id on
 ZONE_FILES = 4_096  # for each so many, the footer has the least and the greatest name
 PART_ROWS = 2**18  # are worked on at a time
-# Files are ordered and dispatched in runs, so the blocks that one step needs serve the next too.
-RECENT_SEGMENTS, RECENT_BLOCKS = 16, 512
+FEW_NAMES = 256  # are quicker to cut out one by one
 NAMES, OTHERS = range(2)  # the two runs of keys
 LABELS = {"dataset": keys.DATASET, "cartridge": keys.CARTRIDGE, "second_cartridge": keys.CARTRIDGE}
 
@@ -47,7 +46,7 @@ class Meta(keys.Keyed):
     zones: list[tuple[str, str]]
 
 
-class Segment(DirectChunk):
+class Segment:
     """New files, or with a column `id` the new facts of known ones, whose names it leaves out."""
 
     def __init__(self, load: Callable[[], pa.Table], path: Path | None = None) -> None:
@@ -74,22 +73,14 @@ class Segment(DirectChunk):
         numbers = distinct(rows // BLOCK_NAMES)
         blocks = self.sheet.use(lambda sheet: sheet.blocks(numbers))
         places = numbers.searchsorted(rows // BLOCK_NAMES)
+        if len(rows) <= FEW_NAMES:
+            names = [data.split(b"\0") for data in blocks]
+            pairs = zip(places.tolist(), (rows % BLOCK_NAMES).tolist(), strict=True)
+            return pa.array([names[place][row] for place, row in pairs], pa.large_string())
         data = b"".join(blocks)
         ends = np.flatnonzero(np.frombuffer(data, np.uint8) == 0)
         both = _cut(pa.py_buffer(data), np.r_[0, ends + 1], ends)
         return both.take(2 * (places * BLOCK_NAMES + rows % BLOCK_NAMES))
-
-    def strings(self, rows: list[int], /) -> list[str]:
-        recent = _recent_blocks(self)
-        blocks = {number: recent.get(number, ()) for number in {row // BLOCK_NAMES for row in rows}}
-        if missing := sorted([number for number, names in blocks.items() if not names]):
-            found = self.sheet.use(lambda sheet: sheet.blocks(np.array(missing)))
-            blocks.update(zip(missing, [data.decode().split("\0") for data in found], strict=True))
-            if len(recent) + len(missing) > RECENT_BLOCKS:
-                recent.clear()
-            if len(blocks) <= RECENT_BLOCKS:
-                recent.update(blocks)
-        return [blocks[row // BLOCK_NAMES][row % BLOCK_NAMES] for row in rows]
 
     def column(self, name: str, rows: NDArray[Any]) -> pa.Array:
         """Return these rows of another column. One that the change did not have is null."""
@@ -110,12 +101,6 @@ class Segment(DirectChunk):
                 places = self.sheet.use(partial(_whole, stored, self._count))
                 found[name] = pa.DictionaryArray.from_arrays(places, self.labels(name))
         return found
-
-
-@lru_cache(RECENT_SEGMENTS)
-def _recent_blocks(segment: Segment) -> dict[int, Sequence[str]]:
-    """Return the place for the names that a segment has lately read, by block."""
-    return {}
 
 
 def _whole(column: _Column, count: int, sheet: Sheet[Meta]) -> NDArray[np.int32]:
