@@ -12,7 +12,7 @@ from carousel.core.plan.demand import Ints
 Entry = tuple[float, int, int]  # since when a task is ready, the task, and its input bytes
 ENTRY = np.dtype([("since", "f8"), ("task", "i4"), ("size", "i8")])
 _ROW = struct.Struct("=diq")  # the same
-MAX_LATEST_BYTES = 1_024 * _ROW.size
+MAX_UNPACKED = 1_024
 
 
 class Overflow:
@@ -31,7 +31,7 @@ class Overflow:
     def append(self, entry: Entry) -> None:
         self._latest += _ROW.pack(*entry)
         self.count += 1
-        if len(self._latest) == MAX_LATEST_BYTES:
+        if len(self._latest) == MAX_UNPACKED * _ROW.size:
             self._pack()
 
     def extend(self, since: float, tasks: Ints, sizes: Ints) -> None:
