@@ -34,7 +34,6 @@ from carousel.core.catalog.sealing import Sealing
 from carousel.core.catalog.shelf import Medium
 from carousel.core.catalog.steps import Ints
 from carousel.errors import NotFound
-from carousel.locality import prefetch
 from carousel.protocol.commands import SUPPLIER_SUFFIX, SUPPLY
 from carousel.protocol.tape import MAIN
 from carousel.protocol.worker import Result
@@ -587,9 +586,7 @@ class Catalog:
         if not facts.settled:
             raise ValueError(f"tasks of {campaign.name} cannot commit")
         tasks, attempts = [result.task for result in results], campaign.attempt_at
-        campaign.prefetch(tasks)
         inputs = campaign.all_inputs(tasks)
-        prefetch.rows(inputs, claims, sizes)
         opened, seconds, input_bytes, output_bytes = len(results), facts.committed_seconds, 0, 0
         for result in results:
             task = result.task

@@ -114,8 +114,9 @@ class Judge:
         for _, _, results in self._offers if len(self._offers) >= prefetch.LEAST_BATCH else ():
             for result in results:
                 tasks[result.campaign].append(result.task)
+        catalog = self._context.catalog
         for number, its in tasks.items():
-            self._context.catalog.campaigns[number].prefetch(its)
+            catalog.campaigns[number].prefetch(its, catalog.files.claims_at, catalog.files.size)
 
     def _known(self, attempt: Held | Result | Ended) -> bool:
         """A deposed leader may have assigned work under records that never became durable, and a

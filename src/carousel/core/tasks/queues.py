@@ -491,12 +491,10 @@ class TaskQueues:
 
     def _prefetch_ready(self, queue: TaskQueue, count: int) -> None:
         """All that dispatch needs of the next tasks."""
-        tasks, campaign, files = queue.prefetch_ready(count), queue.campaign, self._files
+        tasks, files, index = queue.prefetch_ready(count), self._files, self._buffer.index
         prefetch.rows(tasks, queue.place_at, queue.suspect_at)
-        campaign.prefetch(tasks)
-        inputs = campaign.all_inputs(tasks) if campaign.single else []
-        prefetch.rows(inputs, self._buffer.servable_at, files.claims_at, files.floor)
-        prefetch.rows(inputs, self._buffer.index.holder_at, self._buffer.index.place_at)
+        of_buffer = self._buffer.servable_at, index.holder_at, index.place_at
+        queue.campaign.prefetch(tasks, files.claims_at, files.floor, *of_buffer)
         prefetch.entries(queue.runs, tasks)
 
     def _gained(self, queue: TaskQueue, size: int) -> None:
