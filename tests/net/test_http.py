@@ -18,6 +18,9 @@ async def server(site):
         await request.read()
         return web.Response(text=request.get(http.ROLE, "anyone"))
 
+    async def rows(request):
+        return web.json_response(["row"] * 1_000)
+
     async def refuse(request):
         raise errors.NoRoom("full")
 
@@ -32,7 +35,9 @@ async def server(site):
 
     app = http.application(site, roles_for)
     app.add_routes([web.route("*", path, echo) for path in ("/", "/open")])
-    app.add_routes([web.get("/refuse", refuse), web.get("/half", break_off)])
+    app.add_routes(
+        [web.get("/refuse", refuse), web.get("/half", break_off), web.get("/rows", rows)]
+    )
     async with http.serve(app, site, site.coordinator("c1")):
         yield site.url(site.coordinator("c1"))
 
@@ -73,6 +78,14 @@ async def test_errors_keep_their_type_and_a_broken_stream_is_no_success(site):
             await call(session, url, headers={http.PROTOCOL_HEADER: "0"})
         with pytest.raises(aiohttp.ClientError):
             await call(session, f"{url}/half")
+
+
+@pytest.mark.parametrize("accepted", ["gzip", "deflate, gzip", "gzip;q=0", ""])
+async def test_a_large_json_answer_is_compressed_for_a_caller_that_allows_it(site, accepted):
+    async with server(site) as url, http.session(site, "viewer") as session:
+        answer = await session.get(f"{url}/rows", headers={"Accept-Encoding": accepted})
+        assert await answer.json() == ["row"] * 1_000
+    assert (answer.content_length < 1_000) == accepted.endswith("gzip")
 
 
 async def test_requests_past_the_limits_are_refused(site, monkeypatch):

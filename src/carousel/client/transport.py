@@ -141,6 +141,7 @@ class Transport:
             raise http.explain(url.partition("/v1/")[0], error) from error
 
     async def json(self, method: str, url: str, kind: type[T], **options: Any) -> T:
+        options.setdefault("headers", {"Accept-Encoding": "gzip"})
         data = await self.request(method, url, aiohttp.ClientResponse.read, **options)
         return _decode(url, data, kind)
 

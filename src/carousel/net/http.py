@@ -13,6 +13,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
+from zlib_ng import zlib_ng
 
 from carousel import errors, protocol
 from carousel.config import ROLES, Listener, Role, Site
@@ -32,6 +33,7 @@ READ_TIMEOUT_S = 60
 KEEP_ALIVE_S = 45
 SHUTDOWN_TIMEOUT_S = 1
 READ_BUFFER_BYTES = 2**18
+LEAST_ZIPPED_BYTES, ZIP_LEVEL, GZIP_FORMAT = 4_096, 2, 31
 
 ROLE: web.RequestKey[Role] = web.RequestKey("role")
 IDENTITY: web.RequestKey[Identity] = web.RequestKey("identity")
@@ -230,7 +232,7 @@ def application(
     async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
         try:
             admit(request)
-            return await handler(request)
+            return _zipped(request, await handler(request))
         except CarouselError as error:
             return _failed(request, error)
         except (web.HTTPNotFound, web.HTTPRequestEntityTooLarge) as refusal:
@@ -249,6 +251,21 @@ def application(
             return _failed(request, Internal(cause))
 
     return web.Application(middlewares=[guard], client_max_size=MAX_BODY_BYTES)
+
+
+def _zipped(request: web.Request, response: web.StreamResponse) -> web.StreamResponse:
+    """Compress a large JSON answer, if the caller allows that. A `status` shrinks to a tenth."""
+    if (
+        "gzip" in map(str.strip, request.headers.get("Accept-Encoding", "").split(","))
+        and isinstance(response, web.Response)
+        and response.content_type == "application/json"
+        and isinstance(response.body, bytes)
+        and len(response.body) >= LEAST_ZIPPED_BYTES
+    ):
+        response.body = zlib_ng.compress(response.body, ZIP_LEVEL, GZIP_FORMAT)
+        response.headers["Content-Encoding"] = "gzip"
+        response.headers.add("Vary", "Accept-Encoding")
+    return response
 
 
 def _failed(request: web.Request, error: CarouselError) -> web.Response:
