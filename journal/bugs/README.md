@@ -239,6 +239,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [latin1-task-name-kills-every-leader](latin1-task-name-kills-every-leader.md) | A task name that was not UTF-8 ended every leader |
 | [leader-keeps-file-lists](leader-keeps-file-lists.md) | Behind a slow destination, the leader kept the file lists of 20,000 outputs in memory |
 | [lift-offered-above-the-cap](lift-offered-above-the-cap.md) | An alarm offered `limit --lift` for a limit above the cap |
+| [request-yields-for-ever](request-yields-for-ever.md) | A request yielded and returned for ever, until the leader crashed |
 | [lift-offered-for-task-above-the-cap](lift-offered-for-task-above-the-cap.md) | `limit --lift` was offered for a task that the whole cap could not hold |
 | [linked-folders-lose-outputs](linked-folders-lose-outputs.md) | Two paths of one fetch were one file, and both outputs were deleted as verified |
 | [links-do-not-follow-a-move](links-do-not-follow-a-move.md) | `outputs --link` did not follow a campaign to another folder |

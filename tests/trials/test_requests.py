@@ -2,6 +2,7 @@
 
 import pytest
 
+from carousel.core.campaigns.yielding import Yielding
 from tests.trials.changing import ChangingTrial
 from tests.trials.production import ProductionTrial
 from tests.trials.trial import Trial
@@ -23,3 +24,20 @@ def test_a_crowd_of_requests_with_several_inputs_finishes(seed):
 def test_requests_mix_with_steps_redos_growth_and_corrections(kind, first):
     for seed in range(first, first + 8):
         kind(seed, requests=True).run()
+
+
+def test_a_request_never_yields_to_itself(monkeypatch):
+    record, others = Yielding._record, []
+
+    def noting(yielding, queue, **how):
+        others.append([it for it in yielding._queues.on_tape.values() if it.open_tasks] != [queue])
+        record(yielding, queue, **how)
+
+    monkeypatch.setattr(Yielding, "_record", noting)
+    Trial(440120, requests=True).run()
+    assert others and all(others)
+
+
+def test_a_request_that_has_yielded_stays_away_while_the_others_errand_is_under_way():
+    """If it is back at once, it yields 500 times, and its files are read ten times each."""
+    assert 0 < ProductionTrial(440128, requests=True).run()["Yielded"] < 50

@@ -1,5 +1,7 @@
 """A campaign that holds others up gives up claims, but only by a decision and after its time."""
 
+from dataclasses import replace
+
 import pytest
 
 from carousel.protocol.commands import HoldCartridge, Limit, SetGroup
@@ -252,3 +254,18 @@ def test_a_campaign_that_stood_aside_in_an_outage_runs_again_while_others_still_
     site = site_with_an_outage(1.5 * AFTER_S)
     assert len(site.catalog.campaign("struck").facts.spans) > 1
     assert site.status("struck").committed > 500
+
+
+def test_a_request_that_was_stuck_when_it_left_gets_its_whole_patience_when_it_returns():
+    site = Site(tidy(600), pools={"grid": (1, 1)})
+    usual = site.nodes.settings(0)
+    site.nodes.settings = lambda _: replace(usual, seats=replace(usual.seats, singles=0))
+    site.fail_over()
+    site.submit("slow", each(range(5)), seconds=[20, *[10**7] * 4])
+    queue = site.engine.scheduler.queues.all[0]
+    site.until(lambda: queue.stuck)
+    site.tell("slow", "suspend")
+    site.wait(1_000)
+    site.tell("slow", "resume")
+    site.until(lambda: queue.runs)
+    assert not queue.stuck

@@ -14,6 +14,8 @@ from carousel.core.recall.visits import Visits
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 
+MOST_AWAY_S = 365 * 86_400
+
 
 class Preemption:
     def __init__(
@@ -76,7 +78,7 @@ class Preemption:
         self._back_at.pop(queue.id, None)
         if queue.slots and not facts.paused:
             last_s = self._away_s.get(queue.id, 0)
-            self._away_s[queue.id] = away_s = 2 * max(last_s, self.fill_s())
+            self._away_s[queue.id] = away_s = min(2 * max(last_s, self.fill_s()), MOST_AWAY_S)
             if last_s or self._holdups.may_store(queue):  # at first, room for outputs tells
                 self._back_at[queue.id] = self._context.now + away_s
                 self._context.timers.set(self._back_at[queue.id], self._is_due_back, queue)
@@ -103,9 +105,9 @@ class Preemption:
             self._consider_later_sweep(queue)
 
     def _tape_is_wanted(self) -> bool:
-        accounts, lines = self._admission.budgets.accounts, self._admission.requests.stops.counts
+        accounts, requests = self._admission.budgets.accounts, self._queues.requests.values()
         return (
-            any(not line.stalled for line in lines)
+            any(q.open_tasks > len(q.runs) + q.ready_tasks() and not q.stalled for q in requests)
             or any(
                 queue.open_tasks and (queue.id not in accounts or accounts[queue.id].unread)
                 for queue in self._queues.swept.values()

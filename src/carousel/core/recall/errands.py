@@ -303,19 +303,19 @@ class Errands:
         due, files, booked = self._requests.take_stop(errand.line, errand.visit.cartridge)
         errand.due, errand.booked = errand.due | due, frozenset(booked.tolist())
         if len(files):
-            shut = self._are_shut(errand.line, files) & ~np.isin(files, booked)
+            shut = self._are_shut(errand, files) & ~np.isin(files, booked)
             errand.skipped |= bool(shut.any())
             errand.files, errand.left_bytes = deque(files[~shut].tolist()), 0
             errand.left_bytes = self._files.bytes_of(files[~shut])
 
-    def _are_shut(self, line: Line, files: Ints) -> Flags:
+    def _are_shut(self, errand: Errand, files: Ints) -> Flags:
         """Return which files would stay on disk for somebody who may have no more, or would count
         towards a proof that is not in force.
         """
         sweep, buffer, barring = self._sweep, self._buffer, set(self._requests.barring)
         if sweep.spare_bytes < sweep.budgets.kept_bytes + CLEAN_FRACTION * buffer.room_bytes:
             barring |= sweep.budgets.hard
-        crowded = set() if line.stalled else set(barring)
+        crowded = set() if errand.line.stalled else set(barring)
         if not sweep.proof:
             barring |= {queue.id for queue in self._queues.swept.values() if not queue.single}
         shut = np.zeros(len(files), np.bool_)
@@ -324,7 +324,7 @@ class Errands:
             if campaign in barring:
                 claiming = self._queues.all[campaign].campaign.state[tasks] <= LAST_CLAIMING
                 shut |= np.isin(files, its[claiming])
-                if campaign in crowded and claiming.any():
+                if campaign in crowded and errand.due.keys() != {campaign} and claiming.any():
                     self.shut_by.add(campaign)
         return shut
 

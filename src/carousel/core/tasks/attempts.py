@@ -203,6 +203,10 @@ class TaskQueue(Backlog):
         still_s = now - since
         self._overdue = still_s > durations.stall_s and still_s > self.patience_s(durations)
 
+    def forget_pulse(self) -> None:
+        """Its time without claims must not count as time without a result."""
+        self._overdue, self._pulse = False, (0, math.inf)
+
     def mean_run_s(self) -> float | None:
         """Run times that have been seen take over from the owner's estimate."""
         facts = self.campaign.facts

@@ -205,6 +205,7 @@ class TaskQueues:
     def stop(self, queue: TaskQueue) -> None:
         queue.live, queue.held_bytes = False, 0
         queue.empty()
+        queue.forget_pulse()
         queue.missing.clear()
         queue.overdue.clear()
         self.live.pop(queue.id, None)

@@ -1,0 +1,14 @@
+# A request yielded and returned for ever, until the leader crashed
+
+**How it showed.** Fresh seeds of the trials with `--requests`. On 440120 a request with `may_step_aside` stood aside every 200 s, alone on the site, and never committed again.
+On 440128 the leader met an `OverflowError` after 1,024 such rounds.
+
+**Causes.** There were four, and each hid the next.
+
+- A request that was `stuck` when it left was still so when it came back, since its pulse is felt only while it has tasks at work. So its first attempt was cancelled at once. The pulse now ends with the claims.
+- It counted as holding others up when the only reads that it kept out were its own.
+- It could return early while nobody wanted tape, and that was judged by the requests' waiting stops. An errand that is under way has taken its stop, so the request was back in the same instant.
+  With the first two fixed, 440128 still yielded 500 times and read 1,103 files. Tape now counts as wanted while any healthy request has tasks without their files: 17 yields, and 134 reads.
+- Its time away doubled without a limit, as an integer. It now stops at a year.
+
+**Tests.** The last two of `tests/trials/test_requests.py`, and `a_request_that_was_stuck_when_it_left_gets_its_whole_patience_when_it_returns`.
