@@ -150,6 +150,13 @@ async def test_a_killed_warden_is_replaced(bench):
     assert await bench.run("echo", ">", "x") == {"x": b"\n"}
 
 
+async def test_the_scratch_folder_goes_though_no_warden_has_replaced_a_killed_one(bench):
+    files = await bench.run("sh", "-c", "cut -d' ' -f4 /proc/$PPID/stat", ">", "pid")
+    os.kill(int(files["pid"]), signal.SIGKILL)
+    await bench.runner.close()
+    assert not list(bench.scratch.iterdir())
+
+
 async def test_a_file_id_that_a_restore_gave_to_another_file_is_no_cache_hit(bench):
     old = bench.storage.stage(b"dark", "/calib/dark", shared=True)
     new = bench.storage.stage(b"flat", "/calib/flat", shared=True)

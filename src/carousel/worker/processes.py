@@ -22,6 +22,7 @@ from carousel.waits import finish
 from carousel.worker import orders, strays
 from carousel.worker.flock import UNTRACEABLE
 from carousel.worker.orders import Answer, Order, Setup
+from carousel.worker.removal import remove_tree
 from carousel.worker.spawning import CANNOT_HIDE
 
 log = logging.getLogger(__name__)
@@ -249,7 +250,8 @@ class Processes:
     async def close(self) -> None:
         self._let_go()
         with contextlib.suppress(subprocess.TimeoutExpired):  # it outlasts any flush by itself
-            await asyncio.to_thread(self._warden.wait, CLOSE_S)
+            if await asyncio.to_thread(self._warden.wait, CLOSE_S):  # it was killed
+                await asyncio.to_thread(remove_tree, self._arguments[0])
 
     def _start_warden(self) -> None:
         strays.sweep(self.setup.label)
