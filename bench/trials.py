@@ -22,6 +22,7 @@ sys.path.insert(0, str(Path(__file__).parent.parent))
 
 from tests.trials.changing import ChangingTrial
 from tests.trials.checks import Violation
+from tests.trials.crowded_redos import CrowdedRedoTrial
 from tests.trials.nemesis import FAULTS
 from tests.trials.production import ProductionTrial
 from tests.trials.sites import TRAITS
@@ -35,6 +36,8 @@ def trial(args: argparse.Namespace, seed: int) -> Trial:
     kind = ProductionTrial if args.steps else ChangingTrial if args.changing else Trial
     if args.with_raw:
         kind = partial(ProductionTrial, raw_odds=0.8, delivered=bool(seed % 2))
+    if args.crowded_redos:
+        kind = partial(CrowdedRedoTrial, libraries=seed % 5 == 0)
     made = kind(seed, args.traits, args.faults, requests=args.requests)
     return with_yielding(made) if args.yielding else made
 
@@ -57,6 +60,7 @@ def main() -> int:
     parser.add_argument("count", type=int)
     parser.add_argument("--steps", action="store_true", help="add steps, and redos of them")
     parser.add_argument("--with-raw", action="store_true", help="add steps that read tape too")
+    parser.add_argument("--crowded-redos", action="store_true", help="and redos that lack room")
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--traits", nargs="*", choices=TRAITS, help="default: drawn for each seed")
     parser.add_argument("--faults", nargs="*", choices=FAULTS, help="default: drawn for each seed")

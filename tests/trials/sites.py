@@ -37,6 +37,7 @@ MEAN_FILE_BYTES = 1_000_000
 DOOMED_FRACTION = 0.02
 FOR_GOOD = 2**30  # failures
 MAX_CAMPAIGNS = 30
+OVERLAPPING_TASKS = 12  # of a campaign: each may take a mount of its own
 URLS = ("/near", "/far")
 # Paths at a destination. The last two take a name, and would give a redo the paths of its root.
 OWN = "{output_id}/{file}"
@@ -172,7 +173,8 @@ def _tasks(rng: Random, files: int, share: float, traits: Collection[Trait]) -> 
     if rng.random() < 0.4:
         chosen = sorted(rng.sample(range(files), count))
     width = rng.randint(2, 5) if "joins" in traits else 1
-    tasks = [chosen[start : start + width] for start in range(0, count, width)]
+    starts = range(min(count, OVERLAPPING_TASKS)) if "overlaps" in traits else range(0, count, width)
+    tasks = [chosen[start : start + width] for start in starts]
     hot = rng.sample(range(files), rng.randint(1, 3))
     for inputs in tasks:
         extra = [rng.choice(hot)] if "hot" in traits else []

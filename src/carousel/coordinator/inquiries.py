@@ -243,7 +243,7 @@ def _all_readers(catalog: Catalog, file: int) -> list[tuple[Campaign, list[int]]
 
 def _task_now(leading: LeaderContext, campaign: Campaign, task: int) -> str:
     state = TaskState(campaign.state_at[task])
-    if campaign.flags[task] & TaskFlag.DISSOLVED:
+    if campaign.flags[task] & TaskFlag.DISSOLVED and not campaign.reads_tape:
         return "dissolved after a redo: other tasks read those outputs now"
     if state < TaskState.COMMITTED:
         scheduler = leading.leader.engine_now().scheduler

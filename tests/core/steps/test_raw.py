@@ -230,7 +230,6 @@ def test_a_redo_that_does_not_fit_beside_the_step_s_claims_ends():
     ends_whole(*redo_that_does_not_fit())
 
 
-@pytest.mark.xfail(reason="a redo is let in whole or not at all", strict=True)
 def test_a_redo_that_does_not_fit_beside_the_step_s_claims_withdraws_none():
     site, _ = redo_that_does_not_fit()
     site.settle()

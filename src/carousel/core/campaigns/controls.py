@@ -199,7 +199,8 @@ class Controls:
         if named is None:
             tasks = np.flatnonzero(np.isin(campaign.state, by_default, kind="table"))
         else:
-            named = named[campaign.flags[named] & np.uint8(r.TaskFlag.DISSOLVED) == 0]
+            if not campaign.reads_tape:
+                named = named[campaign.flags[named] & np.uint8(r.TaskFlag.DISSOLVED) == 0]
             tasks = np.unique(named[np.isin(campaign.state[named], by_name)])
         if not len(tasks):
             states = " or ".join(s.name.lower() for s in (by_default if named is None else by_name))

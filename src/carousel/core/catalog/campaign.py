@@ -306,9 +306,14 @@ class Campaign:
         return [file for task in tasks for file in self.inputs(task)]
 
     def follows(self, tasks: NDArray[Any] | slice = slice(None)) -> NDArray[np.bool_]:
-        """Say which of a step's tasks are held, deferred or abandoned for its parent's sake."""
+        """Say which tasks are held, deferred or abandoned for a parent's sake, or for room."""
         flagged = self.flags[tasks] & np.uint16(TaskFlag.FOLLOWS) > 0
         return np.asarray(flagged & (self.state[tasks] < TaskState.COMMITTED))
+
+    def rides(self, tasks: NDArray[Any] | slice = slice(None)) -> NDArray[np.bool_]:
+        """Say which tasks may run on the files of a step's tasks, though they are in no plan."""
+        flagged = self.flags[tasks] & np.uint16(TaskFlag.RIDES) > 0
+        return np.asarray(flagged & (self.state[tasks] <= LAST_CLAIMING))
 
     def can_win(self, task: int, attempt: int) -> bool:
         """Once this is false for an attempt that has been assigned, it is false for good."""

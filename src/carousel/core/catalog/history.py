@@ -27,8 +27,10 @@ def note_cause(campaign: Campaign, record: r.TasksChanged) -> None:
     tasks, flag = r.unpack(record.tasks), np.uint16(r.TaskFlag.FOLLOWS)
     if record.cause == r.Cause.PARENT and record.state != TaskState.OPEN:
         campaign.flags[tasks] |= flag
-    elif campaign.step and record.cause != r.Cause.YIELDED:
+    elif record.cause != r.Cause.YIELDED:
         campaign.flags[tasks] &= ~flag
+    if campaign.reads_tape and record.state >= TaskState.DEFERRED:
+        campaign.flags[tasks] &= ~np.uint16(r.TaskFlag.RIDES)
 
 
 def changed(campaign: Campaign, record: r.TasksChanged, tasks: int) -> None:

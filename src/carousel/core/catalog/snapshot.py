@@ -262,5 +262,5 @@ def _add(
         catalog.note_changed([campaign.id])
     for number, page in pages:
         _fill(campaign, number, page)
-    if step := campaign.step:
+    if (step := campaign.step) and not step.raw:
         step.restore_dissolved(step.key.values[campaign.flags & DISSOLVED > 0])

@@ -10,9 +10,16 @@ node, takes a seat in the sweep instead, and is proven with the rest.
 import numpy as np
 
 from carousel.core.buffer.copies import Buffer
+from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.files import Files
 from carousel.core.plan.demand import Ints, distinct
 from carousel.core.tasks.queues import TaskQueues
+
+
+def booked_inputs(request: Campaign) -> Ints:
+    """Return the files, with repeats, that need its booking. Those of riders have another's."""
+    own = np.flatnonzero(~request.rides()) if request.root.readers else None
+    return request.claimed_inputs(own)
 
 
 class Booking:
@@ -49,7 +56,7 @@ class Booking:
 
     def unread(self) -> Ints:
         """Return the booked files that are neither on disk nor on order."""
-        parts = [queue.campaign.claimed_inputs() for queue in self._queues.booked.values()]
+        parts = [booked_inputs(queue.campaign) for queue in self._queues.booked.values()]
         files = distinct(np.concatenate([np.zeros(0, np.int32), *parts]))
         return files[~self._buffer.counted[files]]
 

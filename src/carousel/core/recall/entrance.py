@@ -13,9 +13,9 @@ import numpy as np
 from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
-from carousel.core.catalog.records import Cause, Phase, TaskState
+from carousel.core.catalog.records import Cause, OutputsUnflagged, Phase, TaskFlag, TaskState, pack
 from carousel.core.context import Context
-from carousel.core.plan.demand import Ints, Want, distinct
+from carousel.core.plan.demand import Flags, Ints, Want, distinct
 from carousel.core.recall.additions import Additions
 from carousel.core.recall.admission import Admission
 from carousel.core.recall.stops import Line
@@ -43,6 +43,8 @@ class Entrance:
         self.returning: set[int] = set()  # campaigns that stand aside, and may come back
         self.second_sweep: set[int] = set()  # campaigns whose deferred tasks are due
         self.retried: dict[int, Ints] = {}  # by campaign: tasks that wait to be open again
+        # Those that have had riders since they were last let in: see core/steps/riders.py.
+        self.in_part = {q.id for q in self._queues.on_tape.values() if _is_in_part(q.campaign)}
         self.left_out = frozenset[int]()  # by the latest plan, for lack of room
         self.indexing = False
         self._news = dict(self._queues.on_tape)  # to be looked at in this step
@@ -93,7 +95,7 @@ class Entrance:
         phase = queue.campaign.facts.phase
         if phase == Phase.ACTIVE:
             again = queue.id in self.second_sweep or queue.id in self.retried
-            return again or queue.campaign.waiting is not None
+            return again or queue.id in self.in_part or queue.campaign.waiting is not None
         if phase == Phase.QUEUED:
             return not self._awaits_its_turn(queue)
         return phase == Phase.ASIDE and queue.id in self.returning
@@ -142,6 +144,9 @@ class Entrance:
         if waits.any():
             self.retry(queue, tasks[waits])
 
+    def note_riders(self, queue: TaskQueue) -> None:
+        self.in_part.add(queue.id)
+
     def note_parent(self, queue: TaskQueue, *, is_sick: bool) -> None:
         if is_sick != queue.parent_is_sick:
             self._queues.note_parent(queue, is_sick=is_sick)
@@ -168,6 +173,8 @@ class Entrance:
     def stopped(self, queue: TaskQueue) -> None:
         self.second_sweep.discard(queue.id)
         self.retried.pop(queue.id, None)
+        if queue.id not in self._queues.on_tape:
+            self.in_part.discard(queue.id)
         self.consider(queue)
 
     def seat(self, queues: Iterable[TaskQueue]) -> None:
@@ -216,6 +223,8 @@ class Entrance:
         is_open = campaign.state <= (TaskState.DEFERRED if swept else LAST_CLAIMING)
         if joining and (retried := self.retried.get(queue.id)) is not None:
             is_open[retried] |= campaign.state[retried] == TaskState.DEFERRED
+        if queue.id in self.in_part:
+            is_open = is_open | _left_behind(campaign) if joining else is_open & ~campaign.rides()
         tasks = (campaign.waiting if joining else None) or campaign.tasks
         held = np.isin(campaign.state, HELD_STATES, kind="table") if queue.held else None
         if more := tasks.count - len(is_open):
@@ -226,12 +235,24 @@ class Entrance:
     def let_in(self, queue: TaskQueue, want: Want | None = None) -> None:
         """Give claims to the campaign, or to those of its tasks that waited and that `want` has."""
         self.returning.discard(queue.id)
+        if want and queue.id in self.in_part:
+            self._end_rides(queue, want)
         if not queue.live:
             self._context.set_phase(queue.id, Phase.ACTIVE)
             self.turnstile.review(queue)
             self._consider_steps(queue)
         elif queue.id in self.second_sweep or queue.id in self.retried:
             self._reopen(queue, want or self.want(queue, joining=True))
+
+    def _end_rides(self, queue: TaskQueue, want: Want) -> None:
+        """Make ordinary tasks of the riders, and of those that they had left behind."""
+        context, campaign = self._context, queue.campaign
+        if len(riders := np.flatnonzero(campaign.rides() & want.open_among(len(campaign.state)))):
+            context.record(OutputsUnflagged(context.now, queue.id, pack(riders), TaskFlag.RIDES))
+            self._requests.relist([queue])
+        self._reopen(queue, want)
+        if not _is_in_part(campaign):
+            self.in_part.discard(queue.id)
 
     def _reopen(self, queue: TaskQueue, want: Want) -> None:
         state = queue.campaign.state
@@ -384,6 +405,15 @@ def unstarted_parent(campaign: Campaign) -> Campaign | None:
     if not parent or parent.facts.phase != Phase.QUEUED or parent.ended:
         return None
     return None if any(parent.facts.counts[TaskState.COMMITTED :]) else parent
+
+
+def _left_behind(campaign: Campaign) -> Flags:
+    """Say which tasks of a redo stayed queued when its riders started. A step asks for its own."""
+    return campaign.follows() & (not campaign.step)
+
+
+def _is_in_part(campaign: Campaign) -> bool:
+    return bool(campaign.root.readers and (campaign.rides() | _left_behind(campaign)).any())
 
 
 def _tasks_of(queue: TaskQueue) -> TaskBatch:

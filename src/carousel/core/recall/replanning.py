@@ -286,6 +286,7 @@ class Replanner:
             (queue for queue in queues.swept.values() if queue.open_tasks or queue.held),
             key=_seniority,
         )
+        active = [queue for queue in active if not self._only_rides(queue)]
         waiting = self.entrance.waits_for_a_plan() if self._tape_known else []
         waiting.sort(key=lambda queue: -queue.campaign.facts.priority)
         cartridge, position = files.cartridge, files.position
@@ -337,6 +338,10 @@ class Replanner:
             lambda: sharing.choose(_indexed(propose(placed(demand), joiners, *terms), additions)),
             partial(self._proposed, partial(self._planned, begun, additions, sharing), sharing),
         )
+
+    def _only_rides(self, queue: TaskQueue) -> bool:
+        """Say whether it must be left out of the demand, in which it would change the orders."""
+        return queue.id in self.entrance.in_part and not self.entrance.want(queue).open.any()
 
     def _placer(self, joiners: list[Want]) -> Callable[[Demand], Demand]:
         """Return the work of choosing among the files' copies."""
@@ -462,10 +467,10 @@ class Replanner:
     def _covers(self, plan: Plan) -> bool:
         """Whether no task has been retried since: that takes no plan while its campaign waits."""
         joined = [want for want in plan.demand.wants if want.joined]
-        states = [self._queues.all[want.campaign].campaign.state for want in joined]
+        now = [self.entrance.want(self._queues.all[want.campaign]).open for want in joined]
         return not any(
-            ((state <= LAST_CLAIMING) & ~want.open_among(len(state))).any()
-            for state, want in zip(states, joined, strict=True)
+            (is_open & ~want.open_among(len(is_open))).any()
+            for is_open, want in zip(now, joined, strict=True)
         )
 
     def _let_in(self, joiners: list[int], plan: Plan) -> None:

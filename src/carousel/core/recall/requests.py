@@ -15,7 +15,7 @@ from carousel.core.context import Context
 from carousel.core.plan.demand import Ints, distinct
 from carousel.core.plan.fairness import Lane
 from carousel.core.plan.sources import Sources, choose
-from carousel.core.recall.booking import Booking
+from carousel.core.recall.booking import Booking, booked_inputs
 from carousel.core.recall.media import Media
 from carousel.core.recall.stops import Due, Line, Stops
 from carousel.core.tasks.attempts import TaskQueue
@@ -78,7 +78,7 @@ class Requests:
         """A new leader has found this campaign with claims."""
         self.relist([queue])
         if queue.id in self._queues.booked:
-            self.booking.add(distinct(queue.campaign.claimed_inputs()))
+            self.booking.add(distinct(booked_inputs(queue.campaign)))
 
     def review_workers(self) -> None:
         """Workers have come or gone, so stalled requests may be able to run."""
@@ -120,7 +120,9 @@ class Requests:
         lacking = ~self._buffer.counted[tasks.inputs]
         if cartridge is not None:
             lacking &= self._media.lie_on(tasks.inputs, cartridge)
-        is_open = queue.campaign.state[tasks.tasks_at(lacking)] == TaskState.OPEN
+        is_open = queue.campaign.state[rows := tasks.tasks_at(lacking)] == TaskState.OPEN
+        if queue.campaign.root.readers:
+            is_open &= ~queue.campaign.rides(rows)
         return np.asarray(tasks.inputs[lacking][is_open])
 
     def bytes_of(self, files: Ints) -> int:

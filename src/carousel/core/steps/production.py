@@ -15,6 +15,7 @@ from carousel.core.interface import Commit, Peer
 from carousel.core.recall.entrance import Entrance
 from carousel.core.steps.cascade import source_of
 from carousel.core.steps.reader import Reader
+from carousel.core.steps.riders import Riders
 from carousel.core.steps.turnover import NODES_FRACTION, Turnover
 from carousel.core.steps.undelivered import Undelivered
 from carousel.core.tasks.attempts import Run
@@ -33,7 +34,7 @@ class Production:
     ) -> None:
         self._entrance, self._cancel = entrance, cancel
         self._told: dict[Peer, tuple[list[list[int]], list[int]]] = {}  # what each node paces
-        self._undelivered = Undelivered(context, queues)
+        self._undelivered, self._riders = Undelivered(context, queues), Riders(context, entrance)
         self._context, self._queues, self._campaigns = context, queues, context.catalog.campaigns
         self.readers: dict[int, Reader] = {}  # by campaign
         self._turnovers: dict[int, Turnover] = {}  # by root
@@ -152,18 +153,14 @@ class Production:
         """Tell each step that reads tape whether its parent can run. Call this before recalls."""
         for reader in self._busy.values():
             if reader.follower:
+                for member in reader.step.parent.family:
+                    if queue := self._queues.on_tape.get(member.id):
+                        self._riders.review(queue)
                 live = filter(
                     None, (self._queues.live.get(m.id) for m in reader.step.parent.family)
                 )
                 is_sick = any(queue.open_tasks and (queue.stalled or queue.stuck) for queue in live)
                 self._entrance.note_parent(reader.queue, is_sick=is_sick)
-                reader.follower.note_room(is_lacking=self._lacks_room(reader.step.parent))
-
-    def _lacks_room(self, root: Campaign) -> bool:
-        """Say whether a redo of this campaign, or of one before it, has been turned away."""
-        queues = filter(None, (self._queues.on_tape.get(member.id) for member in root.family))
-        above = root.step and self._lacks_room(root.step.parent)
-        return bool(above) or any(map(self._entrance.has_turned_away, queues))
 
     def _may_revive(self, reader: Reader) -> bool:
         """Say whether a step has yet to see if its parent has taken abandoned tasks up again."""
@@ -271,6 +268,7 @@ class Production:
             self._busy[campaign.id] = own
             self._own_change(own, record)
         self._tell_followers(campaign, record)
+        self._riders.changed(campaign)
         if root.supplies and (shared := self.readers[root.supplies.id].feeder.shared):
             shared.forget()
         if state in (TaskState.HELD, TaskState.UNREADABLE, TaskState.DEFERRED):

@@ -6,8 +6,8 @@ another.
 
 The guard counts on a task to finish once its files are staged. That holds here only while the
 parent's tasks can run, which need no other files. So each task *follows* them: it is held, deferred
-or abandoned for as long as one of them is. It keeps its claims through a redo, unless that
-does not fit beside them. It is then queued with the redo, or each would wait for the other.
+or abandoned for as long as one of them is. It keeps its claims through a redo, even one
+that does not fit beside them: see `riders`.
 """
 
 from collections import deque
@@ -89,7 +89,7 @@ def task_list(parent: TaskBatch, reading: Reading, datasets: Datasets) -> pa.Tab
     return pa.table({"files": files.to_arrow(), "sources": sources})
 
 
-def _prospects(step: Step, keys: Ints) -> Ints:
+def prospects(step: Step, keys: Ints) -> Ints:
     """For each of the step's tasks, return the worst prospects of those whose outputs it reads."""
     (sources, counts), versions = step.sources_of(keys), step.parent.versions
     found = np.zeros(len(sources), np.uint8)
@@ -99,8 +99,9 @@ def _prospects(step: Step, keys: Ints) -> Ints:
         unclaimed = (states >= DEFERRED) | (not (member.active or entering))
         cases = states == COMMITTED, unclaimed, states > OPEN
         its = np.select(cases, (ABLE, UNCLAIMED, STOPPED), ENTERING if entering else ABLE)
-        if member.step and member.active and (waits := unclaimed & member.follows(rows)).any():
-            its[waits] = np.maximum(_prospects(member.step, sources[waits]), ENTERING)
+        if (member.active or entering) and (waits := unclaimed & member.follows(rows)).any():
+            above = prospects(member.step, sources[waits]) if member.step else ABLE
+            its[waits] = np.maximum(above, ENTERING)
         found[at] = its
     found[versions.given_up(sources)] = GIVEN_UP
     return np.asarray(np.maximum.reduceat(found, np.cumsum(counts) - counts))
@@ -114,7 +115,6 @@ class Follower:
         self._due: deque[Ints] = deque()  # rows that may be out of line
         self._cursor: int | None = 0  # the next row of a search for such rows
         self._unsuited: set[int] = set()  # rows that cannot use the present outputs
-        self._lacks_room = False  # a redo that some rows may wait for has been turned away
 
     @property
     def caught_up(self) -> bool:
@@ -127,12 +127,6 @@ class Follower:
             self._cursor = 0
         elif len(rows) and self._cursor != 0:
             self._due.append(rows)
-
-    def note_room(self, *, is_lacking: bool) -> None:
-        if is_lacking and not self._lacks_room:
-            self.consider(None)
-            self._context.wake(self._context.now)
-        self._lacks_room = is_lacking
 
     def superseded(self) -> None:
         """Some outputs are to be made again, and may then suit their tasks."""
@@ -174,9 +168,7 @@ class Follower:
         if not len(rows):
             return
         sources, counts = step.sources_of(step.key.values[rows])
-        theirs = _prospects(step, step.key.values[rows])
-        if self._lacks_room:
-            theirs[theirs == ENTERING] = UNCLAIMED
+        theirs = prospects(step, step.key.values[rows])
         own, follows = campaign.state[rows], campaign.follows(rows)
         lost = any_in_runs(gone(step.parent, sources), counts)
         self._move(rows[(theirs == GIVEN_UP) & (own != ABANDONED)], ABANDONED, "was given up")

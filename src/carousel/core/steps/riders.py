@@ -1,0 +1,89 @@
+"""Runs those tasks of a queued redo that a step with `with_raw` waits for.
+
+The step's task holds its files until its parent's task has run again, and the redo may not fit
+until those files have gone. But the parent's task reads no other file, and ends first. So it needs
+no room, no read and no turn in any proof: it *rides* on the step's task, whose claims all stay.
+
+The redo's other tasks are deferred until it is let in, which makes its riders ordinary tasks. A
+rider that nothing waits for any more goes back to them. A step's own repeated tasks ride likewise,
+on a later step's.
+"""
+
+import numpy as np
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
+from carousel.core.catalog.records import Cause, Phase, TaskFlag, TaskState
+from carousel.core.context import Context
+from carousel.core.plan.demand import Flags, Ints
+from carousel.core.recall.entrance import Entrance
+from carousel.core.steps.cascade import head_of
+from carousel.core.steps.raw import ENTERING, prospects
+from carousel.core.tasks.attempts import TaskQueue
+
+
+class Riders:
+    def __init__(self, context: Context, entrance: Entrance) -> None:
+        self._context, self._entrance = context, entrance
+        self._reviewed: dict[int, set[int]] = {}  # by production: those whose riders are right
+
+    def changed(self, campaign: Campaign) -> None:
+        """Tasks of this campaign may have begun or ceased to wait, or to be waited for."""
+        if self._reviewed and self._reviewed.pop(head_of(campaign).id, None):
+            self._context.wake(self._context.now)
+
+    def review(self, queue: TaskQueue) -> None:
+        """Bring the riders of a redo or a step into line with the tasks that wait for it."""
+        campaign, entrance = queue.campaign, self._entrance
+        if not (queue.id in entrance.in_part or entrance.has_turned_away(queue)):
+            return
+        production = head_of(campaign).id
+        if queue.id in self._reviewed.get(production, ()) or not entrance.is_indexed(queue):
+            return
+        riders = np.flatnonzero(campaign.rides())
+        self._queue_again(campaign, riders[~_awaited(campaign, riders)])
+        waiting = self._waiting(campaign)
+        if (awaited := _awaited(campaign, waiting)).any():
+            self._start(queue, waiting[awaited], waiting[~awaited])
+        self._reviewed.setdefault(production, set()).add(queue.id)
+
+    def _waiting(self, campaign: Campaign) -> Ints:
+        """Return the rows that a redo has added, and that have yet to be let in."""
+        waiting = campaign.follows() & (campaign.state == TaskState.DEFERRED)
+        if campaign is not campaign.root and campaign.facts.phase == Phase.QUEUED:
+            return np.flatnonzero(waiting | (campaign.state <= LAST_CLAIMING))
+        rows = np.flatnonzero(waiting & campaign.active)
+        if len(rows) and (step := campaign.step):
+            return np.asarray(rows[prospects(step, step.key.values[rows]) <= ENTERING])
+        return rows
+
+    def _start(self, queue: TaskQueue, riders: Ints, others: Ints) -> None:
+        context, campaign = self._context, queue.campaign
+        self._entrance.note_riders(queue)
+        context.record(r.OutputsFlagged(context.now, queue.id, r.pack(riders), TaskFlag.RIDES))
+        if len(deferred := riders[campaign.state[riders] == TaskState.DEFERRED]):
+            why = "a step that holds their files waits for them"
+            context.set_tasks(queue.id, deferred, TaskState.OPEN, why, Cause.PARENT)
+        if not campaign.active:
+            self._queue_again(campaign, others[campaign.state[others] <= LAST_CLAIMING])
+            context.set_phase(queue.id, Phase.ACTIVE)
+
+    def _queue_again(self, campaign: Campaign, rows: Ints) -> None:
+        if len(rows):
+            why = "they are queued for room"
+            self._context.set_tasks(campaign.id, rows, TaskState.DEFERRED, why, Cause.PARENT)
+
+
+def _awaited(campaign: Campaign, rows: Ints) -> Flags:
+    """Say for which of these tasks some later step's task waits, with claims of its own."""
+    keys, found = campaign.root.versions.keys(campaign, rows), np.zeros(len(rows), np.bool_)
+    for reader in campaign.root.readers if len(rows) else ():
+        if (step := reader.step) and step.raw and reader.active:
+            is_read, readers, _ = step.readers_of(keys)
+            theirs = step.row.values[readers]
+            state, rides = reader.state[theirs], reader.rides(theirs)
+            waits = state <= LAST_CLAIMING
+            queued = rides | (reader.follows(theirs) & (state == TaskState.DEFERRED))
+            waits[queued] = _awaited(reader, theirs[queued])
+            found[is_read] |= waits
+    return found
