@@ -173,7 +173,9 @@ def _tasks(rng: Random, files: int, share: float, traits: Collection[Trait]) -> 
     if rng.random() < 0.4:
         chosen = sorted(rng.sample(range(files), count))
     width = rng.randint(2, 5) if "joins" in traits else 1
-    starts = range(min(count, OVERLAPPING_TASKS)) if "overlaps" in traits else range(0, count, width)
+    starts = (
+        range(min(count, OVERLAPPING_TASKS)) if "overlaps" in traits else range(0, count, width)
+    )
     tasks = [chosen[start : start + width] for start in starts]
     hot = rng.sample(range(files), rng.randint(1, 3))
     for inputs in tasks:

@@ -106,8 +106,7 @@ def _losses(report: "Report") -> str:
     return (
         f"{held} {count}.\n"
         "Tasks that were committed since will run again, and their first outputs stay on the "
-        "storage nodes.\nStaged files stay, unless the inventory has been corrected or the catalog "
-        "restored since.\n"
+        "storage nodes.\nStaged files stay, but for those that have been corrected since.\n"
         "Campaigns, inventories and decisions since must be given again."
     ) + _forgotten(report)
 

@@ -4,12 +4,14 @@ import random
 
 import pytest
 
+from carousel.core.buffer.validity import are_valid
+from carousel.core.catalog import editions, snapshot
 from carousel.core.catalog import records as r
-from carousel.core.catalog import snapshot
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.protocol import listing
 from carousel.protocol.base import first_id
-from carousel.protocol.storage import StorageHello
-from tests.support.expected_failures import known
+from carousel.protocol.storage import Sharing, StorageHello
+from tests.support.changing_sites import correct
 from tests.support.restores import last_orders
 from tests.support.scheduler import Site, each, inventory, task_table, tidy
 
@@ -18,6 +20,7 @@ class Backups(Site):
     """A site that goes back to real snapshots, and whose nodes remember their last shares."""
 
     def __init__(self, table, **options):
+        self.orders = {}
         super().__init__(table, **options)
         self.blobs = {"inventory": FileBatch(table)}
         self.orders = last_orders(self)
@@ -34,9 +37,11 @@ class Backups(Site):
         floor = first_id(self.engine.context.epoch + 1)
         self.catalog.apply(r.RestoredFromBackup(self.now, floor, lossless=lossless))
         self.fail_over()
+
+    def dial(self):
+        super().dial()
         for _, hello in self.nodes.wire.sent:
-            if isinstance(hello, StorageHello):
-                order = self.orders[hello.name]
+            if isinstance(hello, StorageHello) and (order := self.orders.get(hello.name)):
                 hello.last_share_bytes, hello.last_sharing = order.share_bytes, order.sharing
 
     def staged(self):
@@ -67,25 +72,79 @@ def test_claimed_files_outlast_a_restore(lossless):
     assert max(site.reads.values()) == 1
 
 
-@pytest.mark.parametrize("since", ["a restore", "a correction", "nothing that the nodes remember"])
-def test_they_are_read_again_if_their_ids_may_have_meant_other_bytes(since):
+def test_they_are_read_again_if_the_nodes_remember_nothing():
     site, backup = staging()
-    if since == "a restore":
-        site.restore(backup)
-    elif since == "a correction":
-        site.catalog.site.corrected_floor = site.engine.context.next_id
-        site.fail_over()
-    site.wait(1_000)
     before = site.staged()
     site.restore(backup)
     for _, hello in site.nodes.wire.sent:
-        if isinstance(hello, StorageHello) and since.startswith("nothing"):
-            hello.last_sharing = type(hello.last_sharing)()
+        if isinstance(hello, StorageHello):
+            hello.last_sharing = Sharing()
     site.wait(2_000)
     assert len(before) == len(site.staged()) == 20 and not before.keys() & site.staged().keys()
 
 
-@known("journal/bugs/restore-deletes-claimed-files.md")
+@pytest.mark.parametrize("most_changes", [2, 64])
+def test_of_forgotten_corrections_only_the_corrected_files_are_read_again(
+    monkeypatch, most_changes
+):
+    monkeypatch.setattr(editions, "MAX_CHANGES", most_changes)
+    site, backup = staging()
+    for files in ([3, 4, 11], [7], [19]):
+        correct(site, tidy(20), files)
+        site.wait(1_000)
+    before = site.staged()
+    site.restore(backup)
+    site.wait(2_000)
+    assert len(before) == len(site.staged()) == 20
+    assert {before[copy] for copy in before.keys() - site.staged().keys()} == {3, 4, 7, 11, 19}
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_no_history_of_corrections_and_restores_makes_a_copy_pass_for_other_bytes(
+    monkeypatch, seed
+):
+    """Any backup may be restored, of any branch. Nodes miss events, and may never have deleted."""
+    monkeypatch.setattr(editions, "MAX_CHANGES", 3)
+    monkeypatch.setattr(editions, "MAX_SPANS", 3)
+    draw, table = random.Random(seed), tidy(40)
+    site, early = (Backups(it, pools={"grid": (1, 1)}) for it in (table, table.slice(0, 8)))
+    site.blobs = early.blobs
+    site.restore(early.back_up())
+    site.submit("reco", each(range(8)), seconds=50_000)
+    meant, made = [0] * 8, {}  # the turn that gave each file its bytes; and each copy ever made
+    backups = [(site.back_up(), meant.copy())]
+    for turn in range(1, 25):
+        away = draw.choice([None, None, *site.nodes.storage.values()])
+        if away:
+            away.kill(site.now)
+        match draw.choice(["correct", "add", "restore", "restore"]):
+            case "correct":
+                correct(site, table, [file := draw.randrange(len(meant))])
+                meant[file] = turn
+            case "add":
+                site.blobs[blob := f"files{turn}"] = FileBatch(table.slice(len(meant), 1))
+                site.engine.add_files(site.now, 0, (blob, site.blobs[blob]))
+                site.submit(f"c{turn}", [[len(meant)]], seconds=50_000)
+                meant.append(turn)
+            case "restore":
+                backup, then = draw.choice(backups)
+                site.restore(backup)
+                meant = then.copy()
+        site.wait(draw.choice([1, 200]))
+        for name, node in site.nodes.storage.items():
+            new = [row for row in node.staged.values() if row.copy not in made]
+            made |= {row.copy: (name, row, meant[row.file]) for row in new}
+        if away:
+            away.restart(site.now)
+            site.dial()
+            site.wait(1)
+        for name, row, content in made.values():
+            store = site.engine.scheduler.buffer.stores[site.catalog.node_ids[name]]
+            if are_valid(site.catalog.files, store, listing.pack([row]))[0]:
+                assert content == meant[row.file]
+        backups.append((site.back_up(), meant.copy()))
+
+
 def test_files_from_before_another_restore_outlast_a_second_one_of_the_same_backup():
     site, backup = staging()
     before = site.staged()

@@ -15,13 +15,19 @@ def is_valid(inventory: Files, copy: Copy) -> bool:
     file = copy.file
     if not 0 <= file < len(inventory) or inventory.size.item(file) != copy.size:
         return False
-    return copy.id >= max(copy.store.node.facts.copy_floor, int(inventory.floor[file]))
+    node = copy.store.node.facts
+    voids = node.voids if node.voids and copy.id < node.voids[-1].floor else ()
+    if voids and any(copy.id < v.floor and v.first_file <= file <= v.last_file for v in voids):
+        return False
+    return copy.id >= max(node.copy_floor, int(inventory.floor[file]))
 
 
 def are_valid(inventory: Files, store: Store, rows: Rows) -> Flags:
     files = rows["file"].astype(np.intp)
     valid = are_known(inventory, files) & (look_up(inventory.size, files) == rows["size"])
     floor = np.maximum(look_up(inventory.floor, files), store.node.facts.copy_floor)
+    for void in store.node.facts.voids:
+        valid &= (rows["copy"] >= void.floor) | (files < void.first_file) | (files > void.last_file)
     return np.asarray(valid & (rows["copy"] >= floor))
 
 

@@ -4,6 +4,9 @@ from typing import Literal
 
 import msgspec
 
+from carousel.core.catalog import editions
+from carousel.protocol.storage import Void
+
 
 class Node(msgspec.Struct):
     """A storage node, as the catalog knows it."""
@@ -26,12 +29,16 @@ class Node(msgspec.Struct):
     backup_copy_floor: int = 0  # meanwhile: the `copy_floor` that it gets back if it is vouched for
     rack: str = ""  # these two as in the latest NodeJoined
     takes_outputs: bool = True
+    voids: list[Void] = []  # further copies that are never used, the highest floor last
 
-    def keep_copies(self, files_edition: int | None, backup_files_edition: int) -> None:
-        """After a restore, keeps its copies if it has known no later meaning of the files' ids than
-        the backup's. They may be far along the sweep, so they go if they are in the way.
+    def keep_copies(self, voids: list[Void]) -> None:
+        """Use its copies from before a restore, but for these. They may be far along the sweep, so
+        they go if they are in the way.
         """
-        vouched = files_edition is not None and files_edition <= backup_files_edition
-        if vouched and self.copy_floor > self.backup_copy_floor:
+        if self.copy_floor > self.backup_copy_floor:
             self.write_off_floor = max(self.write_off_floor, self.copy_floor)
             self.copy_floor = self.backup_copy_floor
+            self.voids = editions.above(self.copy_floor, self.voids + voids)
+
+    def all_voids(self) -> tuple[Void, ...]:
+        return Void(self.copy_floor, 0, editions.NO_LAST_FILE), *self.voids

@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 from carousel.protocol.base import Row
 from carousel.protocol.commands import CampaignSpec, Destination, PersonRole, Redo, SetHook
 from carousel.protocol.people import Notice
+from carousel.protocol.storage import Void
 from carousel.protocol.tape import MAIN
 from carousel.protocol.worker import Exceeded, Result
 from carousel.units import duration
@@ -323,6 +324,7 @@ class ShareChanged(Record):
     sharing_edition: int = 0  # of that `Sharing`; or, if a known share is lowered, the new one
     files_edition: int | None = None  # likewise of that `Sharing`
     restarted: bool = False  # since it was given that share, so its disk may be an old one
+    voids: list[Void] | None = None  # if that edition stems from the backup's: see `editions`
 
 
 class SharesKnown(Record):

@@ -9,10 +9,10 @@ from typing import Any, TypeVar, cast, get_args
 import msgspec
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from carousel import units
-from carousel.core.catalog import deliveries, failure_groups, history, notes, outputs
+from carousel.core.catalog import deliveries, editions, failure_groups, history, notes, outputs
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import Bulk, EnclosedTasks, FileBatch, TaskBatch
 from carousel.core.catalog.campaign import (
@@ -35,6 +35,7 @@ from carousel.core.catalog.shelf import Medium
 from carousel.core.catalog.steps import Ints
 from carousel.errors import NotFound
 from carousel.protocol.commands import SUPPLIER_SUFFIX, SUPPLY
+from carousel.protocol.storage import FilesChange
 from carousel.protocol.tape import MAIN
 from carousel.protocol.worker import Result
 
@@ -76,11 +77,17 @@ class SiteFacts(msgspec.Struct):
     corrected_floor: int = 0  # of the latest FilesCorrected
     backup_files_edition: int = 0  # `files_edition` just before the latest restore
     reliefs: dict[str, r.TapeRelieved] = {}  # the latest, by library
+    files_changes: list[FilesChange] = []  # see `editions`
 
     @property
     def files_edition(self) -> int:
         """A number that rises whenever a file's id may come to mean other bytes."""
         return max(self.restored_floor, self.corrected_floor)
+
+    def end_edition(self, firsts: ArrayLike, lasts: ArrayLike) -> None:
+        """Note that the ids from each of the `firsts` to its last may now mean other bytes."""
+        change = FilesChange((self.files_edition,), editions.spans_of(firsts, lasts))
+        self.files_changes = editions.with_change(self.files_changes, change)
 
 
 class Catalog:
@@ -345,7 +352,8 @@ class Catalog:
 
     def _files_corrected(self, record: r.FilesCorrected) -> None:
         resized, growth = self._resized_by(record)
-        self.files.correct(cast(FileBatch, self._attached.pop(record.blob)), record.floor)
+        self.files.correct(batch := cast(FileBatch, self._attached.pop(record.blob)), record.floor)
+        self.site.end_edition(ids := np.asarray(batch.ids), ids)
         self.site.corrected_floor = record.floor
         for campaign, tasks, files in self.reading(resized):
             state, facts = campaign.state[tasks], campaign.facts
@@ -668,7 +676,11 @@ class Catalog:
             if record.restarted:
                 site.learned_doubt_bytes = max(site.learned_doubt_bytes, counted_bytes)
             site.learned_total_bytes = max(site.learned_total_bytes, record.total_bytes)
-            node.keep_copies(record.files_edition, site.backup_files_edition)
+            known = record.files_edition
+            if known is not None and known <= site.backup_files_edition:
+                node.keep_copies([])
+            elif record.voids is not None:
+                node.keep_copies(record.voids)
         node.share_bytes, node.share_known = record.share_bytes, True
 
     def _shares_known(self, _: r.SharesKnown) -> None:
@@ -769,6 +781,7 @@ class Catalog:
 
     def _restored(self, record: r.RestoredFromBackup) -> None:
         self.site.backup_files_edition = self.site.files_edition
+        self.site.end_edition([len(self.files)], [editions.NO_LAST_FILE])
         self.site.restored_floor, self.site.learned_doubt_bytes = record.floor, 0
         self.site.learned_bytes = None if record.keeps_shares else 0
         self.site.learned_edition, self.site.sharing_edition = 0, record.floor

@@ -3,6 +3,9 @@
 import math
 from collections.abc import Callable, Iterable
 
+from msgspec.structs import replace
+
+from carousel.core.catalog import editions
 from carousel.core.catalog import records as r
 from carousel.core.catalog.node import Node
 from carousel.core.context import Context
@@ -94,8 +97,9 @@ class Roster:
         held_bytes = int(staged_in(hello)["size"].sum()) + sum([c.size for c in hello.arriving])
         share_bytes = max(hello.last_share_bytes or 0, held_bytes)
         told = sharing.total_bytes, sharing.edition, sharing.files_edition
-        restarted = not hello.share_bytes
-        context.record(r.ShareChanged(context.now, facts.id, share_bytes, *told, restarted))
+        restarted, site = not hello.share_bytes, context.catalog.site
+        voids = editions.voids_since(site.backup_files_edition, sharing, site.restored_floor)
+        context.record(r.ShareChanged(context.now, facts.id, share_bytes, *told, restarted, voids))
 
     def _enrol(self, names: Iterable[str]) -> None:
         """Nodes that a backup lacks count as written off, so that they are waited for, shown and
@@ -252,7 +256,8 @@ class Roster:
         # After the cap was lowered, the others may hold more than it leaves for them.
         left_bytes = max(facts.share_bytes + min(spare_bytes, 0), 0)
         floor = context.catalog.site.read_floor
-        order = SetShare(min(left_bytes, due_bytes), floor, self._sharing, node.spared)
+        sharing = replace(self._sharing, voids=facts.all_voids())
+        order = SetShare(min(left_bytes, due_bytes), floor, sharing, node.spared)
         # Work may come, or the target rise again, before the node has answered.
         node.granted_bytes = min(node.granted_bytes, order.share_bytes)
         _set_usable(node)

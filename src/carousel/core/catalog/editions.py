@@ -1,0 +1,58 @@
+"""Which staged copies outlast a restore.
+
+A copy is known by its file's id, and a correction or a restore can make an id mean other bytes.
+Each begins a new *edition* of the files. Nodes remember which ids the latest ones changed, so a
+catalog that has forgotten them can void just those copies.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from carousel.protocol.storage import FilesChange, Sharing, Void
+
+MAX_CHANGES = 64  # that nodes are told of one by one
+MAX_SPANS = 64  # of ids in each. Past that, the nearest ones are joined
+NO_LAST_FILE = 2**31 - 1
+
+Span = tuple[int, int]  # the first file's id, and the last one's
+
+
+def spans_of(firsts: ArrayLike, lasts: ArrayLike) -> tuple[Span, ...]:
+    """Return a few spans that cover all of these, and as few other ids as they can."""
+    order = np.argsort(firsts := np.asarray(firsts, np.int64))
+    firsts, lasts = firsts[order], np.maximum.accumulate(np.asarray(lasts, np.int64)[order])
+    gaps = firsts[1:] - lasts[:-1]
+    cuts = np.flatnonzero(gaps > 1)
+    cuts = np.sort(cuts[np.argsort(-gaps[cuts], kind="stable")[: MAX_SPANS - 1]])
+    starts, ends = np.r_[firsts[:1], firsts[cuts + 1]], np.r_[lasts[cuts], lasts[-1:]]
+    return tuple(zip(starts.tolist(), ends.tolist(), strict=True))
+
+
+def with_change(changes: list[FilesChange], change: FilesChange) -> list[FilesChange]:
+    """Add a change. If they are then too many, the oldest two count as one."""
+    if len(changes) < MAX_CHANGES:
+        return [*changes, change]
+    first, second, *rest = changes
+    spans = spans_of(*zip(*first.spans, *second.spans, strict=True))
+    return [FilesChange(first.since + second.since, spans), *rest, change]
+
+
+def voids_since(edition: int, remembered: Sharing, restored_floor: int) -> list[Void] | None:
+    """Return those of a node's copies that may not have the bytes which this edition means. Return
+    None if the edition that the node remembers does not stem from it.
+    """
+    spans: list[Span] | None = None
+    for change in remembered.changes:
+        if spans is not None or edition in change.since:
+            spans = [*(spans or ()), *change.spans]
+    if spans is None:
+        return None
+    joined = spans_of([first for first, _ in spans], [last for _, last in spans])
+    return [*remembered.voids, *(Void(restored_floor, *span) for span in joined)]
+
+
+def above(floor: int, voids: Iterable[Void]) -> list[Void]:
+    """Return those that void any copy above this floor, the highest last."""
+    return sorted({void for void in voids if void.floor > floor})
