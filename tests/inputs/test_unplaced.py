@@ -8,6 +8,7 @@ from carousel.config import TapeConfig
 from carousel.errors import BadInput, Conflict
 from carousel.inputs import comparison, inventory, unplaced
 from carousel.inputs.archive import Archive
+from carousel.inputs.libraries import Shelving
 
 TB = 10**12
 
@@ -195,10 +196,18 @@ def test_files_that_have_grown_keep_their_positions_only_as_guesses(cluster):
     assert cluster["order"] == [unplaced.GUESSED, unplaced.GUESSED, None]
 
 
-IMPLIED = pytest.mark.xfail(strict=True, reason="a row in main looks like one with no library")
+@pytest.mark.parametrize(
+    ("cell", "library", "moves"), [("", None, False), ("main", None, True), ("", "main", True)]
+)
+def test_a_correction_moves_a_file_to_main_only_by_name(cluster, tmp_path, cell, library, moves):
+    cluster.sites["east"] = cluster.sites["main"]
+    cluster.scan(("/a", 5, -1), library="east")
+    (path := tmp_path / "fixed.csv").write_text(f"file,library,size\n/a,{cell},6\n")
+    cluster.offer(inventory.read(path, None, Shelving(cluster.sites, library)), correct=True)
+    assert cluster["cartridge"][0].startswith("unknown#" if moves else "east:")
 
 
-@pytest.mark.parametrize("prefix", ["west:", pytest.param("", marks=IMPLIED)])
+@pytest.mark.parametrize("prefix", ["west:", ""])
 def test_a_correction_moves_a_file_with_no_cartridge_to_another_library(cluster, prefix):
     cluster.sites |= dict.fromkeys(["east", "west"], cluster.sites["main"])
     cluster.scan(("/a", 5, -1), ("/b", 5, -1), ("/c", 5, 10), library="east")

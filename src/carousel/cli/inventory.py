@@ -27,9 +27,7 @@ SPREAD = ("cartridges", "datasets")  # two rows may count the same one
 ListingArgument = Annotated[
     Path, typer.Argument(help="CSV, Parquet, CTA's JSON listing, or a folder of them.")
 ]
-LibraryOption = Annotated[
-    str, typer.Option(metavar="NAME", help="The library of the rows that name none.")
-]
+LIBRARY = typer.Option(metavar="NAME", help="The library of the rows that name none.")
 PathsOption = Annotated[
     Path | None, typer.Option(metavar="FILE", help="For CTA: the path of each disk id.")
 ]
@@ -44,7 +42,7 @@ def add(
             "--unchanged", help="Your word that known files with no checksum have the same content."
         ),
     ] = False,
-    library: LibraryOption = MAIN,
+    library: Annotated[str, LIBRARY] = MAIN,
     second_copies: Annotated[
         bool, typer.Option("--second-copies", help="Known files keep their first copies.")
     ] = False,
@@ -133,7 +131,7 @@ def _tell_of_differing(done: "Scanned", path: Path) -> None:
 def correct(
     inventory: ListingArgument,
     paths: PathsOption = None,
-    library: LibraryOption = MAIN,
+    library: Annotated[str | None, LIBRARY] = None,
     dry_run: DryRunOption = False,
     yes: YesOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,

@@ -294,7 +294,7 @@ class AsyncClient:
         inventory: "Path | str | pa.Table",
         paths: Path | str | None = None,
         dry_run: bool = False,
-        library: str = MAIN,
+        library: str | None = None,
     ) -> Outcome:
         """As `add_inventory`, but a file may have another content. Its tasks then start anew."""
         request = api.InventoryRequest(upload="", verb="correct", dry_run=dry_run)
@@ -343,7 +343,7 @@ class AsyncClient:
         inventory: "Path | str | pa.Table",
         paths: Path | str | None,
         request: api.InventoryRequest,
-        library: str = MAIN,
+        library: str | None = None,
         second_copies: bool = False,
     ) -> Outcome:
         from carousel.inputs.inventory import locate, read
@@ -351,7 +351,7 @@ class AsyncClient:
 
         inventory, paths = _as_path(inventory), _as_path(paths)
         shelving = Shelving(self.site.cluster.libraries, library, second_copies)
-        if not isinstance(inventory, Path) and (library != MAIN or second_copies):
+        if not isinstance(inventory, Path) and (library not in (None, MAIN) or second_copies):
             raise BadInput("`library` and `second_copies` go with a file, not with a table")
         if len(shelving.known) > 1:
             await self._require_libraries(shelving.known)

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from carousel.errors import BadInput, Conflict, NotFound
 from carousel.inputs import cta, layout, unplaced, values
-from carousel.inputs.libraries import Shelving, shelved
+from carousel.inputs.libraries import Shelving, names_libraries, shelved
 from carousel.inputs.lookup import ABSENT, repeated, rows_of
 from carousel.inputs.source import Row, Source, quoted, shown
 from carousel.inputs.tables import FILE_NAMES, Columns, read_table
@@ -38,6 +38,7 @@ WITH_ORDERS = pa.schema([*SCHEMA, *(pa.field(name, pa.int64()) for name in ORDER
 _STATED_BASES: dict[str, values.Base] = {"adler32_hex": 16, "adler32_decimal": 10}
 _OFFSET_BITS = 41  # of an order that stands for SECTION+OFFSET: a section may have 2 TB
 _ESTIMATED = {b"carousel.positions": b"estimated"}
+_LIBRARIES_NAMED = {b"carousel.libraries": b"named"}
 
 COLUMNS = Columns(
     {
@@ -90,8 +91,12 @@ _TIMES = Columns(
 def read(path: Path, paths: Path | None = None, shelving: Shelving | None = None) -> pa.Table:
     """Read a table, or CTA's listing (or a folder of them) with `paths`, its table of paths."""
     source, cells = _cells(path, paths)
-    cells = shelved(source, cells, shelving or Shelving())
-    return _from_cells(path, source, cells)
+    is_named = names_libraries(cells, shelving := shelving or Shelving())
+    cells = shelved(source, cells, shelving)
+    table = _from_cells(path, source, cells)
+    if is_named and table["position"].null_count:
+        return table.replace_schema_metadata((table.schema.metadata or {}) | _LIBRARIES_NAMED)
+    return table
 
 
 def read_with_places(path: Path) -> pa.Table:
@@ -411,7 +416,9 @@ def compare(
     offer = offer.with_columns(ids).filter(ids != ABSENT)
     both = offer.hstack(held.select(pl.exclude("file").name.prefix("old_"))[offer["id"]])
     both = both.with_columns(lone=pl.col("second_cartridge").is_null())
-    both = unplaced.with_known_places(both.with_columns(values.look(both["old_dataset"])), correct)
+    both = both.with_columns(values.look(both["old_dataset"]))
+    is_named = _LIBRARIES_NAMED.items() <= (offered.schema.metadata or {}).items()
+    both = unplaced.with_known_places(both, correct, is_named)
     stays = listed(known)
     other = ~stays[both["id"].to_numpy()]
     if correct:

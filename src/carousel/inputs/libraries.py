@@ -14,8 +14,15 @@ class Shelving(NamedTuple):
     """What is known of a listing beside its own columns."""
 
     known: Collection[str] = (MAIN,)  # the libraries that there are
-    library: str = MAIN  # of the rows that name none
+    library: str | None = None  # of the rows that name none; by default `main`
     second: bool = False  # it lists second copies
+
+
+def names_libraries(cells: pl.DataFrame, shelving: Shelving) -> bool:
+    """Say whether no row is in `main` only because nothing says where it is."""
+    places = pl.col("^(cartridge|library)$").cast(pl.String).replace("", None)
+    named = pl.coalesce(places, pl.lit(shelving.library, pl.String)).is_not_null()
+    return bool(cells.select(named.all()).item())
 
 
 def shelved(source: Source, cells: pl.DataFrame, shelving: Shelving) -> pl.DataFrame:
@@ -24,13 +31,13 @@ def shelved(source: Source, cells: pl.DataFrame, shelving: Shelving) -> pl.DataF
     def unknown(name: str) -> str:
         return f"there is no library {shown(name)}, only {', '.join(shelving.known)}"
 
-    if shelving.library not in shelving.known:
-        raise NotFound(unknown(shelving.library))
+    if (default := shelving.library or MAIN) not in shelving.known:
+        raise NotFound(unknown(default))
     if shelving.second:
         cells = cells.with_columns(copy=pl.lit(2, pl.Int64))
     if len(shelving.known) == 1:  # a site's listing may name its own robots
         return cells
-    library, prefixes = pl.lit(shelving.library), {it: qualified(it, "") for it in shelving.known}
+    library, prefixes = pl.lit(default), {it: qualified(it, "") for it in shelving.known}
     cells = cells.with_columns(
         cartridge=pl.coalesce(
             pl.col("^cartridge$").cast(pl.String).replace("", None), pl.lit(TRANCHE)

@@ -116,11 +116,11 @@ def covers(vague: str, other: str) -> pl.Expr:
     return two.is_not_null() & ((one == two) | (in_tranche(f"{vague}cartridge") & same_library))
 
 
-def with_known_places(both: pl.DataFrame, correct: bool) -> pl.DataFrame:
+def with_known_places(both: pl.DataFrame, correct: bool, names_libraries: bool) -> pl.DataFrame:
     """Give each offered copy with no position the place that its entry, in `old_*`, has for it.
 
     A file that is only said to be somewhere in another library has a second copy there, unless
-    the listing is to `correct` it. It then moves, but not to `main`, which a row may only imply.
+    the listing is to `correct` it. It then moves, but to `main` only if no row just implies that.
     """
     if not (both["position"].has_nulls() or both["second_position"].has_nulls()):
         return both
@@ -133,7 +133,7 @@ def with_known_places(both: pl.DataFrame, correct: bool) -> pl.DataFrame:
     sole = pl.col("second_cartridge").is_null() & pl.col("position").is_null()
     known = covers("", "old_") | covers("", "old_second_")
     further = sole & in_tranche("cartridge") & ~known
-    moves = _library(pl.col("cartridge")).is_not_null() & correct
+    moves = (_library(pl.col("cartridge")).is_not_null() | names_libraries) & correct
     both = both.with_columns(
         *take("second_", "", further & pl.col("old_second_cartridge").is_null() & (not correct)),
         *take("", "old_", (further & ~moves) | (sole & known)),
