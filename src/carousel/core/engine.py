@@ -215,8 +215,10 @@ class Engine(Generic[S]):
                 change = groups.change(self.context.catalog, now, command)
                 self._carry_out(request, change, command.dry_run)
             elif isinstance(command, HookCommand):
-                by_owner = self.signer.current and self.signer.current.by_owner
-                change = self.notices.change(command, "owner" if by_owner else "operator")
+                by = self.signer.current
+                change = self.notices.change(
+                    command, (by.person or "") if by and by.by_owner else None
+                )
                 self._carry_out(request, change, command.dry_run)
             else:
                 self._controls.command(request, command, tasks)

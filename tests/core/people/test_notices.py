@@ -9,7 +9,6 @@ from carousel.core.people.notices import MAX_HOOKS, MAX_QUEUED, REDISCOVERY_S
 from carousel.errors import TooLarge
 from carousel.protocol import commands as c
 from carousel.protocol.alarms import Alarm
-from tests.support.expected_failures import known
 from tests.support.watched import Watched
 
 DOWN = Alarm("tape_down", "", "the tape service is away")
@@ -59,9 +58,7 @@ def test_a_hook_that_fell_far_behind_still_hears_of_every_end(core):
     assert heard == list(ended)
 
 
-@pytest.mark.parametrize(
-    "other", ["operator", pytest.param("owner", marks=known("the owners share one limit"))]
-)
+@pytest.mark.parametrize("other", [None, "bob"])
 def test_an_owners_hooks_leave_others_theirs(core, other):
     def add(name, maker):
         for record in core.engine.notices.change(c.SetHook(name=name, url="http://h"), maker)[1]:
@@ -69,7 +66,7 @@ def test_an_owners_hooks_leave_others_theirs(core, other):
 
     with pytest.raises(TooLarge):
         for number in range(MAX_HOOKS + 1):
-            add(f"h{number}", "owner")
+            add(f"h{number}", "ann")
     with suppress(TooLarge):
         add("pager", other)
     assert "pager" in core.catalog.site.hooks.by_name

@@ -16,6 +16,7 @@ class Hook(msgspec.Struct):
     alarms: list[Alarm] = []  # that were raised, and have not been cleared
     queue: list[Notice] = []
     maker: r.HookMaker = "unknown"
+    owner: str | None = None
 
     def has_filter_of(self, spec: SetHook) -> bool:
         return (self.spec.campaign, self.spec.on) == (spec.campaign, spec.on)
@@ -31,8 +32,8 @@ class Hooks(msgspec.Struct):
                 if hook and hook.has_filter_of(spec):
                     hook.spec = spec  # a mended address gets what the wrong one missed
                 else:
-                    self.by_name[spec.name] = Hook(spec, set(record.ended))
-                self.by_name[spec.name].maker = record.maker
+                    hook = self.by_name[spec.name] = Hook(spec, set(record.ended))
+                hook.maker, hook.owner = record.maker, record.owner
             case r.HookRemoved():
                 del self.by_name[record.hook]
             case r.NoticesQueued():

@@ -637,6 +637,7 @@ class HookSet(Record):
     spec: SetHook
     ended: list[str]  # campaigns of whose end it need not be told
     maker: HookMaker = "unknown"
+    owner: str | None = None  # who made it, if that was an owner
 
 
 class HookRemoved(Record):

@@ -24,6 +24,7 @@ from carousel.protocol.status import CampaignStatus, Status
 from carousel.units import count
 
 MAX_HOOKS = 200  # of the owners together, and as many of the operators
+SURE_HOOKS = 10  # that each owner may have, however many the others have
 MAX_QUEUED = 200  # for one hook. Past it, the hook later hears how things stand by then
 RAISE_AFTER_S = 5  # an alarm that passes sooner is no news
 CLEAR_AFTER_S = 10  # and one that is back sooner never left
@@ -48,11 +49,12 @@ class Notices:
             raise NotFound(f"no hook is named {name!r}: `carousel notify list` has the names")
         return self.hooks[name]
 
-    def change(self, command: HookCommand, maker: r.HookMaker = "operator") -> Change:
+    def change(self, command: HookCommand, owner: str | None = None) -> Change:
+        """Return what an `owner`'s command changes, or else an operator's."""
         now, name = self._context.now, command.name
         match command:
             case c.SetHook():
-                return self._set(replace(command, dry_run=False, on=sorted(set(command.on))), maker)
+                return self._set(replace(command, dry_run=False, on=sorted(set(command.on))), owner)
             case c.RemoveHook():
                 return f"the hook {name} is gone", [r.HookRemoved(now, name)] * (name in self.hooks)
             case c.TestHook():
@@ -62,15 +64,20 @@ class Notices:
                 notice = self._notice(event="test", text=f"This is a test of the hook {name}")
                 return what, [r.NoticesQueued(now, name, [notice])]
 
-    def _set(self, spec: c.SetHook, maker: r.HookMaker) -> Change:
+    def _set(self, spec: c.SetHook, owner: str | None) -> Change:
         catalog, known = self._context.catalog, self.hooks.get(spec.name)
         if (spec.url is None) == (spec.program is None):
             raise BadInput("a hook is either a webhook's URL or a command")
         if spec.program and not spec.program[0]:
             raise BadInput("the first word of the hook's command is empty")
+        maker: r.HookMaker = "operator" if owner is None else "owner"
         alike = sum((hook.maker == "owner") == (maker == "owner") for hook in self.hooks.values())
-        if not known and alike >= MAX_HOOKS:
-            raise TooLarge(f"the {maker}s have {MAX_HOOKS} hooks, which is the limit: remove one")
+        own = alike if owner is None else sum(hook.owner == owner for hook in self.hooks.values())
+        if not known and alike >= MAX_HOOKS and own >= SURE_HOOKS:
+            whose = "" if owner is None else f" for one who has {SURE_HOOKS} of them"
+            raise TooLarge(
+                f"the {maker}s have {MAX_HOOKS} hooks, which is the limit{whose}: remove one"
+            )
         about = "every campaign" if spec.campaign is None else catalog.campaign(spec.campaign).name
         what = f"{spec.name} is told of {' and '.join(spec.on)}, for {about}"
         if known and known.spec == spec and known.maker in (maker, "unknown"):
@@ -82,9 +89,10 @@ class Notices:
             if campaign.sealed
             or all(member.ended and not self._owed(member) for member in _account(campaign))
         ]
+        record = r.HookSet(self._context.now, spec, ended, maker, owner)
         if known and not known.has_filter_of(spec):
-            return self._refilter(known, r.HookSet(self._context.now, spec, ended, maker), what)
-        return what, [r.HookSet(self._context.now, spec, ended, maker)]
+            return self._refilter(known, record, what)
+        return what, [record]
 
     def _refilter(self, old: Hook, anew: r.HookSet, what: str) -> Change:
         """The hook begins anew, but with those of its waiting notices that it still wants. Of the
