@@ -22,14 +22,29 @@ def test_a_huge_repeated_cell_is_refused_however_many_rows_it_has(tmp_path):
         tables.upload_weight(path, 1_000)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/sizes-that-remain.md"
-)
-def test_a_huge_cell_is_refused_in_any_encoding(tmp_path):
-    table, encoding = pa.table({"name": ["x" * 100_000] * 100}), {"name": "DELTA_BYTE_ARRAY"}
-    pq.write_table(table, tmp_path / "upload", use_dictionary=False, column_encoding=encoding)
-    with pytest.raises(BadInput):
-        tables.upload_weight(tmp_path / "upload", 1_000)
+@pytest.mark.parametrize("read", [tables.read_upload, lambda it: next(tables.upload_parts(it))])
+def test_a_huge_cell_is_refused_in_any_encoding(tmp_path, monkeypatch, read):
+    def upload(cell):
+        table, encoding = pa.table({"name": [cell] * 1_000}), {"name": "DELTA_BYTE_ARRAY"}
+        pq.write_table(
+            table, path := tmp_path / "up", use_dictionary=False, column_encoding=encoding
+        )
+        return path
+
+    assert read(upload("x" * 4_096)).num_rows == 1_000
+    unpacked, require_short = [], tables._require_short
+    monkeypatch.setattr(tables, "UNPACKED_BYTES", 10**6)
+    monkeypatch.setattr(
+        tables,
+        "_require_short",
+        lambda name, lengths: (
+            unpacked.append(lengths.sum().as_py()),
+            require_short(name, lengths),
+        ),
+    )
+    with pytest.raises(BadInput, match="longer than 4,096 bytes"):
+        read(upload("x" * 100_000))
+    assert sum(unpacked) <= 10**6
 
 
 def named(count: int) -> dict:

@@ -22,6 +22,7 @@ UPLOAD_PART_ROWS = 2**20
 MAX_UPLOAD_COLUMNS = 16
 ROW_BYTES = 200  # of an ordinary row of an upload, unpacked
 FEW_ROWS = 1_000  # are read at once, and without Arrow's threads
+UNPACKED_BYTES = 2**28  # at a time, of text that has yet to be measured
 MAPPED_BYTES = 2**16  # smaller files are read: a process may have only some 65,000 mappings
 
 
@@ -140,13 +141,36 @@ def _text_bytes(batch: pa.RecordBatch) -> int:
         if not pa.types.is_dictionary(column.type):
             continue  # decimals
         lengths = pc.binary_length(column.dictionary)
-        if (pc.max(lengths).as_py() or 0) > MAX_FILE_NAME_BYTES:
-            raise BadInput(
-                f"the upload's column {name!r} has a cell that is longer than "
-                f"{MAX_FILE_NAME_BYTES:,} bytes"
-            )
+        _require_short(name, lengths)
         size_bytes += pc.sum(lengths.take(column.indices)).as_py() or 0
     return size_bytes
+
+
+def _require_short(column: str, lengths: pa.Array) -> None:
+    if (pc.max(lengths).as_py() or 0) > MAX_FILE_NAME_BYTES:
+        raise BadInput(
+            f"the upload's column {column!r} has a cell that is longer than "
+            f"{MAX_FILE_NAME_BYTES:,} bytes"
+        )
+
+
+def _measure_deltas(file: pq.ParquetFile) -> None:
+    """Refuse a huge cell in delta-encoded text. Each cell may be as long as all that is stored for
+    its column, so only a few are unpacked at a time.
+    """
+    for number in range(file.metadata.num_row_groups):
+        group = file.metadata.row_group(number)
+        for chunk in map(group.column, range(group.num_columns)):
+            cells = max(UNPACKED_BYTES // max(chunk.total_uncompressed_size, 1), 1)
+            if "DELTA_BYTE_ARRAY" not in chunk.encodings or chunk.physical_type != "BYTE_ARRAY":
+                continue
+            name = chunk.path_in_schema
+            if chunk.num_values - group.num_rows > cells:  # one row might have them all
+                raise BadInput(f"write the upload's lists, {name!r}, without delta encoding")
+            for batch in file.iter_batches(cells, [number], [name], use_threads=False):
+                column = batch.column(0)
+                texts = column.flatten() if pa.types.is_large_list(column.type) else column
+                _require_short(name, pc.binary_length(texts.cast(pa.large_binary())))
 
 
 def _require_plain(schema: pa.Schema) -> None:
@@ -173,12 +197,14 @@ def _checked(table: pa.Table) -> pa.Table:
 
 def read_upload(path: Path) -> pa.Table:
     with _upload(path) as file:
+        _measure_deltas(file)
         return _checked(file.read())
 
 
 def upload_parts(path: Path, rows: int | None = None) -> Iterator[pa.Table]:
     """There is at least one."""
     with _upload(path) as file:
+        _measure_deltas(file)
         if file.metadata.num_rows <= min(rows or UPLOAD_PART_ROWS, FEW_ROWS):
             yield _checked(file.read(use_threads=False))
             return
