@@ -6,7 +6,6 @@ from dataclasses import replace
 from random import Random
 
 import numpy as np
-import pytest
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
@@ -103,10 +102,11 @@ class Walk:
 
 
 def test_no_claim_is_withdrawn_unasked_and_all_ends():
-    seen = sum((Walk(seed).run() for seed in range(6)), Counter())
-    assert seen["riders of a redo"] and seen["riders of a step"]
+    seen = sum((Walk(seed).run() for seed in (16, 24, 40, 131, 141)), Counter())
+    assert seen["riders of a redo"] and seen["riders of a step"] and seen["riders queued again"]
 
 
-@pytest.mark.parametrize("seed", [0])
-def test_riders_run_under_faults(seed):
-    assert CrowdedRedoTrial(seed).run()["riders of a redo"]
+def test_riders_run_under_faults():
+    """Under one seed in ten has a redo that is turned away while a step waits for it."""
+    trials = (CrowdedRedoTrial(n, libraries=n % 5 == 0, requests=True) for n in (0, 30, 54, 60))
+    assert sum((trial.run() for trial in trials), Counter())["riders of a redo"]

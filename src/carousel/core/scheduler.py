@@ -258,8 +258,6 @@ class Scheduler(Observed):
     def _settle_failures(self) -> None:
         self.blame.advance()
         self.production.advance(workers_known=not self.awaits_workers)
-        if not self.buffer.taking_in:
-            self.media.advance(self.buffer.by_file)
         if self.workforce.changed:
             self.workforce.count_slots()
             self.admission.requests.review_workers()
@@ -272,8 +270,8 @@ class Scheduler(Observed):
             self.entrance.reach_again()
             admission.reconsider()
         self.entrance.advance()
-        if not self.buffer.taking_in:  # what has just been let in may claim a retired file
-            self.media.check_new_claims(self.buffer.by_file)
+        if not self.buffer.taking_in:  # between the step's last new claim and its first read
+            self.media.advance(self.buffer.by_file)
         self._order_reads()
         self._preemption_due |= self.replanner.found_blockers() or self.yielding.is_due
         if (self._preemption_due or admission.lack is not lack) and not self.awaits_workers:

@@ -216,25 +216,71 @@ def test_a_redo_of_the_parent_keeps_the_files_that_wait_for_the_step(tasks, slow
     assert site.reads.total() == FILES
 
 
-def redo_that_does_not_fit():
+def redo_that_does_not_fit(slow="reco", **redo):
     """Each task shares two of its three files with the next, and the buffer holds four."""
     site = Works(16, shares=(2, 1, 1))
     site.head("calib", tasks := [[n, n + 1, n + 2] for n in range(14)])
-    site.step("reco", "calib", RAW, 200)
-    site.wait(2_000)
-    site.redo("calib", site.kept("calib"))
+    site.step("reco", "calib", RAW, 200 if slow == "reco" else 5)
+    if slow == "third":
+        site.step("third", "reco", RAW, 200)
+    site.until(lambda: len(site.kept(slow)) == 6)
+    site.tell(slow, "pause")
+    site.wait(500)
+    site.held = staged(site)
+    site.answer = site.redo("calib", site.kept("calib"), **redo)
     return site, tasks
 
 
-def test_a_redo_that_does_not_fit_beside_the_step_s_claims_ends():
-    ends_whole(*redo_that_does_not_fit())
+def staged(site):
+    return {copy for node in site.nodes.storage.values() for copy in node.staged}
 
 
-def test_a_redo_that_does_not_fit_beside_the_step_s_claims_withdraws_none():
-    site, _ = redo_that_does_not_fit()
-    site.settle()
+@pytest.mark.parametrize("slow", ["reco", "third"])
+def test_a_redo_that_does_not_fit_beside_the_step_s_claims_withdraws_none(slow):
+    site, tasks = redo_that_does_not_fit(slow)
+    assert "queued, with no claims" in site.answer.message
+    site.wait(5)
+    site.restart()
+    site.wait(1_000)
+    assert site.held and site.held <= staged(site)
+    assert 0 < site.catalog.campaign("fix").facts.counts[TaskState.COMMITTED] < 4
+    site.tell(slow, "resume")
+    ends_whole(site, tasks)
     changes = [it for batch in site.batches for it in batch if isinstance(it, TasksChanged)]
-    assert changes and TaskState.DEFERRED not in {change.state for change in changes}
+    deferred = {it.campaign for it in changes if it.state == TaskState.DEFERRED}
+    assert deferred == {site.catalog.campaign("fix").id}  # before it had any claims
+
+
+def test_a_paused_step_that_keeps_a_redo_out_is_named_and_may_yield():
+    site, tasks = redo_that_does_not_fit()
+    site.wait(2_000)
+    assert site.engine.scheduler.status().campaigns[2].why.blockers == ["reco"]
+    site.command(Limit(yield_after_s=60))
+    site.finish("fix")
+    site.tell("reco", "resume")
+    ends_whole(site, tasks)
+
+
+def test_riders_keep_no_file_once_the_step_has_given_it_up():
+    site, tasks = redo_that_does_not_fit(seconds=300)
+    site.command(Limit(drives=0))
+    assert site.catalog.campaign("fix").rides().any()
+    site.tell("reco", "suspend")
+    assert not site.catalog.campaign("fix").rides().any()
+    site.command(Limit(lift=True))
+    site.tell("reco", "resume")
+    ends_whole(site, tasks)
+
+
+def test_a_rider_that_is_held_can_be_retried_by_name():
+    site, tasks = redo_that_does_not_fit(fails=dict.fromkeys(range(14), FOR_GOOD))
+    fix = site.catalog.campaign("fix")
+    site.until(lambda: not fix.facts.counts[TaskState.OPEN])
+    assert site.held <= staged(site)
+    site.nodes.farm.scripts["fix"].fails = [0] * 14
+    assert site.tell("fix", "retry", fix.rides().nonzero()[0].tolist()).changed
+    site.tell("reco", "resume")
+    ends_whole(site, tasks)
 
 
 def test_a_third_step_gives_up_its_claims_when_the_first_one_s_redo_is_suspended():

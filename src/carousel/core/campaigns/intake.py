@@ -13,6 +13,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context, Scheduling
+from carousel.core.recall.entrance import is_in_part
 from carousel.errors import BadInput, CarouselError, Conflict
 from carousel.protocol.commands import Outcome
 from carousel.units import count
@@ -187,6 +188,11 @@ class Intake:
                 if queued:
                     waiter.outcome.message += (
                         f"; {waiter.called} is queued, with no claims until there is room"
+                    )
+                elif waiter.campaign.active and is_in_part(waiter.campaign):
+                    waiter.outcome.message += (
+                        "; the tasks that no step waits for are queued, with no claims until "
+                        "there is room"
                     )
                 context.ready.replies.append((waiter.request, waiter.outcome))
 

@@ -44,7 +44,7 @@ class Entrance:
         self.second_sweep: set[int] = set()  # campaigns whose deferred tasks are due
         self.retried: dict[int, Ints] = {}  # by campaign: tasks that wait to be open again
         # Those that have had riders since they were last let in: see core/steps/riders.py.
-        self.in_part = {q.id for q in self._queues.on_tape.values() if _is_in_part(q.campaign)}
+        self.in_part = {q.id for q in self._queues.on_tape.values() if is_in_part(q.campaign)}
         self.left_out = frozenset[int]()  # by the latest plan, for lack of room
         self.indexing = False
         self._news = dict(self._queues.on_tape)  # to be looked at in this step
@@ -251,7 +251,7 @@ class Entrance:
             context.record(OutputsUnflagged(context.now, queue.id, pack(riders), TaskFlag.RIDES))
             self._requests.relist([queue])
         self._reopen(queue, want)
-        if not _is_in_part(campaign):
+        if not is_in_part(campaign):
             self.in_part.discard(queue.id)
 
     def _reopen(self, queue: TaskQueue, want: Want) -> None:
@@ -412,7 +412,8 @@ def _left_behind(campaign: Campaign) -> Flags:
     return campaign.follows() & (not campaign.step)
 
 
-def _is_in_part(campaign: Campaign) -> bool:
+def is_in_part(campaign: Campaign) -> bool:
+    """Say whether it has started riders, and has yet to be let in."""
     return bool(campaign.root.readers and (campaign.rides() | _left_behind(campaign)).any())
 
 

@@ -64,6 +64,7 @@ class Holding:
             if len(tasks := tasks[~np.logical_or.reduceat(lacks, np.cumsum(counts) - counts)]):
                 reason = "their inputs are read again"
                 self._context.set_tasks(queue.id, tasks, TaskState.OPEN, reason, Cause.READABLE)
+                self._context.wake(self._context.now)
 
     def _hold(self, queue: TaskQueue, tasks: Ints, why: str) -> None:
         """A task is deferred only once, since nothing would follow a second later sweep."""

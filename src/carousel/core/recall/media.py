@@ -231,11 +231,6 @@ class Media:
             self._hold_and_free(on_disk)
         self.failing.record_changes()
 
-    def check_new_claims(self, on_disk: Mapping[int, Copy]) -> None:
-        """Advance a second time in this step, if tasks have been let in since the first."""
-        if self._recheck:
-            self.advance(on_disk)
-
     def alarms(self) -> Iterator[Alarm]:
         for name, why in ((self._name(c), why) for c, why in self.unreadable.items()):
             yield Alarm("cartridge_unreadable", name, f"cartridge {name} is unreadable: {why}")

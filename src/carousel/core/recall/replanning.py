@@ -173,8 +173,12 @@ class Replanner:
         """Return the sick campaigns whose room a queued one lacks, as a plan has shown."""
         if self.busy or self._stale or self._weighed != self._yielding():
             return frozenset()
-        able = (by for c, by in self._in_the_way.items() if _could_start(self._queues.all[c]))
+        able = (by for c, by in self._in_the_way.items() if self._could_start(self._queues.all[c]))
         return frozenset[int]().union(*able)
+
+    def _could_start(self, queue: TaskQueue) -> bool:
+        is_queued = queue.campaign.facts.phase == Phase.QUEUED or queue.id in self.entrance.in_part
+        return is_queued and not queue.stalled
 
     def _yielding(self) -> frozenset[int]:
         """The campaigns that may have to yield and are sick, if any other is queued."""
@@ -187,7 +191,7 @@ class Replanner:
         )
         return (
             found
-            if found and any(map(_could_start, self.entrance.waits_for_a_plan()))
+            if found and any(map(self._could_start, self.entrance.waits_for_a_plan()))
             else frozenset()
         )
 
@@ -491,10 +495,6 @@ class Replanner:
 def _indexed(proposal: Proposal, additions: Additions) -> Proposal:
     additions.index(only=proposal.joiners)
     return proposal
-
-
-def _could_start(queue: TaskQueue) -> bool:
-    return queue.campaign.facts.phase == Phase.QUEUED and not queue.stalled
 
 
 def _seniority(queue: TaskQueue) -> tuple[float, int]:

@@ -29,7 +29,8 @@ class Riders:
 
     def changed(self, campaign: Campaign) -> None:
         """Tasks of this campaign may have begun or ceased to wait, or to be waited for."""
-        if self._reviewed and self._reviewed.pop(head_of(campaign).id, None):
+        if (production := head_of(campaign).id) in self._reviewed:
+            del self._reviewed[production]
             self._context.wake(self._context.now)
 
     def review(self, queue: TaskQueue) -> None:

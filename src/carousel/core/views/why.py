@@ -94,7 +94,8 @@ def _by_phase(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         return Why(limit="owner", message="it is suspended, and claims nothing", commands=resume)
     if facts.paused:
         return Why(limit="owner", message="it is paused", commands=resume)
-    only_waits = queue.live and not (queue.open_tasks or queue.held) and of.entrance.waits(queue)
+    goes_on = queue.at_work if queue.id in of.entrance.in_part else queue.open_tasks
+    only_waits = queue.live and not (goes_on or queue.held) and of.entrance.waits(queue)
     if facts.phase == Phase.QUEUED or only_waits:
         if stranded := room.stranded(context, of, queue):
             return stranded
