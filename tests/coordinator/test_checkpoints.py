@@ -47,6 +47,12 @@ def test_a_huge_cell_is_refused_in_any_encoding(tmp_path, monkeypatch, read):
     assert sum(unpacked) <= 10**6
 
 
+def test_a_huge_repeated_cell_is_refused_though_the_leader_has_not_measured_it(tmp_path):
+    (path := tmp_path / "upload").write_bytes(repeated("x" * 100_000, 3_000))
+    with pytest.raises(BadInput, match="longer than 4,096 bytes"):
+        tables.read_upload(path)
+
+
 def named(count: int) -> dict:
     site = Site(tidy(count))
     site.command(c.Limit(drives=0))

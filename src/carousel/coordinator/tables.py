@@ -127,11 +127,16 @@ def upload_weight(path: Path, most_rows: int) -> int:
     with _upload(path, texts) as file:
         if weight <= most_rows:
             return max(weight, sum(map(_text_bytes, file.iter_batches(columns=texts))) // ROW_BYTES)
-        for group in range(file.metadata.num_row_groups):  # its first row brings its dictionaries
+        for group in range(file.metadata.num_row_groups):
             if file.metadata.row_group(group).total_byte_size <= most_rows * ROW_BYTES:
-                for batch in islice(file.iter_batches(1, [group], texts), 1):
-                    _text_bytes(batch)
+                _measure_dictionaries(file, group, texts)
     return weight
+
+
+def _measure_dictionaries(file: pq.ParquetFile, group: int, columns: list[str]) -> None:
+    """Refuse a huge repeated cell. A row group's first row brings its dictionaries."""
+    for batch in islice(file.iter_batches(1, [group], columns), 1):
+        _text_bytes(batch)
 
 
 def _text_bytes(batch: pa.RecordBatch) -> int:
@@ -154,17 +159,22 @@ def _require_short(column: str, lengths: pa.Array) -> None:
         )
 
 
-def _measure_deltas(file: pq.ParquetFile) -> None:
-    """Refuse a huge cell in delta-encoded text. Each cell may be as long as all that is stored for
-    its column, so only a few are unpacked at a time.
+def _measure_cells(path: Path, file: pq.ParquetFile) -> None:
+    """Refuse a huge cell before it is unpacked for many rows. Each may be as long as all that is
+    stored for its column, so delta-encoded text is unpacked a few cells at a time.
     """
     for number in range(file.metadata.num_row_groups):
         group = file.metadata.row_group(number)
         for chunk in map(group.column, range(group.num_columns)):
-            cells = max(UNPACKED_BYTES // max(chunk.total_uncompressed_size, 1), 1)
-            if "DELTA_BYTE_ARRAY" not in chunk.encodings or chunk.physical_type != "BYTE_ARRAY":
+            if chunk.physical_type != "BYTE_ARRAY":
                 continue
             name = chunk.path_in_schema
+            cells = max(UNPACKED_BYTES // max(chunk.total_uncompressed_size, 1), 1)
+            if "DELTA_BYTE_ARRAY" not in chunk.encodings:
+                if chunk.has_dictionary_page and chunk.num_values > cells:
+                    with _upload(path, [name]) as coded:
+                        _measure_dictionaries(coded, number, [name])
+                continue
             if chunk.num_values - group.num_rows > cells:  # one row might have them all
                 raise BadInput(f"write the upload's lists, {name!r}, without delta encoding")
             for batch in file.iter_batches(cells, [number], [name], use_threads=False):
@@ -197,14 +207,14 @@ def _checked(table: pa.Table) -> pa.Table:
 
 def read_upload(path: Path) -> pa.Table:
     with _upload(path) as file:
-        _measure_deltas(file)
+        _measure_cells(path, file)
         return _checked(file.read())
 
 
 def upload_parts(path: Path, rows: int | None = None) -> Iterator[pa.Table]:
     """There is at least one."""
     with _upload(path) as file:
-        _measure_deltas(file)
+        _measure_cells(path, file)
         if file.metadata.num_rows <= min(rows or UPLOAD_PART_ROWS, FEW_ROWS):
             yield _checked(file.read(use_threads=False))
             return
