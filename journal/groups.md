@@ -51,7 +51,7 @@ Each was shown on real processes.
 | `--sample` was refused under `--max-priority` | The client asks for 1,000 | The leader lowers a sample's priority to the group's highest |
 | 200 one-task intermediate campaigns kept 13 MB under `--outputs 1MB`, which was the whole area, and stopped a production | Each is paced by itself, and may always make one output | A group's passing outputs are a second account under the rule of three quarters. Only campaigns with no output yet wait for it, and no step that frees room: stopping those could keep the outputs from ever going |
 | In the simulator, a group with 20% had 43% of the reads by priority, and 66% by splitting its campaign in eight. On real processes splitting gave it 36 and 39%, against 22% | Free drives went by the shares, but a short or urgent campaign could end any visit early | It may end another owner's only with the lead that an errand needs. Both cases then give 25%, which is one drive of four, and so does splitting on real processes |
-| An owner's 200 hooks left the operator none | One limit for all | The operators have their own. Owners still share theirs |
+| An owner's 200 hooks left the operator none | One limit for all | The operators have their own. Owners share theirs, but each may always have ten |
 
 **Open:** another group's paused step keeps a production's outputs, by the second promise, and they count against the production's limit. So it stops until the step
 is resumed or cancelled, and `why` names the step. Charging such outputs to the step's group would need a record of the owner's wish to delete them, and would only move the stop to a full area.

@@ -79,8 +79,17 @@ never passes for them. A node that was away for a forgotten correction keeps the
 voids them when it is given again. Kept copies count as returned ones, so the guard against gridlock may evict them.
 No seed has needed that: 60 restores of joined campaigns finished with it and without.
 
-What is left is a backup from before a correction or another restore, which voids all of a node's copies. To keep those from before that event, a node would have to
-remember every such event, and a valid copy would lie in one of several ranges of numbers, where one floor does now. That puts a search in the path of each copy, to save one buffer of tape in a rare case. Not built.
+At first, a backup from before a correction or another restore voided all of a node's copies. One cure was to keep those that are older than that event. But they are
+gone after one turn of the buffer, so it would save little. What matters is *which files* have changed, and only the lost entries knew that. So the nodes are now told, with their shares (`core/catalog/editions.py`):
+
+- **The changes that led to the present edition**, each as up to 64 spans of ids. A restore changes all ids past the backup's last file. Past 64 changes, the oldest two become one.
+- **The node's own void copies.** It may not have deleted them by the next restore.
+
+If the backup's edition is among those, the node's copies stay but for the later changes' spans and those voids. Otherwise the backup is of another branch, which has its own
+correction or restore, and they all go. The feared search in the path of each copy is one comparison, for any copy that is newer than the restore.
+
+`tests/core/buffer/test_copies_restored.py` restores random backups of random branches, with nodes away, and judges every copy that was ever made, as if no delete had worked.
+Without the remembered voids, 8 of its 10 seeds take a copy for other bytes. On real processes, a restore after `inventory retire` kept 5 of 5 claimed copies.
 
 ## The cap
 

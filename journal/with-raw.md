@@ -73,7 +73,7 @@ split that into its cases, on real processes.
 | of `suspend`, `defer`, `abandon`, `cancel`, a correction, `out_of_retries` or yielding | Yes: a recorded decision | unchanged |
 | the parent is queued | Nearly. But the step was called accepted, and lost its claims a moment later | The step is queued too, and `submit` says so |
 | its redo waits for a plan | **No.** With two inputs a task, a redo deleted all 40 files that a paused step claimed, in a buffer that was 60% empty | The step keeps its claims |
-| its redo is turned away, for lack of room | The cause is that of a queued campaign, but claims are withdrawn, and not only put off | a known issue |
+| its redo is turned away, for lack of room | The cause is that of a queued campaign, but claims are withdrawn, and not only put off | The step keeps its claims: see [riders](#riders) |
 
 The last was done for fear that the redo would need the room of the step's waiting files. But the redo's tasks read those very files, so if no two share one, an order
 that finishes the step's tasks can finish the redo's on the way. The step's tasks stay open for that reason: held ones count as never finishing, and a
@@ -81,9 +81,9 @@ buffer full of them would keep the redo out. A third step lost its claims in the
 deferred. It now looks through such rows, to the tasks that they follow.
 
 A wrong guess was that this holds for any tasks. With tasks that share files, buffers of four to eight files and two redos in mid-run, at least 12 of 60 seeds
-gridlocked in virtual time: the redo's other tasks would pin the staged files, so no plan let it in. So once a redo has been turned away, the tasks that wait for it are deferred after all.
+gridlocked in virtual time: the redo's other tasks would pin the staged files, so no plan let it in. So once a redo has been turned away, the tasks that waited for it were deferred after all.
 Waiting for the owner's `suspend` would keep the letter of the promise, and stop a site with a full buffer. The cure is to let in first only the redo's tasks that open tasks
-wait for. That was not built: a further campaign changes the fixed orders, and a new leader must find the same proof.
+wait for. That was put off: a further campaign changes the fixed orders, and a new leader must find the same proof.
 
 The same tests found four more faults:
 
@@ -93,7 +93,30 @@ The same tests found four more faults:
 - **Steps passed `--campaigns`**: four steps of ended campaigns read tape at once under a limit of one. Counting every such step would cost the single pass, or
   gridlock an intermediate parent, under that limit. So one counts from its parent's end.
 - **A retired file was read, and its task committed.** The check for claims on retired files ran before campaigns were let in, and spares files that are on order.
-  A request is let in and ordered in one step. The check now also runs between the two.
+  A request is let in and ordered in one step. The check now runs between the two. It first ran at both points, but one is enough: a task that is held for a file could not have been dispatched.
+
+## Riders
+
+A redo's task that a claiming task of the step waits for reads only that task's files, and ends before it. So it adds nothing to any need, at any time. The question was where such a task stands in the proof.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse the redo, or have its owner agree to the withdrawal | Not built. Whether it fits is known only after its revision has been withdrawn, and the files would still be read twice |
+| Give it the turn of the task that it redoes | Not built. That is earlier than the step's turn, and need not fit once a copy has been lost |
+| Record for each one a turn just before the step's task | Not built. It is sound, but changes every fixed order, and has no answer where the step is a request and has no turn |
+| **Leave it out of every proof, plan and booking** | Chosen. The step's reads bring its files, and dispatch asks only whether those are staged |
+
+When a redo is turned away, its awaited tasks get the flag `RIDES`, and it becomes active with all its other tasks deferred. Those have never had claims. It goes on waiting to be let in,
+as a whole, and the plan that does so clears the flags. A rider that nothing waits for any more is deferred too, or it would hold files that no proof counts. A middle step's repeated tasks
+ride on a third step's in the same way. The flag shares a bit with `DISSOLVED`, which no campaign that reads tape has, since all sixteen were taken.
+
+The price is that of promise 1. A paused step now keeps the rest of such a redo out, where it used to lose its files. `why` names the step, and `--yield-after` ends the wait.
+
+The expected failure asked that no task at all be deferred. Its successor asks that none of the step's is, and that the very same copies stay through a failover.
+`tests/trials/test_riders.py` walks through redos, restores, failovers, lost copies and owners' commands in buffers of little more than one task. `bench/trials.py --crowded-redos` adds the trials' faults,
+and a rule that each claim withdrawn from a step goes back to a decision. Trials of 90 overlapping tasks seemed to hang, and were only slow, so they have 12.
+
+On real processes, with five inputs a task and room for six files, a paused step kept its 5 copies through a redo, the leader's death and a restore. All ten outputs then paired the right raw files with the new calibration.
 
 ## `group_by`
 

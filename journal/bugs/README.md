@@ -13,7 +13,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [lowered-cap-stops-all-work](lowered-cap-stops-all-work.md) | A cap that is lowered below what half-read tasks hold stops all work |
 | [one-input-waits-behind-wide-tasks](one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
 | [paused-step-paces-anothers-campaign](paused-step-paces-anothers-campaign.md) | Another owner's paused step paces a campaign that is later made intermediate, or given `drop` |
-| [power-cut-loses-a-whole-copy](power-cut-loses-a-whole-copy.md) | A whole copy that came just before a power cut is removed at the next start |
 | [r03-old-disk-copies-deleted](r03-old-disk-copies-deleted.md) | Claimed copies that an old disk brings back are deleted |
 | [r04-queued-campaign-has-no-claims](r04-queued-campaign-has-no-claims.md) | A queued campaign is accepted with no claims, and its staged inputs are deleted |
 | [stakes-fill-the-buffer](stakes-fill-the-buffer.md) | Half-read tasks can fill the buffer, and all work then crawls |
@@ -26,10 +25,8 @@ Names that begin with `r` and a number were known from earlier entries.
 | [r34-node-and-leader-lost-together](r34-node-and-leader-lost-together.md) | A storage node that is away for 7 s together with the leader has its files read again |
 | [r36-draft-outlasts-its-node](r36-draft-outlasts-its-node.md) | A draft stays in a destination's folder if its node loses its disk |
 | [r36-pins-stay-at-the-site](r36-pins-stay-at-the-site.md) | Files stay pinned at a tape site after a lost reply, or the loss of the gateway's folder |
-| [restore-deletes-claimed-files](restore-deletes-claimed-files.md) | A restore deletes the staged files, though they are claimed |
 | [roster-there-and-back](roster-there-and-back.md) | With the first `cluster.toml` put back, two old logs outvoted the current one |
 | [sick-hold-half](sick-hold-half.md) | Sick campaigns that held half of a small buffer stopped a healthy one that shared nothing with them |
-| [sizes-that-remain](sizes-that-remain.md) | An upload's cells have a limit. A cluster's life [has none any more](../many-campaigns.md) |
 | [slow-node-is-noticed-late](slow-node-is-noticed-late.md) | A node that is only slow is noticed late, and a `submit` waits for that |
 | [sound-tasks-flake](sound-tasks-flake.md) | Identical sound tasks committed or failed by chance |
 | [storage-node-runs-twice](storage-node-runs-twice.md) | A storage node that ran twice swapped its link with its twin, and the buffer passed its cap |
@@ -320,6 +317,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [pending-signal-commits](pending-signal-commits.md) | A TERM that a program noticed and left pending went unseen |
 | [piled-verdicts-hold-sound-files](piled-verdicts-hold-sound-files.md) | Sound files were held after a spell in which a tape site served wrong bytes |
 | [plain-requests-get-500](plain-requests-get-500.md) | Some plain requests got a bare 500 |
+| [power-cut-loses-a-whole-copy](power-cut-loses-a-whole-copy.md) | A whole copy that came just before a power cut is removed at the next start |
 | [progress-chart](progress-chart.md) | The page's progress chart rose past 100% after a redo |
 | [put-back-stays-lost](put-back-stays-lost.md) | A file that was put back at its destination stayed lost |
 | [quick-redo-gets-no-notice](quick-redo-gets-no-notice.md) | A hook never heard of a redo that took less than a second |
@@ -417,6 +415,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [restore-believes-rolled-back-share](restore-believes-rolled-back-share.md) | After a restore, a rolled-back disk's old share let the buffer pass its cap |
 | [restore-by-wrong-clock-ruins-ids](restore-by-wrong-clock-ruins-ids.md) | A backup from a clock that was years behind restored into a cluster that could never work |
 | [restore-cannot-destroy-added-node](restore-cannot-destroy-added-node.md) | After a restore, a node that was added since the backup could not be declared destroyed |
+| [restore-deletes-claimed-files](restore-deletes-claimed-files.md) | A restore deleted the staged files, though they were claimed |
 | [restore-exceeds-cap-with-added-node](restore-exceeds-cap-with-added-node.md) | After a restore the buffer passed its cap if the absent node had been added since the backup |
 | [restore-exceeds-the-cap](restore-exceeds-the-cap.md) | After a restore, the room of a node that was away was lent to the others |
 | [restore-freezes-shares-for-retired-node](restore-freezes-shares-for-retired-node.md) | After a restore a retired node let shares shrink, but never grow |
@@ -470,6 +469,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [sigwait-without-info](sigwait-without-info.md) | A TERM that a program took with `sigwaitinfo(set, NULL)` went unseen |
 | [silent-source-stops-all-repair](silent-source-stops-all-repair.md) | A source that fell silent during an order to copy stopped all repair for many minutes |
 | [site-refuses-one-node](site-refuses-one-node.md) | A tape site that refused one storage node had sound files called unreadable |
+| [sizes-that-remain](sizes-that-remain.md) | A cluster's life, a storage node's hello and an upload's cells had limits |
 | [slow-link-never-delivers](slow-link-never-delivers.md) | A large output never reached S3 over a link of under 100 Mbit/s |
 | [slow-witness-keeps-cluster-down](slow-witness-keeps-cluster-down.md) | A witness that took over 2 s for an fsync kept the cluster from starting |
 | [small-campaign-waits-behind-dead-destination](small-campaign-waits-behind-dead-destination.md) | A small campaign waited for as long as another's destination was dead |

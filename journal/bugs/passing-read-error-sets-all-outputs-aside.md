@@ -29,3 +29,14 @@ salvage then stepped over each row at its first failed read: 66 of 600 outputs w
 file's size (`storage/test_salvage.py`). The errors were injected above the page cache, which stands for a database that is not
 cached. A real bad sector is now read six times as often. A spell that covers six tries in a row, and is over when the salvage
 ends, would still leave rows behind. They stay in `outputs.damaged/`, and a start without its file `salvaged` looks there again.
+
+**Then the contract was changed.** Each patch had tried to decide that a read had failed for good, which cannot be observed. Nothing decides
+that now, and the six tries and the file `salvaged` are gone. A folder has a list of *gaps*, the attempt numbers that may still be in it. A number
+leaves that list only when its output has been taken over, or a read has succeeded and shown that there is no such row. A start goes through the gaps until
+they stop shrinking. The running node goes on, every 30 s at most and for a twentieth of its time, and tells the leader of each find.
+
+Reading the whole folder again each time needs no list. It was not built, because it would bring back every small output that has been removed since.
+Folders that were marked as salvaged are read once more.
+
+A model ran the tester's script again, and a harsher one in which all of SQLite's reads from the 40th on fail for 20 s. The database was set aside
+in both, and all 600 outputs could be fetched afterwards. During such a spell an output with no other copy is still reported as `lost`, until it is found.

@@ -9,3 +9,6 @@
 **Test.** `tests/core/buffer/test_copies_last.py`, `test_of_the_copies_that_an_old_disk_brings_back_only_those_in_the_way_go`, fails without that. A test in `test_gridlock.py` expected the first task's own file to be read again, and now expects it not to be. The script in `tests/open_bugs` shows the rest.
 
 **Cost.** A few more proofs, only when no order fits.
+
+**No fix is possible.** A model looked again. Keep all eight, and any task needs 33 places of 30, so none ever ends. The copies cannot wait outside the cap, which counts
+a file from its first byte to its unlink. Nor can admission prevent the state, since a disk may come back from any earlier day, with the files of campaigns that have long ended.

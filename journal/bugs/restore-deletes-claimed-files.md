@@ -1,6 +1,6 @@
 # A restore deletes the staged files, though they are claimed
 
-**Open** only after a correction or another restore since the backup. Nodes remember the last restore or correction that they knew of, and keep their copies if the backup knows it too. Otherwise the copies still go, which is a known issue. [The design](../restores-and-rosters.md) has the options. What follows is the earlier state.
+**Fixed.** Nodes remember which files each correction and restore has changed, and keep their copies of the others. [The design](../restores-and-rosters.md) has the options. What follows is the earlier state.
 
 **Was open.** It is fixed only for a restore that loses nothing.
 

@@ -1,7 +1,5 @@
 # A cluster's life, a storage node's hello and an upload's cells have limits
 
-**Open.**
-
 Left by earlier fixes, and looked at again by a model.
 
 **55,000 bulk files.** The refusal names the limit and the way on, and running campaigns go on. But redos and corrections were never refused, so some
@@ -15,5 +13,6 @@ than one node that is refused. The leader would have to take a listing in steps,
 
 **Huge repeated cells.** Cells were measured only in uploads small enough for a thread. A larger one went to a child unmeasured, so a few kilobytes could
 unpack to 100 GB there. A repeated cell is in its row group's dictionary, which the group's first row brings, so those are now measured: 0.1 s for 10
-million names. Delta-encoded text has no dictionary, and a row group of over 100 MB is not opened in the leader. There the child still dies first, and
-alone. Our own clients write no delta encoding (`tests/coordinator/test_checkpoints.py`, expected to fail).
+million names. Delta-encoded text has no dictionary. But no cell is longer than all that is stored for its column in that row group, so the child first reads it in batches
+that cannot pass 256 MB, and refuses a long cell (`tests/coordinator/test_checkpoints.py`). Our own clients write no delta encoding.
+A row group of over 100 MB is not opened in the leader, so the child measures its dictionaries likewise.
