@@ -28,7 +28,8 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.campaign import Campaign, Facts
 from carousel.core.catalog.shelf import Medium
-from carousel.core.catalog.state import Catalog, SiteFacts
+from carousel.core.catalog.site_facts import SiteFacts
+from carousel.core.catalog.state import Catalog
 from carousel.files import require_format
 from carousel.protocol.base import first_id
 

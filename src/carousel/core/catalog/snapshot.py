@@ -18,7 +18,8 @@ from carousel.core.catalog.campaign import PAGE_SHIFT, Campaign, Facts
 from carousel.core.catalog.files import Files
 from carousel.core.catalog.sealing import may_be_taken_in
 from carousel.core.catalog.shelf import Medium
-from carousel.core.catalog.state import Catalog, SiteFacts
+from carousel.core.catalog.site_facts import SiteFacts
+from carousel.core.catalog.state import Catalog
 
 PageKey = tuple[int, int]  # campaign, page
 Page: TypeAlias = pa.Table | bytes  # the second is all of a campaign's packed columns

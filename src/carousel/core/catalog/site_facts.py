@@ -1,0 +1,56 @@
+"""What the catalog keeps of the site as a whole."""
+
+import msgspec
+from numpy.typing import ArrayLike
+
+from carousel.core.catalog import editions
+from carousel.core.catalog import records as r
+from carousel.core.catalog.groups import Groups
+from carousel.core.catalog.hooks import Hooks
+from carousel.core.catalog.node import Node
+from carousel.core.catalog.people import People
+from carousel.protocol.storage import FilesChange
+
+
+class SiteFacts(msgspec.Struct):
+    """All that is durable outside the campaigns and the inventory's columns."""
+
+    inventory: list[r.FilesAdded | r.FilesMoved | r.FilesCorrected] = []
+    nodes: list[Node] = []
+    drive_limit: int | None = None
+    buffer_limit_bytes: int | None = None
+    held_cartridges: dict[int, str] = {}
+    failing: dict[int, r.FilesFailing] = {}  # by cartridge
+    drained_hosts: dict[str, str] = {}
+    notes: dict[str, bytes] = {}  # only in a stored checkpoint, until it has been opened
+    people: People = msgspec.field(default_factory=People)
+    hooks: Hooks = msgspec.field(default_factory=Hooks)
+    groups: Groups = msgspec.field(default_factory=Groups)
+    restored_floor: int = 0  # outputs of attempts below this are collected only if asked
+    copies_listed: r.CopiesListed | None = None  # the latest
+    in_fixed_order: list[int] = []  # campaigns
+    split: dict[str, int] = {}  # as in the latest SplitChosen
+    tape_service: str = ""  # the one on duty, unless that has always been the first
+    read_floor: int = 0  # of the latest relief in any library
+    superseded_counted: bool = False
+    put_last: dict[int, bytes] = {}  # as in the latest OrdersProven
+    learned_bytes: int | None = None  # from a restore to SharesKnown: the last shares told so far
+    learned_total_bytes: int = 0  # meanwhile: the most that any of those was a part of
+    learned_edition: int = 0  # and the latest edition told. Shares of earlier ones do not count
+    sharing_edition: int = 0  # as in `Sharing`
+    mounts: list[str] = []  # the mount points under which destinations have been found
+    learned_doubt_bytes: int = 0  # the largest of the shares that count, among restarted nodes'
+    corrected_floor: int = 0  # of the latest FilesCorrected
+    backup_files_edition: int = 0  # `files_edition` just before the latest restore
+    reliefs: dict[str, r.TapeRelieved] = {}  # the latest, by library
+    files_changes: list[FilesChange] = []  # see `editions`
+
+    @property
+    def files_edition(self) -> int:
+        """A number that rises whenever a file's id may come to mean other bytes."""
+        return max(self.restored_floor, self.corrected_floor)
+
+    def end_edition(self, firsts: ArrayLike, lasts: ArrayLike) -> None:
+        """Note that the ids from each of the `firsts` to its last may now mean other bytes."""
+        change = FilesChange((self.files_edition,), editions.spans_of(firsts, lasts))
+        self.files_changes = editions.with_change(self.files_changes, change)
