@@ -127,3 +127,33 @@ def test_a_full_disk_is_not_blamed_on_the_line(ends):
         with pytest.raises(OSError, match="No space") as raised:
             line.pour(len(DATA), streams.FileSink(file, streams.Adler32()))
         assert not isinstance(raised.value, Broken)
+
+
+@pytest.mark.parametrize("record_bytes", [700, 16_384])
+def test_a_long_stream_takes_no_byte_of_what_follows_it(ends, tmp_path, record_bytes):
+    sizes = [131_073, 147_457, 150_000, 262_144, 300_001, 1_500_000]
+
+    def answer(line):
+        sent = b"".join(DATA[:size] + b"end" for size in sizes * 2)
+        for start in range(0, len(sent), record_bytes):
+            line.sendall(sent[start : start + record_bytes])
+
+    def filled(size):
+        line.fill(space := memoryview(bytearray(size)))
+        return space
+
+    def poured(size):
+        with FileIO(tmp_path / "got", "w") as file:
+            line.pour(size, streams.FileSink(file, streams.Adler32()))
+        return (tmp_path / "got").read_bytes()
+
+    with talking(ends, answer) as line:
+        for read in (filled, poured):
+            for size in sizes:
+                assert read(size) == DATA[:size] and filled(3) == b"end"
+
+
+def test_a_line_within_the_machine_is_not_paced():
+    with talking((None, None), lambda _: None) as line:
+        control = line.connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 4)
+    assert control == b"reno"

@@ -25,7 +25,10 @@
 enum { SEND, READ, FILL, FRAME, OPEN, TAKE, SEND_FILE, CREATE, POUR, PIECES, SYNC, RENAME };
 /* Troubles. A positive one is a file's errno. */
 enum { HUNG_UP = -1, STALLED = -2, MISMATCH = -3, BAD_PIECE = -4, TOO_LONG = -5 };
-enum { VERSION = 2, MOST_STEPS = 6, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
+enum { VERSION = 3, MOST_STEPS = 6, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
+/* So many bytes of TLS records are read at once, in a stream that is longer than the least. */
+enum { GATHERED_BYTES = 1 << 17, LEAST_GATHERED_BYTES = 1 << 17, MOST_RECORD_BYTES = 19 << 10 };
+enum { SPACE_BYTES = CACHED_BYTES + GATHERED_BYTES };
 enum { SSL_WANT_READ = 2, SSL_WANT_WRITE = 3 };
 
 static struct {
@@ -33,6 +36,10 @@ static struct {
     int (*write)(void *tls, void *data, int size);
     int (*get_error)(void *tls, int result);
     void (*clear_errors)(void);
+    int (*use_socket)(void *tls, int socket);
+    void (*use_buffers)(void *tls, void *to_read, void *to_write);
+    void *(*buffer_over)(const void *data, int size);
+    long (*set_result_at_end)(void *buffer, int result);
     uint32_t (*adler32)(uint32_t sum, const void *data, uint32_t size);
     int (*sha256_begin)(void *state);
     int (*sha256_add)(void *state, const void *data, size_t size);
@@ -57,7 +64,7 @@ typedef struct Runner {
     struct Runner *next_idle;
     sem_t called;
     char *space;
-    int report_to, socket, ticks, step_count, file, owns_file;
+    int report_to, socket, ticks, step_count, file, owns_file, is_gathering;
     void *tls;
     Step steps[MOST_STEPS];
     const char *created;
@@ -70,21 +77,29 @@ static Runner *idle; /* The last to fall idle is called first, since its memory 
 
 static int64_t least(int64_t a, int64_t b) { return a < b ? a : b; }
 
-static int has_timed_out(Runner *r, int result) {
-    if (!r->tls) return result && (errno == EAGAIN || errno == EINTR);
+static int must_wait(Runner *r, int result) {
     int error = lent.get_error(r->tls, result);
     lent.clear_errors();
     return error == SSL_WANT_READ || error == SSL_WANT_WRITE;
 }
 
-/* Moves some bytes. Returns their count, or a trouble. */
-static int move(Runner *r, int is_write, char *data, int64_t size, int ticks) {
-    int wanted = (int)least(size, CACHED_BYTES), count;
+/* These two move some bytes, and return their count or a trouble. */
+static int move_raw(Runner *r, int is_write, char *data, int size, int flags, int ticks) {
     while (ticks--) {
-        if (r->tls) count = (is_write ? lent.write : lent.read)(r->tls, data, wanted);
-        else count = is_write ? write(r->socket, data, wanted) : read(r->socket, data, wanted);
+        int count = is_write ? write(r->socket, data, size) : recv(r->socket, data, size, flags);
         if (count > 0) return count;
-        if (!has_timed_out(r, count)) return HUNG_UP;
+        if (!count || (errno != EAGAIN && errno != EINTR)) return HUNG_UP;
+    }
+    return STALLED;
+}
+
+static int move(Runner *r, int is_write, char *data, int64_t size, int ticks) {
+    int wanted = (int)least(size, CACHED_BYTES);
+    if (!r->tls) return move_raw(r, is_write, data, wanted, 0, ticks);
+    while (ticks--) {
+        int count = (is_write ? lent.write : lent.read)(r->tls, data, wanted);
+        if (count > 0) return count;
+        if (!must_wait(r, count)) return HUNG_UP;
     }
     return STALLED;
 }
@@ -96,10 +111,53 @@ static int move_all(Runner *r, int is_write, char *data, int64_t size) {
     return 0;
 }
 
-static int fill(Runner *r, Step *step) {
-    for (int64_t *done = &r->outcome.count, count; *done < step->length; *done += count)
-        if ((count = move(r, 0, step->data + *done, step->length - *done, r->ticks)) < 0) return count;
+/* On a socket, OpenSSL makes two system calls for each record of 16 KB. So during a long stream it
+ * reads from a buffer in memory instead, which it frees when it gets another, or its socket back.
+ */
+static int gather(Runner *r, const char *records, int size) {
+    void *buffer = lent.buffer_over(records, size);
+    if (!buffer) return HUNG_UP;
+    lent.set_result_at_end(buffer, -1); /* which means that more may come */
+    lent.use_buffers(r->tls, buffer, buffer);
+    r->is_gathering = 1;
     return 0;
+}
+
+static int stop_gathering(Runner *r) {
+    if (!r->is_gathering) return 0;
+    r->is_gathering = 0;
+    lent.use_buffers(r->tls, NULL, NULL);
+    return lent.use_socket(r->tls, r->socket) ? 0 : HUNG_UP;
+}
+
+/* Reads `size` bytes, and counts them off those that are `left` of a stream. The first record is not
+ * gathered, since a handshake may be due. Nor is the last, so no byte of what follows is taken.
+ */
+static int receive(Runner *r, char *data, int64_t size, int64_t *left) {
+    char *records = r->space + CACHED_BYTES;
+    int count, trouble = 0;
+    while (size && !trouble) {
+        if (!r->is_gathering) {
+            if ((count = move(r, 0, data, size, r->ticks)) < 0) return count;
+            if (r->tls && *left - count > LEAST_GATHERED_BYTES) trouble = gather(r, records, 0);
+        } else if ((count = lent.read(r->tls, data, (int)least(size, CACHED_BYTES))) <= 0) {
+            if (!must_wait(r, count)) return HUNG_UP;
+            int sure = (int)least(*left - MOST_RECORD_BYTES, GATHERED_BYTES);
+            if (sure < MOST_RECORD_BYTES) trouble = stop_gathering(r);
+            else if ((count = move_raw(r, 0, records, sure, MSG_WAITALL, r->ticks)) < 0) return count;
+            else trouble = gather(r, records, count);
+            continue;
+        }
+        data += count, size -= count, *left -= count;
+    }
+    return trouble;
+}
+
+static int fill(Runner *r, Step *step) {
+    int64_t left = step->length;
+    int trouble = receive(r, step->data, left, &left);
+    r->outcome.count = step->length - left;
+    return trouble;
 }
 
 static int read_frame(Runner *r, Step *step) {
@@ -165,9 +223,9 @@ static int drop(Runner *r, const char *data, int64_t size) { return 0; }
 
 static int pour(Runner *r, int64_t size, int (*sink)(Runner *, const char *, int64_t)) {
     int trouble = 0;
-    for (int64_t count; size > 0 && !trouble; size -= count) {
-        count = least(size, CACHED_BYTES);
-        if (!(trouble = move_all(r, 0, r->space, count))) trouble = sink(r, r->space, count);
+    while (size > 0 && !trouble) {
+        int64_t count = least(size, CACHED_BYTES);
+        if (!(trouble = receive(r, r->space, count, &size))) trouble = sink(r, r->space, count);
     }
     return trouble;
 }
@@ -227,8 +285,10 @@ static int take_step(Runner *r, Step *step) {
 }
 
 static void take_steps(Runner *r) {
-    for (Outcome *so_far = &r->outcome; so_far->steps_done < r->step_count; so_far->steps_done++)
-        if ((so_far->trouble = take_step(r, &r->steps[so_far->steps_done]))) break;
+    for (Outcome *so_far = &r->outcome; so_far->steps_done < r->step_count; so_far->steps_done++) {
+        int trouble = take_step(r, &r->steps[so_far->steps_done]), after = stop_gathering(r);
+        if ((so_far->trouble = trouble ? trouble : after)) break;
+    }
     close_file(r);
 }
 
@@ -257,7 +317,7 @@ static Runner *hire(void) {
     Runner *r = idle;
     if (r) idle = r->next_idle;
     pthread_mutex_unlock(&idle_lock);
-    if (r || !(r = malloc(sizeof *r + CACHED_BYTES))) return r;
+    if (r || !(r = malloc(sizeof *r + SPACE_BYTES))) return r;
     r->space = (char *)(r + 1);
     pthread_t thread;
     pthread_attr_t settings;
@@ -293,7 +353,7 @@ static int brief(Runner *r, PyObject *line, PyObject *rows) {
         return PyErr_SetString(PyExc_ValueError, "an errand has too many steps"), 0;
     for (int n = 0; n < r->step_count; n++)
         if (!parse_step(PyTuple_GetItem(rows, n), &r->steps[n])) return 0;
-    r->tls = (void *)(uintptr_t)tls, r->file = -1, r->owns_file = 0;
+    r->tls = (void *)(uintptr_t)tls, r->file = -1, r->owns_file = r->is_gathering = 0;
     r->outcome = (Outcome){0};
     return r->step_count >= 0;
 }
@@ -316,7 +376,7 @@ static PyObject *take(PyObject *module, PyObject *arguments) {
     Py_buffer space;
     Runner r;
     if (!PyArg_ParseTuple(arguments, "OOw*", &line, &rows, &space)) return NULL;
-    if (space.len < CACHED_BYTES) PyErr_SetString(PyExc_ValueError, "the space is too small");
+    if (space.len < SPACE_BYTES) PyErr_SetString(PyExc_ValueError, "the space is too small");
     else if (brief(&r, line, rows)) {
         r.space = space.buf;
         Py_BEGIN_ALLOW_THREADS

@@ -8,8 +8,11 @@ from typing import Any
 from cryptography.hazmat.bindings._rust import _openssl
 from zlib_ng import zlib_ng
 
-VERSION = 2  # of _errands.c. A build of another, left in a checkout, is not used
-_TLS_FUNCTIONS = ("SSL_read", "SSL_write", "SSL_get_error", "ERR_clear_error")
+VERSION = 3  # of _errands.c. A build of another, left in a checkout, is not used
+_TLS_FUNCTIONS = (
+    *("SSL_read", "SSL_write", "SSL_get_error", "ERR_clear_error", "SSL_set_fd", "SSL_set_bio"),
+    *("BIO_new_mem_buf", "BIO_set_mem_eof_return"),
+)
 
 ffi: Any = _openssl.ffi
 lib: Any = _openssl.lib

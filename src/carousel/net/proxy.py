@@ -6,6 +6,7 @@ from urllib.parse import urlsplit
 
 from carousel.config import Site
 from carousel.errors import BadInput
+from carousel.net import loopback
 
 
 def check(url: str) -> None:
@@ -29,7 +30,7 @@ def use(site: Site, url: str) -> None:
 def connect(host: str, port: int, timeout_s: float, proxy: str | None) -> socket.socket:
     """It blocks, and raises OSError."""
     if proxy is None:
-        return socket.create_connection((host, port), timeout_s)
+        return loopback.connect(host, port, timeout_s)
     tunnel = HTTPConnection(urlsplit(proxy).netloc, timeout=timeout_s)
     tunnel.set_tunnel(host, port)
     try:
