@@ -294,3 +294,19 @@ async def test_attempts_that_were_taken_for_short_ones_go_back_when_they_are_not
         for number in (1, 2, 3):
             (await until(lambda number=number: puppet.jobs.get(number))).free_slot()
         await until(lambda: endings(leader) == {9: "returned", 10: "returned"})
+
+
+async def test_an_attempt_fetches_out_of_turn_while_another_is_fetching_its_input(site):
+    def reading(number, copy):
+        return attempt(number, Input(copy, copy, "s1", 10**7))
+
+    async with working(site, slots=2, overlaps=True) as (leader, puppet, worker, _):
+        leader.broadcast(Assign([reading(number, number) for number in (1, 2, 3, 4)]))
+        await until(lambda: puppet.started == [1, 2, 3])
+        puppet.jobs[1].fetched = True
+        leader.broadcast(Assign([reading(5, 1), reading(6, 2), reading(7, 2)]))
+        await until(lambda: puppet.started == [1, 2, 3, 6])  # as many are ahead as it has slots
+        assert puppet.jobs[6].is_ahead
+        worker.hand_back()
+        await until(lambda: worker.idle)
+        assert not worker._readers

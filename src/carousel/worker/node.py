@@ -48,6 +48,7 @@ from carousel.storage.client import StorageClient
 from carousel.storage.patience import Patience
 from carousel.worker.job import Job, NoResult, Output, Runner
 from carousel.worker.offers import Offers
+from carousel.worker.sharing import Key, worth_sharing
 
 # Past this many results without a verdict, nothing more starts, so that scratch stays bounded.
 KEPT_RESULTS_PER_SLOT = 16
@@ -118,6 +119,8 @@ class Worker:
         self._running: dict[int, _Running] = {}  # all that have begun
         self._ahead: OrderedDict[int, Job] = OrderedDict()  # those of them that await a slot
         self._in_slots: set[int] = set()
+        self._readers: dict[Key | None, dict[int, Job]] = {}  # waiting or running, by first input
+        self._unmatched: set[Key | None] = set()  # of those: one has come or begun just now
         self._overlaps, self._input_bytes = overlaps, 0
         self._freed_at: deque[float] = deque(maxlen=KEPT_RESULTS_AT_LEAST)
         self._most_extra = 0  # that it has asked for since its tasks were last slow
@@ -312,11 +315,15 @@ class Worker:
         elif not _within(payload.resources, self.offer.resources):
             self._end(attempt, 0, NoResult("worker", "the task needs more than the worker has"))
         else:
-            self._waiting[number] = Job(attempt, payload)
+            job = self._waiting[number] = Job(attempt, payload)
+            if (key := worth_sharing(attempt.inputs)) and not payload.in_place:
+                self._readers.setdefault(key, {})[number] = job
+                self._unmatched.add(key)
 
     def _stop(self, attempts: Iterable[int], why: NoResult) -> None:
         for number in attempts:
             if job := self._waiting.pop(number, None):
+                self._forget_reader(job.attempt)
                 self._end(job.attempt, 0, why)
             elif (running := self._running.get(number)) and not running.stopped:
                 running.stopped = why
@@ -327,6 +334,10 @@ class Worker:
         if self._was_idle or self.idle:
             self._was_idle = self.idle
             self.changed.set()
+        self._take_turns()
+        self._invite_sharers()
+
+    def _take_turns(self) -> None:
         waiting, ahead, slots = self._waiting, self._ahead, self.offer.slots
         while (line := ahead or waiting) and len(self._in_slots) < slots:
             job = next(iter(line.values()))
@@ -342,8 +353,28 @@ class Worker:
         while waiting and SLOTS_PER_AHEAD * len(ahead) < slots:
             if not self._may_go_ahead(job := next(iter(waiting.values()))):
                 return
-            ahead[job.attempt.attempt], job.is_ahead = waiting.pop(job.attempt.attempt), True
-            self._begin(job)
+            self._go_ahead(job)
+
+    def _invite_sharers(self) -> None:
+        """Let attempts go ahead out of turn, while another is fetching their input."""
+        while self._unmatched:
+            jobs = self._readers.get(self._unmatched.pop(), {})
+            if any(number in self._running and not job.fetched for number, job in jobs.items()):
+                for job in [job for number, job in jobs.items() if number in self._waiting]:
+                    if len(self._ahead) < self.offer.slots and self._may_go_ahead(job):
+                        self._go_ahead(job)
+
+    def _go_ahead(self, job: Job) -> None:
+        number = job.attempt.attempt
+        self._ahead[number], job.is_ahead = self._waiting.pop(number), True
+        self._begin(job)
+
+    def _forget_reader(self, attempt: Attempt) -> None:
+        if jobs := self._readers.get(key := worth_sharing(attempt.inputs)):
+            jobs.pop(attempt.attempt, None)
+            if not jobs:
+                del self._readers[key]
+                self._unmatched.discard(key)
 
     def _may_go_ahead(self, job: Job) -> bool:
         """Its inputs must leave plenty of scratch to those that run."""
@@ -354,6 +385,8 @@ class Worker:
 
     def _begin(self, job: Job) -> None:
         job.began = time.monotonic()
+        if (key := worth_sharing(job.attempt.inputs)) in self._readers:
+            self._unmatched.add(key)
         self._input_bytes += _input_bytes(job)
         task = asyncio.create_task(self._attempt(job))
         running = self._running[job.attempt.attempt] = _Running(job, task)
@@ -430,6 +463,7 @@ class Worker:
         if self._closed or not (why is None or isinstance(why, NoResult)):
             return
         del self._running[number]
+        self._forget_reader(job.attempt)
         self._ahead.pop(number, None)
         self._in_slots.discard(number)
         self._input_bytes, seconds = self._input_bytes - _input_bytes(job), 0.0

@@ -9,6 +9,17 @@ from dataclasses import dataclass, field
 
 from carousel.protocol.worker import Input
 
+WORTH_SHARING_BYTES = 2 << 20  # on a busy worker, a smaller input costs less to fetch twice
+
+Key = tuple[str, int]  # a copy's node and number
+
+
+def worth_sharing(inputs: list[Input]) -> Key | None:
+    """Return the copy of a task's first input, if a second fetch of it is worth avoiding."""
+    if inputs and inputs[0].size >= WORTH_SHARING_BYTES and not inputs[0].part:
+        return inputs[0].node, inputs[0].copy
+    return None
+
 
 @dataclass(slots=True)
 class _Fetch:
@@ -21,7 +32,7 @@ Fetch = Callable[[str | None], Awaitable[str]]  # takes the path of another's, a
 
 class SharedFetches:
     def __init__(self) -> None:
-        self._under_way: dict[tuple[str, int], _Fetch] = {}
+        self._under_way: dict[Key, _Fetch] = {}
 
     async def get(self, wanted: Input, fetch: Fetch) -> None:
         """Call `fetch` once, with a file to copy if another attempt has just fetched the input."""

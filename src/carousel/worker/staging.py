@@ -16,9 +16,8 @@ from carousel.worker.cache import Cache
 from carousel.worker.inputs import for_each
 from carousel.worker.job import INPUT_PATIENCE_S
 from carousel.worker.orders import Fetched, Source
-from carousel.worker.sharing import SharedFetches
+from carousel.worker.sharing import WORTH_SHARING_BYTES, SharedFetches
 
-WORTH_SHARING_BYTES = 2 << 20  # on a busy worker, a smaller input costs less to fetch twice
 OUT_OF_SIGHT_S = 60.0  # for which a node's copies are fetched, once one could not be read in place
 
 log = logging.getLogger(__name__)
