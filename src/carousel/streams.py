@@ -16,6 +16,7 @@ from carousel.errors import Corrupt
 from carousel.waits import finish, in_thread
 
 CHUNK_BYTES = 4 * 1024 * 1024  # what the event loop hands to a thread at a time
+CACHED_BYTES = 256 * 1024  # are read and summed while they are in a core's own cache
 MAX_DIRTY_BYTES = 64 * 1024 * 1024  # of one file that is being written
 TINY_BYTES = 64 * 1024  # not worth a thread, or a chunk
 
@@ -141,21 +142,22 @@ class PacedSink(FileSink):
             self._synced_bytes = self._started_bytes = self._written_bytes
         elif self._written_bytes - self._started_bytes >= CHUNK_BYTES:
             # On dirty pages, this only starts their writeback. `os` has no `sync_file_range`.
-            os.posix_fadvise(self.file.fileno(), self._started_bytes, 0, os.POSIX_FADV_DONTNEED)
+            new_bytes, end = self._written_bytes - self._started_bytes, self.file.tell()
+            os.posix_fadvise(self.file.fileno(), end - new_bytes, new_bytes, os.POSIX_FADV_DONTNEED)
             self._started_bytes = self._written_bytes
 
 
-def pieces_of(source: Path | str | int) -> Iterator[bytes]:
+def pieces_of(source: Path | str | int, most_bytes: int = CACHED_BYTES) -> Iterator[bytes]:
     """A descriptor is closed at the end."""
     with FileIO(source) as file:
         # Asking for a whole chunk would allocate one, for every tiny file.
-        piece_bytes = min(CHUNK_BYTES, max(TINY_BYTES, os.fstat(file.fileno()).st_size))
+        piece_bytes = min(most_bytes, max(TINY_BYTES, os.fstat(file.fileno()).st_size))
         while piece := file.read(piece_bytes):
             yield piece
 
 
 async def read_files(paths: Sequence[Path]) -> AsyncIterator[bytes]:
-    pieces = (piece for path in paths for piece in pieces_of(path))
+    pieces = (piece for path in paths for piece in pieces_of(path, CHUNK_BYTES))
     while piece := await in_thread(lambda: next(pieces, b"")):
         yield piece
 

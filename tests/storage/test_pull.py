@@ -10,12 +10,13 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
+from carousel import pages
 from carousel.config import CommandsConfig, LibraryConfig
 from carousel.errors import Conflict, Corrupt, Unavailable
 from carousel.net import errands
 from carousel.net.ports import free_port
 from carousel.protocol.storage import Delete
-from carousel.storage import channel, pull, wire
+from carousel.storage import channel, pull, ranges, wire
 from carousel.storage.client import Source, SourceBroke
 from carousel.tape import server as tape_server
 from tests.support import doors
@@ -267,3 +268,71 @@ async def test_a_pull_may_take_any_time_while_its_node_answers_pings(rig, monkey
     with pytest.raises(Unavailable, match="stopped answering"):
         await pulls[0]
     go.set()
+
+
+LONG_DATA = random.Random(6).randbytes(3 * pages.PAGE_BYTES + 12_345)
+
+
+@pytest.fixture
+async def in_ranges(rig, monkeypatch):
+    """Gives a call that has copy 1 pulled in three ranges, with those answers by their places."""
+    monkeypatch.setattr(ranges, "LEAST_RANGE_BYTES", pages.PAGE_BYTES)
+    answers, asked = {}, []
+
+    async def answer(request):
+        asked.append(place := request.http_range.start // pages.PAGE_BYTES)
+        sound = answering(part := LONG_DATA[request.http_range], len(part), status=206)
+        return await answers.get(place, sound)(request)
+
+    async def pull_with(its_answers):
+        answers.update(its_answers)
+        offered = source(str(site.make_url("/")))._replace(has_ranges=True)
+        await rig.tape.pull(read_of(1, LONG_DATA), offered)
+        return asked
+
+    async with RawTestServer(answer, port=free_port()) as site:
+        yield pull_with
+
+
+@pytest.mark.parametrize("threads", [1, 8])
+async def test_a_large_copy_comes_in_ranges_however_few_the_threads(
+    rig, in_ranges, monkeypatch, threads
+):
+    monkeypatch.setattr(pull, "_threads", pull.Threads(threads))
+    assert sorted(await in_ranges({})) == [0, 1, 2]
+    assert await rig.worker.fetch(input_of(1, LONG_DATA)) == LONG_DATA
+
+
+@pytest.mark.parametrize(
+    ("answers", "error"),
+    [
+        ({0: answering(b"cut", pages.PAGE_BYTES, status=206)}, SourceBroke),
+        ({1: answering(b"cut", pages.PAGE_BYTES, status=206)}, SourceBroke),
+        ({2: answering(b"", 0, status=503)}, SourceBroke),
+        ({1: answering(LONG_DATA, len(LONG_DATA))}, SourceBroke),
+        ({2: answering(LONG_DATA, status=206)}, Corrupt),
+        ({1: answering(LONG_DATA[: pages.PAGE_BYTES], pages.PAGE_BYTES, status=206)}, Corrupt),
+    ],
+)
+async def test_one_bad_range_spends_the_copy_and_leaves_nothing(rig, in_ranges, answers, error):
+    with pytest.raises(error) as raised:
+        await in_ranges(answers)
+    assert error is Corrupt or raised.value.admitted
+    await until(lambda: rig.events("removed"))
+    assert not rig.events("staged")
+
+
+async def test_a_delete_ends_a_range_that_has_stalled(rig, in_ranges):
+    stalled, over = asyncio.Event(), asyncio.Event()
+
+    async def pause():
+        stalled.set()
+        await over.wait()
+
+    stalling = answering(b"start", pages.PAGE_BYTES, pause, status=206)
+    pulling = asyncio.create_task(in_ranges({1: stalling}))
+    await stalled.wait()
+    rig.send(Delete([1]))
+    with pytest.raises(Conflict):
+        await pulling
+    over.set()

@@ -11,13 +11,13 @@ import polars as pl
 import pytest
 from yarl import URL
 
-from carousel import eventlog
+from carousel import eventlog, pages
 from carousel.config import LibraryConfig, Listener
 from carousel.net.ports import free_port
 from carousel.protocol.storage import Address, Directory
 from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello, TapeReport
 from carousel.site import credentials
-from carousel.storage import pipe
+from carousel.storage import pipe, ranges
 from carousel.tape import conditions, courier, library, server
 from carousel.tape.cartridge import CHUNK_BYTES, Shelf
 from tests.support.clusters import Shell
@@ -276,7 +276,7 @@ async def test_a_tape_server_gives_nothing_without_the_token(tmp_path):
     site, files = prepare(tmp_path)
     async with server.servers(site, CONFIG) as servers, aiohttp.ClientSession() as session:
         for name, authorised, status in [(files["file"][1], False, 401), ("../x", True, 404)]:
-            url, headers, _, _ = servers.source(servers.urls[0], "T0", name, None)
+            url, headers, *_ = servers.source(servers.urls[0], "T0", name, None)
             answer = await session.get(
                 URL(url, encoded=True), headers=headers if authorised else {}
             )
@@ -296,3 +296,12 @@ async def test_generated_files_take_no_disk_and_arrive_over_tls_as_their_recipe_
     async with rigged(site, files) as rig, rig.tape():
         labels = enumerate(files["cartridge"].unique(), 1)
         await rig.check_bytes([read for visit in labels for read in rig.recall(*visit)])
+
+
+async def test_a_large_file_is_served_in_ranges(tmp_path, monkeypatch):
+    monkeypatch.setattr(ranges, "LEAST_RANGE_BYTES", pages.PAGE_BYTES)
+    wanted, sending = [], server._sending
+    monkeypatch.setattr(server, "_sending", lambda *ask: wanted.append(ask[1]) or sending(*ask))
+    async with rigged(*prepare(tmp_path, [LARGE, 2 * LARGE])) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+    assert len(set(wanted)) == 3 and {"", "bytes=0-2097151"} < set(wanted)

@@ -84,6 +84,7 @@ class Source(NamedTuple):
     headers: dict[str, str]
     trust: wire.Trust
     token_hosts: Sequence[str] = ()
+    has_ranges: bool = False
 
 
 class Stored(msgspec.Struct):
@@ -173,10 +174,9 @@ class StorageClient:
 
     async def pull(self, read: Read, source: Source, patience_s: float = 0) -> None:
         """As `deliver`, but the node fetches the bytes itself. Also raises SourceBroke."""
-        url, headers, trust, hosts = source
-        order = wire.PullCopy(
-            read.copy, read.file, read.size, read.adler32, url, headers, trust.digest, list(hosts)
-        )
+        url, headers, trust, hosts, has_ranges = source
+        copy = read.copy, read.file, read.size, read.adler32
+        order = wire.PullCopy(*copy, url, headers, trust.digest, list(hosts), has_ranges)
 
         async def call() -> wire.Reply:
             with contextlib.suppress(NotFound):

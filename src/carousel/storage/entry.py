@@ -93,22 +93,33 @@ def rename(entry: Entry, prefix: str, adler32: int, suffix: str) -> None:
 
 
 class Arrival:
-    """A copy that has its room in the buffer. Any one thread may write it."""
+    """A copy that has its room in the buffer. Any one thread may write it, or a range of it."""
 
     def __init__(self, entry: Entry, prefix: str, events: EventLog) -> None:
         self.entry, self._prefix, self._events = entry, prefix, events
         self._checksum, self._is_synced = streams.Adler32(), False
 
     @contextlib.contextmanager
-    def begin(self, wanted_adler32: int) -> Iterator[streams.FileSink]:
-        """Give a sink for its bytes."""
+    def begin(self, wanted_adler32: int, first_bytes: int = 0) -> Iterator[streams.FileSink]:
+        """Give a sink for its bytes, or for the first so many."""
         entry = self._spend(wanted_adler32)
         with FileIO(self._prefix + entry.name, "x+") as file:
             try:
-                yield streams.PacedSink(file, self._checksum, entry.size)
+                yield streams.PacedSink(file, self._checksum, first_bytes or entry.size)
             except Corrupt:
                 entry.reason = "corrupt"
                 raise
+
+    def write_range(self, part: range, pour: Callable[[streams.Sink], object]) -> int:
+        """Have a later range written once the copy has begun, and return the range's adler32."""
+        with FileIO(self._prefix + self.entry.name, "r+") as file:
+            file.seek(part.start)
+            pour(streams.PacedSink(file, checksum := streams.Adler32(), len(part)))
+        return checksum.value
+
+    def join(self, part: range, adler32: int) -> None:
+        """Count the next range in the copy's checksum."""
+        self._checksum.value = streams.joined_adler32(self._checksum.value, adler32, len(part))
 
     def sync(self, sink: streams.FileSink) -> None:
         try:

@@ -12,6 +12,7 @@ import re
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent import futures
 from fnmatch import fnmatchcase
 from functools import partial
 from http.client import HTTPException, HTTPMessage, HTTPResponse
@@ -28,7 +29,7 @@ from carousel.net import steps
 from carousel.net.errands import Errands
 from carousel.net.line import RECORD_BYTES, Broken, Line, Tls, piece
 from carousel.protocol.base import NO_CHECKSUM
-from carousel.storage import disk, mounted, wire
+from carousel.storage import disk, mounted, ranges, wire
 from carousel.storage.buffer import Buffer
 from carousel.storage.entry import Arrival
 from carousel.storage.meter import Meter
@@ -142,6 +143,20 @@ class _Pull:
         self.is_stopped = self.is_writing = False
         self.line: Line | None = None  # that its thread is using
         self.task: asyncio.Task[None] | None = None  # that reads it from a mount
+        self.part = range(order.size)  # what it asks for itself
+        self.others: list[_Pull] = []  # that ask for the later ranges
+
+    @property
+    def wanted_status(self) -> int:
+        return 200 if len(self.part) == self.order.size else 206
+
+    def split(self) -> None:
+        """Leave the later ranges of a large file to others, if its checksum will prove them."""
+        if self.order.has_ranges and self.order.adler32 != NO_CHECKSUM:
+            self.part, *later = ranges.cut(self.order.size)
+            for part in later:
+                self.others.append(other := _Pull(self.order, self.asker, self.done))
+                other.part = part
 
 
 class Puller:
@@ -198,6 +213,7 @@ class Puller:
             order.copy, order.file, order.size, partial(self._stop, pull)
         ):
             pull.arrival = arrival
+            pull.split()
             pull.download = self._loop.create_task(self._begin(pull, self._trusts[order.trust]))
         else:
             return done(None)
@@ -218,14 +234,18 @@ class Puller:
 
     def _stop(self, pull: _Pull) -> None:
         """One that has not begun to write never will, and so is not waited for."""
-        with self._lock:
-            pull.is_stopped = True
-            if pull.line:
-                pull.line.shut()
+        self._shut([pull, *pull.others])
         if pull.task:
             pull.task.cancel()
         elif not pull.is_writing:
             self._end(pull, _stopped())
+
+    def _shut(self, pulls: list[_Pull]) -> None:
+        with self._lock:
+            for pull in pulls:
+                pull.is_stopped = True
+                if pull.line:
+                    pull.line.shut()
 
     def _end(self, pull: _Pull, error: BaseException | None) -> None:
         if pull not in self._pulls:
@@ -258,7 +278,7 @@ class Puller:
             place, request = _place_of(url, tls), _request(url, order.headers)
         except ValueError:
             return False
-        if pull.is_stopped or order.adler32 == NO_CHECKSUM:
+        if pull.is_stopped or pull.others or order.adler32 == NO_CHECKSUM:
             return False
         if not (place and (line := self._kept_line(place))):
             return False
@@ -293,8 +313,7 @@ class Puller:
     def _download(self, pull: _Pull, tls: Tls) -> None:
         order, arrival = pull.order, pull.arrival
         place, line, answer = self._open(pull, tls)
-        if answer.length not in (None, order.size):
-            raise Corrupt(f"what was read has {answer.length} bytes, not {order.size}")
+        _check_length(answer, pull)
         adler32 = order.adler32
         if adler32 == NO_CHECKSUM:
             adler32 = adler32_in(answer.headers.get_all("Digest", []))
@@ -302,14 +321,42 @@ class Puller:
             if pull.is_stopped:
                 raise _stopped()
             pull.is_writing = True
-        with arrival.begin(adler32) as sink:
-            with self._meter.counting(line.connection):
-                got_bytes = _pour(line, answer, order, sink)
-            self._put_away(pull, place, _has_ended(answer))
+        with arrival.begin(adler32, len(pull.part)) as sink:
+            with self._later_ranges(pull, tls):
+                with self._meter.counting(line.connection):
+                    got_bytes = _pour(line, answer, order, sink)
+                self._put_away(pull, place, _has_ended(answer))
             arrival.sync(sink)
         arrival.finish(got_bytes, adler32)
         if adler32 == NO_CHECKSUM:
             arrival.sync_name()
+
+    @contextlib.contextmanager
+    def _later_ranges(self, pull: _Pull, tls: Tls) -> Iterator[None]:
+        """Download them beside the block. However that ends, nothing writes afterwards."""
+        works = [partial(self._download_range, other, pull.arrival, tls) for other in pull.others]
+        begun = list(map(_threads.submit, works))
+        try:
+            yield
+            for other, work, future in zip(pull.others, works, begun, strict=True):
+                # It may be waiting for a thread, with all of them here.
+                pull.arrival.join(other.part, work() if future.cancel() else future.result())
+        finally:
+            self._shut(pull.others)
+            futures.wait([future for future in begun if not future.cancel()])
+
+    def _download_range(self, pull: _Pull, arrival: Arrival, tls: Tls) -> int:
+        try:
+            place, line, answer = self._open(pull, tls)
+            _check_length(answer, pull)
+            with self._meter.counting(line.connection):
+                adler32 = arrival.write_range(pull.part, partial(_pour, line, answer, pull.order))
+            self._put_away(pull, place, _has_ended(answer))
+            return adler32
+        except SourceBroke as error:
+            raise SourceBroke(str(error), error.status, admitted=True) from None
+        finally:
+            self._let_go(pull)
 
     async def _read_mounted(self, order: wire.PullCopy, path: str) -> None:
         """The node's own settings say where it may read, whatever the order says."""
@@ -344,10 +391,12 @@ class Puller:
                 if not (place := _place_of(url, tls)):
                     break
                 headers = order.headers | digest
+                if pull.wanted_status != 200:
+                    headers["Range"] = f"bytes={pull.part[0]}-{pull.part[-1]}"
                 if not may_see_token(first, url, order.token_hosts):
                     headers.pop("Authorization", None)
                 line, answer = self._get(pull, place, _request(url, headers))
-                if answer.status == 200:
+                if answer.status == pull.wanted_status:
                     return place, line, answer
                 self._put_away(pull, place, _has_ended(answer))
                 status = answer.status
@@ -391,7 +440,7 @@ class Puller:
         like_a_socket: Any = line
         answer = _Answer(like_a_socket, method="GET")
         answer.begin()
-        if answer.status != 200:
+        if answer.status != pull.wanted_status:
             answer.read(MAX_SKIPPED_BYTES)
         return answer
 
@@ -424,6 +473,12 @@ def _place_of(url: URL, tls: Tls) -> _Place | None:
     if url.scheme not in ("http", "https") or not (url.raw_host and url.port):
         return None
     return _Place(url.raw_host, url.port, tls if url.scheme == "https" else None)
+
+
+def _check_length(answer: HTTPResponse, pull: _Pull) -> None:
+    """Only a whole file may come with no length."""
+    if answer.length != len(pull.part) and (answer.length is not None or answer.status != 200):
+        raise Corrupt(f"what was read has {answer.length} bytes, not {len(pull.part)}")
 
 
 def _has_ended(answer: HTTPResponse) -> bool:

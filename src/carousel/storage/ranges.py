@@ -1,4 +1,4 @@
-"""A large input comes in several ranges, since one stream has only one core at each end."""
+"""A large file comes in several ranges, since one stream has only one core at each end."""
 
 from collections.abc import Sequence
 
@@ -6,15 +6,22 @@ from carousel import pages, streams
 from carousel.protocol.worker import Input
 from carousel.storage import wire
 
-LEAST_RANGE_BYTES, MOST_RANGES = 64 << 20, 4
+# The writers of one file spin for its lock, so ranges that save little time are not worth having.
+LEAST_RANGE_BYTES, MOST_RANGES = 192 << 20, 4
+
+
+def cut(size_bytes: int) -> list[range]:
+    """Cut a file into ranges that share no page."""
+    count = min(max(size_bytes // LEAST_RANGE_BYTES, 1), MOST_RANGES)
+    each = size_bytes // count // pages.PAGE_BYTES * pages.PAGE_BYTES
+    return [range(n * each, (n + 1) * each if n + 1 < count else size_bytes) for n in range(count)]
 
 
 def of(source: Input) -> list[wire.GetCopy]:
     """The last has no end, so that a copy that is too long shows."""
-    count = min(max(source.size // LEAST_RANGE_BYTES, 1), MOST_RANGES)
-    each = source.size // count // pages.PAGE_BYTES * pages.PAGE_BYTES
     return [
-        wire.GetCopy(source.copy, n * each, each if n + 1 < count else None) for n in range(count)
+        wire.GetCopy(source.copy, part.start, len(part) if part.stop < source.size else None)
+        for part in cut(source.size)
     ]
 
 

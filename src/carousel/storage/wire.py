@@ -50,6 +50,7 @@ class PullCopy(_Request):
     headers: dict[str, str]
     trust: bytes  # the digest of a Trust that the node has been sent
     token_hosts: list[str] = []  # patterns: where else a redirect may take the token
+    has_ranges: bool = False  # the source serves several ranges of a file at once
 
 
 class DropPull(_Request):

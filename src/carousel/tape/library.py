@@ -187,8 +187,9 @@ class Library(Machine):
                 return await self._courier.deliver(read, damage(transfer.extent.read(), how))
             except Corrupt as error:
                 return ReadFailure(read.copy, "media", str(error))
+        is_stored = transfer.extent.recipe is None
         for server in sorted(self._servers.urls, key=self._load.__getitem__):
-            source = self._servers.source(server, transfer.cartridge, read.path, how)
+            source = self._servers.source(server, transfer.cartridge, read.path, how, is_stored)
             self._load[server] += 1
             try:
                 return await self._courier.deliver(read, source)

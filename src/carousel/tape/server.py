@@ -7,6 +7,7 @@ One runs inside the tape service, unless `[[tape.server]]` lists others.
 import asyncio
 import contextlib
 import ipaddress
+import re
 import secrets
 import socket
 import tempfile
@@ -36,6 +37,7 @@ MAX_CONNECTIONS = 2_000
 MAX_REQUEST_BYTES = 32_768
 RECIPE_BYTES = 8 * recipe.PERIOD_BYTES  # of a made-up file, sent again and again
 DAMAGE_HEADER = "carousel-damage"  # a fault that the library injects
+_RANGE = re.compile(r"bytes=(\d{1,18})-(\d{1,18})")
 
 
 class Servers(NamedTuple):
@@ -43,12 +45,14 @@ class Servers(NamedTuple):
     token: Callable[[], str]
     trust: Callable[[], wire.Trust]
 
-    def source(self, url: str, label: str, name: str, how: str | None) -> Source:
+    def source(
+        self, url: str, label: str, name: str, how: str | None, has_ranges: bool = False
+    ) -> Source:
         path = f"/{quote(label, safe='')}/{quote(name, safe='')}"
         headers = {"Authorization": f"Bearer {self.token()}"} | (
             {DAMAGE_HEADER: how} if how else {}
         )
-        return Source(url + path, headers, self.trust())
+        return Source(url + path, headers, self.trust(), has_ranges=has_ranges and not how)
 
 
 async def run(site: Site, name: str) -> None:
@@ -150,8 +154,7 @@ class _Server:
                 return await self._refuse(line, "404 Not Found")
             how = headers.get(DAMAGE_HEADER)
             if not how and extent.recipe is None:
-                send = steps.send_file(_head("200 OK", extent.length), extent.offset, extent.length)
-                answer = [steps.open_file(extent.path), send]
+                answer = [steps.open_file(extent.path), _sending(extent, headers.get("range", ""))]
             elif not await errands.in_thread(line, partial(_send_made_up, line, extent, how)):
                 return
 
@@ -173,6 +176,18 @@ def _parse(request: bytes) -> tuple[list[str], dict[str, str]]:
     first, *lines = request.decode("latin-1").split("\r\n")
     fields = [line.partition(":") for line in lines]
     return first.split(), {name.lower(): value.strip() for name, _, value in fields}
+
+
+def _sending(extent: Extent, wanted: str) -> steps.Step:
+    """Return the step that sends a file, or the range of it that is wanted."""
+    if (
+        not (found := _RANGE.fullmatch(wanted))
+        or not int(found[1]) <= int(found[2]) < extent.length
+    ):
+        return steps.send_file(_head("200 OK", extent.length), extent.offset, extent.length)
+    first, last = map(int, found.groups())
+    status = f"206 Partial Content\r\nContent-Range: bytes {first}-{last}/{extent.length}"
+    return steps.send_file(_head(status, last + 1 - first), extent.offset + first, last + 1 - first)
 
 
 def _send_made_up(line: Line, extent: Extent, how: str | None) -> bool:

@@ -19,7 +19,7 @@ from carousel.storage.probe import OwnDisk
 from carousel.tape import server
 from carousel.tape.adapters import adapter_for
 from carousel.tape.backend import Backend
-from carousel.tape.courier import Courier
+from carousel.tape.courier import PULLS_PER_NODE, Courier, pulls_within_machine
 from carousel.tape.gateway.copying import Copier
 from carousel.tape.gateway.gateway import Gateway
 from carousel.tape.gateway.record import Record
@@ -61,7 +61,10 @@ class _Service:
     ) -> None:
         client = StorageClient(site, "node")
         stack.push_async_callback(client.close)
-        self._courier = Courier(client)
+        nodes, long_pulls = site.cluster.storage, PULLS_PER_NODE
+        if servers and nodes and all(node.on_loopback for node in nodes):
+            long_pulls = pulls_within_machine(len(nodes))
+        self._courier = Courier(client, long_pulls)
         self._link = LeaderLink(site, "node", self._hello, self._receive, data / "epoch")
         self._link.heartbeat_ticks = 1
         self._lookout = client.lookout

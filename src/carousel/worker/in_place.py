@@ -19,7 +19,6 @@ from carousel.worker import hiding
 from carousel.worker.heritage import Heritage
 from carousel.worker.job import NoResult
 
-PIECE_BYTES = 1 << 18  # are read and summed while they are in a core's own cache
 UNUSED_S = 2.0  # after which a mount goes, since it keeps a stopped node's disk in use
 UNUSED_BY_READER_S = 600.0  # likewise, if the next task may want it again
 SETTLED = ".ok"  # a copy with any other ending is about to be renamed
@@ -36,7 +35,7 @@ class InPlace:
         """Link `path` to the copy that its node has found, if that is in sight, safe and sound."""
         copy = os.fsdecode(found.path)
         with contextlib.suppress(OSError), self._opened(copy, wanted.size) as file:
-            if _adler32(file) == found.adler32:
+            if streams.adler32_of(os.dup(file.fileno())) == found.adler32:
                 with contextlib.suppress(FileNotFoundError):  # a spent input may lie there
                     os.unlink(path)
                 os.symlink(copy, path)
@@ -95,10 +94,3 @@ class InPlace:
 def _stamp(file: FileIO) -> tuple[int, ...]:
     found = os.fstat(file.fileno())
     return found.st_size, found.st_ino, found.st_mtime_ns, found.st_ctime_ns
-
-
-def _adler32(file: FileIO) -> int:
-    checksum, space = streams.Adler32(), memoryview(bytearray(PIECE_BYTES))
-    while count := file.readinto(space):
-        checksum.update(space[:count])
-    return checksum.value
