@@ -16,7 +16,8 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [groups](groups.md) | whose campaign, whose slot and whose room: membership, shares of slots, and limits |
 | [yielding](yielding.md) | a sick campaign beside healthy ones, unattended: how much it may pin, and when it gives up claims |
 | [fresh-sites](fresh-sites.md) | what made the steered scheduler late on sites that it had not seen, kind by kind |
-| [mounts-and-sharers](mounts-and-sharers.md) | four causes of wasted mounts and slots, six cures that failed, and how much a sharer may leave to a stalled campaign |
+| [mounts-and-sharers](mounts-and-sharers.md) | four causes of wasted mounts and slots, six cures that failed, and how much a sharer may leave to a stalled campaign. Its rule for resting visits is **Replaced** by the next |
+| [a-ceiling-on-stakes](a-ceiling-on-stakes.md) | why a crowded site crawled, why newcomers beside stalled campaigns stood still, and which rules gain nothing on fresh sites |
 | [random-sites](random-sites.md) | judging the scheduler on sites that it was not tuned for |
 | [ordering](ordering.md) | the order of reads in a fixed plan. **Replaced** by [steering](steering.md) |
 | [admission](admission.md) | room, certificates and budgets in a fixed plan. **Replaced** by [steering](steering.md) |

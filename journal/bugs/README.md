@@ -15,7 +15,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [paused-step-paces-anothers-campaign](paused-step-paces-anothers-campaign.md) | Another owner's paused step paces a campaign that is later made intermediate, or given `drop` |
 | [r03-old-disk-copies-deleted](r03-old-disk-copies-deleted.md) | Claimed copies that an old disk brings back are deleted |
 | [r04-queued-campaign-has-no-claims](r04-queued-campaign-has-no-claims.md) | A queued campaign is accepted with no claims, and its staged inputs are deleted |
-| [stakes-fill-the-buffer](stakes-fill-the-buffer.md) | Half-read tasks can fill the buffer, and all work then crawls |
+| [stakes-fill-the-buffer](stakes-fill-the-buffer.md) | Requests for the files of a chain of tasks can wait for days. The crawl of the whole site is cured by a ceiling on stakes |
 | [r18-forecasts-are-early](r18-forecasts-are-early.md) | Forecasts can be far too early |
 | [r19-why-misses](r19-why-misses.md) | `why` sometimes omits the remedy that helps, or names one that does not |
 | [r20-paused-campaign-stops-sharer](r20-paused-campaign-stops-sharer.md) | A paused campaign stops a healthy one that shares its inputs |

@@ -45,3 +45,5 @@ Even those 50 s keep only 3.9 slots busy, where the check asks for 4. So `pause`
 the newcomers stood still with less room left than their largest file, and commits still trickled after 400 s. So the old workload is now played twice. With `retries = 100` it stops its sharers, and is judged as before. With held tasks, the sharer and the newcomers must all end.
 
 In one run on overloaded cores they did. The first scene broke the check in two ways. Sharers were told to add workers, which is mended. And the newcomers kept 2 to 3 slots busy with 7 MB free, where the check asks for 4. That looks like the third cause, and is open.
+
+**Later,** the lab's load was played in virtual time again. That guess was wrong: [three other causes](../a-ceiling-on-stakes.md#newcomers-beside-stalled-campaigns) were found and mended. The third cause above remains.

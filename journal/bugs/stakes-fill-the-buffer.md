@@ -1,9 +1,11 @@
-# Half-read tasks can fill the buffer, and all work then crawls
+# Half-read tasks filled the buffer, and all work then crawled
 
-**Open**, and with no test yet: no quick scene shows it. `python bench/compare.py 10021` does. From day 4, after an outage of the pool, stakes are 75 to 87% of the buffer, and a tenth of the drives read.
-It had reached day 8 after 600 CPU-seconds. It is the same before [these changes](../mounts-and-sharers.md). Site 2338 goes the same way under small changes to relief.
+On site 10021 of `bench/compare.py`, stakes were 75 to 87% of the buffer from day 4, and a tenth of the drives read. [A ceiling on stakes](../a-ceiling-on-stakes.md) cured that.
 
-**Likely cause.** Once the guard has little headroom and relief has no task, tasks start in the guard's order. That order adds no early files, but may itself need half the buffer,
-which then fills beside the stakes that were there. On 2338, following it sooner took stakes from 24 to 95% in a day. Relief has no room left to undo that.
+**Open: requests for the chain's files wait.** Each file that a request reads stays on disk until the chain has used it, and running that task early leaves its neighbours' shared inputs instead.
+On 10021 the requests come faster than the chain frees their files. So some wait in any policy that keeps promise 1 and the cap; we have not worked out the least wait.
+The ceiling makes them wait sooner than the cap would, at two thirds of the room. Past it they get only what the chain frees.
 
-Not tried: following the guard's order only when nothing else can start, or only if it needs little.
+`tests/core/recall/test_ceiling.py` has the cure's tests, and an expected failure for the wait.
+
+Not tried: sweeping the shortest gap between two stakes first, which would free them sooner.

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from carousel.protocol.commands import HoldCartridge
-from tests.support.scheduler import Site, each, groups, inventory, tidy
+from tests.support.scheduler import FOR_GOOD, Site, each, groups, inventory, tidy
 
 FILES = 40  # of each campaign
 
@@ -124,3 +124,39 @@ def test_a_sharer_with_nothing_else_to_read_fills_two_thirds_for_a_paused_campai
     site.tell("paused", "resume")
     site.finish()
     assert set(site.reads.values()) == {1}
+
+
+def test_files_that_a_new_split_leaves_on_other_nodes_take_nothing_from_a_newcomers_window():
+    sizes = [20_000 if file == 600 else 1_000 for file in range(1_000)]
+    site = Site(inventory([file // 20 for file in range(1_000)], sizes), (30,) * 4)
+    for node in site.nodes.storage.values():
+        node.most_bytes = site.cap_bytes if node.most_bytes else 0
+    site.fail_over()
+    site.submit("paused", each(range(600)))
+    site.tell("paused", "pause")
+    site.submit("sharer", each(range(600)))
+    site.wait(5_000)
+    site.submit("new", each(range(600, 1_000)))
+    site.until(lambda: site.fates["new", "committed"] == 400, within_s=3_200)
+    assert len(site.engine.scheduler.buffer.shares) == 1
+
+
+def test_a_newcomer_may_use_the_reserves_of_those_that_wait_for_a_campaign_between_retries():
+    site = Site(tidy(600), (120,))
+    fails = dict.fromkeys(range(0, 600, 3), FOR_GOOD)
+    site.submit("retrying", each(range(600)), 1, fails, retries=10_000)
+    site.submit("sharer", each(range(600)), 100)
+    site.wait(3_000)
+    budgets = site.engine.scheduler.admission.budgets
+    assert site.status("sharer").committed < 600 and budgets.accounts[1].reserve
+    assert budgets.kept_bytes == 0
+
+
+def test_the_last_eighth_that_held_tasks_leave_lets_a_stranger_finish():
+    site = Site(tidy(1_100), (30,))
+    site.submit("flawed", each(range(1_000)), 1, dict.fromkeys(range(7, 1_000, 20), FOR_GOOD))
+    site.submit("sharer", each(range(1_000)), 1)
+    site.until(lambda: site.fates["sharer", "committed"] >= 520, within_s=20_000)
+    site.wait(2_000)
+    site.submit("new", groups(range(1_000, 1_100), 2), 1)
+    site.until(lambda: site.fates["new", "committed"] == 50, within_s=2_000)

@@ -46,6 +46,16 @@ def test_a_newcomer_ends_soon_and_no_file_is_read_twice_for_it(width, tasks, pri
     assert site.ends["old"] < 10_000  # with no overtaking, up to 9,400
 
 
+@pytest.mark.parametrize("width", [1, 3])
+def test_a_small_campaign_on_the_older_ones_files_does_not_wait_for_their_turn(width):
+    site = crowded_site()
+    unread = sorted(set(range(FILES)) - site.reads.keys())
+    site.submit("new", tasks := groups(unread[::400], width))
+    site.until(lambda: site.fates["new", "committed"] == len(tasks), within_s=1_000)
+    site.finish()
+    assert set(site.reads.values()) == {1}
+
+
 def test_a_new_leader_lets_it_overtake_again():
     site = crowded_site()
     site.submit("new", PAIRS, priority=100)

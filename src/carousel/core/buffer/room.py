@@ -27,6 +27,11 @@ class Room:
         free_bytes = sum([max(store.room_bytes - store.used_bytes, 0) for store in self._open])
         return int(max(min(free_bytes, self._most_bytes - self.used_bytes), 0))
 
+    @property
+    def extent_bytes(self) -> int:
+        """The room, and what nodes still hold beyond theirs, as they do after a new split."""
+        return max(self.room_bytes, self.used_bytes + self.free_bytes)
+
     def store(self, node: int) -> Store:
         for new in self._context.nodes[len(self.stores) :]:
             self.stores.append(Store(new, self.index))

@@ -198,6 +198,12 @@ class Guard:
         self._measure()
         return sum(self._fallback.splits[0]) - self._sure_bytes
 
+    @property
+    def most_early_bytes(self) -> int:
+        """What is on disk ahead of its turn, and what more is sure to be granted."""
+        self._measure()
+        return self._early_bytes + self._sure_bytes
+
     def headroom_bytes(self, wanted_bytes: float) -> int:
         """How much more is sure to be granted. Work it out afresh if it seems less than wanted."""
         if self._sure_bytes < wanted_bytes:
@@ -205,13 +211,14 @@ class Guard:
             self._measure()
         return self._sure_bytes
 
-    def front(self, fallback: Fallback | None) -> tuple[Ints, int]:
-        """The first unfinished turns, if it guards this order, and what more it grants for them."""
+    def front(self, fallback: Fallback | None) -> tuple[Ints, Ints]:
+        """The first unfinished turns, if it guards this order, and what it grants up to each."""
         if not self._reviewed:
             self._review()
         if fallback is not self._fallback or not len(self._front):
-            return self._front[:0], 0
-        return self._front, int(self._fallback.spare_bytes[self._front].min()) - self._early_bytes
+            return self._front[:0], self._front[:0]
+        spare_bytes = np.minimum.accumulate(self._fallback.spare_bytes[self._front])
+        return self._front, spare_bytes - self._early_bytes
 
     def count(self, file: int, size: int) -> None:
         if self._is_new_and_early(file):

@@ -217,16 +217,30 @@ class Admission:
         """The free room that has been promised to nobody."""
         return self._buffer.free_bytes - self.budgets.owed_bytes - self.requests.booking.kept_bytes
 
+    @property
+    def clogged(self) -> frozenset[int]:
+        return self.course.clogged if self.course else frozenset()
+
+    @property
+    def terms(self) -> object:
+        """A value that changes when a read that was refused to a request may be granted."""
+        swept_bytes = self.course.counted_bytes if self.course and self.guard else 0
+        return self.budgets.hard, self.clogged, self.proof, self.guard, swept_bytes
+
     def count_early(self, files: Ints) -> bool:
         """Have the guard count these files as on disk, if it has room for them all."""
         if not (guard := self.guard):
             return True
+        if self.course and self.clogged and any(map(self.course.would_clog, files.tolist())):
+            return False
         size_bytes = guard.new_early_bytes(files)
         if guard.bars_any(files) or (size_bytes and size_bytes > guard.headroom_bytes(size_bytes)):
             return False
         return guard.catch_up(files)
 
     def grants(self, file: int, size: int) -> bool:
+        if self.course and self.course.would_clog(file):
+            return False
         return not self.guard or self.guard.grant(file, size)
 
     def ordered_by_others(self, file: int) -> None:
@@ -596,11 +610,9 @@ class Admission:
         library: Library,
         campaigns: list[int],
         but: Iterable[int] = (),
-        *,
-        instead: bool = False,
     ) -> Lack:
         """Begin a visit for the first of these campaigns that has use for one, to any cartridge
-        of the library `but` these. `instead` of one that rests, it must be likely to last.
+        of the library `but` these.
         """
         lack, busy, starter = Lack.FILES, self._busy(course, library), course.starter
         busy[list(but)] = True
@@ -628,8 +640,7 @@ class Admission:
             if wanted and not roomy:
                 lack = Lack.ROOM
             able += [campaign] * (wanted and roomy)
-            lasts = not instead or course.may_lead_batch(joined_bytes)
-            bid = bids.bid(campaign, joined_bytes, drive_bytes, fresh=wanted and roomy and lasts)
+            bid = bids.bid(campaign, joined_bytes, drive_bytes, fresh=wanted and roomy)
             for route in course.router.routes(bid, course.filters, busy):
                 found = self._begin(course, route)
                 if found is Lack.NOTHING or not self.orders.allowance:
@@ -640,7 +651,7 @@ class Admission:
                     blocked.append(route.cartridge)
         if len(self.budgets.accounts) > 1 and self._begin_narrow(course, able, blocked):
             return Lack.NOTHING
-        return Lack.ROOM if starter and starter.due else lack
+        return Lack.ROOM if starter and (starter.put_off or not course.may_lead()) else lack
 
     def _begin_narrow(self, course: Course, campaigns: list[int], cartridges: list[int]) -> bool:
         """The file for which there was no room may be another campaign's, and is then left out."""
@@ -691,8 +702,7 @@ class Admission:
             return False
         bids = self._bids(course, library)
         holders = {number: visits.feeding[number].lane for number in routes}
-        lack = resting and self._open_visit(course, bids, library, bids.order, instead=True)
-        if lack is Lack.NOTHING:
+        if resting and self._open_visit(course, bids, library, bids.order) is Lack.NOTHING:
             visits.close(min(resting, key=lambda visit: len(visit.pending)))
             return True
         for campaign in filter(bids.hungry, bids.order if reshuffle else ()):

@@ -31,7 +31,7 @@ class Bids:
     def __init__(
         self, course: Course, parts: tuple[Buffer, Outlook, Budgets], inflow: Floats
     ) -> None:
-        self._progress, self._inflow = course.progress, inflow
+        self._course, self._progress, self._inflow = course, course.progress, inflow
         self._buffer, self._outlook, self._budgets = parts
         budgets, allotments, column = (
             self._budgets,
@@ -94,6 +94,7 @@ class Bids:
         return Bid(
             campaign=campaign,
             fresh=fresh,
+            leads=fresh and self._course.may_lead(),
             pressed=room_bytes < PRESSED_FRACTION * self._buffer.room_bytes,
             # One that rides with older campaigns must not tear their sweep apart.
             follows=own if allotment.express else kin & (np.arange(len(kin)) <= column),

@@ -48,6 +48,7 @@ BORROW_FACTOR = 4  # times the common room that is free: what long tasks may hol
 LADEN_FACTOR, FULL_FACTOR = 1 / 2, 7
 SPILL_FRACTION = 3 / 4  # of the room that nobody holds or needs: for files shared with the crowded
 SICK_FRACTION = 2 / 3  # of the buffer: what sharers may leave to the stalled; the rest is kept
+SICK_JOINED_FRACTION = 1 / 2  # the same beside joined tasks, whose stakes need much of the rest
 
 
 @dataclass(slots=True)
@@ -101,7 +102,7 @@ class Budgets:
         self._counting = False
         self._uncounted: Progress | None = None  # it waits for that one to end
         self._copies: dict[int, NDArray[np.uint8]] = {}  # of the states, for such a count
-        self._booked_bytes = self._used_bytes = 0  # at the last update
+        self._booked_bytes = self._used_bytes = self._extent_bytes = 0  # at the last update
 
     @property
     def held_up(self) -> set[int]:
@@ -178,9 +179,12 @@ class Budgets:
 
     def note_passing(self, progress: Progress, passing: Flags) -> bool:
         """Only these kinds of file may be read. A campaign with none of them, which waits for
-        another's owner or pool, cannot use its reserve. Say whether the room has changed.
+        another's owner, pool or retries, cannot use its reserve. Say whether the room has changed.
         """
-        before, self._shut_out = self._shut_out, self._left_without(progress, passing)
+        queues, before = self._queues.all, self._shut_out
+        retrying = {c for c in self.soft if queues[c].resting_bytes > queues[c].ready_bytes}
+        waiting = self.held_up | {other for one, other in self.barring if one in retrying}
+        self._shut_out = _left_without(progress, passing, waiting)
         if before != self._shut_out:
             self._keep_reserves()
         return before != self._shut_out
@@ -190,14 +194,9 @@ class Budgets:
         Say whether one is new. Tasks with several inputs never do: they would leave stakes besides.
         """
         before, queues = self._spilling, self._queues.all
-        found = {c for c in self._left_without(progress, passing) if queues[c].single}
+        found = {c for c in _left_without(progress, passing, self.held_up) if queues[c].single}
         self._spilling = before | found if self.standing else frozenset()
         return not found <= before
-
-    def _left_without(self, progress: Progress, passing: Flags) -> frozenset[int]:
-        held_up = self.held_up
-        left = progress.by_campaign(progress.unread_by_kind * passing) if held_up else ()
-        return frozenset(c for c in held_up if left[progress.column[c]] < 1)
 
     def churn_bytes(self, progress: Progress) -> float:
         """How much has been booked, ordered or removed since the last update."""
@@ -239,6 +238,7 @@ class Budgets:
         """
         before = self.soft, self.hard, self.stalled, self.barring
         self._booked_bytes, self._used_bytes = progress.booked_bytes, self._buffer.used_bytes
+        self._extent_bytes = self._buffer.extent_bytes
         self._open_accounts(progress, inflow)
         soft, hard, laden = self._limit_backlogs()
         self._set_windows(rate, progress.plan.starts)
@@ -282,9 +282,9 @@ class Budgets:
         held_bytes = min(sum([queue.held_bytes for queue in going]), used_bytes)
         running_bytes = sum([queue.running_bytes for queue in going])
         self._running_bytes = max(min(running_bytes, used_bytes - total_bytes - held_bytes), 0)
-        room_bytes = self._buffer.room_bytes - self._running_bytes - held_bytes
+        room_bytes = self._extent_bytes - self._running_bytes - held_bytes
         sick_bytes = held_bytes + sum([a.charge for a in accounts if a.queue.stalled])
-        left_bytes = max(self._buffer.room_bytes - min(sick_bytes, used_bytes), 0)
+        left_bytes = max(self._extent_bytes - min(sick_bytes, used_bytes), 0)
         room_bytes *= self._outlook.leeway
         limits = [
             backlog_limits(room_bytes, total_bytes, running, stalled=s) for s in (False, True)
@@ -304,7 +304,7 @@ class Budgets:
         return soft, hard, laden
 
     def _set_windows(self, rate: float, starts: Starts | None) -> None:
-        room_bytes, accounts = self._buffer.room_bytes, self.accounts.values()
+        room_bytes, accounts = self._extent_bytes, self.accounts.values()
         sick = [a.queue.stalled or a.queue.id in self._outlook.slow for a in accounts]
         stuck = [a.charge if s else a.queue.held_bytes for a, s in zip(accounts, sick, strict=True)]
         self.sick_bytes = min(sum(stuck) + self._requests.stalled_bytes, self._buffer.used_bytes)
@@ -337,7 +337,7 @@ class Budgets:
         """Split by size, so that many small campaigns cannot crowd out a large one. What one does
         not need goes to the others.
         """
-        room_bytes = self._buffer.room_bytes
+        room_bytes = self._extent_bytes
         left_bytes = max(min(RESERVED_FRACTION * room_bytes, room_bytes - self.sick_bytes), 0)
         left_size = sum([account.size for _, account in needs])
         for need_bytes, account in sorted(needs, key=lambda pair: pair[0] / pair[1].size):
@@ -359,7 +359,7 @@ class Budgets:
     def _cover_tasks(self, accounts: list[Account], starts: Starts) -> None:
         """Raise reserves to their campaigns' largest tasks, at the cost of no other reserve."""
         reserved_bytes = sum([account.reserve for account in accounts])
-        left_bytes = max(self._buffer.room_bytes - self.sick_bytes - reserved_bytes, 0)
+        left_bytes = max(self._extent_bytes - self.sick_bytes - reserved_bytes, 0)
         for account in accounts:
             task_bytes = starts.largest_bytes.get(account.queue.id, 0)
             if account.unread and 0 < task_bytes <= account.reserve + left_bytes:
@@ -375,7 +375,7 @@ class Budgets:
         for campaign, account in self.accounts.items():
             reserves[progress.column[campaign]] = account.reserve
         apart = 1 - self.shared / np.maximum(self.shared.diagonal(), 1)
-        most = (self._buffer.room_bytes - apart @ reserves).tolist()
+        most = (self._extent_bytes - apart @ reserves).tolist()
         for campaign, account in self.accounts.items():
             account.window = min(account.window, most[progress.column[campaign]])
 
@@ -414,9 +414,7 @@ class Budgets:
         if not run_s:
             return math.inf
         each_bytes = 2 * rate * run_s * queue.times.bulk + STREAMING_FILES * queue.task_bytes
-        each_bytes += (
-            (not queue.single) * JOINED_FRACTION * self._buffer.room_bytes / outlook.drives
-        )
+        each_bytes += (not queue.single) * JOINED_FRACTION * self._extent_bytes / outlook.drives
         return min(appetite, outlook.drives) * each_bytes
 
     def _bar(
@@ -429,17 +427,24 @@ class Budgets:
         over, others = progress.flags(crowded), progress.flags(self.accounts.keys() - self.hard)
         shared = self.shared * over[:, None] * others
         np.fill_diagonal(shared, 0)
-        if spill and self._spilling and self.sick_bytes < SICK_FRACTION * self._buffer.room_bytes:
+        fraction = SICK_JOINED_FRACTION if progress.plan.starts else SICK_FRACTION
+        if spill and self._spilling and self.sick_bytes < fraction * self._extent_bytes:
             stalled = progress.flags(c for c in crowded if self.accounts[c].queue.stalled)
             shared[np.ix_(stalled, progress.flags(self._spilling))] = 0
         one, other = np.nonzero(shared)
         reserved_bytes = sum([account.reserve for account in self.accounts.values()])
-        rest_bytes = self._buffer.room_bytes - self.sick_bytes
+        rest_bytes = self._extent_bytes - self.sick_bytes
         spare_bytes = spill * max(rest_bytes - reserved_bytes, LEAST_WINDOW_FRACTION * rest_bytes)
         order = np.argsort(shared[one, other], kind="stable")
         beyond = order[np.cumsum(shared[one, other][order]) > SPILL_FRACTION * spare_bytes]
         name = progress.campaigns
         return frozenset((name[one[pair]], name[other[pair]]) for pair in beyond)
+
+
+def _left_without(progress: Progress, passing: Flags, campaigns: set[int]) -> frozenset[int]:
+    """Return those of the campaigns that have no unread file of the `passing` kinds."""
+    left = progress.by_campaign(progress.unread_by_kind * passing) if campaigns else ()
+    return frozenset(c for c in campaigns if left[progress.column[c]] < 1)
 
 
 def _committed_bytes(queue: TaskQueue) -> float:

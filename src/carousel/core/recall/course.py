@@ -11,6 +11,7 @@ from carousel.core.plan.guard import Guard
 from carousel.core.plan.planner import MINOR, NEVER, PLAIN
 from carousel.core.plan.progress import DONE, Progress
 from carousel.core.recall.budgets import Budgets
+from carousel.core.recall.ceiling import CEILING_FRACTION, SMALL_FRACTION, Ceiling
 from carousel.core.recall.filters import Filters
 from carousel.core.recall.outlook import Outlook
 from carousel.core.recall.overtaking import Overtaking
@@ -63,9 +64,7 @@ class Course:
         self._left_at_first = progress.by_campaign(progress.unread_by_kind + progress.owed_by_kind)
         self.spare_stakes_bytes = math.inf  # below their limit; endless until they are weighed
         self._draining: frozenset[int] = frozenset()  # to look at again when their queues run dry
-        self._counted_bytes, self._settled = progress.booked_bytes, (-1, -1)
-        self._lowest_bytes = math.inf  # of the stakes, since they passed their limit or grew
-        self._backfired = False  # they grew under relief, whatever it was reckoned to free
+        self.counted_bytes, self._settled = progress.booked_bytes, (-1, -1)
         self._stakes_bytes = self._least_stakes_bytes = self._early_price = 0.0
         self._coming_bytes = 0.0  # what the guard will grant once the started tasks are done
         if starts:
@@ -105,6 +104,8 @@ class Course:
     def ordered(self, file: int) -> None:
         if not self.progress.has(file):
             return
+        if self.starter and self.starter.ceiling.covers(file):
+            self.starter.ceiling.count(self.plan.demand.size.item(file))
         self.progress.strike(file)
         if self.starter:
             frugal = self.is_frugal(self.plan.demand.cartridge.item(file))
@@ -142,7 +143,7 @@ class Course:
     def refresh(self, inflow: Floats, *, lacks_room: bool) -> bool:
         """Work out the budgets again, and say whether the filters or the reserves have changed."""
         progress, budgets, room_bytes = self.progress, self._budgets, self._buffer.room_bytes
-        if abs(progress.booked_bytes - self._counted_bytes) > RECOUNT_FRACTION * room_bytes:
+        if abs(progress.booked_bytes - self.counted_bytes) > RECOUNT_FRACTION * room_bytes:
             self._recount()
         self._queues.reset_churn()
         free_bytes, batch_bytes = self._buffer.free_bytes - budgets.owed_bytes, self._batch_bytes
@@ -162,7 +163,7 @@ class Course:
             changed, self.tangled = changed or tangled != self.tangled, tangled
         if changed:
             self.filters = Filters(progress, budgets, self.tangled)
-        room_changed = budgets.note_passing(progress, self.filters.open_visit)
+        room_changed = budgets.note_passing(progress, self.filters.new_visit)
         if starter:
             if changed:
                 starter.filters_changed()
@@ -170,7 +171,8 @@ class Course:
                 self.start_due()
             self._weigh_stakes(starter)
             half_bytes = (self.spare_stakes_bytes - self._stakes_bytes) / 2  # up to half the limit
-            self._overtaking.review(starter, room_bytes, half_bytes)
+            small_bytes = SMALL_FRACTION * room_bytes + min(starter.ceiling.left_bytes, 0)
+            self._overtaking.review(starter, room_bytes, max(half_bytes, small_bytes))
             self.links_outdated = any(map(self._stopped_since_the_plan, budgets.held_up))
         if budgets.let_spill(progress, self.filters.new_visit):
             changed |= self.refresh(inflow, lacks_room=lacks_room)
@@ -194,21 +196,31 @@ class Course:
             room_bytes, max(headroom_bytes, 0 if owed_bytes else self.plan.largest_task_bytes)
         )
 
+    @property
+    def clogged(self) -> frozenset[int]:
+        """The campaigns whose files not even a request may add to the stakes."""
+        if not self.starter:
+            return frozenset()
+        ceiling, past_bytes = self.starter.ceiling, SMALL_FRACTION * self._buffer.room_bytes
+        return ceiling.campaigns if ceiling.left_bytes <= -past_bytes else frozenset()
+
+    def would_clog(self, file: int) -> bool:
+        return bool(self.starter and self.clogged and self.starter.ceiling.covers(file))
+
     def may_lead(self) -> bool:
         """Whether a drive may come upon new tasks, or those that are due must go first."""
-        clogged = self.spare_stakes_bytes < 0 and self._owed_bytes() > 0
-        return not (self.starter and (self.starter.due or clogged))
-
-    def may_lead_batch(self, room_bytes: float) -> bool:
-        return self.may_lead() and room_bytes > self._batch_bytes
+        settling = self.spare_stakes_bytes < 0 and self._owed_bytes() > 0
+        return not (self.starter and (self.starter.due or settling))
 
     def start_due(self) -> None:
         """While stakes are past their limit, the tasks that free them go first. If there are none,
-        and stakes have taken most of what the guard allows, its own order adds none, and frees
-        them as it passes.
+        and none is due or the guard grants little more, tasks go in its order. That adds no early
+        stakes, and frees them as it passes.
         """
         starter, guard = self.starter, self.guard
         overtaking = self._overtaking
+        if starter and self._budgets.jammed:
+            starter.obey(Ceiling(self.progress))
         if starter and guard and (overtaking.batches or overtaking.kept_bytes):
             headroom_bytes = guard.headroom_bytes(math.inf) - self._owed_bytes()
             overtaking.start(starter, self.filters, headroom_bytes, self._coming_bytes)
@@ -225,10 +237,11 @@ class Course:
                 if starter.relief:
                     return
                 room_bytes = max(map(self.room_bytes, able), default=0)
-            if guard and guard.headroom_bytes(batch_bytes) < batch_bytes:
+            if guard and (not starter.due or guard.headroom_bytes(batch_bytes) < batch_bytes):
                 turns, granted_bytes = guard.front(self.plan.fallback)
-                granted_bytes -= int(owed_bytes := self._owed_bytes())
-                starter.start_turns(turns, self.filters, min(room_bytes, granted_bytes))
+                owed_bytes = self._owed_bytes()
+                rooms = np.minimum(granted_bytes - float(owed_bytes), room_bytes)
+                starter.start_turns(turns, self.filters, rooms)
                 if self._owed_bytes() > owed_bytes or owed_bytes:
                     return
             room_bytes = min(room_bytes, batch_bytes - self._owed_bytes())
@@ -269,7 +282,7 @@ class Course:
         return BATCH_FRACTION * self._buffer.room_bytes
 
     def _resize(self) -> None:
-        room_bytes = self._buffer.room_bytes - self._budgets.tied_bytes
+        room_bytes = self._buffer.extent_bytes - self._budgets.tied_bytes
         self.router.resize(WHOLE_FRACTION * room_bytes, self._outlook.drives)
 
     def _not_struck(self, files: Ints) -> Ints:
@@ -281,11 +294,11 @@ class Course:
 
     def _recount(self) -> None:
         self._budgets.recount(self.progress)
-        self._counted_bytes = self.progress.booked_bytes
+        self.counted_bytes = self.progress.booked_bytes
 
     def _weigh_stakes(self, starter: Starter) -> None:
         """Those of stalled campaigns cannot be settled, and count as sick instead."""
-        fallback, room_bytes = self.plan.fallback, self._buffer.room_bytes
+        fallback, room_bytes = self.plan.fallback, self._buffer.extent_bytes
         spare_bytes = min(fallback.least_spare_bytes, room_bytes) if fallback else room_bytes
         self._least_stakes_bytes = min(fallback.need_bytes, spare_bytes) if fallback else 0
         self._stakes_bytes = float(starter.stakes_by_kind @ ~self.filters.stalled)
@@ -296,24 +309,25 @@ class Course:
         self._coming_bytes = spare_bytes - self._stakes_bytes - self._budgets.sick_bytes
         seen, batch_bytes = (self.progress.booked_bytes, self._buffer.used_bytes), self._batch_bytes
         moved_bytes = abs(seen[0] - self._settled[0]) + abs(seen[1] - self._settled[1])
-        self._judge_relief(starter)
+        starter.obey(self._ceiling(starter))
         under_way = bool(starter.relief or starter.due or self.progress.debts)
         if self.spare_stakes_bytes < 0 and moved_bytes > under_way * batch_bytes / 2:
             self._settled = seen
             coming_bytes = self._coming_bytes
             if self.guard:
                 coming_bytes = max(coming_bytes, self.guard.headroom_bytes(room_bytes))
-            coming_bytes = -math.inf if self._backfired else coming_bytes
             starter.seek_relief(self.filters, self.survey.toll_bytes, coming_bytes, batch_bytes / 2)
 
-    def _judge_relief(self, starter: Starter) -> None:
-        """It counts on parts of files, and only whole ones go. So it can add stakes without end,
-        and so can doing without it. Whichever lets them grow gives way to the other.
-        """
-        if self.spare_stakes_bytes >= 0:
-            self._lowest_bytes, self._backfired = math.inf, False
-            return
-        self._lowest_bytes = min(self._lowest_bytes, self._stakes_bytes)
-        if self._stakes_bytes > self._lowest_bytes + self._batch_bytes / 2:
-            self._backfired, starter.relief = not self._backfired, []
-            self._lowest_bytes = self._stakes_bytes
+    def _ceiling(self, starter: Starter) -> Ceiling:
+        progress, room_bytes = self.progress, self._buffer.extent_bytes
+        if self.spare_stakes_bytes >= 0 or not self.guard:
+            return Ceiling(progress)
+        stakes = progress.by_campaign(starter.stakes_by_kind * ~self.filters.stalled)
+        campaigns = frozenset(
+            campaign
+            for campaign, its_bytes in zip(progress.campaigns, stakes.tolist(), strict=True)
+            if its_bytes > SMALL_FRACTION * room_bytes and not self._queues.all[campaign].single
+        )
+        campaigns -= self._budgets.held_up  # their stakes may stay for good, and would stop them
+        most_bytes = min(self.guard.most_early_bytes, room_bytes) - self._budgets.sick_bytes
+        return Ceiling(progress, campaigns, CEILING_FRACTION * most_bytes - self._stakes_bytes)

@@ -135,7 +135,7 @@ class Errands:
         for errand in list(self.by_visit.values()) if visits.changed else ():
             if errand.visit.id not in visits.feeding:
                 self._end(errand)
-        seen = requests.barring, sweep.budgets.hard, sweep.proof, sweep.guard
+        seen = requests.barring, sweep.terms
         freed = bool(self.cramped) and self._buffer.used_bytes < self._used_bytes
         due = bool(self.cramped or requests.holds_any) and seen != self._seen
         if self._may_count(due) or requests.is_stale(visits.read_bytes, self._buffer.used_bytes):
@@ -316,6 +316,7 @@ class Errands:
         if sweep.spare_bytes < sweep.budgets.kept_bytes + CLEAN_FRACTION * buffer.room_bytes:
             barring |= sweep.budgets.hard
         crowded = set() if errand.line.stalled else set(barring)
+        barring |= sweep.clogged
         if not sweep.proof:
             barring |= {queue.id for queue in self._queues.swept.values() if not queue.single}
         shut = np.zeros(len(files), np.bool_)

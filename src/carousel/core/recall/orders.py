@@ -185,6 +185,8 @@ class Orders:
                 return Lack.ROOM, False, last
             if not owed and role == MINOR and course.spare_stakes_bytes < 0 and self._visits.open:
                 return Lack.ROOM, False, last
+            if role and starter and starter.ceiling.refuses(file):
+                return Lack.ROOM, False, last
             if role and course.guard and not course.guard.grant(file, size):
                 if not (owed or course.guard.bars(file)):
                     return Lack.ROOM, False, last
@@ -195,6 +197,7 @@ class Orders:
             last, booked_bytes = place, progress.booked_bytes
             progress.strike(file)
             if role and starter:
+                starter.ceiling.count(0 if owed else size)
                 if role == MINOR and not owed:
                     course.stake(size)
                 starter.ordered(file, visited=frugal or bool(taken[kind]))

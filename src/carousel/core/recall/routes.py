@@ -7,7 +7,7 @@ import numpy as np
 
 from carousel.core.plan.demand import Flags, Floats, Ints
 from carousel.core.plan.layout import NEAR_RANKS, spread
-from carousel.core.plan.planner import LEAD, MINOR
+from carousel.core.plan.planner import LEAD, MINOR, PLAIN
 from carousel.core.plan.progress import OWED, Progress
 from carousel.core.recall.filters import Filters
 
@@ -37,6 +37,7 @@ class Bid:
 
     campaign: int
     fresh: bool  # it may begin new work, and not only pay debts
+    leads: bool  # that work may include tasks with several inputs
     pressed: bool  # room is getting short, so debts can be put off no longer
     follows: Flags  # whose fronts it keeps going, its own included
     helps: Flags  # whose debts it pays when pressed
@@ -172,6 +173,8 @@ class Router:
         lots = lots[(filters.new_visit & self.anything)[plan.lot_kind[lots]]]
         oldest = self._oldest[plan.lot_kind[lots]]
         lots = lots[oldest == oldest.min(initial=len(progress.campaigns))]
+        if not bid.leads:
+            lots = lots[plan.kinds.role[plan.lot_kind[lots]] == PLAIN]
         cartridges = np.concatenate([fronts, plan.lot_cartridge[lots]])
         if not len(cartridges):
             return

@@ -15,12 +15,13 @@ from carousel.core.plan.certificate import overlap
 from carousel.core.plan.demand import Flags, Floats, Ints, distinct, spans
 from carousel.core.plan.planner import Starts
 from carousel.core.plan.progress import DONE, UNREAD, Progress
+from carousel.core.recall.ceiling import Ceiling
 from carousel.core.recall.filters import Filters
 from carousel.core.recall.relief import rank_relief
 from carousel.core.tasks.queues import TaskQueues
 
 MAX_AT_ONCE = 4_096  # tasks of a list, or of one file, that are looked at in one go
-NO_ROOM, BARRED = -1, -2
+NO_ROOM, BARRED, CLOGS = -1, -2, -3
 
 
 class Starter:
@@ -45,6 +46,8 @@ class Starter:
         self.due: list[tuple[int, int]] = []
         self._cut_short = False
         self.relief: list[int] = []  # to go before those while stakes clog; the best is last
+        self.ceiling = Ceiling(progress)
+        self.put_off: list[int] = []  # due, and would add too much to the stakes
         self._barred: list[int] = []  # due, with an input that may not be read
         self.barred_bytes: dict[int, float] = {}  # by campaign: what those keep on disk
         self._stakes: Flags = np.zeros(len(starts.readers), np.bool_)  # by file
@@ -121,6 +124,11 @@ class Starter:
         self._shut = np.zeros(len(self._shut), np.bool_)
         self._barred, self.barred_bytes, self._passed = [], {}, {}
 
+    def obey(self, ceiling: Ceiling) -> None:
+        self.ceiling = ceiling
+        while self.put_off:
+            self._make_due(self.put_off.pop())
+
     def start_due(self, filters: Filters, room_bytes: float) -> float:
         """Start some thousands at most, and return the room that is left."""
         least = len(self.due) - MAX_AT_ONCE
@@ -135,6 +143,8 @@ class Starter:
             heapq.heappop(self.due)
             if cost_bytes == BARRED:
                 self._bar(task)
+            elif cost_bytes == CLOGS:
+                self.put_off.append(task)
             else:
                 room_bytes -= cost_bytes
         return room_bytes
@@ -144,17 +154,22 @@ class Starter:
         was, self._cut_short = self._cut_short, False
         return was
 
-    def start_turns(self, turns: Ints, filters: Filters, room_bytes: float) -> None:
-        """Start the tasks that have these turns in the guard's order."""
+    def start_turns(self, turns: Ints, filters: Filters, room_bytes: Floats) -> None:
+        """Start the tasks that have these turns in the guard's order. `room_bytes` has, for each,
+        what it and those before it may book.
+        """
         if self._by_turn is None:
             self._by_turn = np.argsort(self._turns)
-        tasks = self._by_turn[turns]
-        for task in tasks[~(self._started[tasks] | self._shut[tasks])].tolist():
-            cost_bytes = self._start(task, filters, filters.due_task, room_bytes)
+        tasks, booked_bytes = self._by_turn[turns], 0
+        left = ~(self._started[tasks] | self._shut[tasks])
+        for task, most_bytes in zip(tasks[left].tolist(), room_bytes[left].tolist(), strict=True):
+            cost_bytes = self._start(
+                task, filters, filters.due_task, most_bytes - booked_bytes, exempt=True
+            )
             if cost_bytes == NO_ROOM:
                 return
             self._shut[task] = cost_bytes == BARRED
-            room_bytes -= max(cost_bytes, 0)
+            booked_bytes += max(cost_bytes, 0)
 
     def list_the_rest(self, campaign: int) -> None:
         """For when no drive will come upon the campaign's remaining tasks by itself."""
@@ -179,7 +194,7 @@ class Starter:
 
     def start_now(self, task: int, filters: Filters) -> bool:
         """For a task that has the room. Say whether the filters let it."""
-        return self._start(task, filters, filters.open_visit, np.inf) != BARRED
+        return self._start(task, filters, filters.open_visit, np.inf, exempt=True) != BARRED
 
     def has_list(self, campaign: int) -> bool:
         return campaign in self._lists and self._next[campaign] < len(self._lists[campaign])
@@ -189,7 +204,7 @@ class Starter:
         first = self._next[campaign]
         for task in self._lists[campaign][first : first + MAX_AT_ONCE].tolist():
             cost_bytes = self._start(task, filters, filters.open_visit, room_bytes)
-            if cost_bytes == NO_ROOM:
+            if cost_bytes in (NO_ROOM, CLOGS):
                 return False
             if cost_bytes == BARRED:
                 self._passed.setdefault(campaign, self._next[campaign])
@@ -244,8 +259,10 @@ class Starter:
     def _make_due(self, task: int) -> None:
         heapq.heappush(self.due, (self._turns.item(task), task))
 
-    def _start(self, task: int, filters: Filters, passes: Flags, room_bytes: float) -> int:
-        """Return the bytes booked, or why not."""
+    def _start(
+        self, task: int, filters: Filters, passes: Flags, room_bytes: float, *, exempt: bool = False
+    ) -> int:
+        """Return the bytes booked, or why not. A task that is `exempt` may pass the ceiling."""
         if self._started_at[task]:
             return 0
         progress, size, state = self._progress, self._size, self._progress.state_at
@@ -259,8 +276,12 @@ class Starter:
         if unread:
             if queue.id in filters.closed or not all(passes[progress.kind_of(f)] for f in unread):
                 return BARRED
+            added_bytes = self._added_stakes_bytes(task) if self.ceiling.campaigns else 0
+            if not (exempt or self.ceiling.allows(added_bytes)):
+                return CLOGS
             if cost_bytes > room_bytes:
                 return NO_ROOM
+            self.ceiling.count(added_bytes)
         # The leads will come with the sweep, and are then held up by the other inputs.
         minors = sum([not leads for _, leads in lacking])
         lead_bytes = sum([size[file] for file, leads in inputs if leads]) if minors else 0
@@ -272,6 +293,13 @@ class Starter:
             if not self._readers[file] and self._stakes_at[file]:
                 self.gone((file,))
         return cost_bytes
+
+    def _added_stakes_bytes(self, task: int) -> int:
+        """Return the stakes that starting the task adds under the ceiling, less those it frees."""
+        files, readers = self._inputs[self._offsets[task] : self._offsets[task + 1]], self._readers
+        added = [self._size[f] for f in files if readers[f] > 1 and self.ceiling.covers(f)]
+        freed = [self._size[f] for f in files if readers[f] == 1 and self._stakes_at[f]]
+        return sum(added) - sum(freed)
 
     def _bar(self, task: int) -> None:
         files = self._inputs[self._offsets[task] : self._offsets[task + 1]]

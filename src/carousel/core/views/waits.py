@@ -75,7 +75,8 @@ def barred(of: Observed, queue: TaskQueue, left: set[int]) -> tuple[str, list[Ta
         return None
     else:
         files = admission.progress.plan.demand.barred
-    over, readers = requests.barring | admission.budgets.hard, of.queues.readers
+    over = requests.barring | admission.budgets.hard | admission.clogged
+    readers = of.queues.readers
     sharers = np.array([campaign for campaign, _, _ in readers.of(files, 1)] if readers else [])
     if queue.id not in sharers:
         return None

@@ -1,0 +1,38 @@
+"""A chain of linked tasks, beside small campaigns whose scattered files stay on disk for it."""
+
+from random import Random
+
+import pytest
+
+from tests.support.scheduler import Site, groups, tidy
+
+FILES = 3_000
+
+
+def clogged_site(requests=30):
+    site, draw = Site(tidy(FILES + 400, 50), (100,), 4, {"grid": (4, 8)}), Random(1)
+    nights = ([*range(n, n + 4), FILES + n // 30, FILES + n // 30 + 1] for n in range(0, 2_997, 3))
+    site.submit("chain", list(nights), 60)
+    for number in range(requests):
+        site.offer(f"r{number}", groups(draw.sample(range(FILES), 4), 2))
+    site.wait(2_500)
+    return site
+
+
+def test_a_chain_keeps_room_to_work_in_however_many_files_others_leave_for_it():
+    site = clogged_site()
+    before = len(site.reads)
+    site.wait(1_000)
+    assert len(site.reads) - before > 70  # one drive reads 100
+
+
+def test_the_ceiling_spares_a_campaign_that_has_left_no_stakes():
+    site = clogged_site()
+    site.submit("new", [[n, n + 1] for n in range(FILES + 200, FILES + 240)])
+    site.until(lambda: site.fates["new", "committed"] == 40, within_s=1_500)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_requests_whose_files_would_all_fit_in_the_buffer_do_not_wait_for_the_chain():
+    site = clogged_site(22)
+    assert all(site.fates[f"r{number}", "committed"] == 2 for number in range(22))
