@@ -231,7 +231,10 @@ def _rows(rows: list[dict[str, Any]]) -> str:
     if "files" in columns and len(rows) > 1:
         sums = {name: sum(row[name] for row in rows) for name in numeric if name not in SPREAD}
         rows = [*rows, dict.fromkeys(columns, "") | sums | {columns[0]: "(these together)"}]
-    cells = (row | {"size": units.size(row["size"])} for row in rows)
+    cells = [row | {"size": units.size(row["size"])} for row in rows]
+    for row in cells:
+        if row.get("cartridges") == 0:
+            row["cartridges"] = "unknown"
     return common.table(header, ([row[name] for name in columns] for row in cells))
 
 

@@ -4,9 +4,10 @@ import importlib
 import pkgutil
 import sys
 from itertools import takewhile
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
+from typer.core import TyperGroup
 
 from carousel import cli
 from carousel.cli import common, reasons
@@ -32,9 +33,25 @@ def _options(
     """
 
 
+class _Top(TyperGroup):
+    def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
+        _unlabel_switches(self, ctx)
+        return super().parse_args(ctx, args)
+
+
+def _unlabel_switches(command: Any, ctx: Any) -> None:
+    """Typer's help would put `<bool>` after each switch, as if it took a value."""
+    for parameter in command.get_params(ctx):
+        if getattr(parameter, "is_flag", False):
+            parameter.metavar = ""
+    for inner in getattr(command, "commands", {}).values():
+        _unlabel_switches(inner, ctx)
+
+
 def build() -> typer.Typer:
     # Typer's own tracebacks can show local variables, and those may hold tokens.
     app = typer.Typer(
+        cls=_Top,
         callback=_options,
         no_args_is_help=True,
         add_completion=False,

@@ -21,6 +21,11 @@ from carousel.errors import BadInput, Conflict, NotFound
 if TYPE_CHECKING:
     from carousel.consensus.restore import Report
 
+_REVOKED = (
+    "\nA restore revokes every named token. "
+    "`carousel token create` makes each again, in a new folder."
+)
+
 
 def backup(
     file: Annotated[Path, typer.Argument(help="The tar file to write. It must not exist.")],
@@ -98,7 +103,7 @@ def restore(
 def _losses(report: "Report") -> str:
     held = f"The backup of {units.moment(report.taken_at)} ends at entry {report.sequence:,}."
     if report.exact and not report.lost_entries:
-        return f"{held} The witnesses know of no later entry, so nothing is lost."
+        return f"{held} The witnesses know of no later entry, so nothing is lost.{_REVOKED}"
     count = f"{report.lost_entries:,} later entries are lost"
     if not report.exact:
         count = f"At least {count}" if report.lost_entries else "Whatever came later is lost"
@@ -108,7 +113,8 @@ def _losses(report: "Report") -> str:
         "Tasks that were committed since will run again, and their first outputs stay on the "
         "storage nodes.\nStaged files stay, but for those that have been corrected since.\n"
         "Campaigns, inventories and decisions since must be given again."
-    ) + _forgotten(report)
+        f"{_forgotten(report)}{_REVOKED}"
+    )
 
 
 def _forgotten(report: "Report") -> str:

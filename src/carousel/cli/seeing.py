@@ -1,6 +1,6 @@
 """Questions about a running cluster. None changes anything."""
 
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
@@ -8,7 +8,18 @@ import typer
 from carousel.cli import common, views
 from carousel.cli.common import DEFAULT_CLUSTER, CampaignArgument, ClusterOption, JsonOption
 from carousel.errors import BadInput
-from carousel.protocol.status import MAX_PAGE_CAMPAIGNS, PAGE_CAMPAIGNS, CampaignQuery
+from carousel.protocol.status import (
+    MAX_PAGE_CAMPAIGNS,
+    PAGE_CAMPAIGNS,
+    CampaignQuery,
+    CampaignStatus,
+)
+
+if TYPE_CHECKING:
+    from carousel.client import Client
+
+HELD_ROWS = 10
+MAX_SEARCHED_TASKS = 100_000  # a manifest passes over every task
 
 SomeCampaign = Annotated[str | None, typer.Argument(help="Only this campaign.", show_default="all")]
 
@@ -111,13 +122,25 @@ def failures(
 ) -> None:
     """Failures by cause, host and cartridge, with the ends of their logs."""
     with common.connect(cluster) as client:
+        held = ""
         if campaign is None:
             names = [c.name for c in client.campaigns() if c.failures or c.unreadable]
         else:
-            names = [client.campaign(campaign).name]
+            names = [(now := client.campaign(campaign)).name]
+            held = _held_tasks(client, now) if now.held and not (as_json or now.ended) else ""
         groups = {name: client.failures(name) for name in names}
-    text = "\n\n".join(views.failures(name, found) for name, found in groups.items())
+    parts = [*(views.failures(name, found) for name, found in groups.items()), held]
+    text = "\n\n".join(filter(None, parts))
     common.emit(groups, as_json, text or "No campaign has had a failure.")
+
+
+def _held_tasks(client: "Client", now: CampaignStatus) -> str:
+    import pyarrow.compute as pc
+
+    if now.tasks > MAX_SEARCHED_TASKS:
+        return views.held_tasks(now, [])
+    held = client.manifest(now.name, part="left").filter(pc.field("state") == "held")
+    return views.held_tasks(now, held.select(["task", "inputs"])[:HELD_ROWS].to_pylist())
 
 
 def audit(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False) -> None:

@@ -1,12 +1,12 @@
 """The cluster's answers, in words and columns."""
 
-import shlex
 import textwrap
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from carousel.cli.common import table
+from carousel.protocol import shell
 from carousel.protocol.api import Audit, CampaignDetail, Counters, FailureGroup, Moment, Story
 from carousel.protocol.commands import Sent
 from carousel.protocol.status import (
@@ -242,13 +242,14 @@ def campaign(now: CampaignStatus, detail: CampaignDetail) -> str:
     facts = [
         f"{getattr(now, n):,} {n.replace('_', ' ')}" for n in counts + others if getattr(now, n)
     ]
+    command = shell.shown(detail.commands[-1]).replace("\n", "\n          ")
     lines = [
         _campaigns([now]),
         "",
         f"Tasks     {', '.join([f'{now.committed:,} committed', *facts])}",
         f"Inputs    {size(now.committed_input_bytes)} of {size(now.input_bytes)} processed",
         f"Outputs   {size(now.output_bytes)}",
-        f"Command   {shlex.join(detail.commands[-1])} (revision {now.revision})",
+        f"Command   {command} (revision {now.revision})",
         *(f"Sent      revision {number}: {_sent(sent)}" for number, sent in detail.sent.items()),
         *[f"Redos     {', '.join(now.redos)}, with {count(now.redone, 'task')}"] * bool(now.redos),
         *[f"Reads     the outputs of {now.reads}"] * bool(now.reads),
@@ -308,6 +309,21 @@ def _sent(sent: Mapping[str, Sent]) -> str:
 def story(told: Story) -> str:
     now = "".join(f"\n  {line}" for line in told.now)
     return f"{told.subject}{now}\n\n{_history(told.history)}".rstrip()
+
+
+def held_tasks(now: CampaignStatus, rows: Sequence[Mapping[str, Any]]) -> str:
+    """List some of a campaign's held tasks, from their rows of its manifest."""
+    cells = [[row["task"], _first_of(row["inputs"])] for row in rows]
+    lines = [table(["HELD TASK", "READS"], cells)] * bool(cells)
+    if len(rows) < now.held:
+        lines.append(
+            f"`carousel outputs {now.name} --manifest FILE.csv` names all {now.held:,} held tasks."
+        )
+    return "\n".join([*lines, f"`carousel logs {now.name} TASK` shows a task's log."])
+
+
+def _first_of(inputs: Sequence[str]) -> str:
+    return "".join(inputs[:1]) + f" and {len(inputs) - 1:,} more" * (len(inputs) > 1)
 
 
 def failures(name: str, groups: Sequence[FailureGroup]) -> str:
@@ -381,7 +397,7 @@ def books(name: str, held: "Books") -> str:
         + f"\nEach task counts once, as it stands now: {held.redone:,} were redone."
         * bool(held.redone)
         + "\n--fetch DIR --unreplaced copies any superseded outputs that have no successor."
-        * bool(held.redone or held.superseded)
+        * bool(held.superseded or (held.redone and held.committed + held.skipped < held.declared))
         + f"\n{held.deleted:,} of the outputs have been deleted from the nodes."
         * bool(held.deleted)
         + f"\nNot delivered yet: {count(held.undelivered, 'output')}." * bool(held.undelivered)

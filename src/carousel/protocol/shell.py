@@ -1,6 +1,7 @@
 """How a `script` is run, and the words of a `command` that only a shell would understand."""
 
 import re
+import shlex
 from collections.abc import Sequence
 from pathlib import PurePosixPath
 
@@ -29,6 +30,13 @@ _VARIABLE = re.compile(
     rf"|{_IN_PATH}(?:\$(?:[A-Z_][A-Z\d_]++(?![a-z])|\{{[A-Z_]\w*\}}){_IN_PATH})++"
 )
 _HOME = re.compile(r"~/\S*")
+
+
+def shown(command: Sequence[str]) -> str:
+    """Return a command, a script or a function's name as its owner wrote it."""
+    if len(command) == 2 and command[0] in (SCRIPT, FUNCTION):
+        return command[1].strip()
+    return shlex.join(command)
 
 
 def is_function(command: Sequence[str]) -> bool:

@@ -1,6 +1,5 @@
 """Operators' commands, turned into records. A repeat changes nothing, and says so."""
 
-import shlex
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -22,6 +21,7 @@ from carousel.core.outputs.room import review_drain
 from carousel.core.steps.removals import foresee
 from carousel.errors import BadInput, Conflict, NotFound
 from carousel.protocol import commands as c
+from carousel.protocol import shell
 from carousel.protocol.commands import Outcome
 from carousel.units import count, duration, size
 
@@ -244,7 +244,7 @@ class Controls:
             changes.append(_Change(*change_destination(now, campaign, amend.destination)))
         records = [record for change in changes for record in change.records]
         what = [change.what for change in changes]
-        what += [f"its command is `{shlex.join(words)}`"] if words else []
+        what += [f"its command is `{shell.shown(words)}`"] if words else []
         return _Change("; ".join(what), records)
 
     def _amend_work(self, campaign: Campaign, amend: c.Amend) -> _Change:

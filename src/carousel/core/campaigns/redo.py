@@ -14,7 +14,6 @@ A step needs no linked campaign, since it has no tape to plan: it runs its tasks
 """
 
 import itertools
-import shlex
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from hashlib import sha256
@@ -40,6 +39,7 @@ from carousel.core.outputs.redirect import redo_warning
 from carousel.core.steps import cascade
 from carousel.core.steps.shared_files import only_gone, outdated
 from carousel.errors import BadInput, Conflict
+from carousel.protocol import shell
 from carousel.protocol.commands import SUPPLY, CampaignSpec, Outcome, Redo
 from carousel.units import count, size
 
@@ -349,11 +349,11 @@ class Redos:
         message += self._elsewhere(named, parts)
         from_tape = not all(part.in_place for part in parts)
         command = _command(named, redo) if named.step else self.spec(redo, parts).command
-        message += f". It would run `{shlex.join(command)}`"
+        message += f". It would run `{shell.shown(command)}`"
         if redo.command is None and redo.revision == named.revision:
             message += f", as revision {redo.revision} did"
         if named.step and from_tape:
-            words = shlex.join(self.spec(redo, parts).command)
+            words = shell.shown(self.spec(redo, parts).command)
             message += f", and make outputs of {self._parent(redo).name} again with `{words}`"
         message += _new_command(named, redo) + redo_warning(named, delivered.pop(named.root, 0))
         for other, its_delivered in delivered.items():
