@@ -21,11 +21,10 @@ MERGE = {
     "inputs": {"outputs_of": "reco", "group_by": "dataset"},
     "destination": {"url": "results", "path": "{dataset}/{output_id}.{file}"},
 }
+QUALITY = {"name": "quality", "external": True, "inputs": RAW}
 
 with Client("cluster") as client:
-    for step in (CALIB, RECO, MERGE):
-        client.submit(step | SOFTWARE)
-    client.submit({"name": "quality", "external": True, "inputs": RAW})
+    client.submit_together([CALIB | SOFTWARE, RECO | SOFTWARE, MERGE | SOFTWARE, QUALITY])
     client.map(
         lambda path: uproot.open(path)["Events"].num_entries,
         name="census",

@@ -9,8 +9,10 @@ import numpy as np
 import pyarrow as pa
 from msgspec import structs
 
+from carousel.core.campaigns.intake import Candidate
 from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.catalog.records import Declared
 from carousel.core.catalog.state import Catalog
 from carousel.core.engine import Engine
 from carousel.core.outbox import Outbox
@@ -176,9 +178,14 @@ class Site(Observer):
     def submit(self, *campaign, **spec):
         return self._answer(self.offer(*campaign, **spec))
 
-    def offer(self, name, tasks, seconds=20, fails=None, straggle=None, **spec):
+    def offer(self, *campaign, **spec):
         """Submit, and return the number of the request without waiting for its answer."""
+        return self._ask(self.engine.submit_together, [self.candidate(*campaign, **spec)])
 
+    def submit_together(self, *candidates):
+        return self._answer(self._ask(self.engine.submit_together, list(candidates)))
+
+    def candidate(self, name, tasks, seconds=20, fails=None, straggle=None, **spec):
         def column(values, default, kind):
             return np.array([(values or {}).get(t, default) for t in range(len(tasks))], kind)
 
@@ -187,7 +194,7 @@ class Site(Observer):
         farm = self.nodes.farm
         farm.scripts[name] = Script(len(farm.scripts), name, work, farm.events)
         declared = CampaignSpec(name=name, **{"command": ["stand-in"], **spec})
-        return self._ask(self.engine.submit, declared, name, TaskBatch(work.tasks))
+        return Candidate(Declared(self.now, declared, name), TaskBatch(work.tasks))
 
     def submit_as(self, owner, *campaign, **spec):
         with self.engine.signer.signing(Signature(owner, "submit", by_owner=True)):

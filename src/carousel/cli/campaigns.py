@@ -56,7 +56,7 @@ SupersededOption = Annotated[
 
 
 def submit(
-    campaign: Annotated[Path, typer.Argument(help="The campaign's TOML file.")],
+    campaigns: Annotated[list[Path], typer.Argument(help="Each campaign's TOML file.")],
     skip_unknown: Annotated[
         bool,
         typer.Option("--skip-unknown", help="Leave out, on the record, inputs not on tape."),
@@ -75,20 +75,33 @@ def submit(
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
-    """Submit a campaign. Safe to repeat: the same file a second time changes nothing."""
-    unknown_to = unknown_to or Path(f"{campaign.stem}.unknown.txt")
+    """Submit campaigns. Safe to repeat: the same file a second time changes nothing.
+
+    Several are accepted all or none, and start together, so that they share every read from tape.
+    """
+    several = len(campaigns) > 1
+    if several and (sample or unknown_to):
+        raise BadInput("--sample and --unknown-to take one campaign at a time")
+    lists = [unknown_to or Path(f"{each.stem}.unknown.txt") for each in campaigns]
     with common.connect(cluster) as client:
-        accepted = client.submit(campaign, skip_unknown, sample, unknown_to)
-        outcome = accepted.submitted.outcome
-        if not (sample or wait):
-            answer = {"name": accepted.name, "skipped": accepted.submitted.unknown}
-            common.emit(answer | common.fields(outcome), as_json, outcome.message)
-            return
-        common.warn(outcome.message)
         if sample:
-            _report_sample(client, accepted.name, as_json)
+            accepted = [client.submit(campaigns[0], skip_unknown, sample, lists[0])]
         else:
-            _wait(client, [accepted.name], None, as_json)
+            accepted = client.submit_together(campaigns, skip_unknown, lists)
+        text = "\n".join(each.submitted.outcome.message for each in accepted)
+        if not (sample or wait):
+            answers = [
+                {"name": each.name, "skipped": each.submitted.unknown}
+                | common.fields(each.submitted.outcome)
+                for each in accepted
+            ]
+            common.emit(answers if several else answers[0], as_json, text)
+            return
+        common.warn(text)
+        if sample:
+            _report_sample(client, accepted[0].name, as_json)
+        else:
+            _wait(client, [each.name for each in accepted], None, as_json)
 
 
 def _report_sample(client: "Client", name: str, as_json: bool) -> None:

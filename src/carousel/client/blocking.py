@@ -169,6 +169,7 @@ class Client:
     save_inventory = _blocking(AsyncClient.save_inventory)
     outdated = _blocking(AsyncClient.outdated)
     submit = _blocking(AsyncClient.submit)
+    submit_together = _blocking(AsyncClient.submit_together)
     upload = _blocking(AsyncClient.upload)
     submit_upload = _blocking(AsyncClient.submit_upload)
     wait = _blocking(AsyncClient.wait)

@@ -10,11 +10,11 @@ from collections.abc import (
     Coroutine,
     Iterable,
     Iterator,
-    Mapping,
     Sequence,
 )
-from contextlib import asynccontextmanager, nullcontext, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, nullcontext, suppress
 from functools import partial
+from operator import itemgetter
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NoReturn, Self, TypeVar
 from urllib.parse import quote, urlencode
@@ -72,6 +72,8 @@ from carousel.protocol.tape import MAIN
 
 if TYPE_CHECKING:
     import pyarrow as pa
+
+    from carousel.client.submission import Draft, Source
 
 log = logging.getLogger(__name__)
 
@@ -370,7 +372,7 @@ class AsyncClient:
 
     async def submit(
         self,
-        campaign: "Path | str | Mapping[str, Any] | tuple[CampaignSpec, pa.Table]",
+        campaign: "Source",
         skip_unknown: bool = False,
         sample: int | None = None,
         unknown_to: Path | str | None = None,
@@ -381,40 +383,63 @@ class AsyncClient:
         are to be skipped. A `sample` is a small campaign of its own, which goes ahead of the rest.
         """
         from carousel.client import submission
-        from carousel.inputs.campaign import read
-        from carousel.inputs.selection import rules_of
 
-        campaign, pools = _as_path(campaign), self.site.cluster.pools
-        spec, selection = campaign if isinstance(campaign, tuple) else read(campaign, pools)
+        draft = submission.draft(campaign, self.site.cluster.pools, unknown_to)
         if sample is not None:
-            earlier = await self.campaigns(CampaignQuery(search=submission.sample_prefix(spec)))
-            spec = submission.as_sample(spec, {row.name for row in earlier}, sample)
+            query = CampaignQuery(search=submission.sample_prefix(draft.spec))
+            taken = {row.name for row in await self.campaigns(query)}
+            draft.spec = submission.as_sample(draft.spec, taken, sample)
+        return (await self._submit([draft], skip_unknown, sample))[0]
+
+    async def submit_together(
+        self,
+        campaigns: "Iterable[Source]",
+        skip_unknown: bool = False,
+        unknown_to: Sequence[Path | str] = (),
+    ) -> list[answers.Acceptance]:
+        """Submit all of these or none, so that they share every read. Safe to repeat.
+
+        A step may come before its parent. `unknown_to` has a path for each campaign, or none.
+        """
+        from carousel.client import submission
+
+        paths, pools = iter(unknown_to), self.site.cluster.pools
+        drafts = [submission.draft(each, pools, next(paths, None)) for each in campaigns]
+        accepted = await self._submit(submission.parents_first(drafts), skip_unknown, None)
+        by_name = {each.name: each for each in accepted}
+        return [by_name[draft.spec.name] for draft in drafts]
+
+    async def _submit(
+        self, drafts: "list[Draft]", skip_unknown: bool, sample: int | None
+    ) -> list[answers.Acceptance]:
+        from carousel.client import submission
 
         try:
-            spec = await sending.uploaded(spec, self._send_attachment)
-            body = api.Submission(spec=spec, skip_unknown=skip_unknown, sample=sample)
-            submitting = self._with_selection(selection, "/v1/campaigns", api.Submitted, body)
-            submitted = await self._explained(submitting)
+            bodies = []
+            for draft in drafts:
+                spec = await sending.uploaded(draft.spec, self._send_attachment)
+                body = api.Submission(spec=spec, skip_unknown=skip_unknown, sample=sample)
+                bodies.append((body, draft.selection))
+            submitting = self._with_selections(bodies, "/v1/campaigns", list[api.Submitted], list)
+            results = list(zip(drafts, await self._explained(submitting), strict=True))
         except (BadInput, Conflict, NoRoom, TooLarge) as refusal:
-            if isinstance(campaign, Path):
-                raise submission.locate(campaign, refusal) from None
-            raise
-        if unknown_to and submitted.unknown_upload:
-            listing = self._table(f"/v1/uploads/{submitted.unknown_upload}")
-            source = Path() if spec.outputs_of else Path(rules_of(selection).source)
-            submitted.outcome.message += await submission.save_unknown(
-                listing, Path(unknown_to), source
-            )
-        if not submitted.accepted:
-            raise BadInput(submitted.outcome.message)
-        return answers.Acceptance(name=spec.name, submitted=submitted)
+            raise submission.locate(drafts, refusal) from None
+        for draft, submitted in results:
+            if draft.unknown_to and submitted.unknown_upload:
+                listing = self._table(f"/v1/uploads/{submitted.unknown_upload}")
+                submitted.outcome.message += await submission.save_unknown(
+                    listing, draft.unknown_to, draft.list_path
+                )
+        if refused := [submitted for _, submitted in results if not submitted.accepted]:
+            raise BadInput(max(refused, key=lambda each: each.unknown).outcome.message)
+        return [answers.Acceptance(name=draft.spec.name, submitted=its) for draft, its in results]
 
     async def plan(
         self, spec: CampaignSpec, selection: "pa.Table", kind: type[T], skip_unknown: bool = False
     ) -> T:
         """What a campaign would cost, as the forecast type `kind`. Nothing is submitted."""
         body = api.Submission(spec=spec, skip_unknown=skip_unknown)
-        return await self._with_selection(selection, "/v1/plan", kind, body)
+        return await self._with_selections([(body, selection)], "/v1/plan", kind, itemgetter(0))
 
     async def upload(self, table: "pa.Table") -> str:
         """For `submit_upload`. The id holds for an hour, or until another coordinator leads."""
@@ -589,30 +614,42 @@ class AsyncClient:
                 await self._transport.json("POST", f"{url}/v1/uploads", api.Upload, data=file)
             ).id
 
-    async def _with_selection(
-        self, table: "pa.Table", path: str, kind: type[T], body: api.Submission
+    async def _with_selections(
+        self,
+        submissions: "list[tuple[api.Submission, pa.Table]]",
+        path: str,
+        kind: type[T],
+        body: Callable[[list[api.Submission]], Any],
     ) -> T:
         """A small selection goes inside the request, and a large one before it."""
-        import pyarrow.parquet as pq
+        from carousel.client.submission import enclosed
 
-        with_keys = partial(msgspec.structs.replace, body)
-        if table.nbytes <= api.MAX_ENCLOSED_BYTES:
-            pq.write_table(table, data := io.BytesIO(), write_statistics=False)
-            if data.tell() <= api.MAX_ENCLOSED_BYTES:
-                return await self._post(path, kind, with_keys(table=data.getvalue()))
-        return await self._with_upload(table, path, kind, lambda id: with_keys(upload=id))
+        parts = [(enclosed(each, table), table) for each, table in submissions]
+
+        def naming(uploads: list[str]) -> Any:
+            ids, replace = iter(uploads), msgspec.structs.replace
+            return body([x if x.table else replace(x, upload=next(ids)) for x, _ in parts])
+
+        large = [table for each, table in parts if not each.table]
+        return await self._with_uploads(large, path, kind, naming)
 
     async def _with_upload(
         self, table: "pa.Table", path: str, kind: type[T], body: Callable[[str], Any]
     ) -> T:
+        return await self._with_uploads([table], path, kind, lambda ids: body(ids[0]))
+
+    async def _with_uploads(
+        self, tables: "list[pa.Table]", path: str, kind: type[T], body: Callable[[list[str]], Any]
+    ) -> T:
         """An upload stays with one leader, so a failover repeats both steps."""
         call = copies()
-        async with _as_parquet(table) as parquet:
+        async with AsyncExitStack() as stack:
+            parquets = [await stack.enter_async_context(_as_parquet(table)) for table in tables]
 
             async def attempt(url: str) -> T:
-                upload = await self._send(url, parquet)
+                uploads = [await self._send(url, parquet) for parquet in parquets]
                 try:
-                    return await self._post_to(url + path, kind, body(upload), call)
+                    return await self._post_to(url + path, kind, body(uploads), call)
                 except NotFound as error:
                     if str(error) == api.UPLOAD_GONE:
                         raise Unavailable(str(error)) from None

@@ -1,20 +1,73 @@
 """The client's own part in submitting a campaign."""
 
+import io
 import itertools
-from collections.abc import Awaitable, Collection
+from collections.abc import Awaitable, Collection, Mapping
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Any, TypeAlias
 
 import msgspec
 import polars as pl
 import pyarrow as pa
+import pyarrow.parquet as pq
 
 from carousel.client import exports
 from carousel.errors import CarouselError, Conflict
+from carousel.inputs.campaign import read
 from carousel.inputs.document import Document
+from carousel.inputs.selection import rules_of
+from carousel.protocol.api import MAX_ENCLOSED_BYTES, Submission
 from carousel.protocol.commands import CampaignSpec
+
+Source: TypeAlias = Path | str | Mapping[str, Any] | tuple[CampaignSpec, pa.Table]
 
 SAMPLE_PRIORITY = 1_000
 SAMPLE_PREFIX_LENGTH = 50  # leaves room for the suffix in a campaign's name
+
+
+@dataclass
+class Draft:
+    """A campaign that has been read, and is yet to be sent."""
+
+    spec: CampaignSpec
+    selection: pa.Table
+    path: Path | None
+    unknown_to: Path | None
+
+    @property
+    def list_path(self) -> Path:
+        return Path() if self.spec.outputs_of else Path(rules_of(self.selection).source)
+
+
+def draft(source: Source, pools: Collection[str], unknown_to: Path | str | None) -> Draft:
+    source = Path(source) if isinstance(source, str) else source
+    spec, selection = source if isinstance(source, tuple) else read(source, pools)
+    path = source if isinstance(source, Path) else None
+    return Draft(spec, selection, path, Path(unknown_to) if unknown_to else None)
+
+
+def parents_first(drafts: list[Draft]) -> list[Draft]:
+    """Put each step after its parent. The cluster refuses a cycle."""
+    parents = {x.spec.name: x.spec.outputs_of.campaign for x in drafts if x.spec.outputs_of}
+
+    def depth(each: Draft) -> int:
+        name, seen = each.spec.name, set()
+        while name in parents and name not in seen:
+            seen.add(name)
+            name = parents[name]
+        return len(seen)
+
+    return sorted(drafts, key=depth)
+
+
+def enclosed(submission: Submission, selection: pa.Table) -> Submission:
+    """Put the selection inside the submission, if it is small enough."""
+    if selection.nbytes <= MAX_ENCLOSED_BYTES:
+        pq.write_table(selection, data := io.BytesIO(), write_statistics=False)
+        if data.tell() <= MAX_ENCLOSED_BYTES:
+            return msgspec.structs.replace(submission, table=data.getvalue())
+    return submission
 
 
 def sample_prefix(spec: CampaignSpec) -> str:
@@ -37,12 +90,15 @@ def as_sample(spec: CampaignSpec, taken: Collection[str], tasks: int) -> Campaig
     )
 
 
-def locate(campaign: Path, refusal: CarouselError) -> CarouselError:
-    """The cluster never sees the campaign's file, so its refusals cannot name a line of it."""
-    if ", line " in str(refusal):
+def locate(drafts: list[Draft], refusal: CarouselError) -> CarouselError:
+    """The cluster never sees a campaign's file, so its refusals cannot name a line of it.
+
+    If it got several campaigns, it names the one that it refuses.
+    """
+    if len(drafts) != 1 or not (path := drafts[0].path) or ", line " in str(refusal):
         return refusal
     key = "name" if isinstance(refusal, Conflict) else "inputs"
-    return type(refusal)(f"{Document(campaign).place((key,))}: {refusal}")
+    return type(refusal)(f"{Document(path).place((key,))}: {refusal}")
 
 
 async def save_unknown(listing: Awaitable[pa.Table], path: Path, read: Path) -> str:

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterator
-from contextlib import contextmanager
+from contextlib import AsyncExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
@@ -455,18 +455,24 @@ async def _inventory(leading: LeaderContext, request: web.Request) -> object:
 
 
 async def _submit(leading: LeaderContext, request: web.Request) -> object:
-    bounds.check_submission(submission := await _body(request, Submission))
-    if submission.sample:
-        spec = access.within_priority(request, leading.catalog, submission.spec)
-        submission = msgspec.structs.replace(submission, spec=spec)
-    name = submission.spec.name
-    check = partial(
-        access.check_submission, request, leading.catalog, leading.site.folder, submission.spec
-    )
+    body = await _body(request, Submission | list[Submission])
+    bounds.check_submissions(given := body if isinstance(body, list) else [body])
+    if given[0].sample:
+        spec = access.within_priority(request, leading.catalog, given[0].spec)
+        given = [msgspec.structs.replace(given[0], spec=spec)]
+
+    def check() -> None:
+        for each in given:
+            access.check_submission(request, leading.catalog, leading.site.folder, each.spec)
+
+    name = given[0].spec.name
     calls.sign(leading, request, access.signature(request, f"submit {name}", name), check)
-    async with sent.secured(leading.blobs, submission.spec):
-        with _uploaded(leading, submission) as submission:
-            return await changes.submit(leading, submission, Caller(request))
+    async with AsyncExitStack() as stack:
+        for each in given:
+            await stack.enter_async_context(sent.secured(leading.blobs, each.spec))
+        uploaded = [stack.enter_context(_uploaded(leading, each)) for each in given]
+        answers = await changes.submit(leading, uploaded, Caller(request))
+    return answers if isinstance(body, list) else answers[0]
 
 
 async def _plan(leading: LeaderContext, request: web.Request) -> object:

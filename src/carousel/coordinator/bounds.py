@@ -14,6 +14,17 @@ from carousel.protocol.api import MAX_ROWS, Submission
 from carousel.protocol.people import MAX_REASON_CHARACTERS
 from carousel.protocol.sizes import require_small
 
+MAX_TOGETHER = 50  # campaigns in one submission
+
+
+def check_submissions(submissions: list[Submission]) -> None:
+    if not 0 < len(submissions) <= MAX_TOGETHER:
+        raise BadInput(f"submit 1 to {MAX_TOGETHER} campaigns at a time")
+    if len(submissions) > 1 and any(each.sample for each in submissions):
+        raise BadInput("a sample is submitted by itself")
+    for each in submissions:
+        check_submission(each)
+
 
 def check_submission(submission: Submission) -> None:
     reading = submission.spec.outputs_of

@@ -6,6 +6,7 @@ files. After that it runs to its end.
 
 import asyncio
 import difflib
+from collections.abc import Mapping
 from dataclasses import replace
 from pathlib import Path
 
@@ -17,11 +18,11 @@ from carousel.coordinator import calls, growth, preparation, steps, superseding,
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.core.campaigns import settings
+from carousel.core.campaigns.intake import Candidate
 from carousel.core.catalog.bulk import TaskBatch
-from carousel.core.catalog.records import Patterns
+from carousel.core.catalog.records import Declared, Patterns
 from carousel.core.forecast import proposal, request_proposal, step_proposal
-from carousel.core.steps.cascade import head_of
-from carousel.errors import BadInput, Conflict, NotFound
+from carousel.errors import BadInput, Conflict, NotFound, TooLarge
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol import destination, template
 from carousel.protocol.api import Submission, Submitted
@@ -63,7 +64,11 @@ async def _check_new_command(leading: LeaderContext, change: Amend | Redo) -> No
 
 
 async def _resolve(
-    leading: LeaderContext, submission: Submission, tasks: Path, left: Path
+    leading: LeaderContext,
+    submission: Submission,
+    new: Mapping[str, Candidate],
+    tasks: Path,
+    left: Path,
 ) -> tuple[Submitted, Patterns | None]:
     """Write the submission's tasks, unless it is not accepted, and any that are left out."""
     spec, known = submission.spec, leading.catalog.campaign_ids
@@ -72,8 +77,8 @@ async def _resolve(
         destination.check(spec.destination)
     if spec.outputs_of:
         await asyncio.to_thread(preparation.check_payload, spec, (), lenient)
-        await _check_reading(leading, spec.name, spec.outputs_of)
-        await steps.write_tasks(leading.catalog, spec.outputs_of, tasks)
+        await _check_reading(leading, spec.name, spec.outputs_of, new)
+        await steps.write_tasks(leading.catalog, spec.outputs_of, new, tasks)
         return Submitted(accepted=True, outcome=Outcome(changed=False, message="")), None
     upload, unknown = leading.uploads.path(submission.upload), leading.uploads.fresh()
     try:
@@ -90,12 +95,12 @@ async def _resolve(
     return answer, found.patterns
 
 
-async def _check_reading(leading: LeaderContext, name: str, reading: Reading) -> None:
-    known = leading.catalog.campaign_ids
-    if reading.campaign in known and name not in known:
-        head, files = head_of(leading.catalog.campaign(reading.campaign)), leading.catalog.files
-        work = head.name, head.tasks, files.datasets, reading
-        await asyncio.to_thread(steps.require_unmixed, *work)
+async def _check_reading(
+    leading: LeaderContext, name: str, reading: Reading, new: Mapping[str, Candidate]
+) -> None:
+    catalog, known = leading.catalog, leading.catalog.campaign_ids
+    if name not in known and (head := steps.head_tasks(catalog, reading.campaign, new)):
+        await asyncio.to_thread(steps.require_unmixed, *head, catalog.files.datasets, reading)
     if reading.files and reading.campaign in known and name not in known:  # the core refuses others
         await leading.leader.confirm()
         pages = leading.ledger.pages(leading.catalog.campaign(reading.campaign).family)
@@ -136,44 +141,69 @@ async def _as_first_submitted(leading: LeaderContext, name: str, tasks: TaskBatc
     return known.facts.declared.blob if same and not known.step else None
 
 
-async def submit(leading: LeaderContext, submission: Submission, caller: Caller) -> Submitted:
-    """Accept a campaign, for a request that has been through `calls.sign`."""
-    supplier = await _supplier(leading, submission.spec)
-    version = (await leading.archive()).version
+async def _prepare(
+    leading: LeaderContext, submission: Submission, new: Mapping[str, Candidate], caller: Caller
+) -> tuple[Submitted, Candidate | None]:
+    """Work out a submission's tasks and publish them, unless it has unknown inputs."""
+    spec, supplier = submission.spec, await _supplier(leading, submission.spec)
     with leading.scratch() as tasks, leading.scratch() as left:
-        work = _resolve(leading, submission, tasks, left)
+        work = _resolve(leading, submission, new, tasks, left)
         answer, patterns = await calls.proving_wanted(leading, caller, work)
         if not answer.accepted:
-            return answer
+            return answer, None
         blob, batch = await leading.publish_tasks(tasks)
-        blob = await _as_first_submitted(leading, submission.spec.name, batch) or blob
+        blob = await _as_first_submitted(leading, spec.name, batch) or blob
         skipped = tables.upload_rows(left) if left.exists() else 0
         skipped_blob = await leading.blobs.publish(left) if skipped else None
-    news = answer.outcome.message
+    record = Declared(0, spec, blob, skipped, skipped_blob, patterns=patterns)
+    record.sample = bool(submission.sample)
+    candidate = Candidate(record, batch)
     if supplier:
         with leading.scratch() as tasks:
             tables.write(supplier[1], tasks)
-            supply = supplier[0], *await leading.publish_tasks(tasks)
-        answer.outcome = await leading.leader.ask(
-            leading.engine.submit_supplied, (submission.spec, blob, batch), supply
-        )
-        answer.outcome.message += f". The campaign {supplier[0].name} stages its shared files"
-    else:
-        rest = skipped, skipped_blob, patterns, bool(submission.sample)
-        answer.outcome = await leading.leader.ask(
-            leading.engine.submit, submission.spec, blob, batch, *rest
-        )
-    if patterns and answer.outcome.changed and not news:
-        growth.submitted(leading, submission.spec.name, version)
-    if news:
-        answer.outcome.message += f". {'Awaited' if patterns else 'Skipped'}: {news}"
-    return answer
+            blob, batch = await leading.publish_tasks(tasks)
+        candidate.supplier = Declared(0, supplier[0], blob), batch
+    return answer, candidate
+
+
+async def submit(
+    leading: LeaderContext, submissions: list[Submission], caller: Caller
+) -> list[Submitted]:
+    """Accept all of these campaigns or none, for a request that has been through `calls.sign`."""
+    version = (await leading.archive()).version
+    answers, candidates = list[Submitted](), list[Candidate]()
+    for submission in submissions:
+        new = {each.record.spec.name: each for each in candidates}
+        try:
+            answer, candidate = await _prepare(leading, submission, new, caller)
+        except (BadInput, Conflict, TooLarge) as error:
+            if len(submissions) == 1:
+                raise
+            raise type(error)(f"{submission.spec.name}: {error}") from None
+        if not candidate:
+            outcome = Outcome(changed=False, message=f"{submission.spec.name} is refused")
+            other = Submitted(accepted=False, outcome=outcome)
+            return [answer if each is submission else other for each in submissions]
+        answers.append(answer)
+        candidates.append(candidate)
+    await leading.leader.ask(leading.engine.submit_together, candidates)
+    for answer, candidate in zip(answers, candidates, strict=True):
+        news, record = answer.outcome.message, candidate.record
+        answer.outcome = candidate.outcome
+        if candidate.supplier:
+            supplier = candidate.supplier[0].spec.name
+            answer.outcome.message += f". The campaign {supplier} stages its shared files"
+        if record.patterns and answer.outcome.changed and not news:
+            growth.submitted(leading, record.spec.name, version)
+        if news:
+            answer.outcome.message += f". {'Awaited' if record.patterns else 'Skipped'}: {news}"
+    return answers
 
 
 async def plan(leading: LeaderContext, submission: Submission) -> Forecast:
     """What `submit` would lead to."""
     with leading.scratch() as path, leading.scratch() as left:
-        answer, _ = await _resolve(leading, submission, path, left)
+        answer, _ = await _resolve(leading, submission, {}, path, left)
         if not answer.accepted:
             raise BadInput(answer.outcome.message)
         spec, tasks = submission.spec, await asyncio.to_thread(tables.MappedTasks, path)

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from numpy.typing import NDArray
 
 from carousel.coordinator import tables
 from carousel.coordinator.ledger import Pages
+from carousel.core.campaigns.intake import Candidate
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.datasets import Datasets
@@ -31,13 +33,42 @@ NAMES_AT_ONCE = 100_000
 OUTPUTS_MEASURED = 10_000
 
 
-async def write_tasks(catalog: Catalog, reading: Reading, path: Path) -> None:
+def head_tasks(
+    catalog: Catalog, name: str, new: Mapping[str, Candidate]
+) -> tuple[str, TaskBatch] | None:
+    """Return the name and the tasks of the campaign at the head of this one's chain, if any.
+
+    Here and below, `new` has the campaigns that come earlier in the same submission.
+    """
+    if name in catalog.campaign_ids:
+        head = head_of(catalog.campaign(name))
+        return head.name, head.tasks
+    if name not in new:
+        return None
+    if reading := new[name].record.spec.outputs_of:
+        others = {key: each for key, each in new.items() if key != name}  # it may be a cycle
+        return head_tasks(catalog, reading.campaign, others)
+    return name, new[name].tasks
+
+
+async def write_tasks(
+    catalog: Catalog, reading: Reading, new: Mapping[str, Candidate], path: Path
+) -> None:
     """Write the tasks that a step declares: none, unless it reads tape too."""
     table = TASKS_SCHEMA.empty_table()
-    if reading.with_raw and reading.campaign in catalog.campaign_ids:  # the core refuses others
-        parent = raw.parent_tasks(catalog.campaign(reading.campaign).root)
+    if reading.with_raw and (parent := _raw_tasks(catalog, reading.campaign, new)) is not None:
         table = await asyncio.to_thread(raw.task_list, parent, reading, catalog.files.datasets)
     await asyncio.to_thread(tables.write, table, path)
+
+
+def _raw_tasks(catalog: Catalog, name: str, new: Mapping[str, Candidate]) -> TaskBatch | None:
+    if name in catalog.campaign_ids:
+        return raw.parent_tasks(catalog.campaign(name).root)
+    if not head_tasks(catalog, name, new):  # the core refuses a chain with no head
+        return None
+    tasks, is_open = new[name].tasks, bool(new[name].record.patterns)
+    raw.check_parent(name, reads_tape=bool(tasks.count), is_open=is_open)
+    return tasks
 
 
 def require_unmixed(head: str, tasks: TaskBatch, datasets: Datasets, reading: Reading) -> None:

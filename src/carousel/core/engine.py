@@ -8,7 +8,7 @@ from typing import Any, Generic, Self, TypeVar
 from carousel.core.campaigns.controls import Controls, Tasks
 from carousel.core.campaigns.corrections import Corrections
 from carousel.core.campaigns.growth import Growth
-from carousel.core.campaigns.intake import Intake
+from carousel.core.campaigns.intake import Candidate, Intake
 from carousel.core.campaigns.reach import Part
 from carousel.core.campaigns.redo import Redos
 from carousel.core.catalog import records as r
@@ -36,7 +36,6 @@ from carousel.protocol.commands import CampaignSpec, Command, DeleteOutputs, Out
 from carousel.units import count
 
 S = TypeVar("S", bound=Scheduling)
-Listed = tuple[CampaignSpec, str, TaskBatch]  # a campaign, and the blob and content of its tasks
 
 
 class Engine(Generic[S]):
@@ -178,14 +177,12 @@ class Engine(Generic[S]):
     ) -> None:
         record = r.Declared(now, spec, blob, skipped, skipped_blob, patterns=patterns)
         record.sample = sample
-        with self._answering(now, request):
-            self._intake.declare(request, record, tasks)
+        self.submit_together(now, request, [Candidate(record, tasks)])
 
-    def submit_supplied(self, now: float, request: int, step: Listed, supplier: Listed) -> None:
-        """A step with shared files, and the campaign that copies them."""
-        both = [(r.Declared(now, spec, blob), tasks) for spec, blob, tasks in (step, supplier)]
+    def submit_together(self, now: float, request: int, candidates: list[Candidate]) -> None:
+        """Accept all of these, or none. Each has its outcome once the request is answered."""
         with self._answering(now, request):
-            self._intake.declare_supplied(request, both)
+            self._intake.declare_together(request, candidates)
 
     def try_out(self, now: float, request: int, spec: CampaignSpec, tasks: TaskBatch) -> None:
         """Refuse what `submit` would refuse now, and accept nothing."""

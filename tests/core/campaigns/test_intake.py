@@ -56,3 +56,42 @@ def test_a_campaign_that_fits_only_after_another_is_called_queued_at_once():
     asked_at = site.now
     outcome = site.submit("columns", [list(range(column, 64, 8)) for column in range(8)])
     assert "queued" in outcome.message and site.now == asked_at
+
+
+def test_a_request_releases_no_file_while_a_campaign_submitted_with_it_waits_for_its_plan():
+    site = Site(tidy(40), shares=(30, 30, 30), planning_s=20)
+    site.submit("earlier", [[0]], seconds=10_000)
+    site.until(lambda: site.runs)
+    both = [site.candidate("small", [[0]], 1), site.candidate("pairs", groups(range(40), 2))]
+    site._ask(site.engine.submit_together, both)
+    site.until(lambda: len(site.catalog.campaigns) > 1 and site.catalog.campaign("small").active)
+    site.tell("earlier", "cancel")
+    site.finish()
+    assert set(site.reads.values()) == {1}
+
+
+def test_one_that_is_queued_for_room_does_not_hold_back_those_submitted_with_it():
+    site = Site(tidy(64), shares=(12,))
+    columns = site.candidate("columns", [list(range(column, 64, 8)) for column in range(8)])
+    asked_at = site.now
+    site.submit_together(site.candidate("rows", groups(range(64), 8)), columns)
+    assert "queued" in columns.outcome.message and site.now == asked_at
+    assert site.catalog.campaign("rows").may_run
+    site.finish()
+
+
+def test_none_is_accepted_if_one_could_never_fit():
+    site = Site(tidy(40), shares=(8,))
+    both = site.candidate("fine", each(range(40))), site.candidate("wide", groups(range(40), 20))
+    assert "wide" in str(site.submit_together(*both))
+    assert not site.catalog.campaign_ids
+
+
+def test_a_new_leader_runs_those_that_the_last_held_back():
+    site = Site(tidy(40), shares=(30, 30, 30), planning_s=50)
+    both = [site.candidate("small", [[0]]), site.candidate("pairs", groups(range(40), 2))]
+    site._ask(site.engine.submit_together, both)
+    site.until(lambda: site.catalog.campaign_ids and site.catalog.campaign("small").active)
+    assert not site.catalog.campaign("small").may_run
+    site.fail_over()
+    site.finish()

@@ -3,6 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
+from carousel.core.campaigns.intake import Candidate
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
@@ -99,7 +100,9 @@ def test_a_step_that_was_stored_without_its_supplier_is_held_until_it_is_submitt
     assert site.status("merge").state == "held"
     supplier = c.CampaignSpec(name="merge.shared", command=c.SUPPLY)
     assert "is kept for" in str(site._answer(site._ask(site.engine.submit, *listed(supplier, [0]))))
-    site._answer(site._ask(site.engine.submit_supplied, listed(spec), listed(supplier, [1])))
+    copies = r.Declared(0, supplier, supplier.name), TaskBatch(task_table([[1]]))
+    step = Candidate(r.Declared(0, spec, spec.name), TaskBatch(task_table([])), copies)
+    site._answer(site._ask(site.engine.submit_together, [step]))
     assert site.catalog.campaign("merge.shared").supplies is site.catalog.campaign("merge")
     assert site.status("merge").state == "running"
 

@@ -1,7 +1,7 @@
 """Whatever adds claims: new and resumed campaigns, from their review to their acknowledgement."""
 
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Iterator
+from dataclasses import dataclass, field
 from functools import partial
 
 import numpy as np
@@ -22,12 +22,31 @@ Declaration = tuple[r.Declared, TaskBatch]
 
 
 @dataclass(slots=True)
+class Candidate:
+    """A campaign that is being submitted."""
+
+    record: r.Declared
+    tasks: TaskBatch
+    supplier: Declaration | None = None  # of a step with shared files
+    outcome: Outcome = field(default_factory=lambda: Outcome(changed=False, message=""))
+
+    @property
+    def declarations(self) -> list[Declaration]:
+        return [(self.record, self.tasks), *filter(None, [self.supplier])]
+
+    @property
+    def claimant(self) -> str:
+        """Name the campaign whose claims the answer waits for."""
+        supplied = None if self.tasks.count else self.supplier
+        return (supplied[0] if supplied else self.record).spec.name
+
+
+@dataclass(slots=True)
 class _Waiter:
     request: int
-    campaign: Campaign
-    outcome: Outcome
+    outcomes: list[tuple[Campaign, Outcome]]  # the last is the request's reply
     until: float
-    called: str  # in the outcome's message
+    called: str  # in the outcomes' messages
 
 
 class Intake:
@@ -36,6 +55,7 @@ class Intake:
         self.signer = Signer(context)
         self._waiters: list[_Waiter] = []
         self._reserved: set[str] = set()  # the names of redos that are between two turns
+        self._held_back: set[int] = set()  # campaigns that await others submitted with them
         for campaign in context.catalog.unsealed():
             if campaign.active and not campaign.facts.settled:
                 self._settle_after_barrier(campaign)
@@ -92,45 +112,65 @@ class Intake:
         else:  # it is a step that takes no room in the buffer
             then(None)
 
-    def declare_supplied(self, request: int, both: list[Declaration]) -> None:
-        """Accept a step and its supplier in one batch, or neither. A stored step may lack it."""
-        signature, sign = self.signer.current, self.signer.for_later()
-        catalog = self._context.catalog
-        (step, raw), (supplier, copies) = both
+    def declare_together(self, request: int, candidates: list[Candidate]) -> None:
+        """Accept all in one batch, or none, and fill in their outcomes.
 
-        def still_new() -> list[Declaration]:
-            if (taken := self._known(supplier)) and not taken.supplies:
-                raise Conflict(f"{step.spec.name} needs the name {taken.name}, which is taken")
-            new = [(record, tasks) for record, tasks in both if not self._known(record)]
-            for record, tasks in new:
-                self._check(record, tasks, is_supplier=record is supplier)
-            return new
+        Those that are let in first run no task while the answer waits for the claims of the others.
+        Otherwise they could release a file that the others read too.
+        """
+        signature, catalog = self.signer.current, self._context.catalog
+        unreviewed = self._still_new(candidates)
 
-        def reviewed(refusal: CarouselError | None) -> None:
+        def review(refusal: CarouselError | None) -> None:
+            if unreviewed and not refusal:
+                self._review(*unreviewed.pop(0), review)
+                return
             try:
-                if (new := still_new()) and refusal:
+                if (new := self._still_new(candidates)) and refusal:
                     raise refusal
-                self.signer.admit(signature)
+                self.signer.admit(signature)  # the reviews may have taken long
             except CarouselError as error:
                 self._context.ready.replies.append((request, error))
                 return
-            for record, tasks in new:
-                self._accept(record, tasks, signature if record is step else None)
-            if new:
-                sign()
-            outcome = (_accepted if new else _repeated)(catalog.campaign(step.spec.name))
-            claimant = step if raw.count else supplier
-            self.answer_when_settled(request, catalog.campaign(claimant.spec.name), outcome)
+            self._accept_together(candidates, {record.spec.name for record, _ in new}, signature)
+            outcomes = [(catalog.campaign(each.claimant), each.outcome) for each in candidates]
+            if len(outcomes) > 1:
+                self._held_back.update(campaign.id for campaign, _ in outcomes)
+            self._await_claims(request, outcomes)
 
-        def review_supplier(refusal: CarouselError | None) -> None:
-            if refusal:
-                reviewed(refusal)
-            else:
-                self._review(supplier, copies, reviewed)
+        review(None)
 
-        self._known(step)  # its refusal says more than that of its supplier
-        still_new()
-        self._review(step, raw, review_supplier)
+    def _still_new(self, candidates: list[Candidate]) -> list[Declaration]:
+        """Return what the catalog lacks of these, or raise if any would be refused."""
+        new: list[Declaration] = []
+        names, parents = set[str](), set[str]()
+        for candidate in candidates:
+            for record, tasks in candidate.declarations:
+                name, is_supplier = record.spec.name, record is not candidate.record
+                if name in names:
+                    raise BadInput(f"two of these campaigns need the name {name!r}")
+                names.add(name)
+                if not (known := self._known(record)):
+                    self._check(record, tasks, is_supplier, parents)
+                    new.append((record, tasks))
+                    if not is_supplier:
+                        parents.add(name)
+                elif is_supplier and not known.supplies:
+                    step = candidate.record.spec.name
+                    raise Conflict(f"{step} needs the name {name}, which is taken")
+        return new
+
+    def _accept_together(
+        self, candidates: list[Candidate], new: set[str], signature: Signature | None
+    ) -> None:
+        for candidate in candidates:
+            own = [each for each in candidate.declarations if each[0].spec.name in new]
+            for record, tasks in own:
+                self._accept(record, tasks, signature if record is candidate.record else None)
+            campaign = self._context.catalog.campaign(candidate.record.spec.name)
+            candidate.outcome = _accepted(campaign, new) if own else _repeated(campaign)
+            if own:
+                self.signer.sign_submission(signature, campaign.name)
 
     def try_out(self, request: int, record: r.Declared, tasks: TaskBatch) -> None:
         def reviewed(refusal: CarouselError | None) -> None:
@@ -160,8 +200,13 @@ class Intake:
         self, request: int, campaign: Campaign, outcome: Outcome, called: str = "it"
     ) -> None:
         """Hold the answer until the campaign's claims bind every node, or it is known to wait."""
+        self._await_claims(request, [(campaign, outcome)], called)
+
+    def _await_claims(
+        self, request: int, outcomes: list[tuple[Campaign, Outcome]], called: str = "it"
+    ) -> None:
         until = self._context.now + self._context.durations.start_wait_s
-        self._waiters.append(_Waiter(request, campaign, outcome, until, called))
+        self._waiters.append(_Waiter(request, outcomes, until, called))
 
     def when_claims_bind(self, campaign: Campaign, then: Callable[[], None]) -> None:
         """Call `then` once no delete from before the campaign's new claims can take its files."""
@@ -177,31 +222,35 @@ class Intake:
     def answer(self) -> None:
         context, waiters, self._waiters = self._context, self._waiters, []
         for waiter in waiters:
-            facts = waiter.campaign.facts
-            queued = facts.phase == r.Phase.QUEUED
-            if queued and self._may_start_in_time(waiter):
+            campaigns = [campaign for campaign, _ in waiter.outcomes]
+            queued = [each for each in waiter.outcomes if each[0].facts.phase == r.Phase.QUEUED]
+            if any(self._may_start_in_time(waiter, campaign) for campaign, _ in queued):
                 context.wake(waiter.until)
                 self._waiters.append(waiter)
-            elif waiter.campaign.active and not facts.settled:
+                continue
+            if len(campaigns) > 1:
+                self._let_run(campaigns)
+            if any(campaign.active and not campaign.facts.settled for campaign in campaigns):
                 self._waiters.append(waiter)
-            else:
-                if queued:
-                    waiter.outcome.message += (
-                        f"; {waiter.called} is queued, with no claims until there is room"
-                    )
-                elif waiter.campaign.active and is_in_part(waiter.campaign):
-                    waiter.outcome.message += (
-                        "; the tasks that no step waits for are queued, with no claims until "
-                        "there is room"
-                    )
-                context.ready.replies.append((waiter.request, waiter.outcome))
+                continue
+            for campaign, outcome in waiter.outcomes:
+                outcome.message += _what_is_queued(campaign, waiter.called)
+            context.ready.replies.append((waiter.request, waiter.outcomes[-1][1]))
 
-    def _may_start_in_time(self, waiter: _Waiter) -> bool:
+    def _let_run(self, campaigns: list[Campaign]) -> None:
+        for campaign in campaigns:
+            if campaign.id in self._held_back:
+                self._held_back.remove(campaign.id)
+                if campaign.active and not campaign.facts.settled:
+                    self._settle_after_barrier(campaign)
+                    self._context.wake(self._context.now)
+
+    def _may_start_in_time(self, waiter: _Waiter, campaign: Campaign) -> bool:
         """While a fence holds things up, the time does not run."""
         context = self._context
         if any(wait.fence for node in context.nodes for wait in node.waits.values()):
             waiter.until = context.now + context.durations.start_wait_s
-        return context.now < waiter.until and not self._scheduler.crowded_out(waiter.campaign.id)
+        return context.now < waiter.until and not self._scheduler.crowded_out(campaign.id)
 
     def _settle_after_barrier(self, campaign: Campaign) -> None:
         # An id that is spent makes the next change of phase raise the floor past this one.
@@ -209,6 +258,8 @@ class Intake:
         self.when_claims_bind(campaign, partial(self._settle, campaign, campaign.facts.floor))
 
     def _settle(self, campaign: Campaign, floor: int) -> None:
+        if campaign.id in self._held_back:
+            return
         if campaign.active and campaign.facts.floor == floor and not campaign.facts.settled:
             self._context.record(r.Settled(self._context.now, campaign.id))
 
@@ -238,7 +289,14 @@ class Intake:
             raise Conflict(f"{name} was submitted before and cancelled: use a new name")
         return campaign
 
-    def _check(self, record: r.Declared, tasks: TaskBatch, is_supplier: bool = False) -> None:
+    def _check(
+        self,
+        record: r.Declared,
+        tasks: TaskBatch,
+        is_supplier: bool = False,
+        parents: Collection[str] = (),
+    ) -> None:
+        """Raise if it cannot be accepted. The `parents` will be accepted just before it."""
         name, catalog = record.spec.name, self._context.catalog
         if name in self._reserved:
             raise Conflict(f"a redo is taking the name {name!r}: use a new one")
@@ -246,7 +304,8 @@ class Intake:
             raise Conflict(f"the name {name!r} is kept for the shared files of {user.name}")
         settings.check(record.spec, self._context.settings.pools)
         if reading := record.spec.outputs_of:
-            self._check_parent(record.spec.name, reading.campaign)
+            if reading.campaign not in parents:
+                self._check_parent(record.spec.name, reading.campaign)
         elif not tasks.count:
             raise BadInput(f"{record.spec.name} has no tasks")
 
@@ -273,19 +332,27 @@ class Intake:
             raise BadInput(f"{wanted} has ended with no output for {name} to read")
 
 
+def _what_is_queued(campaign: Campaign, called: str) -> str:
+    if campaign.facts.phase == r.Phase.QUEUED:
+        return f"; {called} is queued, with no claims until there is room"
+    if campaign.active and is_in_part(campaign):
+        return "; the tasks that no step waits for are queued, with no claims until there is room"
+    return ""
+
+
 def _repeated(campaign: Campaign) -> Outcome:
     message = f"{campaign.name} was submitted before, with the same content"
     return Outcome(changed=False, message=message, tasks=campaign.tasks.count)
 
 
-def _accepted(campaign: Campaign) -> Outcome:
+def _accepted(campaign: Campaign, together_with: Collection[str] = ()) -> Outcome:
     message = f"{campaign.name} is accepted, with {count(campaign.tasks.count, 'task')}"
     if campaign.step:
-        message = _accepted_step(campaign, campaign.step.parent)
+        message = _accepted_step(campaign, campaign.step.parent, together_with)
     return Outcome(changed=True, message=message, tasks=campaign.tasks.count)
 
 
-def _accepted_step(step: Campaign, parent: Campaign) -> str:
+def _accepted_step(step: Campaign, parent: Campaign, together_with: Collection[str]) -> str:
     name = step.name
     message = f"{name} is accepted, and forms its tasks from the outputs of {parent.name}"
     if step.reads_tape:
@@ -295,7 +362,7 @@ def _accepted_step(step: Campaign, parent: Campaign) -> str:
             message += (
                 f", which has committed {count(made, 'task')} already, whose inputs are read again"
             )
-        if not (parent.active or parent.ended):
+        if not (parent.active or parent.ended or parent.name in together_with):
             message += f"; those that wait for {parent.name} have no claims until that has"
     dropped = np.uint8(r.TaskFlag.DROPPED)
     gone = sum(

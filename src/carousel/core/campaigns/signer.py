@@ -72,6 +72,13 @@ class Signer:
         """For a request whose records wait for a job: call the answer right after them."""
         return partial(self._sign, self.current)
 
+    def sign_submission(self, signature: Signature | None, campaign: str) -> None:
+        """Record one campaign of a request that may submit several."""
+        if signature:
+            signature.what, signature.campaign = f"submit {campaign}", campaign
+            signature.signed_at = None
+            self._sign(signature)
+
     def _sign(self, signature: Signature | None) -> None:
         now = self._context.now
         if signature and signature.signed_at != now:

@@ -44,12 +44,18 @@ def reads_no_tape(parent: str) -> BadInput:
     return BadInput(f"with_raw needs a parent that reads tape, and {parent} does not")
 
 
+def check_parent(name: str, *, reads_tape: bool, is_open: bool) -> None:
+    """Refuse a parent whose files on tape are not all known."""
+    if not reads_tape:
+        raise reads_no_tape(name)
+    if is_open:
+        raise BadInput(f"with_raw needs all the tasks of {name}, which is open: close it")
+
+
 def parent_tasks(parent: Campaign) -> TaskBatch:
-    """Return the parent's files on tape, by key. Refuse a parent whose files are not all known."""
-    if not parent.reads_tape:
-        raise reads_no_tape(parent.name)
-    if parent.facts.growing or parent.waiting_tasks:
-        raise BadInput(f"with_raw needs all the tasks of {parent.name}, which is open: close it")
+    """Return the parent's files on tape, by key."""
+    is_open = bool(parent.facts.growing or parent.waiting_tasks)
+    check_parent(parent.name, reads_tape=parent.reads_tape, is_open=is_open)
     return parent.tasks.head(parent.versions.count)
 
 
