@@ -131,6 +131,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [redo](redo.md) | a redo that holds, and one account of it |
 | [steps](steps.md) | campaigns that read other campaigns' outputs |
 | [with-raw](with-raw.md) | a step that also reads its parent's files in the same pass; `group_by` |
+| [submitting-together](submitting-together.md) | several campaigns in one batch, so that they share every read |
 | [pilot-factory](pilot-factory.md) | how many pilots a pool wants, and submitting them with no state of one's own |
 | [leases](leases.md) | staging for another engine, which the leader takes for a worker |
 | [counters](counters.md) | books in events, summed from the ledger; each task's CPU time and peak memory |
@@ -144,6 +145,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | entry | about |
 | --- | --- |
 | [a-bad-week](a-bad-week.md) | what an operator's bad week showed |
+| [from-the-manual](from-the-manual.md) | a production by a tester who had only the manual, and what it stumbled on |
 | [stalls](stalls.md) | noticing that a campaign has stopped |
 | [one-forecast](one-forecast.md) | one forecast, by replaying the scheduler's rules |
 | [forecast-errors](forecast-errors.md) | the kinds of forecast error, and how much of it is chance |

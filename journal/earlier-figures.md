@@ -590,3 +590,19 @@ POLARS_MAX_THREADS=4 python bench/inputs.py /tmp/big
 
 The inventory itself takes 2.2 GB as a table, and a list of all its files 1.1 GB more. The leader does
 its steps in a child process.
+
+## Figures that stood in the manual
+
+These were taken out of the manual's pages for 0.4.0, and not measured again.
+
+| What | Figure |
+| --- | --- |
+| A rehearsal of Helix in full | under two hours, 14 cores and 40 GB of disk; 33 GB of memory for the referee |
+| Real messages and fsyncs for one file of a rehearsal | about 70 ms. With tasks of a wall second or more, a rehearsal stayed within 3% of the simulation |
+| `bench.fleet local` with 1,000 workers | 60 GB, and all of 32 cores |
+| Going through a follower, when the leader cannot be reached | within about 2 s |
+| The index of names on a coordinator's disk | 43 bytes a file for regular names, and up to a name's length more for random ones |
+| The shelf | 20 bytes a task, and 2 kB a campaign |
+| The least peak memory that a task reports | about 20 MB |
+| A member of etcd 3.6 or later joins | sometimes 6 s later |
+| Serpentine tape, for a tenth of each cartridge | three times as long as linear; a site that reorders reads is up to 1.8 times faster |

@@ -9,7 +9,8 @@ import typer
 from carousel.cli.main import build
 
 ROOT = Path(__file__).parent.parent
-MANUAL = [*ROOT.glob("docs/*.md"), ROOT / "checker/README.md", *ROOT.glob("examples/*/README.md")]
+GUIDES = [ROOT / name / "README.md" for name in ("src", "checker", "tests/trials", "bench/fleet")]
+MANUAL = [*ROOT.glob("docs/*.md"), *GUIDES, *ROOT.glob("examples/*/README.md")]
 PAGES = [*ROOT.glob("*.md"), *MANUAL]
 JOURNAL = list(ROOT.glob("journal/**/*.md"))
 BASELINE = "84f9ff9"

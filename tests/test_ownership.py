@@ -9,7 +9,7 @@ from pathlib import Path
 from tests.support.source_tree import ROOT, SOURCE, imported, modules, source_of
 
 CORE = SOURCE / "carousel" / "core"
-# Each imports only from those before it. docs/architecture.md lists them in this order.
+# Each imports only from those before it. src/README.md lists them in this order.
 ORDER = [
     "__init__", "catalog", "durations", "portions", "seats",
     "interface", "timers", "peers/presence",
@@ -143,8 +143,8 @@ def test_the_core_has_no_import_cycle():
 
 
 def test_the_manual_s_map_of_the_core_is_whole_and_true():
-    page = (ROOT / "docs" / "architecture.md").read_text()
-    chapter = page[page.index("## The core\n") : page.index("## Glossary")]
+    page = (ROOT / "src" / "README.md").read_text()
+    chapter = page[page.index("## The core\n") : page.index("## Releasing")]
     named = set(re.findall(r"`([\w/]+(?:\.py|/))`", chapter))
     places = (CORE, CORE.parent, ROOT, *(path for path in CORE.iterdir() if path.is_dir()))
     assert [name for name in named if not any((place / name).exists() for place in places)] == []

@@ -12,7 +12,7 @@ IMPURE = {
     "secrets", "selectors", "shutil", "signal", "socket", "ssl", "subprocess", "tempfile",
     "threading", "time", "urllib", "uuid", "uvloop",
 }  # fmt: skip
-# Each imports only from those before it. docs/architecture.md lists them in this order.
+# Each imports only from those before it. src/README.md lists them in this order.
 LAYERS = [
     "errors", "units", "backoff", "files", "waits", "threads", "lane", "pages", "streams",
     "eventlog", "locality", "protocol", "core", "inputs", "config", "net", "web", "consensus",

@@ -1,1 +1,1 @@
-"""A real cluster on separate machines, under load. docs/scaling.md gives the steps."""
+"""A real cluster on separate machines, under load. README.md gives the steps."""
