@@ -180,7 +180,8 @@ class Site(Observer):
 
     def offer(self, *campaign, **spec):
         """Submit, and return the number of the request without waiting for its answer."""
-        return self._ask(self.engine.submit_together, [self.candidate(*campaign, **spec)])
+        new = self.candidate(*campaign, **spec)
+        return self._ask(self.engine.submit, new.record.spec, new.record.blob, new.tasks)
 
     def submit_together(self, *candidates):
         return self._answer(self._ask(self.engine.submit_together, list(candidates)))

@@ -17,7 +17,7 @@ from carousel.protocol.commands import Outcome
 
 if TYPE_CHECKING:
     from carousel.client import Client
-    from carousel.client.answers import Fetched
+    from carousel.client.answers import Books, Fetched
     from carousel.protocol.status import CampaignStatus
 
 DeleteOption = Annotated[
@@ -208,7 +208,7 @@ def outputs(
         )
         books = client.books(campaign)
         answer: dict[str, Any] = {"books": books}
-        lines = [views.books(campaign, books)]
+        lines = [views.books(campaign, books, _may_have_unreplaced(client, campaign, books))]
         if manifest:
             lines.append(_save_manifest(client, campaign, manifest, since, answer))
         if remainder:
@@ -236,6 +236,15 @@ def outputs(
         raise typer.Exit(Exit.FAILED)
     if link and answer["linked"].failed:
         raise typer.Exit(Exit.FAILED)
+
+
+def _may_have_unreplaced(client: "Client", campaign: str, books: "Books") -> bool:
+    if not (books.redone or books.superseded):
+        return False
+    if books.declared <= common.MAX_SEARCHED_TASKS:
+        return len(client.manifest(campaign, inputs=False, part="unreplaced")) > 0
+    # A step's dissolved tasks are not in its books.
+    return books.committed + books.skipped < books.declared or bool(client.campaign(campaign).reads)
 
 
 def _save_manifest(

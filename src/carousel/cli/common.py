@@ -16,6 +16,7 @@ if TYPE_CHECKING:
     from carousel.client import Client
 
 DEFAULT_CLUSTER = Path("cluster")
+MAX_SEARCHED_TASKS = 100_000  # for a manifest that the user has not asked for
 
 ClusterOption = Annotated[
     Path,

@@ -19,7 +19,6 @@ if TYPE_CHECKING:
     from carousel.client import Client
 
 HELD_ROWS = 10
-MAX_SEARCHED_TASKS = 100_000  # a manifest passes over every task
 
 SomeCampaign = Annotated[str | None, typer.Argument(help="Only this campaign.", show_default="all")]
 
@@ -137,7 +136,7 @@ def failures(
 def _held_tasks(client: "Client", now: CampaignStatus) -> str:
     import pyarrow.compute as pc
 
-    if now.tasks > MAX_SEARCHED_TASKS:
+    if now.tasks > common.MAX_SEARCHED_TASKS:
         return views.held_tasks(now, [])
     held = client.manifest(now.name, part="left").filter(pc.field("state") == "held")
     return views.held_tasks(now, held.select(["task", "inputs"])[:HELD_ROWS].to_pylist())

@@ -387,7 +387,7 @@ def sample(trial: CampaignStatus, rows: dict[str, list[float]]) -> str:
     )
 
 
-def books(name: str, held: "Books") -> str:
+def books(name: str, held: "Books", unreplaced: bool = False) -> str:
     rest = ("superseded", "abandoned", "unreadable", "held", "deferred", "cancelled", "open")
     terms = [f"{held.committed:,} committed"]
     terms += [f"{getattr(held, n):,} {n}" for n in (*rest, "skipped") if getattr(held, n)]
@@ -397,7 +397,7 @@ def books(name: str, held: "Books") -> str:
         + f"\nEach task counts once, as it stands now: {held.redone:,} were redone."
         * bool(held.redone)
         + "\n--fetch DIR --unreplaced copies any superseded outputs that have no successor."
-        * bool(held.superseded or (held.redone and held.committed + held.skipped < held.declared))
+        * unreplaced
         + f"\n{held.deleted:,} of the outputs have been deleted from the nodes."
         * bool(held.deleted)
         + f"\nNot delivered yet: {count(held.undelivered, 'output')}." * bool(held.undelivered)
