@@ -170,13 +170,9 @@ class Engine(Generic[S]):
         spec: CampaignSpec,
         blob: str,
         tasks: TaskBatch,
-        skipped: int = 0,
-        skipped_blob: str | None = None,
         patterns: r.Patterns | None = None,
-        sample: bool = False,
     ) -> None:
-        record = r.Declared(now, spec, blob, skipped, skipped_blob, patterns=patterns)
-        record.sample = sample
+        record = r.Declared(now, spec, blob, patterns=patterns)
         self.submit_together(now, request, [Candidate(record, tasks)])
 
     def submit_together(self, now: float, request: int, candidates: list[Candidate]) -> None:
