@@ -3,7 +3,6 @@
 import re
 import shlex
 from collections.abc import Sequence
-from pathlib import PurePosixPath
 
 from carousel.errors import BadInput
 
@@ -91,7 +90,7 @@ def check_words(words: Sequence[str]) -> None:
     """`words` is a command without the redirects at its end."""
     in_shell = False
     for before, word, after in zip(["", *words], words, [*words[1:], ""], strict=False):
-        in_shell |= PurePosixPath(before).name in SHELLS
+        in_shell |= before.rpartition("/")[2] in SHELLS
         if in_shell and re.fullmatch(r"-[a-z]*c", before):
             continue
         check_value(word)
