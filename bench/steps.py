@@ -35,7 +35,9 @@ class Steps(Obliging):
     def __init__(self, context):
         super().__init__(context)
         self.queues = TaskQueues(context, Buffer(context))
-        self.production = Production(context, self.queues, entrance=None, cancel=lambda runs: None)
+        self.production = Production(
+            context, (None, self.queues), entrance=None, cancel=lambda runs: None
+        )
 
     def applied(self, record, unclaimed):
         self.queues.add_new()

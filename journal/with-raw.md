@@ -118,6 +118,24 @@ and a rule that each claim withdrawn from a step goes back to a decision. Trials
 
 On real processes, with five inputs a task and room for six files, a paused step kept its 5 copies through a redo, the leader's death and a restore. All ten outputs then paired the right raw files with the new calibration.
 
+## Shared files
+
+A model tester found a fifth case against the guard's assumption, which stopped the whole site for good. A step's raw files filled the buffer before its supplier's file was read. It took no fault
+where that file was a fifth of the cap. A correction of the file, and the redo that `why` names, did the same in mid-run.
+
+| Option | Verdict |
+| --- | --- |
+| Count the step as stalled until it has the copies | Not enough: it may still hold two thirds of the buffer, and a late step claims all that is staged. It is done while the step waits for its owner, so that others keep room |
+| Keep room for the shared files for the step's whole life | Not built. Every proof would have to count it, and a corrected file can be larger |
+| **The step has claims only while its supplier has no unfinished task** | Chosen. At first it is queued, and for a redo of the supplier its tasks are deferred |
+
+That adds one decision to those that withdraw claims. Without room kept, a full buffer can serve such a redo in no other way.
+
+A queued step lets its parent free files, which are then read twice: 4 to 6 of 40 in the tests. So the parent starts no task while the supplier's files have room or could get it, for up to 30 minutes. The limit means that
+no mistake about room can make this wait a gridlock. Where the parent fills the buffer first, it runs, and some files are read twice.
+
+The tester's four scenes hold on real processes. `tests/core/steps/test_raw_shared.py` has them in virtual time, and the walk of the riders draws shared files and redos of suppliers too.
+
 ## `group_by`
 
 Each output has a label: its dataset's number, then its first file's. A group is a span of labels, of width one, one dataset, or all.

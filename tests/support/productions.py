@@ -58,6 +58,9 @@ class Works(Site):
             run = self._runs[attempt].attempt
             member = self.catalog.campaigns[run.campaign]
             key = int(member.root.versions.keys(member, np.array([run.task]))[0])
+            if member.root.supplies:
+                size = int(self.catalog.files.size[member.inputs(run.task)[0]])
+                return [OutputFile("copy", size, bytes(32))]
             names = self.makes.get(member.root.name, lambda _: ["out"])(key)
             return [OutputFile(name, 1, bytes(32)) for name in names]
 
@@ -88,7 +91,17 @@ class Works(Site):
             parent = raw.parent_tasks(self.catalog.campaign(of))
             table = raw.task_list(parent, reading, self.catalog.files.datasets)
         self._blobs[name] = table
+        if reading.shared:
+            both = (spec, name, TaskBatch(table)), self._supplier(spec)
+            return self._answer(self._ask(self.engine.submit_supplied, *both))
         return self._answer(self._ask(self.engine.submit, spec, name, TaskBatch(table)))
+
+    def _supplier(self, step):
+        name = step.name + c.SUPPLIER_SUFFIX
+        files = [int(file.removeprefix("/raw/")) for file in step.outputs_of.shared]
+        self._blobs[name] = task_table(each(files))
+        self._script(name, len(files), 2)
+        return c.CampaignSpec(name=name, command=c.SUPPLY), name, TaskBatch(self._blobs[name])
 
     def redo(self, name, keys, called="fix", seconds=20, fails=None):
         engine, root = self.engine, self.catalog.campaign(name)

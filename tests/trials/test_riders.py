@@ -24,19 +24,24 @@ FILES = 12
 class Walk:
     """Neighbouring tasks share files, and the buffer holds little more than one task's."""
 
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, shares_files: bool = False) -> None:
         rng = self.rng = Random(seed)
         width, self.seen = rng.choice([3, 4]), Counter()
+        inputs = rng.choice([1, width]) if shares_files else width
         self.meddles = seed % 3 == 0  # owners withdraw claims now and then
         table = tidy(FILES).append_column("dataset", [[f"d{n // 2}" for n in range(FILES)]])
         site = self.site = Works(table=table, shares=(width - rng.choice([0, 1, 1, 2]), 1, 1))
         seats, settings = Seats(request_fraction=rng.choice([0, 0, 0.8, 1])), site.nodes.settings
         site.nodes.settings = lambda seed: replace(settings(seed), seats=seats)
         self.fail_over()
-        site.head("calib", [list(range(n, n + width)) for n in range(FILES - width + 1)])
+        site.head("calib", [list(range(n, n + inputs)) for n in range(FILES - width + 1)])
         self.names = ["calib"]
         for name in ("reco", "skim", "plot")[: rng.randint(1, 3)]:
             reading = {"with_raw": True} | rng.choice([{}, {}, {"group_by": "dataset"}])
+            if shares_files and rng.random() < 0.7:
+                reading["shared"] = [
+                    f"/raw/{n}" for n in rng.sample(range(FILES), rng.randint(1, 2))
+                ]
             site.step(name, rng.choice(self.names[-2:]), reading, rng.choice([20, 100, 200]))
             self.names += [name] * (name in site.catalog.campaign_ids)
 
@@ -58,6 +63,10 @@ class Walk:
 
     def redo(self, number: int) -> None:
         name = self.rng.choice(["calib", *self.names[:-1]])
+        suppliers = [it.name for it in self.site.catalog.campaigns if it.supplies]
+        if suppliers and self.rng.random() < 0.5:
+            name = self.rng.choice(suppliers)
+            self.seen["redos of a supplier"] += 1
         if keys := self.site.kept(name)[self.rng.choice([0, 0, -2]) :]:
             self.site.redo(name, keys, f"fix{number}", self.rng.choice([5, 100]))
 
@@ -98,12 +107,18 @@ class Walk:
             campaign, rows = self.site.catalog.campaigns[record.campaign], r.unpack(record.tasks)
             had_claims = (campaign.state[rows] <= LAST_CLAIMING) & ~campaign.rides(rows)
             self.seen["riders queued again"] += bool(campaign.rides(rows).any())
-            assert self.meddles or campaign.facts.phase == Phase.QUEUED or not had_claims.any()
+            asked = self.meddles or self.seen["redos of a supplier"]
+            assert asked or campaign.facts.phase == Phase.QUEUED or not had_claims.any()
 
 
 def test_no_claim_is_withdrawn_unasked_and_all_ends():
     seen = sum((Walk(seed).run() for seed in (16, 24, 40, 131, 141)), Counter())
     assert seen["riders of a redo"] and seen["riders of a step"] and seen["riders queued again"]
+
+
+def test_steps_with_shared_files_end():
+    seen = sum((Walk(seed, shares_files=True).run() for seed in range(4)), Counter())
+    assert seen["redos of a supplier"]
 
 
 def test_riders_run_under_faults():

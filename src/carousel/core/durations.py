@@ -74,6 +74,7 @@ class Durations:
     delivery_refusal: Backoff = Backoff(1, 60)  # until refused outputs are tried again
 
     # What operators are told.
+    supplier_wait_s: float = 1_800  # the most that a parent waits for its new step's shared files
     stall_s: float = 15  # at least so long must a campaign stand still to be called stalled
     first_run_s: float = 6 * 3_600  # the patience for the first tasks, if no estimate is given
     tape_alarm_s: float = 10  # from the tape service's lost connection

@@ -45,7 +45,9 @@ class Parts:
         self.preemption = Preemption(context, parts, self.entrance, holdups)
         self.yielding = Yielding(context, parts, holdups, self.preemption)
         self.giving_way = GivingWay(context, queues, self.workforce, self.dispatcher)
-        self.production = Production(context, queues, self.entrance, self.giving_way.stop)
+        self.production = Production(
+            context, (self.buffer, queues), self.entrance, self.giving_way.stop
+        )
         # Until the workers are back, a task whose inputs an earlier leader staged may be running.
         self.awaits_workers = any(
             c.active and c.unfinished for c in context.catalog.unfinished.values()

@@ -12,6 +12,7 @@ from carousel.core.campaigns.signer import Signature, Signer
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.claims import unfinished_supplier
 from carousel.core.context import Context, Scheduling
 from carousel.core.recall.entrance import is_in_part
 from carousel.errors import BadInput, CarouselError, Conflict
@@ -334,7 +335,9 @@ class Intake:
 
 def _what_is_queued(campaign: Campaign, called: str) -> str:
     if campaign.facts.phase == r.Phase.QUEUED:
-        return f"; {called} is queued, with no claims until there is room"
+        supplier = unfinished_supplier(campaign)
+        when = f"{supplier.name} has ended" if supplier else "there is room"
+        return f"; {called} is queued, with no claims until {when}"
     if campaign.active and is_in_part(campaign):
         return "; the tasks that no step waits for are queued, with no claims until there is room"
     return ""

@@ -73,6 +73,17 @@ def gone(root: Campaign, keys: Ints) -> NDArray[np.bool_]:
     return found
 
 
+def unfinished_supplier(campaign: Campaign) -> Campaign | None:
+    """Return the supplier of a step with `with_raw`, if that has yet to copy some shared file.
+
+    The step has no claims meanwhile, since its files could take the room that the copy needs.
+    """
+    if not (campaign.step and campaign.step.raw and (supplier := campaign.step.supplier)):
+        return None
+    states = supplier.versions.states(np.arange(supplier.tasks.count))
+    return supplier if (states != TaskState.COMMITTED).any() else None
+
+
 def passes_through(root: Campaign) -> bool:
     """Whether its outputs are removed by a step's progress."""
     drops = any(member.destination and member.destination.drop for member in root.family)

@@ -13,6 +13,7 @@ import numpy as np
 from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
+from carousel.core.catalog.claims import unfinished_supplier
 from carousel.core.catalog.records import Cause, OutputsUnflagged, Phase, TaskFlag, TaskState, pack
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints, Want, distinct
@@ -101,7 +102,8 @@ class Entrance:
         return phase == Phase.ASIDE and queue.id in self.returning
 
     def _awaits_its_turn(self, queue: TaskQueue) -> bool:
-        return self.turnstile.holds(queue) or bool(unstarted_parent(queue.campaign))
+        earlier = unstarted_parent(queue.campaign) or unfinished_supplier(queue.campaign)
+        return self.turnstile.holds(queue) or bool(earlier)
 
     def waits_for_a_plan(self) -> list[TaskQueue]:
         seated = (self._queues.all[campaign] for campaign in sorted(self._queues.seats))

@@ -57,7 +57,14 @@ class Feeder:
         self._strays: list[int] = []  # of a full window: rows that have yet to be queued again
         self._reading = False
         self.out_of_reach: list[int] = []
-        self.shared: SharedFiles | None = None
+        self.shared = SharedFiles(context, step.supplier) if step.supplier else None
+
+    def supplier_changed(self) -> None:
+        """The supplier has been declared, or its copies may now be other ones."""
+        if self.shared:
+            self.shared.forget()
+        elif self._step.supplier:
+            self.shared = SharedFiles(self._context, self._step.supplier)
 
     @property
     def caught_up(self) -> bool:
@@ -82,8 +89,7 @@ class Feeder:
             self._files -= len(self._sources.pop(row, ()))
 
     def advance(self) -> None:
-        if self._step.supplier:
-            self.shared = self.shared or SharedFiles(self._context, self._step.supplier)
+        if self.shared:
             self.shared.advance()
         if self._reading or self.lacks_shared:
             return

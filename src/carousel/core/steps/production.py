@@ -6,14 +6,16 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 
+from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.claims import passes_through
+from carousel.core.catalog.claims import passes_through, unfinished_supplier
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.context import Context
 from carousel.core.interface import Commit, Peer
 from carousel.core.recall.entrance import Entrance
 from carousel.core.steps.cascade import source_of
+from carousel.core.steps.raw import read_together
 from carousel.core.steps.reader import Reader
 from carousel.core.steps.riders import Riders
 from carousel.core.steps.turnover import NODES_FRACTION, Turnover
@@ -28,11 +30,13 @@ class Production:
     def __init__(
         self,
         context: Context,
-        queues: TaskQueues,
+        parts: tuple[Buffer, TaskQueues],
         entrance: Entrance,
         cancel: Callable[[list[Run]], None],
     ) -> None:
+        self._buffer, queues = parts
         self._entrance, self._cancel = entrance, cancel
+        self.awaited_suppliers: dict[Campaign, Campaign] = {}  # by the root that waits for each
         self._told: dict[Peer, tuple[list[list[int]], list[int]]] = {}  # what each node paces
         self._undelivered, self._riders = Undelivered(context, queues), Riders(context, entrance)
         self._context, self._queues, self._campaigns = context, queues, context.catalog.campaigns
@@ -131,6 +135,7 @@ class Production:
             reader.listings.trim()
             if campaign.ended and not self._may_revive(reader):
                 del self._busy[campaign.id]
+        awaiting = self._release_parents()
         turnovers = list(self._turnovers.values())
         paced = [t for t in turnovers if not all(member.ended for member in t.root.family)]
         for turnover in turnovers:
@@ -145,9 +150,41 @@ class Production:
             self._undelivered.advance()
         if paced or self._undelivered.paced or self._told:
             self._tell_nodes(paced)
+        for member in (member for root in awaiting for member in root.family):
+            self._queues.all[member.id].allow(0)
         for reader in self.readers.values() if self._halts else ():
             if self._is_halted(reader.campaign):
                 reader.queue.allow(0)
+
+    def _release_parents(self) -> dict[Campaign, Campaign]:
+        """Bring `awaited_suppliers` up to date, and let those run that no longer wait."""
+        queued = (it for it in self._busy.values() if it.follower and not it.queue.live)
+        pairs = ((it.step.parent, self._supplier_to_await(it)) for it in queued)
+        before, self.awaited_suppliers = self.awaited_suppliers, {p: s for p, s in pairs if s}
+        for root in before.keys() - self.awaited_suppliers.keys():
+            for member in root.family:
+                self._queues.all[member.id].allow(None)
+        return self.awaited_suppliers
+
+    def _supplier_to_await(self, reader: Reader) -> Campaign | None:
+        """Return a new step's supplier, if the parent should commit nothing until that has ended.
+        It then frees no file that the step is about to claim. But the supplier may need that room.
+        """
+        context, step = self._context, reader.campaign
+        until = step.facts.declared.at + context.durations.supplier_wait_s
+        if context.now >= until or step.facts.phase != Phase.QUEUED:
+            return None
+        supplier = unfinished_supplier(step)
+        if not (supplier and read_together(context.catalog, step, reader.step.parent)):
+            return None
+        queue, files = self._queues.all[supplier.id], supplier.claimed_inputs()
+        stopped = supplier.facts.phase > Phase.ACTIVE or (queue.live and queue.stalled)
+        sizes = context.catalog.files.size[files[~self._buffer.counted[files]]]
+        gaps = (store.room_bytes - store.used_bytes for store in self._buffer.stores)
+        if stopped or not queue.open_tasks or (len(sizes) and sizes.max() > max(gaps, default=0)):
+            return None
+        context.wake(until)
+        return supplier
 
     def review_parents(self) -> None:
         """Tell each step that reads tape whether its parent can run. Call this before recalls."""
@@ -160,6 +197,7 @@ class Production:
                     None, (self._queues.live.get(m.id) for m in reader.step.parent.family)
                 )
                 is_sick = any(queue.open_tasks and (queue.stalled or queue.stuck) for queue in live)
+                is_sick |= bool(reader.feeder.shared and reader.feeder.shared.needs_owner)
                 self._entrance.note_parent(reader.queue, is_sick=is_sick)
 
     def _may_revive(self, reader: Reader) -> bool:
@@ -233,6 +271,8 @@ class Production:
         if turnover := self._turnovers.get(root.id):
             for result in results:
                 turnover.committed(result.size)
+        if root.supplies and root.supplies.reads_tape and campaign.ended:
+            self._supply_changed(self.readers[root.supplies.id])
         if not (own or root.readers):
             return
         rows = [result.task for result in results]
@@ -269,8 +309,8 @@ class Production:
             self._own_change(own, record)
         self._tell_followers(campaign, record)
         self._riders.changed(campaign)
-        if root.supplies and (shared := self.readers[root.supplies.id].feeder.shared):
-            shared.forget()
+        if root.supplies:
+            self._supply_changed(self.readers[root.supplies.id])
         if state in (TaskState.HELD, TaskState.UNREADABLE, TaskState.DEFERRED):
             self._undelivered.watch(root)
             self._parent_changed(root)  # they may have been given up before, and its steps ended
@@ -286,6 +326,14 @@ class Production:
         for near in (root, own.step.parent) if own else (root,):
             if turnover := self._turnovers.get(near.id):
                 turnover.search()
+
+    def _supply_changed(self, reader: Reader) -> None:
+        reader.feeder.supplier_changed()
+        if reader.follower:
+            reader.follower.consider(None)
+            self._tell_those_below(reader.campaign, None)
+            self._riders.changed(reader.campaign)
+            self._entrance.consider(reader.queue)
 
     def _tell_followers(self, campaign: Campaign, record: r.Record) -> None:
         root, own = campaign.root, self.readers.get(campaign.id)

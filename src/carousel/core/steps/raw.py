@@ -18,7 +18,7 @@ import pyarrow as pa
 
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign, Step
-from carousel.core.catalog.claims import gone
+from carousel.core.catalog.claims import gone, unfinished_supplier
 from carousel.core.catalog.datasets import Datasets
 from carousel.core.catalog.records import Cause, Phase, TaskState
 from carousel.core.catalog.state import Catalog
@@ -109,6 +109,8 @@ def prospects(step: Step, keys: Ints) -> Ints:
             above = prospects(member.step, sources[waits]) if member.step else ABLE
             its[waits] = np.maximum(above, ENTERING)
         found[at] = its
+    if step.supplier and step.supplier.supplies and unfinished_supplier(step.supplier.supplies):
+        found[:] = UNCLAIMED
     found[versions.given_up(sources)] = GIVEN_UP
     return np.asarray(np.maximum.reduceat(found, np.cumsum(counts) - counts))
 
@@ -189,4 +191,6 @@ class Follower:
     def _move(self, rows: Ints, state: TaskState, what: str) -> None:
         if len(rows):
             reason = f"its task in {self._step.parent.name} {what}"
+            if state == DEFERRED and (supplier := unfinished_supplier(self._queue.campaign)):
+                reason = f"a redo of {supplier.name} may need the room"
             self._context.set_tasks(self._queue.id, rows, state, reason, Cause.PARENT)

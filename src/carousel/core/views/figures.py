@@ -13,6 +13,7 @@ import numpy as np
 
 from carousel.core.buffer.store import ORDERED
 from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
+from carousel.core.catalog.claims import unfinished_supplier
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.forecast.forecaster import Forecaster
@@ -423,7 +424,8 @@ class Figures:
         facts, forming = queue.campaign.facts, queue.forming
         if facts.phase != Phase.CANCELLED and not (queue.campaign.unfinished or forming):
             return "done"
-        if facts.phase in PHASES:
+        awaits_supplier = facts.phase == Phase.QUEUED and unfinished_supplier(queue.campaign)
+        if facts.phase in PHASES and not awaits_supplier:
             return PHASES[facts.phase]
         if facts.paused:
             return "paused"
@@ -437,6 +439,8 @@ class Figures:
                 )
             if stuck and queue.open_tasks and not queue.runs:
                 return "held"
+            if awaits_supplier:
+                return "queued"
             if not queue.campaign.reads_tape:  # it has no later sweep
                 return "running" if queue.open_tasks or forming else "held"
             if not queue.open_tasks and (reason := stopped_by_parent(self._of.production, queue)):

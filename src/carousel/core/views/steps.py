@@ -5,7 +5,12 @@ from collections.abc import Iterator
 import numpy as np
 
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.claims import consumers, live_readers, passes_through
+from carousel.core.catalog.claims import (
+    consumers,
+    live_readers,
+    passes_through,
+    unfinished_supplier,
+)
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.steps.production import Production
 from carousel.core.steps.shared_files import SharedFiles
@@ -48,6 +53,8 @@ def stopped_by_parent(
     if not (reader and reader.follower) or queue.runs or queue.failing:
         return None
     parent, feeder = reader.step.parent, reader.feeder
+    if unfinished_supplier(campaign):
+        return _for_shared_files(campaign, feeder.shared)
     waits = _at_the_pace_of(parent.name)
     if (is_crowded or not queue.open_tasks) and len(reader.follower.hopeless()):
         return _for_its_owner(campaign, parent.name)
@@ -124,6 +131,9 @@ def waiting_for_readers(production: Production, queue: TaskQueue) -> Why | None:
     """For a campaign that has tasks ready, and may not start them."""
     if queue.allowance is None or queue.allowance > 0 or not queue.ready_tasks():
         return None
+    if supplier := production.awaited_suppliers.get(queue.campaign.root):
+        message = f"it waits for {supplier.name}, so that its step can share its pass over tape"
+        return Why(limit="campaign", message=message, commands=[f"carousel why {supplier.name}"])
     if production.holds_back(root := queue.campaign.root):
         message = "its outputs fill their part of the output area until its destination has them"
         return Why(limit="outputs", message=message)

@@ -5,6 +5,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from carousel.core.catalog.claims import unfinished_supplier
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.outputs import deletion
@@ -94,6 +95,8 @@ def _by_phase(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         return Why(limit="owner", message="it is suspended, and claims nothing", commands=resume)
     if facts.paused:
         return Why(limit="owner", message="it is paused", commands=resume)
+    if facts.phase == Phase.QUEUED and unfinished_supplier(queue.campaign):
+        return steps.stopped_by_parent(of.production, queue)
     goes_on = queue.at_work if queue.id in of.entrance.in_part else queue.open_tasks
     only_waits = queue.live and not (goes_on or queue.held) and of.entrance.waits(queue)
     if facts.phase == Phase.QUEUED or only_waits:
