@@ -55,7 +55,8 @@ of tasks that would have levelled off. One long system call (`MAP_POPULATE`, the
 
 Sleeping threads are left alone, since a halt can cut a blocked `write` to a pipe short. Asking at half keeps halts rare.
 
-With the worker stopped by `SIGSTOP`, one or three tasks of 400 MB under a limit of 400 MB now never get there. Before, they all did.
+The lab's `pilots 1`, which had lost a pilot in each of its last two runs, peaked at 851 MB, where the mark is 840.
+With the worker stopped by `SIGSTOP`, neither one nor three tasks of 400 MB get there under a limit of 400 MB. Before, nothing stopped them.
 With two tasks of 600 MB and two of 150 MB under 1 GB, on two cores beside six busy loops, three alternating runs peaked at 892, 891 and 889 MB, and the old guard's at 817, 874 and 832. So that scene does not show a gain:
 the old one stopped them earlier when it was in time.
 

@@ -55,6 +55,25 @@ Confining every process to two cores that others used too was far harsher than b
 and `status` took 15 to 31 s against 19 to 21. Either way the leader stayed, and some nodes were briefly not heard. No race found against a node. In one earlier such fault, two files were read again.
 Starved followers are named as out of reach.
 
+## The pace that stayed low
+
+`partial 371` had a pace of 42% that outlasted its fault, which looked like a node that was never taken back. It is the load, on too few cores. The seed was played again on six cores, with a `status` every 2 s:
+
+| in 8 s | tasks' mean length, s | commands started a second | useful slots of 48 |
+| --- | --- | --- | --- |
+| no fault | 0.80 | 23 | 45 |
+| the leader cut off from tape | 0.78 | 24 | 44 |
+| the end of the leader's slow link | 0.21 | 52 | 13 |
+| no fault | 0.27 | 50 | 11 |
+| no fault | 0.29 | 63 | 18 |
+| a storage node and the leader killed | 0.82 | 40 | 44 |
+
+Each command starts a Python, for some 45 ms of CPU. With the cluster beside them the cores were under 5% idle at 50 to 60 a second. When only campaigns of 0.2 s are left, that makes 12 slots, whatever the cluster does.
+Over the whole run, useful slots and the tasks' length correlate by 0.86. This time the paces were 78% to 136%, and the miss fell on another fault. The check was not changed, and the part needs more cores.
+
+That run also had a `status` of 8.4 s. It was asked just as the leader's link slowed, and the leader handed over 5.9 s later. A status is about 1 kB a campaign, and the checker asks for ten a second, which alone fills such a link.
+Large JSON answers are now compressed: 115 kB to 10 kB, in 0.4 ms.
+
 ## A node that has stopped in good order
 
 Three more stops of 40 s gave 0.5 s without a commit at most, and 85 to 100% of the pace. One case still stands still until the node is back or its grace is over: every campaign's remaining tasks
