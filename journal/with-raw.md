@@ -114,7 +114,8 @@ The price is that of promise 1. A paused step now keeps the rest of such a redo 
 
 The expected failure asked that no task at all be deferred. Its successor asks that none of the step's is, and that the very same copies stay through a failover.
 `tests/trials/test_riders.py` walks through redos, restores, failovers, lost copies and owners' commands in buffers of little more than one task. `bench/trials.py --crowded-redos` adds the trials' faults,
-and a rule that each claim withdrawn from a step goes back to a decision. Trials of 90 overlapping tasks seemed to hang, and were only slow, so they have 12.
+and a rule that each claim withdrawn from a step goes back to a decision. One fresh seed in 79 gridlocked, for an older fault: a parent's task that was deferred late in a step of the core woke nobody, so on an idle site the step never followed it.
+Trials of 90 overlapping tasks seemed to hang, and were only slow, so they have 12.
 
 On real processes, with five inputs a task and room for six files, a paused step kept its 5 copies through a redo, the leader's death and a restore. All ten outputs then paired the right raw files with the new calibration.
 
@@ -129,7 +130,8 @@ where that file was a fifth of the cap. A correction of the file, and the redo t
 | Keep room for the shared files for the step's whole life | Not built. Every proof would have to count it, and a corrected file can be larger |
 | **The step has claims only while its supplier has no unfinished task** | Chosen. At first it is queued, and for a redo of the supplier its tasks are deferred |
 
-That adds one decision to those that withdraw claims. Without room kept, a full buffer can serve such a redo in no other way.
+That adds one decision to those that withdraw claims, and `redo` says so before it asks. The cap forces it. Let a correction make the shared file as large as the only node's share, while one raw file
+is staged. The copy cannot be made until that file goes, and its task cannot commit without the copy. No room kept beforehand would have been enough. The claims are withdrawn also where the copy would have fitted, which keeps it to one rule.
 
 A queued step lets its parent free files, which are then read twice: 4 to 6 of 40 in the tests. So the parent starts no task while the supplier's files have room or could get it, for up to 30 minutes. The limit means that
 no mistake about room can make this wait a gridlock. Where the parent fills the buffer first, it runs, and some files are read twice.

@@ -5,6 +5,7 @@ from collections import Counter
 import numpy as np
 import pyarrow as pa
 
+from carousel.core.campaigns.intake import Candidate
 from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.account import fold
@@ -92,8 +93,10 @@ class Works(Site):
             table = raw.task_list(parent, reading, self.catalog.files.datasets)
         self._blobs[name] = table
         if reading.shared:
-            both = (spec, name, TaskBatch(table)), self._supplier(spec)
-            return self._answer(self._ask(self.engine.submit_supplied, *both))
+            step = Candidate(
+                r.Declared(self.now, spec, name), TaskBatch(table), self._supplier(spec)
+            )
+            return self._answer(self._ask(self.engine.submit_together, [step]))
         return self._answer(self._ask(self.engine.submit, spec, name, TaskBatch(table)))
 
     def _supplier(self, step):
@@ -101,7 +104,8 @@ class Works(Site):
         files = [int(file.removeprefix("/raw/")) for file in step.outputs_of.shared]
         self._blobs[name] = task_table(each(files))
         self._script(name, len(files), 2)
-        return c.CampaignSpec(name=name, command=c.SUPPLY), name, TaskBatch(self._blobs[name])
+        spec = c.CampaignSpec(name=name, command=c.SUPPLY)
+        return r.Declared(self.now, spec, name), TaskBatch(self._blobs[name])
 
     def redo(self, name, keys, called="fix", seconds=20, fails=None):
         engine, root = self.engine, self.catalog.campaign(name)

@@ -283,6 +283,22 @@ def test_a_rider_that_is_held_can_be_retried_by_name():
     ends_whole(site, tasks)
 
 
+def test_a_step_follows_its_parent_though_nothing_else_wakes_the_leader():
+    site = production()
+    site.wait(100)
+    scheduler, context = site.engine.scheduler, site.engine.context
+    send_take_backs, last = scheduler.visits.send_take_backs, [FILES - 1]
+
+    def defer_late_in_the_step():
+        scheduler.visits.send_take_backs = send_take_backs
+        context.set_tasks(0, last, TaskState.DEFERRED, "out of retries")
+
+    scheduler.visits.send_take_backs = defer_late_in_the_step
+    assert site.engine.step(site.now).wake_at <= site.now
+    site.engine.step(site.now)
+    assert site.catalog.campaign("reco").state[last] == TaskState.DEFERRED
+
+
 def test_a_third_step_gives_up_its_claims_when_the_first_one_s_redo_is_suspended():
     site = production(each(range(4)))
     site.step("third", "reco", RAW)

@@ -1,8 +1,9 @@
 """A step's raw files never take the room that its shared files need."""
 
+import numpy as np
 import pytest
 
-from carousel.protocol.commands import HoldCartridge
+from carousel.protocol.commands import HoldCartridge, Redo
 from tests.support.changing_sites import correct
 from tests.support.productions import Works
 from tests.support.scheduler import FILE_BYTES, each, groups, inventory
@@ -70,5 +71,8 @@ def test_a_corrected_shared_file_gets_room_and_stops_no_stranger(tasks):
     site.wait(1_000)
     site.head("other", [[FILES]])
     site.finish("other")
+    redos, redo = site.engine.redos, Redo(campaign="reco.shared", name="fix", tasks=["0"])
+    parts = redos.select(redo, {site.catalog.campaign_ids[redo.campaign]: np.array([0])})
+    assert "the tasks of reco and third give up their claims" in redos.forecast(redo, parts).message
     site.redo("reco.shared", [0])
     ends(site)

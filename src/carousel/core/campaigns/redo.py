@@ -36,7 +36,7 @@ from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.steps import NONE
 from carousel.core.context import Context, Scheduling
 from carousel.core.outputs.redirect import redo_warning
-from carousel.core.steps import cascade
+from carousel.core.steps import cascade, raw
 from carousel.core.steps.shared_files import only_gone, outdated
 from carousel.errors import BadInput, Conflict
 from carousel.protocol import shell
@@ -359,7 +359,18 @@ class Redos:
         for other, its_delivered in delivered.items():
             if its_delivered and (there := other.destination):
                 message += f". The superseded files of {other.name} stay at {there.url}"
+        message += self._claims_withdrawn(redo, parts)
         return Outcome(changed=True, message=message, tasks=tasks)
+
+    def _claims_withdrawn(self, redo: Redo, parts: Sequence[Part]) -> str:
+        """Say which steps would lose their staged files, since shared ones are copied again."""
+        redos = [redo, *(copying for copying, _ in self.recopying(parts))]
+        steps = filter(None, (self._catalog.campaign(it.campaign).root.supplies for it in redos))
+        names = " and ".join(dict.fromkeys(n for step in steps for n in raw.claiming_from(step)))
+        return bool(names) * (
+            f". Until the shared files are copied, the tasks of {names} give up their claims, "
+            "and what they had staged is read again"
+        )
 
     def _elsewhere(self, named: Campaign, parts: Sequence[Part]) -> str:
         counts: Counter[str] = Counter()

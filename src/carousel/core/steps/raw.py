@@ -59,6 +59,14 @@ def parent_tasks(parent: Campaign) -> TaskBatch:
     return parent.tasks.head(parent.versions.count)
 
 
+def claiming_from(step: Campaign) -> list[str]:
+    """Name this step and the later ones, as far as they have claims that follow from its tasks."""
+    if not step.reads_tape:
+        return []
+    has_claims = step.active and any(step.facts.counts[:DEFERRED])
+    return [step.name] * has_claims + [n for later in step.readers for n in claiming_from(later)]
+
+
 def read_together(catalog: Catalog, one: Campaign, other: Campaign) -> bool:
     """Say whether one owner has tied these two campaigns, which read tape, to one pass over it."""
     tied = one.root is not other.root and head_of(one) is head_of(other)
@@ -135,6 +143,8 @@ class Follower:
             self._cursor = 0
         elif len(rows) and self._cursor != 0:
             self._due.append(rows)
+        if not self.caught_up:
+            self._context.wake(self._context.now)
 
     def superseded(self) -> None:
         """Some outputs are to be made again, and may then suit their tasks."""
