@@ -181,7 +181,7 @@ async def _reviewed(
         later = reach.dead_ends(leading.catalog, sequel[0], await _in_turns(sequel[1]))
         reach.refuse_losses(leading.catalog, later)
     copying = (f". {its.name} copies shared files again" for its, _ in redos.recopying(parts))
-    return parts, reach.in_words(ends) + "".join(copying)
+    return parts, reach.in_words(ends) + "".join(copying) + redos.claims_withdrawn(command, parts)
 
 
 async def _in_turns(search: Iterator[Part | None]) -> list[Part]:

@@ -73,6 +73,6 @@ def test_a_corrected_shared_file_gets_room_and_stops_no_stranger(tasks):
     site.finish("other")
     redos, redo = site.engine.redos, Redo(campaign="reco.shared", name="fix", tasks=["0"])
     parts = redos.select(redo, {site.catalog.campaign_ids[redo.campaign]: np.array([0])})
-    assert "the tasks of reco and third give up their claims" in redos.forecast(redo, parts).message
+    assert "the tasks of reco and third give up their claims" in redos.claims_withdrawn(redo, parts)
     site.redo("reco.shared", [0])
     ends(site)

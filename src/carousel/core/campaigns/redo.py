@@ -359,10 +359,9 @@ class Redos:
         for other, its_delivered in delivered.items():
             if its_delivered and (there := other.destination):
                 message += f". The superseded files of {other.name} stay at {there.url}"
-        message += self._claims_withdrawn(redo, parts)
         return Outcome(changed=True, message=message, tasks=tasks)
 
-    def _claims_withdrawn(self, redo: Redo, parts: Sequence[Part]) -> str:
+    def claims_withdrawn(self, redo: Redo, parts: Sequence[Part]) -> str:
         """Say which steps would lose their staged files, since shared ones are copied again."""
         redos = [redo, *(copying for copying, _ in self.recopying(parts))]
         steps = filter(None, (self._catalog.campaign(it.campaign).root.supplies for it in redos))
