@@ -27,3 +27,8 @@ It asked for the page with `curl` only, so it did not see the page.
 
 Fifteen pages were then reordered to give the rule and an example before the exceptions. What only a developer needs went beside the code: `src/README.md`, `tests/trials/README.md` and
 `bench/fleet/README.md`. Measured figures outside `performance.md` went to [earlier-figures](earlier-figures.md#figures-that-stood-in-the-manual).
+
+The pages went from 21,986 words to 17,871, nearly all by that move. The others kept their length, since their facts still hold and each gained an example.
+
+The changelog's upgrade steps were followed from 0.3.0, with TLS, three coordinators, a named token and a merge step. Of 360 tasks, 108 had committed and 35 were staged. The new release read
+exactly the other 217 files, and every delivered checksum was right.
