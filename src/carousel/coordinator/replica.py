@@ -37,7 +37,7 @@ MAX_TURN_S = 0.02  # of catching up, before the loop may do something else
 SEAL_EVERY_S = 0.1
 # These can take a pass over millions of rows, for which the workers that a follower relays must not
 # wait. Nothing else reads a follower's catalog, so a thread may apply them.
-_BULKY = r.FilesAdded, r.FilesMoved, r.FilesCorrected, r.TasksAdded
+_BULKY = r.FilesAdded, r.FilesMoved, r.FilesCorrected, r.TasksListed, r.TasksAdded
 BULKY_INPUTS = 10_000  # a change of a campaign with more counts as such a record too
 
 
@@ -182,6 +182,8 @@ class Replica:
                     self.catalog.attach(blob, await asyncio.to_thread(self.archives.load, blob))
                 else:
                     tasks = await asyncio.to_thread(tables.MappedTasks, self.blobs.path(blob))
+                    if isinstance(record, r.Declared):
+                        await asyncio.to_thread(tasks.make_ready, bool(record.patterns))
                     self.catalog.attach(blob, tasks)
             if self._is_bulky(record):
                 await asyncio.to_thread(self.catalog.apply, record)

@@ -131,6 +131,8 @@ def test_status_goes_by_the_last_count_until_the_next_is_done(monkeypatch):
     site.wait(5_000)
     job = site.engine.scheduler.figures.slow_count()
     assert site.status().buffer.shared_bytes == 0
+    site.wait(1_000)  # however long it takes
+    assert site.status().buffer.shared_bytes == 0
     job.then(job.work())
     assert site.status().buffer.shared_bytes == 10 * FILE_BYTES
     site.tell("all", "cancel")

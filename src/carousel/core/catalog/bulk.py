@@ -185,6 +185,13 @@ class TaskBatch:
         """Whether each task has one input."""
         return len(self.inputs) == self.count
 
+    def make_ready(self, grows: bool) -> None:
+        """Take now the memory that its first use would wait for: seconds, if the list is long."""
+        if self.single:
+            _counted(self.count + 1)
+        if grows and len(self.inputs) > LARGE_ROWS:
+            self.inputs = extended(self.inputs, len(self.inputs) + 1)[:-1]
+
     def plus(self, piece: "TaskBatch") -> "TaskBatch":
         """Return this list with the piece's tasks after it. Numbered ones are numbered on.
 

@@ -66,7 +66,9 @@ class Doubts:
         by_node, total = np.array([*scores, _NO_COPY], np.int8), 0
         for page in pages(campaign):
             key = campaign.id, page.start // PAGE_TASKS
-            if key not in self._counts:
+            if key not in self._counts and campaign.state[page].max() < r.TaskState.COMMITTED:
+                self._counts[key] = 0
+            elif key not in self._counts:
                 both = by_node.take(campaign.holders[page])
                 in_doubt = (both[:, 0] + both[:, 1] >= _LEAST_IN_DOUBT) & kept(campaign, page)
                 self._counts[key] = int(np.count_nonzero(in_doubt))

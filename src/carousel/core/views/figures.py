@@ -21,7 +21,8 @@ from carousel.core.interface import Job
 from carousel.core.outputs.deletion import scope
 from carousel.core.peers import domains
 from carousel.core.peers.node import LiveNode
-from carousel.core.plan.demand import Ints, sums
+from carousel.core.plan.demand import Flags, Ints, sums
+from carousel.core.plan.lots import parts
 from carousel.core.plan.progress import Progress
 from carousel.core.recall.libraries import Library
 from carousel.core.tasks.attempts import NOT_STARTED, Pool, TaskQueue
@@ -80,6 +81,7 @@ class Figures:
         self._context, self._catalog, self._of = context, context.catalog, scheduler
         self._marks: deque[_Mark] = deque(maxlen=RATE_MARKS)
         self._count = _Count(-np.inf, {}, {}, 0)
+        self._counted_beside = False  # somebody calls `slow_count`
         self._order: Ints = np.zeros(0, np.int64)  # of the cartridges on the map
         self._ordered_for: Ints | None = None
         self._totals: tuple[int, Ints] = (-1, np.zeros(0, np.int64))
@@ -289,7 +291,7 @@ class Figures:
         """Return the work of counting a large buffer, if that is due. It would stall a busy leader,
         so `status` goes by the last count until it is done.
         """
-        files = len(self._of.buffer.by_file)
+        files, self._counted_beside = len(self._of.buffer.by_file), True
         changed = abs(files - self._count.files) > max(files * RECOUNT_FRACTION, FILES_PER_COUNT_S)
         if not (changed or self._context.now >= self._count.until):
             return None
@@ -305,7 +307,8 @@ class Figures:
         return len(self._of.buffer.by_file) + FILES_PER_CAMPAIGN * len(self._count.by_campaign)
 
     def _counted(self) -> _Count:
-        if self._context.now >= self._count.until:
+        slow = self._counted_beside and self._effort() > FILES_PER_COUNT_S
+        if self._context.now >= self._count.until and not slow:
             job = self._recount()
             job.then(job.work())
         return self._count
@@ -320,8 +323,7 @@ class Figures:
 
         def count() -> _Count:
             by_campaign, staged_by_campaign, claimed = {}, {}, [np.zeros(0, np.int32)]
-            # A pass over the inventory, on a copy, since the loop may be writing to it.
-            on_disk = np.flatnonzero(counted.copy()) if few is None else few
+            on_disk = _flagged(counted) if few is None else few
             found = readers.of(on_disk, MAX_READERS_SAMPLED) if readers else ()
             for campaign, file, tasks in found:
                 if campaign in live:
@@ -617,3 +619,9 @@ def _slots(pool: Pool) -> int:
 
 def _busy(pool: Pool) -> int:
     return sum(min(w.load, w.slots) for w in pool.workers.values() if w.peer is not None)
+
+
+def _flagged(flags: Flags) -> Ints:
+    """Return which are set. It copies each part first, since the loop may be writing to them."""
+    found = [np.flatnonzero(flags[part].copy()) + part.start for part in parts(len(flags))]
+    return np.concatenate(found)
