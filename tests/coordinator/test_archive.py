@@ -7,7 +7,7 @@ import polars as pl
 import pyarrow as pa
 import pytest
 
-from carousel.coordinator import tables
+from carousel.coordinator import growth, tables
 from carousel.core.forecast import proposal, request_proposal
 from carousel.inputs import inventory, selection
 from carousel.inputs.archive import Archive
@@ -81,6 +81,27 @@ async def test_a_start_that_was_killed_while_it_indexed_is_taken_up(tmp_path):
             assert (await client.campaign("open")).tasks == 7
             assert not (await client.submit(campaign(tmp_path, "reco"))).submitted.outcome.changed
         assert not draft.exists()
+
+
+async def test_a_new_leader_searches_only_the_files_that_the_last_did_not(tmp_path, monkeypatch):
+    async with playing(tmp_path) as (rig, client):
+        async with rig.coordinator():
+            await prepare(rig, client)
+            await client.command(Limit(drives=0))
+            await client.add_inventory(listing(tmp_path, 0, 3))
+            await client.submit(by_pattern("open", "/new/*", open=True))
+            await client.add_inventory(listing(tmp_path, 3, 3))
+            with monkeypatch.context() as patch:
+                patch.setattr(growth, "LOOK_EVERY_S", 600)
+                patch.setattr(growth, "_open_campaigns", lambda _: [])
+                await client.add_inventory(listing(tmp_path, 6, 2))
+        versions, further = [], growth.resolve.further
+        spy = lambda *words: versions.append(words[-1]) or further(*words)  # noqa: E731
+        monkeypatch.setattr(growth.resolve, "further", spy)
+        async with rig.coordinator():
+            await client.add_inventory(listing(tmp_path, 8, 1))
+            assert (await client.campaign("open")).tasks == 9
+        assert versions and all(it and it.files >= FILES + 6 for it in versions)
 
 
 async def test_on_a_large_site_a_request_is_planned_by_itself(tmp_path, monkeypatch):

@@ -32,7 +32,6 @@ class Look:
     """The latest search for one open campaign's new files."""
 
     version: Version | None = None  # of the inventory
-    complete: Version | None = None  # the latest at which the campaign had all that was due
     rests_until: float = 0
     refused_in: object = None  # the room that there was, if its new files did not fit
     left_out: str = ""  # which matching files it could not take in, and why

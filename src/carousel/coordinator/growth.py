@@ -1,6 +1,7 @@
 """Finds the files that open campaigns have yet to take in.
 
 What is due follows from the inventory and the task list alone, so a new leader only looks again.
+The log says how far the last search got, which spares it a pass over all files.
 """
 
 import asyncio
@@ -12,7 +13,7 @@ from carousel.coordinator import tables
 from carousel.coordinator.context import LeaderContext, Look
 from carousel.core.campaigns.growth import is_open
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.records import Patterns
+from carousel.core.catalog.records import Patterns, Searched
 from carousel.errors import BadInput, Conflict, Internal, TooLarge, Unavailable
 from carousel.inputs import resolve
 from carousel.inputs.archive import Archive, Ids, Version
@@ -40,7 +41,15 @@ async def follow(leading: LeaderContext) -> NoReturn:
 
 def submitted(leading: LeaderContext, name: str, version: Version) -> None:
     """Note that a new campaign has all the files that were due at this version."""
-    leading.looks.setdefault(leading.catalog.campaign(name).id, Look(version, version))
+    if (campaign := leading.catalog.campaign(name)).id not in leading.looks:
+        leading.looks[campaign.id] = Look(version)
+        _note_complete(leading, campaign, version)
+
+
+def _note_complete(leading: LeaderContext, campaign: Campaign, version: Version) -> None:
+    if is_open(campaign) and campaign.facts.searched != version:
+        record = leading.engine.context.record
+        leading.leader.feed(lambda now: record(Searched(now, campaign.id, version)))
 
 
 async def catch_up(leading: LeaderContext) -> list[str]:
@@ -96,9 +105,12 @@ async def _look(leading: LeaderContext, campaign: Campaign, whole: bool = False)
             return news
         leading.engine.context.clear_alarm("files_not_taken_in", campaign.name)
         try:
-            news, look.left_out = await _extend(leading, campaign, look.complete, whole)
-            look.refused_in, look.complete = None, look.complete if look.left_out else version
-            if whole and look.left_out:
+            since = campaign.facts.searched and Version(*campaign.facts.searched)
+            news, look.left_out = await _extend(leading, campaign, since, whole)
+            look.refused_in = None
+            if not look.left_out:
+                _note_complete(leading, campaign, version)
+            elif whole:
                 return news
         except (BadInput, TooLarge) as refusal:
             look.refused_in = room

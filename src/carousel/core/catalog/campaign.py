@@ -110,6 +110,7 @@ class Facts(msgspec.Struct, weakref=True):
     collects: bool = False  # its owner has given `collect`
     # The blobs that follow the whole list, each with the number of tasks up to its end.
     pieces: dict[str, int] = {}
+    searched: tuple[int, int] | None = None  # as in the latest Searched
     yielded: Yielded | None = None  # the latest, until it has all its claims back
 
 
@@ -157,6 +158,9 @@ class Campaign:
         for name in columns.LAYOUT if self.packed else ():
             setattr(self, name, columns.view(self.packed, name))
         self.fit_columns()
+
+    def note_search(self, version: tuple[int, int]) -> None:
+        self.facts.searched = version
 
     def fit_columns(self) -> None:
         """Call this when `tasks` has grown. The new rows are OPEN."""

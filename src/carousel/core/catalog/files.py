@@ -159,10 +159,14 @@ class Files:
         vars(self).update(vars(grown))
         if floor:  # or the column's pages stay untouched
             self.floor[len(self) - len(batch.size) :] = floor
-        self.claims = extended(self.claims, len(self))
-        self.claims_at = self.claims.data
+        self.set_claims(self.claims)
         self.names += batch.names
         self.datasets.extend(batch.datasets)
+
+    def set_claims(self, claims: NDArray[np.int32]) -> None:
+        """Files past the end of these have none."""
+        self.claims = extended(claims, len(self))
+        self.claims_at = self.claims.data
 
     def move(self, batch: FileBatch) -> None:
         if batch.ids is None:

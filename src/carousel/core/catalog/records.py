@@ -166,6 +166,13 @@ class TasksAdded(Record):
     floor: int
 
 
+class Searched(Record):
+    """An open campaign lists all that was due when the inventory had got so far."""
+
+    campaign: int
+    version: tuple[int, int]
+
+
 class Closed(Record):
     """The campaign lists no more tasks."""
 
@@ -703,7 +710,7 @@ AnyRecord = (
     | OutputsFlagged | Limited | CartridgeHeld | HostDrained | Noted | RestoredFromBackup | Blamed
     | FilesCorrected | DestinationChanged | DeliveriesUndone | FolderMarked | FolderNamed
     | RouteMarked
-    | TasksListed | TasksAdded | Closed | RevisionWithdrawn | OutputsDeleted
+    | TasksListed | TasksAdded | Searched | Closed | RevisionWithdrawn | OutputsDeleted
     | TasksFormed | TasksRepeated | Growing | StepRedone | Reconfigured
     | TokenIssued | TokenRevoked | OwnerChanged | Signed | HookSet | HookRemoved | NoticesQueued
     | NoticeSent | CallRepeated | DeleteEnded

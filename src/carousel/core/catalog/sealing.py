@@ -36,7 +36,7 @@ from carousel.core.catalog.shelved import (
     short_inputs,
 )
 from carousel.core.catalog.tally import ByHolders, Counts, OutputTally, tally_packed
-from carousel.protocol.commands import SUPPLY
+from carousel.protocol.commands import SUPPLIER_SUFFIX
 
 PORTION_ROWS = 2**17
 CAMPAIGN_ROWS = 2**11  # a campaign, however small, costs as much as so many rows
@@ -166,8 +166,8 @@ class Sealing:
         counts, sizes = tally_packed(packed, [round(it.mean_output_bytes) for it in campaigns])
         self.output_bytes.add(sizes, 1)
         for campaign, count in zip(campaigns, counts, strict=True):
-            declared = campaign.facts.declared
-            unlinked = declared.parent is None and declared.spec.command != SUPPLY
+            is_redo = campaign.facts.declared.parent is not None
+            unlinked = not (is_redo or campaign.name.endswith(SUPPLIER_SUFFIX))
             if unlinked and _is_alone_and_final(campaign) and _is_provided_for(campaign, count):
                 self._close(campaign, count.kept)
                 self._listed_apart[campaign.id] = campaign

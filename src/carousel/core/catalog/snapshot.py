@@ -210,14 +210,19 @@ def restore_in_turn(
         batches = load_inventory(blobs) if load_inventory else map(load, blobs)
         files = beside.submit(_inventory, site, batches)
         _add_all(catalog, campaigns, load)
+        for campaign in catalog.unfinished.values():
+            if not campaign.step:
+                campaign.tasks.make_ready(campaign.facts.growing and not campaign.waiting)
+                campaign.fit_columns()
+        claims = catalog.derive_claims()
         catalog.files = files.result()
+    catalog.files.set_claims(claims)
     for campaign in catalog.unsealed():  # a checkpoint may be from before this sum was kept
         if campaign.facts.counts[SUPERSEDED] and not campaign.facts.superseded_input_bytes:
             inputs = campaign.tasks.inputs_of(np.flatnonzero(campaign.state == SUPERSEDED))
             campaign.facts.superseded_input_bytes = catalog.files.bytes_of(inputs)
     while catalog.site.notes:
         catalog.apply(records.Noted(0, *catalog.site.notes.popitem()))
-    catalog.count_claims(catalog.files.claims)
     return catalog
 
 

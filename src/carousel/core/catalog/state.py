@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from carousel import units
 from carousel.core.catalog import deliveries, editions, failure_groups, history, notes, outputs
 from carousel.core.catalog import records as r
-from carousel.core.catalog.bulk import Bulk, EnclosedTasks, FileBatch, TaskBatch
+from carousel.core.catalog.bulk import Bulk, EnclosedTasks, FileBatch, TaskBatch, extended
 from carousel.core.catalog.campaign import (
     LAST_CLAIMING,
     PAGE_SHIFT,
@@ -70,6 +70,7 @@ class Catalog:
             r.Declared: self._declared,
             r.TasksListed: self._tasks_listed,
             r.TasksAdded: self._tasks_added,
+            r.Searched: lambda it: self.campaigns[it.campaign].note_search(it.version),
             r.Closed: self._closed,
             r.TasksFormed: self._tasks_formed,
             r.TasksRepeated: self._tasks_repeated,
@@ -234,17 +235,15 @@ class Catalog:
         return self.files.bytes_of(campaign.tasks.inputs_of(rows))
 
     def derive_claims(self) -> NDArray[np.int32]:
-        """Claims from first principles. `files.claims` always equals this."""
-        self.count_claims(claims := np.zeros(len(self.files), np.int32))
-        return claims
-
-    def count_claims(self, claims: NDArray[np.int32]) -> None:
-        """Add every task's claims to these counts. It goes by parts, to need no large copy."""
+        """Count the claims from first principles, by parts. `files.claims` always equals this."""
+        claims = np.zeros(len(self.files), np.int32)  # too short while a restart reads the files
         for campaign in self.unsealed():
             count = campaign.tasks.count if campaign.active and campaign.unfinished else 0
             for first in range(0, count, PART_ROWS):
-                tasks = np.arange(first, min(first + PART_ROWS, count))
-                count_into(claims, campaign.claimed_inputs(tasks))
+                files = campaign.claimed_inputs(np.arange(first, min(first + PART_ROWS, count)))
+                claims = extended(claims, max(len(claims), int(files.max(initial=-1)) + 1))
+                count_into(claims, files)
+        return claims
 
     def onlookers(self, root: Campaign) -> list[int]:
         """Its steps whose owners would not be let to read it, were it intermediate."""
