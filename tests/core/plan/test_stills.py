@@ -16,7 +16,7 @@ def test_what_changes_before_the_unpacking_is_not_seen(monkeypatch):
     campaign.state = np.array(states, np.uint8)
     want = (stills := Stills()).want(campaign, any_held=True)
     campaign.state[:] = TaskState.ABANDONED
-    stills.unpack()
+    stills.unpacked(None)
     held = TaskState.HELD, TaskState.UNREADABLE
     assert want.open.tolist() == [it in (TaskState.OPEN, *held) for it in states]
     assert want.held.tolist() == [it in held for it in states]

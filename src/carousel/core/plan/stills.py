@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
 from carousel.core.catalog.records import TaskState
-from carousel.core.plan.demand import Flags, Want
+from carousel.core.plan.demand import Demand, Flags, Want
 from carousel.core.plan.lots import parts
 
 _OPEN = int(TaskState.OPEN)
@@ -22,14 +22,16 @@ class Stills:
         self._packed: list[tuple[Flags, NDArray[np.uint8] | np.bool_]] = []
 
     def want(self, campaign: Campaign, any_held: bool) -> Want:
-        """Return the tasks that have claims now. Its flags mean nothing until `unpack`."""
+        """Return the tasks that have claims now. Its flags mean nothing until `unpacked`."""
         claims = self._flags(campaign, lambda state: state <= LAST_CLAIMING)
         held = self._flags(campaign, _is_held) if any_held else None
         return Want(campaign.id, campaign.tasks, claims, campaign.facts.priority, held)
 
-    def unpack(self) -> None:
+    def unpacked(self, demand: Demand) -> Demand:
+        """Fill in the flags of the wants, and return the demand that has them."""
         for flags, bits in self._packed:
             flags[:] = np.unpackbits(bits, count=len(flags)) if bits.ndim else bits
+        return demand
 
     def _flags(self, campaign: Campaign, test: Callable[[NDArray[Any]], Flags]) -> Flags:
         flags = np.empty(len(campaign.state), np.bool_)  # which takes no memory yet

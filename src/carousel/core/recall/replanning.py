@@ -22,6 +22,7 @@ from carousel.core.plan.planner import Plan
 from carousel.core.plan.proposals import Proposal, fits_at_once, propose, refusal
 from carousel.core.plan.sources import sourced
 from carousel.core.plan.splits import Choice
+from carousel.core.plan.stills import Stills
 from carousel.core.recall.additions import Additions
 from carousel.core.recall.admission import Admission, Blockage
 from carousel.core.recall.entrance import REOPENED, Entrance
@@ -300,9 +301,9 @@ class Replanner:
         spare = self._nominal_shares(draining=True, limit_bytes=self._context.settings.cap_bytes)
         # A node keeps its old share until it has shrunk, which one that is away cannot do.
         lent = any(n.away and n.facts.share_bytes > n.target_bytes for n in self._context.nodes)
-        aside = copy_snapshot.aside(self._buffer)
+        aside, stills = copy_snapshot.aside(self._buffer), Stills()
         demand = Demand(
-            wants=[self.entrance.want(queue) for queue in active],
+            wants=[self._want(queue, stills) for queue in active],
             size=files.size,
             cartridge=cartridge,
             position=position,
@@ -339,9 +340,16 @@ class Replanner:
             yielding,
         )
         self._context.run(
-            lambda: sharing.choose(_indexed(propose(placed(demand), joiners, *terms), additions)),
+            lambda: sharing.choose(
+                _indexed(propose(placed(stills.unpacked(demand)), joiners, *terms), additions)
+            ),
             partial(self._proposed, partial(self._planned, begun, additions, sharing), sharing),
         )
+
+    def _want(self, queue: TaskQueue, stills: Stills) -> Want:
+        if queue.id in self.entrance.in_part:
+            return self.entrance.want(queue)
+        return stills.want(queue.campaign, bool(queue.held))
 
     def _only_rides(self, queue: TaskQueue) -> bool:
         """Say whether it must be left out of the demand, in which it would change the orders."""
