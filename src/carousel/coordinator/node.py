@@ -226,5 +226,6 @@ async def _serve(site: Site, name: str, data: Path) -> None:
                 coordinator.take_part(),
                 coordinator.watch_certificates(),
                 *chores,
+                memory.return_freed_memory(),
                 coordinator.log.run(),
             )

@@ -292,7 +292,8 @@ class Scheduler(Observed):
 
     def _retire(self, queue: TaskQueue) -> None:
         """Stop looking after a campaign that will never read a file again."""
-        if not queue.open_tasks and self.queues.retire(queue):
+        over = not queue.open_tasks or queue.campaign.facts.phase == Phase.CANCELLED
+        if over and self.queues.retire(queue):
             self.blame.forget(queue, None)
             self.entrance.stopped(queue)
             self.errands.review()

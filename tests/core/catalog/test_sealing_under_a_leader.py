@@ -1,5 +1,7 @@
 """A leader spends nothing on sealed campaigns, and still does all that they need."""
 
+from collections import Counter, deque
+
 import pytest
 
 from carousel.coordinator.survey import Survey
@@ -8,7 +10,7 @@ from carousel.core.catalog.shelf import Shelf
 from carousel.core.views.usage import usage
 from carousel.protocol import commands as c
 from tests.support.deliveries import Delivering
-from tests.support.scheduler import Site, each, tidy
+from tests.support.scheduler import Site, each, groups, tidy
 
 
 def test_a_new_leader_opens_none_of_them(monkeypatch):
@@ -53,3 +55,41 @@ def test_a_task_that_is_retried_on_the_shelf_gets_all_its_attempts_again():
         site.wait(10)
         assert type(campaign).__name__ == "Shelved"
         site.tell("all", "retry", [3])
+
+
+def lengths(site: Site) -> Counter[str]:
+    """Sum the lengths of the containers that the leader keeps beside its catalog, by attribute."""
+    found, seen = Counter[str](), {id(site.catalog), id(site.catalog.campaigns)}
+    left = deque([("", site.engine)])
+    while left:
+        name, it = left.popleft()
+        if id(it) in seen:
+            continue
+        seen.add(id(it))
+        if isinstance(it, dict | list | set | deque):
+            found[name] += len(it)
+            left += [(name, x) for x in (it.values() if isinstance(it, dict) else it)]
+        elif type(it).__module__.startswith("carousel.core"):
+            keys = [*getattr(it, "__dict__", ()), *getattr(it, "__slots__", ())]
+            left += [(f"{type(it).__name__}.{key}", getattr(it, key, None)) for key in keys]
+    return found
+
+
+@pytest.mark.parametrize("width", [1, 2])
+@pytest.mark.parametrize("cancelled", [False, True])
+def test_a_leader_keeps_nothing_for_the_requests_that_have_ended(monkeypatch, cancelled, width):
+    def end(names: range) -> Counter[str]:
+        site.command(c.Limit(drives=0 if cancelled else 2))
+        for name in map(str, names):
+            site.submit(name, groups(range(2), width))
+            site.status(name)
+            site.tell(name, "cancel") if cancelled else site.finish(name)
+        site.command(c.Limit(lift=True))
+        site.wait(1_000)
+        return lengths(site)
+
+    site = Site(tidy(20), shares=(1_000,) * 3)
+    monkeypatch.setattr("carousel.core.views.stalls.CAMPAIGNS_PER_LOOK_S", 5)
+    before = end(range(5))
+    grown = {name for name, more in (end(range(5, 35)) - before).items() if more >= 25}
+    assert grown <= {"Worker.payloads"}  # a number each, for as long as the connection lasts

@@ -47,6 +47,8 @@ class Measures:
             fraction = max(MEMORY_FRACTION, MEMORY_TASKS / max(queue.campaign.tasks.count, 1))
             if times.done_bytes - marks[-1][1] > fraction * facts.input_bytes / MARKS:
                 marks.append((times.slot_s, times.done_bytes))
+        if len(self._marks) > 2 * len(unfinished := self._of.queues.all):
+            self._marks = {n: marks for n, marks in self._marks.items() if n in unfinished}
         self._observe_tape()
 
     def fleet(self) -> Fleet | None:
