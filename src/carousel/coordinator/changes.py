@@ -152,6 +152,8 @@ async def _prepare(
         if not answer.accepted:
             return answer, None
         blob, batch = await leading.publish_tasks(tasks)
+        if patterns:
+            await asyncio.to_thread(batch.make_ready, True)
         blob = await _as_first_submitted(leading, spec.name, batch) or blob
         skipped = tables.upload_rows(left) if left.exists() else 0
         skipped_blob = await leading.blobs.publish(left) if skipped else None
