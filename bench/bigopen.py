@@ -139,9 +139,9 @@ class OpenBench(Bench):
         for day in range(2 * ADDS * self.run_number, 2 * ADDS * (self.run_number + 1)):
             first, path = self.args.files + day * DAILY_FILES, self.folder / "day.parquet"
             files = pl.read_parquet(write_listing(path, first, DAILY_FILES, 2**31))  # after BIG0's
-            dataset = pl.lit("other") if day % 2 else pl.col("dataset")
+            dataset = pl.lit("other") if day // ADDS % 2 == 0 else pl.col("dataset")
             files.with_columns(dataset=dataset).write_parquet(path)
-            kind = "add_s" if day % 2 else "add_taken_in_s"
+            kind = "add_s" if day // ADDS % 2 == 0 else "add_taken_in_s"
             times[kind].append(timed(self.client.add_inventory, path))
         if self.client.campaign("big").tasks != tasks + ADDS * DAILY_FILES:
             raise RuntimeError("the open campaign has not taken in just its own files")

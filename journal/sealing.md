@@ -103,6 +103,8 @@ The cause is still open, and the highest rate was not measured. Three leads were
 
 ## What is left
 
+[A later entry](cheap-requests.md) traces the memory, and takes up the restart, the submits and the stalls.
+
 - On real processes 100,000 campaigns added 0.25 GB to a follower, where the benchmark has 0.08. The rest was not traced. The guess is freed memory from opening the checkpoint and the log.
 - A restart reads all history, large task lists included.
 - Ended steps stay in memory, since a redo makes them grow in place. A campaign with a redo, a step, abandoned tasks or a lost output is shelved, but keeps its facts, and a new leader looks at it.
