@@ -30,7 +30,7 @@ class Stills:
     def unpacked(self, demand: Demand) -> Demand:
         """Fill in the flags of the wants, and return the demand that has them."""
         for flags, bits in self._packed:
-            flags[:] = np.unpackbits(bits, count=len(flags)) if bits.ndim else bits
+            flags[:] = bits if isinstance(bits, np.bool_) else np.unpackbits(bits, count=len(flags))
         return demand
 
     def _flags(self, campaign: Campaign, test: Callable[[NDArray[Any]], Flags]) -> Flags:
