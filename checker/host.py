@@ -1,13 +1,13 @@
 """A node on a real machine, started and struck by commands that are run on that machine."""
 
 import os
-import select
 import shutil
 import signal
 import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
+from multiprocessing.connection import wait
 from pathlib import Path
 
 from checker.local import until
@@ -43,10 +43,10 @@ class Process:
         return None
 
     def poll(self) -> int | None:
-        return 0 if select.select([self._handle], [], [], 0)[0] else None
+        return 0 if wait([self._handle], 0) else None
 
     def wait(self) -> None:
-        select.select([self._handle], [], [])
+        wait([self._handle])
 
     def send_signal(self, how: signal.Signals) -> None:
         signal.pidfd_send_signal(self._handle, how)

@@ -1,7 +1,6 @@
 """The whole check on one machine, through the command line, with a few faults."""
 
 import os
-import select
 import shutil
 import signal
 import subprocess
@@ -9,6 +8,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from multiprocessing.connection import wait
 from pathlib import Path
 
 from carousel.client import Client
@@ -69,7 +69,7 @@ class Site:
         pid = int((self.cluster / "run" / f"{node}.pid").read_text().split()[0])
         handle = os.pidfd_open(pid)
         os.kill(pid, signal.SIGKILL)
-        select.select([handle], [], [])
+        wait([handle])
         os.close(handle)
 
 

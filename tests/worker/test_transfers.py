@@ -1,8 +1,8 @@
 """A shepherd tries each transfer once, and the worker's own client does what is then left."""
 
 import hashlib
-import select
 import socket
+from multiprocessing.connection import wait
 
 import pytest
 from msgspec.structs import replace
@@ -40,7 +40,7 @@ async def test_an_output_on_its_way_to_a_node_that_falls_silent_goes_elsewhere(p
         last = replace(last, url=f"http://127.0.0.1:{mute.getsockname()[1]}")
         pilot.send(Directory([first, last]))
         pilot.assign("cat", "{input}", ">", "x")
-        await until(lambda: select.select([mute], [], [], 0)[0])
+        await until(lambda: wait([mute], 0))
         pilot.send(Directory([first, second, replace(last, **SILENT)]))
         await until(lambda: pilot.told("results"), 15)
         (result,) = await whole_results(pilot, 1, len(CONTENT))
