@@ -24,3 +24,9 @@ wide. The rerun was at the script's size, 1 million tasks with 40 shared inputs,
 the simulator, nearly all in `np.unique`, which hashes. They are now sorted, and held 2¹⁹ a step, and the leader keeps a
 count of held tasks in place of a set. The first step takes 0.24 s for 8 million. The test is
 `test_the_readers_of_a_missing_shared_input_are_held_over_several_steps`. It was not run on real processes.
+
+**It came back by another way.** The script later showed 4, 8, 0 and 4 changes of leader in four runs. `py-spy --gil` put 7 to 8 s at one `numpy.repeat` and one `numpy.tile`, which hold the interpreter's lock, and so starve the lease's thread.
+A selection is resolved in one of the leader's threads if it reads little of the inventory. A million files by their dataset are little, but with 40 shared inputs their list has 41 million entries. That virtual machine is also slow to give out fresh pages.
+
+The entries now count against the same allowance, so such a list is made in a process of its own (`a_selection_is_not_small_if_its_shared_inputs_make_its_list_large`). The planner repeats its columns a part at a time.
+The longest stretch with the lock at one line was then 0.15 s, and the leader stayed. A lease in a process of its own would cure the kind, and was not tried.

@@ -152,6 +152,20 @@ def test_a_small_selection_reads_little(monkeypatch, kind, name):
         tasks("*", "patterns")
 
 
+def test_a_selection_is_not_small_if_its_shared_inputs_make_its_list_large():
+    archive = Archive.of(listing(range(1_000)))
+    names = archive.names(np.arange(40, dtype=np.int32)).to_list()
+
+    def tasks(shared):
+        rules = selection.Rules(kind="datasets", source="in", shared=shared)
+        chosen = iter([selection.pack(rules, patterns("*"))])
+        return resolve.resolve_parts(chosen, archive.allowing(1_500), False).tasks
+
+    assert tasks(names[:2])["files"][0].as_py() == [2, 0, 1]
+    with pytest.raises(Overrun):
+        tasks(names)
+
+
 def test_a_small_addition_reads_little():
     archive = Archive.of(listing(range(1, 20_000, 5))).allowing(200)
     assert len(comparison.compare(archive, listing([19_997, 19_998])).added) == 2

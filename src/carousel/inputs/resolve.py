@@ -180,6 +180,7 @@ class _Draft:
         ids, fixed, count = self._ids, self._fixed, self.count
         if self._offsets is None and not self._rules.shared:
             return pa.table({"files": ids})
+        self._archive.spend(count * len(self._rules.shared))
         offsets = np.arange(count + 1) if self._offsets is None else self._offsets
         if self._companions and count:
             self._refuse(np.diff(offsets) == 0, "has no input of its own")

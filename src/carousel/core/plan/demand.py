@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.files import Entries
+from carousel.core.plan.repeats import repeated
 
 Ints = NDArray[np.signedinteger[Any]]
 Flags = NDArray[np.bool_]
@@ -83,9 +84,7 @@ def dense_ids(keys: Ints) -> tuple[NDArray[np.int32], Ints]:
 def spans(first: Ints, counts: Ints) -> Ints:
     """The runs of so many numbers from each of `first`, one after the other."""
     ends = np.cumsum(counts)
-    runs: Ints = np.repeat(first - (ends - counts), counts) + np.arange(
-        ends[-1] if len(ends) else 0
-    )
+    runs: Ints = repeated(first - (ends - counts), counts) + np.arange(ends[-1] if len(ends) else 0)
     return runs
 
 

@@ -10,6 +10,7 @@ from scipy.sparse.csgraph import connected_components, reverse_cuthill_mckee
 from carousel.core.catalog.records import unpack
 from carousel.core.plan.demand import Demand, Flags, Ints, middles, ranks
 from carousel.core.plan.layout import Layout
+from carousel.core.plan.repeats import repeated
 
 # A file is hot if it has this many times the readers of the typical file. Hot files tie
 # everything to everything, so they say nothing about which tasks belong together.
@@ -32,7 +33,7 @@ class Joins:
         readers = np.bincount(inputs, minlength=len(self.files))
         self.hot: Flags = readers > HOT_FACTOR * np.median(readers)
         self._declared, self._readers, self._demand = (counts, inputs), readers, demand
-        task = np.repeat(np.arange(len(counts), dtype=np.int32), counts)
+        task = repeated(np.arange(len(counts), dtype=np.int32), counts)
         first_reader = np.full(len(self.files), len(counts), np.int32)
         np.minimum.at(first_reader, inputs, task)
         other, hot = first_reader[inputs], self.hot[inputs]
@@ -48,7 +49,7 @@ class Joins:
         self.inputs: Ints = inputs[self._open[task]]
         self.counts: Ints = counts[self._open]
         self.starts: Ints = np.cumsum(self.counts) - self.counts
-        self.task = np.repeat(np.arange(len(self.counts), dtype=np.int32), self.counts)
+        self.task = repeated(np.arange(len(self.counts), dtype=np.int32), self.counts)
         self.size: Ints = demand.size[self.files]
         self.cartridge: Ints = demand.cartridge[self.files]
         used[:] = False
@@ -91,7 +92,7 @@ class Joins:
         tasks = len(counts)
         linking = (self._readers <= HOT_FACTOR * np.median(self._readers[self.hot]))[inputs]
         linking &= self._readers[inputs] > 1
-        task = np.repeat(np.arange(tasks, dtype=np.int32), counts)
+        task = repeated(np.arange(tasks, dtype=np.int32), counts)
         links = _graph(task[linking], tasks + inputs[linking], tasks + len(self.files))
         order: Ints = reverse_cuthill_mckee((links + links.T).tocsr(), True)
         return order[order < tasks]
@@ -153,7 +154,7 @@ def _declared(demand: Demand) -> tuple[Ints, Ints, Flags, Flags, Ints, Ints]:
             count = np.diff(offsets)
             several = count > 1
             counts.append(count[several])
-            inputs.append(tasks.inputs[: offsets[-1]][np.repeat(several, count)])
+            inputs.append(tasks.inputs[: offsets[-1]][repeated(several, count)])
             task.append(rows := rows[several])
             is_open.append(want.open[rows])
             held.append(np.zeros_like(is_open[-1]) if want.held is None else want.held[rows])

@@ -11,6 +11,7 @@ import numpy as np
 from scipy.sparse import coo_array
 
 from carousel.core.plan.demand import Flags, Floats, Ints, dense_ids, ranks, run_starts
+from carousel.core.plan.repeats import repeated
 from carousel.protocol.tape import TRANCHE, TRANCHE_NAME
 
 GOLDEN = (5**0.5 - 1) / 2
@@ -46,7 +47,7 @@ class Layout:
     ) -> None:
         self._inputs, self._size, self._count = inputs, size + 1.0, count
         self._starts = np.cumsum(counts) - counts
-        self._task = task = np.repeat(np.arange(len(counts), dtype=np.int32), counts)
+        self._task = task = repeated(np.arange(len(counts), dtype=np.int32), counts)
         self._readers = np.bincount(inputs, minlength=len(size))
         self._part = (self._size / np.maximum(self._readers, 1))[inputs]
         self._on = cartridge[inputs]

@@ -25,6 +25,7 @@ from carousel.core.plan.joins import Joins, has_joins
 from carousel.core.plan.layout import Layout, spread
 from carousel.core.plan.lists import task_lists
 from carousel.core.plan.lots import parts, sort_into_lots
+from carousel.core.plan.repeats import repeated
 
 PLAIN, LEAD, MINOR = range(3)  # what a file is to the tasks with several inputs
 NEVER = 2**31 - 1  # the turn of a file that is not to be read in passing
@@ -194,7 +195,7 @@ def _readers(demand: Demand, *, alone: bool = False) -> Masks:
         is_open = want.open
         if want.joined:
             counts = np.diff(want.tasks.offsets)
-            is_open = np.repeat(is_open & (counts == 1) if alone else is_open, counts)
+            is_open = repeated(is_open & (counts == 1) if alone else is_open, counts)
         _mark(masks[:, number // 8], want.tasks.inputs, is_open, 1 << number % 8)
     return masks
 
@@ -222,7 +223,7 @@ def _mark(column: NDArray[np.uint8], files: Ints, chosen: Flags, bit: int) -> No
 def _read_before(demand: Demand) -> Flags:
     done = np.zeros(len(demand.size), np.uint8)
     for want in demand.wants:
-        ended = np.repeat(~want.open, np.diff(want.tasks.offsets)) if want.joined else ~want.open
+        ended = repeated(~want.open, np.diff(want.tasks.offsets)) if want.joined else ~want.open
         _mark(done, want.tasks.inputs, ended, 1)
     return done.view(np.bool_)
 

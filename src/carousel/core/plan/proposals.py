@@ -19,6 +19,7 @@ from carousel.core.plan.planner import (
     shortfall,
 )
 from carousel.core.plan.progress import Progress
+from carousel.core.plan.repeats import repeated
 from carousel.core.plan.unheard import with_sure_first
 from carousel.errors import CarouselError, TooLarge
 from carousel.units import size
@@ -112,7 +113,7 @@ def _apart(demand: Demand) -> frozenset[int]:
     joined = np.zeros(len(demand.size), np.bool_)
     for want in demand.wants:
         if want.joined:
-            joined[want.tasks.inputs[np.repeat(want.open, np.diff(want.tasks.offsets))]] = True
+            joined[want.tasks.inputs[repeated(want.open, np.diff(want.tasks.offsets))]] = True
     return frozenset(w.campaign for w in singles if not joined[w.tasks.inputs[w.open]].any())
 
 
@@ -187,7 +188,7 @@ def misfit(name: str, demand: Demand, file_name: Callable[[int], str]) -> Misfit
         return None
     tasks, sizes = want.tasks, demand.size[want.tasks.inputs]
     if not want.open.all():
-        sizes *= np.repeat(want.open, np.diff(tasks.offsets))
+        sizes *= repeated(want.open, np.diff(tasks.offsets))
     task_bytes = np.add.reduceat(sizes, tasks.offsets[:-1]) if want.joined else sizes
     task = int(task_bytes.argmax())
     if task_bytes[task] > total_bytes:

@@ -12,6 +12,7 @@ import numpy as np
 
 from carousel.core.catalog.files import Entries
 from carousel.core.plan.demand import Demand, Flags, Floats, Ints, Want, dense_ids
+from carousel.core.plan.repeats import repeated
 
 MAX_ROUNDS = 32  # over all pairs of libraries; a chain of ten settles in fewer
 SMALL_FRACTION = 1 / 16  # of all inputs: a smaller campaign is served first, so it chooses first
@@ -114,7 +115,7 @@ def sourced(demand: Demand, joiners: list[Want], sources: Sources, seconds: Seco
     for wants in _tiers([*demand.wants, *joiners]):
         wanted = np.zeros(len(cartridge), np.bool_)
         for want in wants:
-            wanted[want.tasks.inputs[np.repeat(want.open, np.diff(want.tasks.offsets))]] = True
+            wanted[want.tasks.inputs[repeated(want.open, np.diff(want.tasks.offsets))]] = True
         files = np.flatnonzero(wanted & ~settled).astype(np.int32)
         settled |= wanted
         first, (second, second_position) = cartridge[files], seconds(files)

@@ -118,7 +118,8 @@ class Archive:
         limited._allowance = names * NAME_COST
         return limited
 
-    def _spend(self, cost: int) -> None:
+    def spend(self, cost: int) -> None:
+        """Count the reading or making of so many numbers against the allowance."""
         if self._allowance is not None:
             self._allowance -= cost
             if self._allowance < 0:
@@ -129,14 +130,14 @@ class Archive:
         return ~_among(self._retired, ids)[0]
 
     def names(self, ids: NDArray[Any]) -> pl.Series:
-        self._spend(NAME_COST * len(ids))
+        self.spend(NAME_COST * len(ids))
         return pl.Series("file", self._names.array(ids))
 
     def column(self, name: str, ids: NDArray[Any]) -> pl.Series:
         """Return what the inventory now says of these files in one column."""
         if name == "file":
             return self.names(ids)
-        self._spend(len(ids))
+        self.spend(len(ids))
         rows, (changed, at) = ids.astype(np.int64), _among(self._changed, ids)
         if len(self._changed):
             rows[changed] = len(self) + self._changed_at[at[changed]]
@@ -198,7 +199,7 @@ class Archive:
         return Spans(pages.starts[inside], pages.stops[inside])
 
     def _pages(self, texts: pl.Series, kind: int) -> Spans:
-        self._spend(len(texts) * len(self._runs[OTHERS]))
+        self.spend(len(texts) * len(self._runs[OTHERS]))
         starts = keys.find(self._runs[OTHERS], texts, kind)[1]
         return Spans(starts, starts + PAGE_FILES)
 
@@ -221,7 +222,7 @@ class Archive:
         starts = np.maximum(files.starts[order], np.r_[0, stops[:-1]])
         counts = np.maximum(stops - starts, 0)
         ends = np.cumsum(counts)
-        self._spend(total := int(counts.sum()))
+        self.spend(total := int(counts.sum()))
         for done in range(0, total, PART_FILES):
             near = slice(ends.searchsorted(done, "right"), ends.searchsorted(done + PART_FILES) + 1)
             before = np.maximum(done - (ends[near] - counts[near]), 0)
