@@ -1,6 +1,6 @@
 # A restore deletes the staged files, though they are claimed
 
-**Fixed.** Nodes remember which files each correction and restore has changed, and keep their copies of the others. [The design](../restores-and-rosters.md) has the options. What follows is the earlier state.
+**Fixed**, but for very scattered corrections and backups of another branch, which are a known issue. Nodes remember which files each correction and restore has changed, and keep their copies of the others. [The design](../restores-and-rosters.md) has the options. What follows is the earlier state.
 
 **Was open.** It is fixed only for a restore that loses nothing.
 

@@ -12,6 +12,7 @@ from carousel.protocol import listing
 from carousel.protocol.base import first_id
 from carousel.protocol.storage import Sharing, StorageHello
 from tests.support.changing_sites import correct
+from tests.support.expected_failures import known
 from tests.support.restores import last_orders
 from tests.support.scheduler import Site, each, inventory, task_table, tidy
 
@@ -143,6 +144,18 @@ def test_no_history_of_corrections_and_restores_makes_a_copy_pass_for_other_byte
             if are_valid(site.catalog.files, store, listing.pack([row]))[0]:
                 assert content == meant[row.file]
         backups.append((site.back_up(), meant.copy()))
+
+
+@known("journal/bugs/restore-deletes-claimed-files.md")
+def test_unchanged_files_outlast_the_restore_of_a_correction_that_was_undone():
+    site, earlier = staging()
+    correct(site, tidy(20), [3])
+    site.wait(1_000)
+    before = site.staged()
+    for backup in (earlier, site.back_up()):
+        site.restore(backup)
+        site.wait(1_000)
+    assert len(before.keys() & site.staged().keys()) == 19
 
 
 def test_files_from_before_another_restore_outlast_a_second_one_of_the_same_backup():
