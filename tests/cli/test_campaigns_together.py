@@ -27,7 +27,9 @@ def test_a_production_in_any_order_reads_each_file_once(carousel):
     before = carousel.client.status().tape.read_files
     answers = carousel.json("submit", *files, "--reason", "pass 2")
     assert [(x["name"], x["changed"]) for x in answers] == [(name, True) for name in names]
-    assert not any("claims" in x["message"] or "read again" in x["message"] for x in answers)
+    assert "no claims until again.shared has ended" in answers[0]["message"]
+    assert [x["message"].count("claims") for x in answers] == [1, 0, 0, 0, 0]
+    assert not any("read again" in x["message"] for x in answers)
     assert carousel("submit", *files, "--wait").count("was submitted before") == len(files)
     assert lines(merged(carousel, "merge")) == [f"{name} good" for name in NAMES]
     assert carousel.client.status().tape.read_files - before == len(NAMES)
