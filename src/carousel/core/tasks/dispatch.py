@@ -4,7 +4,7 @@ first the tasks that have pinned the buffer longest.
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import islice
 
@@ -225,13 +225,14 @@ class Dispatcher:
         if queue.breaker.tripped or queue.external or not queue.campaign.may_run:
             return
         before = now - max(times.least_overdue_s, (times.typical_s or 0) + least_s)
-        old = [run for run in _started_before(queue, before) if not run.worker.on_its_way(now)]
         overdue = [
             (lateness, run.task, run)
-            for run, lateness in _late(old, times, now)
-            if run.in_slot and run.started != NOT_STARTED and len(queue.runs[run.task]) == 1
+            for run, lateness in _late(_alone_since(queue, before), times, now)
             if now - run.started > OVERDUE_FACTOR * queue.least_s.get(run.task, 0)
+            if not run.worker.on_its_way(now)
         ]
+        if not overdue:
+            return
         most = math.ceil(DUPLICATE_FRACTION * len(queue.runs))
         if queue.open_tasks <= len(queue.runs):
             most = max(int(TAIL_DUPLICATE_FRACTION * len(queue.runs)), TAIL_DUPLICATES)
@@ -239,7 +240,7 @@ class Dispatcher:
         room = max(most - twins, 0)
         if len(overdue) > room:
             times.fit(eagerly=True)  # more likely, the pace has changed
-        for _, task, run in sorted(overdue, key=lambda entry: entry[:2], reverse=True)[:room]:
+        for _, task, run in sorted(overdue, reverse=True)[:room]:
             if task not in queue.overdue or queue.tries.get(task, 0) <= queue.campaign.spec.retries:
                 queue.overdue.add(task)
                 self._queues.requeue(queue, task, run.worker.host.name)
@@ -441,16 +442,18 @@ def _takes(worker: Worker, queue: TaskQueue, now: float) -> bool:
     return (not breaker.spared or breaker.admits(worker.host.name)) and worker.suits(queue, now)
 
 
-def _started_before(queue: TaskQueue, before: float) -> Iterator[Run]:
-    """Yield the oldest tasks' first attempts, up to one that started later than that."""
-    tasks = islice(queue.runs.values(), MAX_RUNS_EXAMINED)
+def _alone_since(queue: TaskQueue, before: float) -> list[Run]:
+    """Return the oldest attempts that run with no twin, up to one that started after `before`."""
+    tasks, found = islice(queue.runs.values(), MAX_RUNS_EXAMINED), list[Run]()
     while some := list(islice(tasks, prefetch.GOOD_BATCH)):
         prefetch.objects(some)
-        prefetch.objects(firsts := [runs[0] for runs in some])
-        for run in firsts:
-            if run.started >= before:
-                return
-            yield run
+        prefetch.objects([runs[0] for runs in some])
+        for runs in some:
+            if (run := runs[0]).started >= before:
+                return found
+            if len(runs) == 1 and run.in_slot and run.started != NOT_STARTED:
+                found.append(run)
+    return found
 
 
 def _late(runs: list[Run], times: RunTimes, now: float) -> list[tuple[Run, float]]:
@@ -459,7 +462,7 @@ def _late(runs: list[Run], times: RunTimes, now: float) -> list[tuple[Run, float
         return []
     ages_s = now - np.array([run.started for run in runs])
     lateness = ages_s / times.overdue_s(np.array([run.input_bytes for run in runs], np.float64))
-    return [(runs[row], lateness[row]) for row in np.flatnonzero(lateness > 1).tolist()]
+    return [both for both in zip(runs, lateness.tolist(), strict=True) if both[1] > 1]
 
 
 def _payload(queue: TaskQueue) -> Payload:
