@@ -14,6 +14,7 @@ from scipy.sparse import csr_array
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.plan.demand import Ints, run_starts, spans
 from carousel.core.plan.lots import parts as parts_of
+from carousel.locality import prefetch
 
 WIDE_READERS = 64  # a file with more in one run is handled with arrays rather than task by task
 MAX_MERGED = 2**20  # pairs of a file and a task: a merge happens on the loop
@@ -49,7 +50,7 @@ class Run:
 
     def rows_of(self, files: list[int]) -> Iterable[tuple[int, int]]:
         """Return what `row` would for each."""
-        if len(files) < FEW_SEARCHED or type(self) is not Run:
+        if len(files) < FEW_SEARCHED:
             return map(self.row, files)
         wanted, search = np.array(files, self.files.dtype), self.files.searchsorted
         return zip(search(wanted).tolist(), search(wanted, "right").tolist(), strict=True)
@@ -76,6 +77,10 @@ class _TabledRun(Run):
         first, place = self._first_at, file - self._low
         return (first[place], first[place + 1]) if 0 <= place < len(first) - 1 else (0, 0)
 
+    def rows_of(self, files: list[int]) -> Iterable[tuple[int, int]]:
+        prefetch.rows([file - self._low for file in files], self._first)
+        return map(self.row, files)
+
 
 class _RangedRun(Run):
     """One campaign's tasks of one input each, where the files rise in a few unbroken ranges, as
@@ -100,6 +105,9 @@ class _RangedRun(Run):
         its = bisect_right(lows, file) - 1
         row = starts[its] + file - lows[its]
         return (row, row + 1) if its >= 0 and row < ends[its] else (0, 0)
+
+    def rows_of(self, files: list[int]) -> Iterable[tuple[int, int]]:
+        return map(self.row, files)
 
 
 def _ranges(files: Ints) -> Ints | None:
