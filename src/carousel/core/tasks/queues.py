@@ -2,7 +2,8 @@
 
 import math
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from itertools import repeat
 from typing import NamedTuple
 
 import numpy as np
@@ -18,7 +19,7 @@ from carousel.core.plan.demand import Flags, Ints, distinct
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.backlog import PARKED, RESTING
 from carousel.core.tasks.queue_table import QueueTable
-from carousel.core.tasks.readers import WIDE_READERS, Readers, Run
+from carousel.core.tasks.readers import WIDE_READERS, Pair, Readers, Run
 from carousel.locality import prefetch
 from carousel.protocol.listing import among
 
@@ -71,11 +72,14 @@ class TaskQueues:
         self._unweighed: set[TaskQueue] = set()  # what their held tasks keep may have changed
         self._maybe_held: dict[TaskQueue, list[Ints]] = {}  # all that are held, while those are few
         self._awaiting: set[int] = set()
+        self._arrivals = 0  # files, since the last step
+        self._flood: list[int] = []  # those of them whose readers have yet to be looked at
+        self._flood_until = -math.inf
         self.add_new()
 
     @property
     def searching(self) -> bool:
-        return bool(self._searches or self._scans)
+        return bool(self._searches or self._scans or self._flood)
 
     def add_new(self) -> None:
         campaigns = self._context.catalog.campaigns
@@ -105,6 +109,11 @@ class TaskQueues:
         """Once a step, before dispatch."""
         self._scan_some()
         self._search()
+        if self._flood and self.readers:
+            self._take_flood(self.readers)
+        if self._arrivals >= self._buffer.portions.flood:
+            self._flood_until = self._context.now + self._context.durations.flood_s
+        self._arrivals = 0
         self._allowance, self._files_left = MAX_INPUTS_SEARCHED, self._buffer.portions.files
         while self._unweighed:
             self.weigh_held(self._unweighed.pop())
@@ -220,9 +229,34 @@ class TaskQueues:
         readers = self.readers
         if readers is None:
             return
-        queues, now, servable = self.all, self._context.now, self._buffer.servable_at
-        copies, gained_bytes = [copy for copy in copies if servable[copy.file]], 0
+        self._arrivals += len(copies)
+        if self._context.now < self._flood_until:
+            self._flood += [copy.file for copy in copies]
+            return
+        servable = self._buffer.servable_at
+        copies = [copy for copy in copies if servable[copy.file]]
         pairs, wide = readers.pairs([copy.file for copy in copies])
+        self._arrived(pairs, [copy.size for copy in copies])
+        for file in wide:
+            self._staged_wide(readers, file)
+
+    def _take_flood(self, readers: Readers) -> None:
+        files, self._flood = np.array(list(dict.fromkeys(self._flood)), np.int32), []
+        files = files[self._buffer.servable[files]]
+        wide = readers.counts(files) > WIDE_READERS
+        for campaign, inputs, tasks in readers.of(files[~wide]):
+            queue = self.all[campaign]
+            plain = queue.live and queue.single and not (queue.held or queue.resting)
+            if plain and 2 * len(tasks) >= self._buffer.portions.flood:
+                self._list(queue, tasks)
+            else:
+                pairs = zip(range(len(tasks)), repeat(campaign), tasks.tolist())
+                self._arrived(pairs, self._files.size[inputs].tolist())
+        for file in files[wide].tolist():
+            self._staged_wide(readers, file)
+
+    def _arrived(self, pairs: Iterable[Pair], sizes: list[int]) -> None:
+        queues, now, gained_bytes = self.all, self._context.now, 0
         for place, campaign, task in pairs:
             queue = queues[campaign]
             taken = queue.place_at[task] or task in queue.runs
@@ -233,15 +267,13 @@ class TaskQueues:
                 if task in queue.resting and queue.resting[task].for_input:
                     self.wake(queue, task)
                 continue
-            size = copies[place].size if queue.single else self._count_down(queue, task)
+            size = sizes[place] if queue.single else self._count_down(queue, task)
             if size is not None:
                 if not queue.ready:
                     self.waiting[campaign] = self.running[campaign] = queue
                 queue.push(now, task, size)
                 gained_bytes += size
         self.churn_bytes += gained_bytes
-        for file in wide:
-            self._staged_wide(readers, file)
 
     def found(self, files: Ints) -> None:
         """Do likewise for any number of files, which may take several steps."""
@@ -355,7 +387,7 @@ class TaskQueues:
                 tasks = tasks[np.logical_and.reduceat(servable[inputs], _starts(queue, tasks))]
         if len(tasks):
             self._allowance -= len(queue.runs)
-            tasks = tasks[~among(tasks, queue.runs)]
+            tasks = tasks[~_are_running(queue, tasks)]
         return np.asarray(tasks)
 
     def refill(self, queue: TaskQueue) -> None:
@@ -529,6 +561,13 @@ def _may_read(campaign: Campaign) -> bool:
     facts = campaign.facts
     unread = any(facts.counts[: TaskState.COMMITTED]) or facts.growing or campaign.waiting
     return facts.phase != Phase.CANCELLED and bool(unread)
+
+
+def _are_running(queue: TaskQueue, tasks: Ints) -> Flags:
+    if 4 * len(tasks) > len(queue.runs):
+        return among(tasks, queue.runs)
+    prefetch.entries(queue.runs, listed := tasks.tolist())
+    return np.fromiter(map(queue.runs.__contains__, listed), np.bool_, len(listed))
 
 
 def _is_held(states: NDArray[np.uint8]) -> Flags:
