@@ -11,7 +11,7 @@ from carousel.protocol.worker import Attempt
 
 def add(catalog: Catalog, campaign: Campaign, attempts: list[Attempt]) -> None:
     """Give these attempts of a campaign their `fields`, if it has a use for any."""
-    root, oldest = campaign.root, min(attempt.revision for attempt in attempts)
+    root, oldest = campaign.root, min([attempt.revision for attempt in attempts])
     commands = campaign.facts.commands[campaign.revisions.index(oldest) :]
     texts = (word for words in (*commands, campaign.spec.required_outputs) for word in words)
     wants_dataset = any("{dataset}" in word for word in texts)

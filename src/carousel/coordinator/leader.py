@@ -8,6 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from functools import partial
+from operator import attrgetter
 from typing import Any, TypeVar, TypeVarTuple
 
 from carousel.config import Site
@@ -327,7 +328,7 @@ class Leader:
         for peer, message in sends:
             if type(message) is Delete:
                 message.sequence = self.replica.sequence
-            elif type(message) is Assign and len(message.attempts) > 1:
+            elif type(message) is Assign and _is_long(message):
                 for attempts in in_parts(message.attempts, _inputs_of, MAX_ASSIGNED_INPUTS):
                     send(peer, Assign(attempts))
                 continue
@@ -372,6 +373,10 @@ class Leader:
             for _ in range(TURNS_PER_ANSWER if awaited else 0):
                 await asyncio.sleep(0)  # so that they share the next append
             self._log_idle = True
+
+
+def _is_long(assign: Assign) -> bool:
+    return sum(map(len, map(attrgetter("inputs"), assign.attempts))) > MAX_ASSIGNED_INPUTS
 
 
 def _inputs_of(attempt: Attempt) -> int:

@@ -76,7 +76,7 @@ class Visits:
         # A read that rests on a record which is then lost could leave the next leader no room. Once
         # set this stays, since an order that did not wait would overtake those that do.
         self.wait_for_log = False
-        self.read_bytes = self.read_files = self.mounts = 0
+        self.mounts = 0
         self._draining: dict[int, Visit] = {}  # ended, with reads not yet accounted for
 
     def new(self, cartridge: int) -> Visit:
@@ -191,8 +191,6 @@ class Visits:
         for copy in copies:
             visit = self.visit_of.get(copy)
             if visit is not None:
-                self.read_bytes += copy.size
-                self.read_files += 1
                 visit.library.read_bytes += copy.size
                 visit.library.read_files += 1
                 if not visit.read_files:
@@ -314,6 +312,14 @@ class Visits:
     @property
     def reading(self) -> bool:
         return bool(self.open or self._draining)
+
+    @property
+    def read_bytes(self) -> int:
+        return sum([library.read_bytes for library in self.libraries])
+
+    @property
+    def read_files(self) -> int:
+        return sum([library.read_files for library in self.libraries])
 
     @property
     def pending_bytes(self) -> int:

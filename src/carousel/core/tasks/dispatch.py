@@ -55,6 +55,7 @@ class Dispatcher:
         self._nearness = Nearness(buffer)
         self._allowance = 0
         self._room_of: Callable[[str], RoomLeft | None] = lambda _: None  # for outputs, by group
+        self._rooms: dict[str, RoomLeft | None] = {}  # its answers since the step began
         self._crowds: defaultdict[str, Crowd] = defaultdict(Crowd)
 
     @property
@@ -64,7 +65,9 @@ class Dispatcher:
     def outputs_allowed(self, queue: TaskQueue) -> int:
         """Return for how many more of its attempts the campaign's group has room."""
         group = queue.parties[0]
-        root, left = queue.campaign.root, self._room_of(str(group[0]))
+        if (name := str(group[0])) not in self._rooms:
+            self._rooms[name] = self._room_of(name)
+        root, left = queue.campaign.root, self._rooms[name]
         if not left or passes_through(root):
             queue.output_bytes = 0
             # One that has begun has its own pace, and its step may wait for further outputs.
@@ -79,6 +82,7 @@ class Dispatcher:
 
     def advance(self, room_of: Callable[[str], RoomLeft | None]) -> None:
         waiting, self._room_of = self._queues.waiting, room_of
+        self._rooms.clear()
         if self._workforce.last_hello_at == self._context.now:
             self.place_outlasting()
         if not waiting:

@@ -285,16 +285,13 @@ class Readers:
         """
         found: dict[int, list[tuple[Ints, Ints]]] = {}
         for run in self._runs:
-            (starts, counts), its_files = run.rows(files), files
+            starts, counts = run.rows(files)
+            if not len(read := counts.nonzero()[0]):
+                continue
+            starts, counts, its_files = starts[read], counts[read], files[read]
             if most is not None and len(run.members) > 1 and counts.max(initial=0) > most:
                 starts, counts, its_files = _split_wide(run, starts, counts, files, most)
-            taken = counts if most is None else np.minimum(counts, most)
-            rows = spans(np.zeros_like(starts), taken)
-            if not len(rows):
-                continue
-            if len(rows) < counts.sum():
-                rows = rows * np.repeat(counts - 1, taken) // np.maximum(taken - 1, 1).repeat(taken)
-            rows, file = rows + starts.repeat(taken), its_files.repeat(taken)
+            rows, file = _spread(starts, counts, its_files, most)
             for campaign, its in _by_campaign(run, rows):
                 found.setdefault(campaign, []).append((file[its], run.tasks[rows[its]]))
         for campaign, parts in sorted(found.items()):
@@ -303,6 +300,17 @@ class Readers:
             else:
                 its_files, tasks = map(np.concatenate, zip(*parts, strict=True))
                 yield campaign, its_files, tasks
+
+
+def _spread(starts: Ints, counts: Ints, files: Ints, most: int | None) -> tuple[Ints, Ints]:
+    """Return the rows of these stretches, or so many of each, with their files."""
+    if (widest := counts.max()) == 1:
+        return starts, files
+    taken = counts if most is None else np.minimum(counts, most)
+    rows = spans(np.zeros_like(starts), taken)
+    if most is not None and widest > most:
+        rows = rows * np.repeat(counts - 1, taken) // np.maximum(taken - 1, 1).repeat(taken)
+    return rows + starts.repeat(taken), files.repeat(taken)
 
 
 def _split_wide(run: Run, starts: Ints, counts: Ints, files: Ints, most: int) -> list[Ints]:
