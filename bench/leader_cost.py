@@ -185,11 +185,13 @@ async def main(args: argparse.Namespace) -> None:
         run.play(args.warm_up)
         memory._collapse()
         run.spent_s, run.longest_s, before = Counter(), Counter(), len(run.team.acknowledged)
+        reads = (visits := run.leader.engine.scheduler.visits).read_files
         run.play(args.seconds)
     commits = (len(run.team.acknowledged) - before) // 5
     parts = ", ".join(f"{name} {s / commits * 1e6:.1f}" for name, s in run.spent_s.items())
     print(
         f"{run.spent_s.total() / commits * 1e6:.1f} µs a commit ({parts}); {commits:,} commits;"
+        f" {visits.read_files - reads:,} reads, and {len(visits.visit_of):,} on order;"
         f" longest call {max(run.longest_s.values()) * 1e3:.0f} ms;"
         f" digest {run.digest.hexdigest()[:12]}"
     )

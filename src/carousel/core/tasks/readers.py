@@ -290,7 +290,7 @@ class Readers:
                 continue
             starts, counts, its_files = starts[read], counts[read], files[read]
             if most is not None and len(run.members) > 1 and counts.max(initial=0) > most:
-                starts, counts, its_files = _split_wide(run, starts, counts, files, most)
+                starts, counts, its_files = _split_wide(run, starts, counts, its_files, most)
             rows, file = _spread(starts, counts, its_files, most)
             for campaign, its in _by_campaign(run, rows):
                 found.setdefault(campaign, []).append((file[its], run.tasks[rows[its]]))
