@@ -175,7 +175,7 @@ class Measures:
             return lengths.guess(mean_s or 0, mean_bytes + 1)
         slot_s, done_bytes = self._marks[queue.id][0] if queue.id in self._marks else (0, 0)
         s_per_byte = (times.slot_s - slot_s) / (times.done_bytes - done_bytes)
-        size, seconds = np.array(times.samples).T
+        size, seconds = times.columns()
         # Ages are in a slot's time too, and the samples in the command's.
         seconds = seconds * s_per_byte * (size + 1).sum() / max(seconds.sum(), 1e-9)
         weight = each * len(size) / max(done, len(size))

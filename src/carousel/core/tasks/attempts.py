@@ -214,8 +214,7 @@ class TaskQueue(Backlog):
         return facts.committed_seconds / done if done else self.campaign.spec.estimate_s
 
     def longest_run_s(self) -> float | None:
-        seen = [seconds for _, seconds in self.times.samples]
-        return max(seen) if seen else self.mean_run_s()
+        return max(self.times.samples) if self.times.samples else self.mean_run_s()
 
     def patience_s(self, durations: Durations) -> float:
         """An attempt that has run for longer is taken to hang."""

@@ -22,7 +22,8 @@ class RunTimes:
     """Run time is fitted as a power of the input bytes, so that a large task is not a straggler."""
 
     def __init__(self, estimate_s: float | None) -> None:
-        self.samples: deque[tuple[int, float]] = deque(maxlen=SAMPLES)  # input bytes, seconds
+        self.samples: deque[float] = deque(maxlen=SAMPLES)  # seconds
+        self.sample_bytes: deque[int] = deque(maxlen=SAMPLES)  # the input of each
         self.unseen = 0  # samples added since the last fit
         self.slot_s = 0.0  # that its attempts have held slots for, whatever came of them
         self.done_bytes = 0  # the inputs of those with a result, and a byte for each
@@ -40,8 +41,12 @@ class RunTimes:
     def soonest_s(self) -> float | None:
         """Like `typical_s`, but the first result counts before any fit."""
         if self.samples and self.unseen == len(self.samples) and self._scale == math.inf:
-            return min(self.samples[0][1], self.typical_s or math.inf)
+            return min(self.samples[0], self.typical_s or math.inf)
         return self.typical_s
+
+    def columns(self) -> NDArray[np.float64]:
+        """Return the samples' input bytes and their seconds."""
+        return np.array([self.sample_bytes, self.samples], np.float64, order="F")
 
     def overdue_s(self, input_bytes: NDArray[np.float64]) -> NDArray[np.float64]:
         return np.maximum(self._scale * (input_bytes + 1) ** self._power, self.least_overdue_s)
@@ -66,7 +71,7 @@ class RunTimes:
         if self._ebbing and len(self.samples) == SAMPLES and self._scale < math.inf:
             return
         self.unseen = 0
-        input_bytes, seconds = np.array(self.samples).T
+        input_bytes, seconds = self.columns()
         self.typical_s = _median(seconds)
         self.mean_s = float(seconds.mean())
         if len(seconds) < MIN_SAMPLES:

@@ -170,7 +170,7 @@ class Workforce:
 
     def _offered(self, worker: Worker, results: list[Result]) -> None:
         self._offers.append((worker, results))
-        runs, breaker = worker.runs, worker.host.breaker
+        runs, breaker, host = worker.runs, worker.host.breaker, worker.host.name
         for result in results:
             attempt = result.attempt
             run = runs.get(attempt)
@@ -178,12 +178,13 @@ class Workforce:
                 self._free_slot(run)
                 queue = run.queue
                 times = queue.times
-                times.samples.append((run.input_bytes, result.seconds))
+                times.samples.append(result.seconds)
+                times.sample_bytes.append(run.input_bytes)
                 times.unseen += 1
                 times.done_bytes += run.input_bytes + 1
                 if attempt > queue.breaker.won:
-                    queue.breaker.won, queue.breaker.won_on = attempt, worker.host.name
-                queue.breaker.note_success(worker.host.name)
+                    queue.breaker.won, queue.breaker.won_on = attempt, host
+                queue.breaker.note_success(host)
                 if attempt > breaker.won:
                     breaker.won = attempt
 

@@ -124,7 +124,7 @@ class Stalls:
         if not queue.runs:
             return []
         now, patience_s = self._context.now, self.run_patience_s(queue)
-        sizes = [size for size, _ in queue.times.samples]
+        sizes = queue.times.sample_bytes
         usual_bytes = max(
             sum(sizes) / len(sizes) if sizes else queue.task_bytes / queue.distinct, 1
         )
