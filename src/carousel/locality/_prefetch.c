@@ -145,10 +145,31 @@ static PyObject *rows(PyObject *module, PyObject *const *arguments, Py_ssize_t c
     Py_RETURN_NONE;
 }
 
+static PyObject *scattered(PyObject *module, PyObject *arguments) {
+    PyObject *numbers;
+    Py_buffer tables, places, addresses;
+    Py_ssize_t row_bytes;
+    if (!PyArg_ParseTuple(arguments, "O!y*y*y*n", &PyList_Type, &numbers, &tables, &places, &addresses,
+                          &row_bytes))
+        return NULL;
+    size_t count = Py_MIN(tables.len / sizeof(uint16_t), places.len / sizeof(uint32_t));
+    for (Py_ssize_t n = 0; n < PyList_GET_SIZE(numbers); n++) {
+        PyObject *number = PyList_GET_ITEM(numbers, n);
+        size_t at = PyLong_CheckExact(number) ? PyLong_AsUnsignedLongMask(number) : count;
+        if (at >= count) continue;
+        size_t table = ((uint16_t *)tables.buf)[at], place = ((uint32_t *)places.buf)[at];
+        if (table < addresses.len / sizeof(uintptr_t))
+            touch((void *)(((uintptr_t *)addresses.buf)[table] + place * row_bytes));
+    }
+    PyBuffer_Release(&tables), PyBuffer_Release(&places), PyBuffer_Release(&addresses);
+    Py_RETURN_NONE;
+}
+
 static PyMethodDef functions[] = {
     {"entries", entries, METH_VARARGS, NULL},
     {"objects", objects, METH_O, NULL},
     {"rows", (PyCFunction)(void (*)(void))rows, METH_FASTCALL, NULL},
+    {"scattered", scattered, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 

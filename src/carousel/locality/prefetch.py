@@ -25,10 +25,16 @@ def rows(numbers: list[int], /, *columns: Any) -> None:
     """These rows of each array or memoryview. Any number is harmless."""
 
 
+def scattered(numbers: list[int], table: Any, place: Any, address: Any, row_bytes: int, /) -> None:
+    """For each n, row `place[n]` of the array at `address[table[n]]`. Tables are `uint16`, and
+    places `int32`.
+    """
+
+
 NATIVE = False
 if not TYPE_CHECKING:
     try:
-        from carousel.locality._prefetch import entries, objects, rows  # noqa: F401
+        from carousel.locality._prefetch import entries, objects, rows, scattered  # noqa: F401
 
         NATIVE = True
     except ImportError:

@@ -360,7 +360,8 @@ class Buffer(Room):
         on a node out of reach is left until it is back: a new claim would wait for the delete.
         """
         servable, stores, holder = self.servable_at, self.stores, self.index.holder_at
-        prefetch.rows(files, servable, self.counted_at, holder, self.index.place_at)
+        prefetch.rows(files, servable, self.counted_at)
+        self.index.prefetch(files)
         counted, deleting, now = self.counted_at, self.deleting, self._context.now
         for file in files:
             if servable[file]:  # as `_move` would

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog.bulk import extended
 from carousel.core.plan.demand import Flags, Ints
+from carousel.locality import prefetch
 from carousel.protocol.listing import ROW, Rows
 
 # A row of a listing; when the copy was ordered or found; and how much later it was staged.
@@ -38,11 +39,19 @@ class Index:
     def __init__(self) -> None:
         self.holder: NDArray[np.uint16] = np.zeros(0, np.uint16)  # its node's id plus 1, or else 0
         self.place: NDArray[np.int32] = np.zeros(0, np.int32)
+        self._address: NDArray[np.uintp] = np.zeros(0, np.uintp)  # of each holder's entries
         self.grow(0)
 
     def grow(self, files: int) -> None:
         self.holder, self.place = extended(self.holder, files), extended(self.place, files)
         self.holder_at, self.place_at = self.holder.data, self.place.data
+
+    def note_entries(self, holder: int, entries: NDArray[np.void]) -> None:
+        self._address = extended(self._address, max(len(self._address), holder + 1))
+        self._address[holder] = entries.ctypes.data
+
+    def prefetch(self, files: list[int]) -> None:
+        prefetch.scattered(files, self.holder_at, self.place_at, self._address, _ENTRY_BYTES)
 
 
 class Table:
@@ -141,5 +150,6 @@ class Table:
 
     def _use(self, entries: NDArray[np.void], count: int) -> None:
         self._entries, self._data = entries, entries.view(np.uint8).data
+        self._index.note_entries(self._holder, entries)
         self._first = 0  # every earlier entry is vacant
         self._end = self.count = count

@@ -296,13 +296,13 @@ class Campaign:
             return (self._input_at[task],)
         return self._input_at[self._offset_at[task] : self._offset_at[task + 1]]
 
-    def prefetch(self, tasks: list[int], *by_file: Any) -> None:
-        """Hint at these tasks' rows, and if each has one input at its rows in the columns."""
+    def prefetch(self, tasks: list[int]) -> list[int]:
+        """Hint at these tasks' rows. If each has one input, return those for further hints."""
         inputs = self._input_at if self.single else self._offset_at
-        if isinstance(inputs, memoryview) and isinstance(self.holders, np.ndarray):  # not shelved
-            prefetch.rows(tasks, inputs, self.state_at, self.attempt_at, self.holders)
-            if self.single:
-                prefetch.rows([inputs[task] for task in tasks], *by_file)
+        if not (isinstance(inputs, memoryview) and isinstance(self.holders, np.ndarray)):
+            return []  # it is shelved
+        prefetch.rows(tasks, inputs, self.state_at, self.attempt_at, self.holders)
+        return [inputs[task] for task in tasks] if self.single else []
 
     def all_inputs(self, tasks: list[int]) -> list[int]:
         if self.single:

@@ -116,7 +116,8 @@ class Judge:
                 tasks[result.campaign].append(result.task)
         catalog = self._context.catalog
         for number, its in tasks.items():
-            catalog.campaigns[number].prefetch(its, catalog.files.claims_at, catalog.files.size)
+            inputs = catalog.campaigns[number].prefetch(its)
+            prefetch.rows(inputs, catalog.files.claims_at, catalog.files.size)
 
     def _known(self, attempt: Held | Result | Ended) -> bool:
         """A deposed leader may have assigned work under records that never became durable, and a

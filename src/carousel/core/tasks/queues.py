@@ -524,10 +524,11 @@ class TaskQueues:
 
     def _prefetch_ready(self, queue: TaskQueue, count: int) -> None:
         """All that dispatch needs of the next tasks."""
-        tasks, files, index = queue.prefetch_ready(count), self._files, self._buffer.index
+        tasks, files = queue.prefetch_ready(count), self._files
         prefetch.rows(tasks, queue.place_at, queue.suspect_at)
-        of_buffer = self._buffer.servable_at, index.holder_at, index.place_at
-        queue.campaign.prefetch(tasks, files.claims_at, files.floor, *of_buffer)
+        inputs = queue.campaign.prefetch(tasks)
+        prefetch.rows(inputs, files.claims_at, files.floor, self._buffer.servable_at)
+        self._buffer.index.prefetch(inputs)
         prefetch.entries(queue.runs, tasks)
 
     def _gained(self, queue: TaskQueue, size: int) -> None:
