@@ -245,8 +245,15 @@ class Leader:
         if inbox and now - began > MAX_SLICE_S:
             self._loop.call_later(BREATH_S, self._guarded, self._take_in, now)
         elif inbox:
-            self._loop.call_soon(self._guarded, self._take_in, now)
+            self._take_in_after(TURNS_PER_STEP * self._pacer.is_appending, now)
         self._step_soon()
+
+    def _take_in_after(self, turns: int, since: float) -> None:
+        """Leave the append in flight some quick turns of the loop, since it needs dozens."""
+        if turns and self.now() < since + MIN_SLICE_S:
+            self._loop.call_soon(self._take_in_after, turns - 1, since)
+        else:
+            self._loop.call_soon(self._guarded, self._take_in, since)
 
     def _note(self, peer: Peer, messages: list[Message] | None = None) -> None:
         self._news.append((peer, messages))
@@ -254,10 +261,17 @@ class Leader:
     def _step_soon(self, *, paced: bool = True) -> None:
         if not self._step_due:
             self._step_due = True
-            if wait_s := paced and self._pacer.wait_s(self.now()):
-                self._loop.call_later(wait_s, self._step_after, TURNS_PER_STEP)
+            if paced:
+                self._step_in_time()
             else:
                 self._step_after(TURNS_PER_STEP)
+
+    def _step_in_time(self) -> None:
+        """Wait for the next step's time. An append that steps the core meanwhile puts that off."""
+        if wait_s := self._pacer.wait_s(self.now()):
+            self._loop.call_later(max(wait_s, MIN_SLICE_S), self._step_in_time)
+        else:
+            self._step_after(TURNS_PER_STEP)
 
     def _step_after(self, turns: int) -> None:
         if turns:

@@ -51,6 +51,10 @@ class Pacer:
     def appended(self) -> None:
         self._appending_since = None
 
+    @property
+    def is_appending(self) -> bool:
+        return self._appending_since is not None
+
     def append_is_late(self, now: float) -> bool:
         return self._appending_since is not None and now > self._appending_since + LATE_APPEND_S
 
