@@ -52,6 +52,8 @@ def test_hints_leave_tables_of_every_size_and_kind_as_they_were():
     prefetch.objects(odd * 20)
     column = np.arange(10)
     prefetch.rows([0, 9, 10, -1, 2**62, 2**80, None], column, column.data, np.zeros((0, 2)), b"")
+    holders, places = np.array([0, 1, 2**16 - 1], np.uint16), np.array([-1, 2**31 - 1], np.int32)
+    prefetch.scattered([0, 1, 2, 3, -1, 2**80, None], holders, places, column[:2], 32)
 
     assert tables == before
     assert column.tolist() == list(range(10))
