@@ -47,3 +47,7 @@ the newcomers stood still with less room left than their largest file, and commi
 In one run on overloaded cores they did. The first scene broke the check in two ways. Sharers were told to add workers, which is mended. And the newcomers kept 2 to 3 slots busy with 7 MB free, where the check asks for 4. That looks like the third cause, and is open.
 
 **Later,** the lab's load was played in virtual time again. That guess was wrong: [three other causes](../a-ceiling-on-stakes.md#newcomers-beside-stalled-campaigns) were found and mended. The third cause above remains.
+
+**The same files were counted twice.** `stalls 1` later kept every check, but `pause 1` never came to rest: a campaign with several inputs a task did one task a mount for 220 s, with 5 MB free. The lab's load in virtual time,
+with mounts of 9 s, did likewise on one seed of six. The guard takes from the spare room what is on disk ahead of its turn, and what stalled campaigns hold. A stalled campaign's file that a later joined task reads is both: 3.1 and 4.8 MB, with 5.3 in use.
+So owed reads were refused, and only the last resort read. The two together now count for no more than is in use, and that seed takes 198 s in place of 532. The proof against gridlock does not use that sum.

@@ -53,3 +53,17 @@ def test_a_newcomer_may_use_the_reserves_of_campaigns_that_wait_for_a_stalled_on
     site.set_pool("empty", True)
     site.finish()
     assert set(site.reads.values()) == {1}
+
+
+def test_a_stalled_campaigns_files_that_a_newcomer_also_reads_take_its_room_only_once():
+    sizes = [14_000 if file == 20 else 1_000 for file in range(300)]
+    table = inventory([file // 50 for file in range(300)], sizes)
+    site = Site(table, shares=(25, 25, 25, 25), pools={"grid": (3, 4), "empty": (1, 1)})
+    site.set_pool("empty", False)
+    site.submit("stalled", each(range(200, 300, 2)), pools=["empty"])
+    site.submit("old", each(range(200, 300)), pools=["grid"])
+    site.wait(5_000)
+    assert site.used_bytes == site.cap_bytes / 2
+    site.submit("new", [[file, 0] for file in range(1, 300)], pools=["grid"])
+    site.wait(2_000)
+    assert site.status("new").committed == 299

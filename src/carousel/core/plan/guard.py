@@ -156,12 +156,14 @@ class Guard:
         self._sure_bytes, self._measured = 0, False  # at most the least headroom; and exactly so
         self._measure()
 
-    def begin_step(self, idle_bytes: float, gap_bytes: int) -> None:
+    def begin_step(self, idle_bytes: float, used_bytes: int, gap_bytes: int) -> None:
         """Tasks may have finished since the last. The invariant counts on files that are not
         joined to leave, and `idle_bytes` of them will not. While the next tasks have room beside
         those, if only with luck as to `gap_bytes`, no early read may take it.
         """
-        self._reviewed, self._idle_bytes, self._gap_bytes = False, idle_bytes, gap_bytes
+        self._reviewed, self._gap_bytes = False, gap_bytes
+        # Idle files that are also early have been counted as that.
+        self._idle_bytes = min(idle_bytes, max(used_bytes - self._early_bytes, 0))
 
     def confine(self, turns: int | None) -> None:
         """Grant nothing for the tasks after so many turns."""

@@ -397,15 +397,14 @@ class Admission:
         retries = not self.frozen and self._retries.are_due(self.drives)
         if not (visits.hungry or visits.changed or self.lack is Lack.ROOM or retries):
             return
-        only = (
-            course.plan.kinds.readers @ course.progress.flags(self.exempt) if self.frozen else None
-        )
+        readers, used_bytes = course.plan.kinds.readers, self._buffer.used_bytes
+        only = readers @ course.progress.flags(self.exempt) if self.frozen else None
         orders.begin_step(max(self.drives, 1), only, short=self._expects_requests())
         if self.guard:
             idle_bytes, starts = self.budgets.idle_bytes, course.plan.starts
             if idle_bytes and (self.blockage() or self._first_is_kept_out(course)):
                 idle_bytes = 0
-            self.guard.begin_step(idle_bytes, starts.gap_bytes if starts else 0)
+            self.guard.begin_step(idle_bytes, used_bytes, starts.gap_bytes if starts else 0)
         if retries:
             self._retries.order(course, self.drives)
         self._start_due(course)
