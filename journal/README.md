@@ -77,7 +77,8 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | entry | about |
 | --- | --- |
 | [real-bytes](real-bytes.md) | large files, from tape to committed outputs. Its pool of processes is **Replaced** by [one-process-an-attempt](one-process-an-attempt.md) |
-| [errands](errands.md) | nodes decide on their loop and move bytes on native threads; the roofline on 32 cores |
+| [errands](errands.md) | nodes decide on their loop and move bytes on native threads. Its roofline is **Replaced** by [large-files](large-files.md) |
+| [large-files](large-files.md) | where each CPU-second of a GB goes; gathered records, shared fetches, ranges from tape |
 | [node-transfers](node-transfers.md) | what a file costs a storage node: orders in batches. Its Python thread for each connection is **Replaced** by [errands](errands.md). It **Replaces** the prefetching of [leader-throughput](leader-throughput.md) |
 | [in-place](in-place.md) | inputs that are read where they lie, and tasks beside their copies |
 | [large-transfers](large-transfers.md) | a thread for each large transfer. **Replaced**, in its decrypting processes, by [real-bytes](real-bytes.md) |

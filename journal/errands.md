@@ -79,9 +79,9 @@ So no gain has been shown with delay.
 
 | try | result |
 | --- | --- |
-| Gathering TLS records, for one system call each 128 KB in place of 24, with socket buffers twice as large | A trial of one pair promised a quarter of a hop. With 16 pairs it was 6%. Built into the job, it took 200 MB files from 6.77 to 6.62 CPU-seconds a GB and 10 MB files from 10.09 to 9.90, and gained nothing with small ones. Taken out: `bench/alternatives/gathered_records.patch`. That is the third time that we have overrated the calls |
+| Gathering TLS records, for one system call each 128 KB in place of 24, with socket buffers twice as large | A trial of one pair promised a quarter of a hop. With 16 pairs it was 6%. Built into the job, it took 200 MB files from 6.77 to 6.62 CPU-seconds a GB and 10 MB files from 10.09 to 9.90, and gained nothing with small ones. Taken out: `bench/alternatives/gathered_records.patch`. [Its receiving half came back](large-files.md). That is the third time that we have overrated the calls |
 | Writing a new copy over a deleted one | Not built. On a VM that gives free memory back, a fresh GB of large pages costs 3.6 to 4.8 s, which was 61% of a profile. But the same GB costs 0.13 to 0.46 s if it was freed just before: the kernel recycles already, and the cost lies in filling the buffer and the output areas for the first time. On the quiet VM, clearing pages is 3% of the busy time |
-| Staging one file in several ranges | Not built. It would shorten the end of a run with 2 GB files, where one of 8 GB is alone for seconds. But one stream carries about 0.9 GB/s, or twice a real drive, so a site would only get more requests |
+| Staging one file in several ranges | Not built then, but [later](large-files.md). It would shorten the end of a run with 2 GB files, where one of 8 GB is alone for seconds. But one stream carries about 0.9 GB/s, or twice a real drive, so a site would only get more requests |
 | A TLS record layer or a cipher of our own | Declined again. It is the one large cut that is left: an estimated quarter of a hop |
 
 ## The allocator stays

@@ -55,3 +55,31 @@ output took 20 to 30 ms, a fetch 6, and the call 1.4. Three campaigns also start
 | A native tracer that records plain forks and exits, and replays them in Python if something fails | By `perf`, nearly half of tracing is the kernel's. An *estimated* 5% of the job, for a second way through the code that decides verdicts |
 | Finding no roles for short tasks, and running one again if a process fails | An *estimated* 4%, and tasks would run twice with no fault |
 | Small outputs in the worker's batches | 300 MB a second through the one loop that is already the busiest thread |
+
+## Why a function is no faster
+
+Later we timed each part of an attempt, in the shepherd and in the worker, by [another method](large-files.md). Each column is one run of 7 s, with 7,000 files.
+
+| mean ms | command | function | function, with 12 nodes |
+| --- | --- | --- | --- |
+| the fetch | 5.7 | 6.3 | 7.6 |
+| waiting for a slot | 3.3 | 3.4 | 1.8 |
+| the command or the call, and hashing | 11.7 | 3.4 | 5.3 |
+| storing | 16.3 | 23.0 | 13.1 |
+| three messages through the worker's loop | 2.3 | 5.9 | 4.7 |
+| files a second | 1,020 | 900, and 1,030 in two other runs | 1,110, and 1,050 in another |
+
+The worker had over 100 attempts waiting on average, so neither the leader, the tape service nor the cap is the limit. The first limit is each node's thread that writes the index, which waits for the interpreter lock after every call.
+But a second lies just behind it. With twice the nodes, the wait only moves to the processors, of which eight or nine tenths are then busy.
+
+| try, as a function | files a second, against 1,030 |
+| --- | --- |
+| The index is written on the loop, as a bound: a slow disk would stop the node | 1,130 |
+| Renames and unlinks too | 1,050, and 1,280 with the next row and two threads for etcd |
+| An attempt waits 50 ms for an interpreter to come free, before it starts one | 1,040 |
+| A node's Python threads are bound to one core; all its threads | 1,200; 870. Not built: the threads of large transfers would inherit the core, and two nodes could choose the same |
+| Pages of 4 KB in the index | 1,100. A bad sector would take more outputs |
+| Short time slices for the nodes' loops; `SCHED_BATCH` for shepherds | 1,040; 1,040 |
+| Native renames again; all 256 folders made beforehand; a switch interval of 20 µs | Nothing beyond the noise of a crowded host |
+
+None was kept. A file still costs 15 to 18 CPU-ms, spread flat, and only cutting that would raise the rate by more than a fifth.
