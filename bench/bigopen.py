@@ -25,18 +25,21 @@ import polars as pl
 from bigsite import DAILY_FILES, SMALL_FILES, Bench, spread, timed, until, write_listing
 
 from carousel.client import AsyncClient
+from carousel.coordinator.memory import TRIM_S
 from carousel.errors import Conflict, Unavailable
 from carousel.inputs.campaign import read
 from carousel.protocol.commands import ChangeCampaign, HoldCartridge, Limit
 
 PART_FILES = 5_000_000
 JOINED_DATASETS = "run00*"  # up to 20 million files
-SAMPLES, ADDS = 100, 10
+SAMPLES, ADDS, RUSH = 100, 10, 2_000
 SLEEP = "sh", "-c", "sleep 1; echo ok", ">", "said"
-PARTS = ["submits", "adds", "faults", "crowd", "joined"]
+PARTS = ["rest", "submits", "adds", "faults", "rush", "crowd", "joined"]
 
 
 class OpenBench(Bench):
+    crowded = False  # `big` then has a slot only once in a turn of all campaigns
+
     def build(self):
         self.start()
         files, began = self.args.files, time.monotonic()
@@ -63,26 +66,41 @@ class OpenBench(Bench):
         threading.Thread(target=self.watch_memory, daemon=True).start()
         self.note(start_s=self.up(), rss_start_gb=self.memory())
 
-    def add_history(self, count):
-        """Submit and cancel so many requests, as fast as the leader takes them."""
-        self.client.command(Limit(drives=0))
+    def rush(self, count, cancel):
+        """Submit requests whose files have been read, 64 at a time, and return the rate."""
         pools, numbers = self.client.site.cluster.pools, iter(range(count))
         campaigns, began = [read(self.small(), pools) for _ in range(SAMPLES)], time.monotonic()
 
-        async def keep_ending():
+        async def keep_submitting():
             async with AsyncClient(self.client.site, bigsite.PATIENCE_S) as client:
                 for number in numbers:
                     spec, files = campaigns[number % SAMPLES]
-                    name = f"ended{self.run_number}-{number}"
+                    name = f"rush{self.run_number}-{number}"
                     await client.submit((msgspec.structs.replace(spec, name=name), files))
-                    await client.command(ChangeCampaign(campaign=name, verb="cancel"))
+                    if cancel:
+                        await client.command(ChangeCampaign(campaign=name, verb="cancel"))
 
         async def side_by_side():
-            await asyncio.gather(*(keep_ending() for _ in range(64)))
+            await asyncio.gather(*(keep_submitting() for _ in range(64)))
 
         asyncio.run(side_by_side())
-        self.note(ended_per_s=round(count / (time.monotonic() - began)), rss_ended_gb=self.memory())
+        return round(count / (time.monotonic() - began))
+
+    def add_history(self, count):
+        self.client.command(Limit(drives=0))
+        self.note(ended_per_s=self.rush(count, cancel=True), rss_ended_gb=self.memory())
         self.client.command(Limit(lift=True))
+
+    def time_rush(self):
+        self.client.command(Limit(drives=0))
+        self.note(rush_per_s=self.rush(RUSH, cancel=False))
+        self.cancel([Path(f"rush{self.run_number}-{number}") for number in range(RUSH)])
+        self.client.command(Limit(lift=True))
+
+    def time_rest(self):
+        """Wait until the memory that the start has freed has been given back."""
+        time.sleep(TRIM_S)
+        self.note(rss_at_rest_gb=self.memory())
 
     def measure(self):
         for part in self.args.parts:
@@ -101,8 +119,9 @@ class OpenBench(Bench):
         self.client.submit(path := self.small())
         until(lambda: self.client.campaign(path.stem).committed)
         found["request_commits"] = time.monotonic() - began
-        self.commits()
-        found["big_commits"] = time.monotonic() - began
+        if not self.crowded:
+            self.commits()
+            found["big_commits"] = time.monotonic() - began
         return {name: round(seconds, 1) for name, seconds in found.items()}
 
     def answers(self):
@@ -188,9 +207,18 @@ class OpenBench(Bench):
         self.note(submits_per_s=rate, crowded_submit_s=spread(times), waiting=self.look())
         self.client.command(Limit(lift=True))
         time.sleep(5)
-        self.note(running=self.look(), rss_crowded_gb=self.memory())
+        self.note(staging=self.look())
+        until(self.all_staged)
+        self.note(staged=self.look(), rss_crowded_gb=self.memory())
+        self.crowded = True
         self.time_faults("crowded_")
-        self.cancel(paths)
+        self.note(cancels_s=timed(self.cancel, paths))
+        self.crowded = False
+
+    def all_staged(self):
+        before = self.client.status().buffer.files
+        time.sleep(3)
+        return self.client.status().buffer.files <= before
 
     def look(self):
         """Time `status`, and see how many campaigns are unfinished and how busy the slots are."""

@@ -23,8 +23,12 @@ Eight clients that each wait for their answer make 200 a second only if an answe
 | A submit with `Carousel-Call` waits 5 ms for a hang-up, beside its own work, and the connection is looked at after that work | 3.8 appends fell to 2.5 | 53 |
 | A new `Client` takes over the thread and connection of one that was closed within a second | the client's CPU fell from 6.5 to 3.3 ms, and the leader's from 7.6 to 6.6 | 70 to 74 |
 | A resident opens the selection three times, not five, and hands nothing to Arrow's or Polars' threads | 1.97 to 1.14 ms in a loop, and three switches of thread to none | not measured by itself |
+| A process's threads take turns at reading campaigns | 5.0 to 1.3 CPU-ms in a loop of eight threads. On a cluster, half the switches, and 6.8 to 5.6 ms | no gain that the noise did not hide |
 
-The pause is about what an append takes on a quiet site, but does not grow with the load as that did. So a held-up submit whose hang-up comes more than some 5 ms behind it is now more likely to act. The contract allows that: a change with no answer has happened whole or not at all, and a submit undoes no later change.
+At a load of 25, before the last of these, the rate was 99 to 120, and a submit spent 32 ms in the leader: 6 in a resident, and 21 in two appends. The other 30 went on the client's own threads, which cost more CPU the more cores are free to fight for the interpreter lock.
+Leaving out the pause after each append gained nothing: 104 to 114 against 110 to 120, three times each in turn.
+
+The pause of 5 ms is about what an append takes on a quiet site, but does not grow with the load as that did. So a held-up submit whose hang-up comes more than some 5 ms behind it is now more likely to act. The contract allows that: a change with no answer has happened whole or not at all, and a submit undoes no later change.
 Commands, and callers without the header, keep the append.
 
 One loop for all a process's clients would have been less code. But a `watch` runs on the loop, and is told to make another client there, and one client's reading of a large list would hold up the others.
@@ -54,7 +58,7 @@ A follower pays for the numbers with 0.8 GB.
 ## A crowd with staged files
 
 With 10,001 campaigns, 978,000 files staged and eight slots, 99.8 to 100% of the slots were busy. But `status` took a median of 0.13 s. Three passes over the crowd were nearly two thirds of that: for the forecast (19% of the leader's samples), for alarms (10%), and for rivals (3%).
-The first two now touch no idle request. The survey's 250 rows a second held the loop for 80 to 140 ms, and come in five parts unless there are thousands of workers.
+The first two now touch no idle request, and the median was then 0.073 s. The survey's 250 rows a second held the loop for 80 to 140 ms, and come in five parts unless there are thousands of workers.
 
 ## History
 
@@ -79,4 +83,5 @@ This ran before the changes above; `tests/formats` ran after them.
 - With 10,000 campaigns that all have staged files, a round holds the loop for 0.15 to 0.3 s, a count of the requests' room for 0.17, and one of the wanted slots for 0.14. A search for cycles once took 0.8.
 - Each piece that an open campaign takes in makes a whole new plan: 2 to 3 s in a thread at 200 million, which slows whatever else is asked meanwhile.
 - A worker keeps the command of each campaign that it has ever run.
+- Campaigns of one priority take turns at their first slot. So with eight slots and 10,000 requests, the large campaign had none for minutes.
 - The first submits of a rush wait while the residents start.

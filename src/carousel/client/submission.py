@@ -2,7 +2,9 @@
 
 import io
 import itertools
-from collections.abc import Awaitable, Collection, Mapping
+import threading
+from collections.abc import Awaitable, Collection, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -24,6 +26,9 @@ Source: TypeAlias = Path | str | Mapping[str, Any] | tuple[CampaignSpec, pa.Tabl
 
 SAMPLE_PRIORITY = 1_000
 SAMPLE_PREFIX_LENGTH = 50  # leaves room for the suffix in a campaign's name
+TURN_WAIT_S = 0.05
+
+_turn = threading.Lock()
 
 
 @dataclass
@@ -40,6 +45,20 @@ class Draft:
         return Path() if self.spec.outputs_of else Path(rules_of(self.selection).source)
 
 
+@contextmanager
+def _in_turn() -> Iterator[None]:
+    """Have threads take turns, unless that means a long wait. Side by side, small tables cost four
+    times as much, since each call into Polars or Arrow hands the interpreter lock over.
+    """
+    has_turn = _turn.acquire(timeout=TURN_WAIT_S)
+    try:
+        yield
+    finally:
+        if has_turn:
+            _turn.release()
+
+
+@_in_turn()
 def draft(source: Source, pools: Collection[str], unknown_to: Path | str | None) -> Draft:
     source = Path(source) if isinstance(source, str) else source
     spec, selection = source if isinstance(source, tuple) else read(source, pools)
@@ -61,6 +80,7 @@ def parents_first(drafts: list[Draft]) -> list[Draft]:
     return sorted(drafts, key=depth)
 
 
+@_in_turn()
 def enclosed(submission: Submission, selection: pa.Table) -> Submission:
     """Put the selection inside the submission, if it is small enough."""
     if selection.nbytes <= MAX_ENCLOSED_BYTES:
