@@ -32,6 +32,25 @@ else:
         time.sleep(0.05)
 print("done")
 """
+# Six processes share 100 MB. Each writes to all of it in turn, and waits for the next to do so.
+COPIES = """
+import os, sys, time
+os.chdir(sys.argv[1])
+held, first, place = bytearray(b"x") * 10**8, os.getpid(), 0
+while place < 5 and not os.fork():
+    place += 1
+    time.sleep(0.2)
+if place == 5:
+    os.symlink(f"/proc/{first}", "forked")
+turns = ["go", *"12345", "past"]
+while not os.path.exists(turns[place]):
+    time.sleep(0.02)
+for at in range(0, len(held), 4_000):
+    held[at] = 0
+open(turns[place + 1], "w")
+if place < 5:
+    os.wait()
+"""
 
 
 @pytest.mark.parametrize("flags", [["--slots", "3", "--memory", "600MB"]])
@@ -56,8 +75,9 @@ def greediest(running, used_mb):
         ([1_000, 6_000], [3_400, 6_200], (0, "failed")),  # the furthest over, and not the largest
         ([1_000, 1_000], [7_000, 1_000], None),  # there is room for it
         ([5_000, 5_000], [4_900, 4_900], None),
-        ([5_000, 5_000], [5_010, 4_800], None),  # its excess is not the trouble
-        ([5_000, 5_000], [5_010, 4_980], (1, "returned")),  # but one has to go
+        ([5_000, 5_000], [5_010, 4_900], None),  # its excess is not the trouble
+        ([5_000, 5_000], [5_010, 4_980], (0, "returned")),  # but one has to go
+        ([5_000, 5_000], [4_995, 4_990], (1, "returned")),
         ([0, 0, 0], [1_000, 8_000, 600], (1, "failed")),
         ([9_800], [20_000], (0, "failed")),
         ([0], [9_600], (0, "failed")),
@@ -144,6 +164,35 @@ async def test_a_child_that_has_yet_to_start_its_program_does_not_double_its_par
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no process grows")
 @pytest.mark.parametrize("flags", [["--slots", "1", "--memory", "500MB"]])
 async def test_pages_that_are_copied_after_a_fork_do_not_pass_the_limit(pilot, tmp_path):
-    code = "import os; x = bytearray(b'x') * 10**8\nfor _ in range(5):\n"
-    code += "    if os.fork(): os.wait(); break\n    x[::4000] = b'y' * 25_000"
-    assert not await run_while_the_worker_is_paused(pilot, tmp_path, code)
+    (script := tmp_path / "copies.py").write_text(COPIES)
+    pilot.assign(sys.executable, str(script), str(tmp_path), ">", "x")
+    await until((tmp_path / "forked").exists)
+    pilot.process.send_signal(signal.SIGSTOP)
+    try:
+        (tmp_path / "go").touch()
+        root = int((tmp_path / "forked").readlink().name)
+        await until(lambda: proc.name_of(root) == "?")
+    finally:
+        pilot.process.send_signal(signal.SIGCONT)
+    assert not (tmp_path / "past").exists()
+
+
+@pytest.mark.parametrize("flags", [["--slots", "8", "--memory", "1GB"]])
+async def test_an_attempt_whose_system_call_a_halt_has_cut_short_is_handed_back(pilot, tmp_path):
+    code = "import os; print(len(os.read(os.open('/dev/zero', 0), 6 * 10**8)))"
+    await run_while_the_worker_is_paused(pilot, tmp_path, code)
+    await until(lambda: pilot.told("results") + pilot.told("ended"))
+    assert [ended.outcome for ended in pilot.told("ended")] == ["returned"]
+
+
+async def test_pages_that_have_become_shared_since_the_last_close_look_count_once():
+    code = "import mmap, os; m = mmap.mmap(-1, 10**8); m.find(b'x')\nif os.fork(): os.wait()\n"
+    code += "else: input('.'); m.find(b'x'); input('.')"
+    command = ["timeout", "60", sys.executable, "-c", code]
+    with subprocess.Popen(command, 0, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as root:
+        gauge, seen = memory.Gauge(None), []
+        while root.stdout.read(1):
+            gauge.look()
+            seen.append((await gauge.look_closely([root.pid])).by_root[root.pid])
+            root.stdin.write(b"\n")
+    assert len(seen) == 2 and 10**8 < max(seen) < 1.5 * 10**8

@@ -66,7 +66,7 @@ class Flock:
         os.chdir("/")
         self._tracer, self._printed = tracer.Tracer(self.pid), Log(keep=False)
         processes = self._tracer.processes if self._traced else _descendants
-        self._growth = Growth(tether, processes, order.memory_bytes)
+        self._growth = Growth(tether, processes, order)
         self._sources = select.poll()
         for source in (woken, self._log, tether.descriptor):
             self._sources.register(source, select.POLLIN)
@@ -185,6 +185,7 @@ class Flock:
                 if not (info := os.waitid(os.P_ALL, 0, LOOK)):
                     return True
                 if info.si_code == os.CLD_TRAPPED:
+                    self._growth.stopped(info.si_pid)
                     self._tracer.stopped(info.si_pid, info.si_status)
                 else:
                     sign = 1 if info.si_code == os.CLD_EXITED else -1

@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable
 
 from carousel.units import size
-from carousel.worker import footprint, orders, reaping, tracer
+from carousel.worker import footprint, halting, orders, reaping
 from carousel.worker.job import NoResult
 from carousel.worker.tether import Tether
 
@@ -24,9 +24,10 @@ class Growth:
     """Follows one command's `processes`. Nobody may tend them while they `must_wait`."""
 
     def __init__(
-        self, tether: Tether, processes: Callable[[], list[int]], declared_bytes: int
+        self, tether: Tether, processes: Callable[[], list[int]], order: orders.Order
     ) -> None:
-        self._tether, self._processes, self._declared_bytes = tether, processes, declared_bytes
+        self._tether, self._processes, self._order = tether, processes, order
+        self._stopping: set[int] = set()  # halted threads whose stop has yet to be checked
         self._sizes: dict[int, int] = {}  # by process, at the last look
         self._looked_at, self._rest_s = time.monotonic(), LEAST_GAP_S
         self._accept(tether.room)
@@ -48,6 +49,14 @@ class Growth:
             self._looked_at = now
         return self._due_at()
 
+    def stopped(self, thread: int) -> None:
+        """Hand the attempt back if this stop is a halt that may have cut a system call short."""
+        if thread in self._stopping:
+            self._stopping.remove(thread)
+            if not halting.was_unseen(thread):
+                reaping.kill(self._processes())
+                raise NoResult("returned", "interrupted while it waited for memory")
+
     def _accept(self, room: orders.Room) -> None:
         self._room, self._at_first = room, self._sizes
         self._grown_bytes, self._has_asked = 0, False
@@ -66,7 +75,7 @@ class Growth:
         if self._grown_bytes > self._room.own_bytes:
             for pid in sizes.keys() & before.keys():
                 if sizes[pid] > before[pid]:
-                    tracer.halt(pid)
+                    self._stopping.update(halting.halt(pid) if self._order.may_halt else ())
                     self._halted.setdefault(pid, sizes[pid])
         if 2 * self._grown_bytes > self._room.own_bytes and not self._has_asked:
             self._has_asked = True
@@ -78,7 +87,7 @@ class Growth:
             raise self._out_of_memory(sum(sizes.values()))
 
     def _out_of_memory(self, used_bytes: int) -> NoResult:
-        if used_bytes <= self._declared_bytes:
+        if used_bytes <= self._order.memory_bytes:
             return NoResult("returned", CROWDED_OUT)
         advice = f"The task used {size(used_bytes)}, which was the last of the worker's memory."
         return NoResult("failed", "out of memory", advice, exceeded="memory")

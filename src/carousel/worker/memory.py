@@ -120,10 +120,11 @@ def greediest(running: dict[int, Job], use: Use, limit_bytes: int) -> tuple[Job,
         return None
     telling_bytes = TELLING_FRACTION * limit_bytes
     if round(sum(over.values())) < min(use.total - full_bytes, telling_bytes):
-        if len(running) < 2 or not own_bytes < limit_bytes - telling_bytes < use.total:
+        last_bytes = limit_bytes - min(telling_bytes, RESERVE_BYTES)
+        if len(running) < 2 or not own_bytes < last_bytes < use.total:
             return None
-        youngest = max(running.values(), key=lambda job: job.started or 0)
-        return youngest, NoResult("returned", CROWDED_OUT)
+        root = max(running, key=lambda root: (over[root], running[root].started or 0))
+        return running[root], NoResult("returned", CROWDED_OUT)
     job = running[root := max(over, key=over.__getitem__)]
     used_bytes, name = use.by_root[root], job.payload.name
     if not declared[root] and used_bytes <= full_bytes / len(running) and any(declared.values()):
@@ -168,10 +169,9 @@ class Gauge:
 
     async def look_closely(self, roots: Collection[int]) -> Use:
         """Count each shared page once. For that the kernel goes through all pages."""
-        if self._sizes.keys() != self._shared.keys():
-            began = time.monotonic()
-            await asyncio.to_thread(self._read_shares)
-            self._shared_until = began + max(REST_FACTOR * (time.monotonic() - began), MOST_GAP_S)
+        began = time.monotonic()
+        await asyncio.to_thread(self._read_shares)
+        self._shared_until = began + max(REST_FACTOR * (time.monotonic() - began), MOST_GAP_S)
         return self._use(roots)
 
     def _use(self, roots: Collection[int]) -> Use:

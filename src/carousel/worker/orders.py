@@ -56,6 +56,7 @@ class Order(_Message):
     reads_input: bool = False  # `stdin` is a file that the worker has made
     has_gpus: bool = False  # which are another task's once it has ended
     memory_bytes: int = 0  # that its task declares
+    may_halt: bool = True  # while it waits for `Room`
 
 
 class Answer(msgspec.Struct):

@@ -117,7 +117,7 @@ def pipe_ends(pid: int) -> tuple[dict[str, int], dict[str, int]]:
 def is_unread(pid: int, descriptor: int) -> bool:
     """Whether a descriptor is of a pipe that has no reader any more."""
     path = f"/proc/{pid}/fd/{descriptor}"
-    if not link(pid, descriptor).startswith("pipe:") and not _is_named_pipe(path):
+    if not link(pid, descriptor).startswith("pipe:") and not stat.S_ISFIFO(mode_of(path)):
         return False
     try:
         pipe = os.open(path, os.O_WRONLY | os.O_NONBLOCK)
@@ -129,11 +129,11 @@ def is_unread(pid: int, descriptor: int) -> bool:
     return broken
 
 
-def _is_named_pipe(path: str) -> bool:
+def mode_of(path: str) -> int:
     """A plain `stat` may ask a FUSE server, which may be stopped and waiting for this tracer."""
     about = ctypes.create_string_buffer(STATX_BYTES)
     _libc.syscall(CALLS.statx, AT_FDCWD, path.encode(), AT_STATX_DONT_SYNC, STATX_TYPE, about)
-    return stat.S_ISFIFO(struct.unpack_from("28xH", about)[0])
+    return int(struct.unpack_from("28xH", about)[0])
 
 
 def children_of(parent: int) -> list[int]:

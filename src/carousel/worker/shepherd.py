@@ -43,6 +43,7 @@ if TYPE_CHECKING:
     from carousel.worker.transfers import Transfers
 
 PARALLEL_FETCHES = 16
+HALTED_ATTEMPTS = 2  # a task's later ones are not, since each halt might hand it back again
 TERSE_S = 0.05  # a command that takes longer is worth every message
 TARGETS_S = 1.0  # for which the worker's choice of nodes holds
 HANG_UP_S = 5.0  # a command that takes longer keeps no connection to a node open
@@ -115,6 +116,7 @@ class Shepherd:
         self._in_place.drop_unused_mounts(program.payload.in_place)
         self._check_fitness()
         order = program.order(begin.folder, values, call, go.gpus)
+        order.may_halt = attempt.number < HALTED_ATTEMPTS
         self._wrap, lacks_binds = None, False
         if container := program.container:
             self._wrap = partial(container.around, scratch=os.path.dirname(begin.folder))

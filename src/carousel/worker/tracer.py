@@ -93,12 +93,9 @@ def seize(pid: int) -> bool:
     return not _libc.ptrace(PTRACE_SEIZE, pid, None, options | MARK_RETURNS)
 
 
-def halt(pid: int) -> None:
-    """Stop a traced process's threads until they are tended. Those that sleep are left alone."""
-    with contextlib.suppress(OSError):
-        for thread in os.listdir(f"/proc/{pid}/task"):
-            if not proc.read(pid, f"task/{thread}/stat").rpartition(b") ")[2].startswith(b"S"):
-                _libc.ptrace(PTRACE_INTERRUPT, int(thread), None, None)
+def interrupt(thread: int) -> bool:
+    """Stop a thread until it is tended. False unless it is traced."""
+    return not _libc.ptrace(PTRACE_INTERRUPT, thread, None, None)
 
 
 def show_own_kills() -> None:
@@ -325,7 +322,7 @@ class Tracer:
     def _step(self, thread: int) -> None:
         if thread not in self._stepped:
             self._stepped.add(thread)
-            _libc.ptrace(PTRACE_INTERRUPT, thread, None, None)  # in case it is running
+            interrupt(thread)  # in case it is running
 
     def _ask_shell(self, thread: int, call_begins: bool) -> None:
         self._asked.discard(thread)
