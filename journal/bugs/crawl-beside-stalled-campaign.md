@@ -51,3 +51,6 @@ In one run on overloaded cores they did. The first scene broke the check in two 
 **The same files were counted twice.** `stalls 1` later kept every check, but `pause 1` never came to rest: a campaign with several inputs a task did one task a mount for 220 s, with 5 MB free. The lab's load in virtual time,
 with mounts of 9 s, did likewise on one seed of six. The guard takes from the spare room what is on disk ahead of its turn, and what stalled campaigns hold. A stalled campaign's file that a later joined task reads is both: 3.1 and 4.8 MB, with 5.3 in use.
 So owed reads were refused, and only the last resort read. The two together now count for no more than is in use, and that seed takes 198 s in place of 532. The proof against gridlock does not use that sum.
+
+That did not cure the lab. `pause 1` again had not come to rest after 400 s. The same campaign did 4 tasks in the last 100 s, with 7.4 of 12 MB in use, of which 3.1 were its own. So either the lab's cause was another, or there are two. Four small sites
+built after it did not crawl, and it has no test. **Open.**
