@@ -43,7 +43,7 @@ sys.path.insert(0, str(Path(carousel.__file__).parents[2] / "bench" / "load"))
 
 import players
 
-TICK_S, TICKS_PER_STEP, RELAYS = relay.GATHER_S, 2, 2
+TICK_S, TICKS_PER_STEP = relay.GATHER_S, 2
 encode = msgspec.msgpack.Encoder().encode
 decode = wire.decoder(wire.protocol_messages()).decode
 
@@ -102,7 +102,7 @@ class Run:
         weights = np.random.default_rng(1).lognormal(0, 1, args.connections)
         slots = np.maximum(1, np.round(weights / weights.sum() * args.slots)).astype(int)
         self.team = players.Workers(site, 0, slots.tolist(), args.slots / args.rate, 1)
-        self.relays = [Relay(self.team.links[n::RELAYS]) for n in range(RELAYS)]
+        self.relays = [Relay(self.team.links[n :: args.relays]) for n in range(args.relays)]
         nodes = [node.link for node in self.tape.nodes.values()]
         self.links = links = {link.peer: link for link in (*nodes, self.tape.link, *self.relays)}
         self.leader.hub._put = lambda peer, message, *_: links[peer].outbox.put(message)
@@ -203,6 +203,7 @@ if __name__ == "__main__":
     )
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--connections", type=int, default=1_000)
+    parser.add_argument("--relays", type=int, default=2)
     parser.add_argument("--slots", type=int, default=200_000)
     parser.add_argument("--rate", type=float, default=20_500, help="results offered a second")
     parser.add_argument("--warm-up", type=float, default=15)

@@ -68,7 +68,8 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [herds](herds.md) | a failover with 20,000 pilots: relays, the lease's thread, and waits that grow; renewing secrets and addresses |
 | [separate-machines](separate-machines.md) | a thousand workers on separate machines |
 | [many-campaigns](many-campaigns.md) | small submits, checkpoints in volumes, a paged `status`, and what ended campaigns cost. Its dormant campaigns are **Replaced** by [sealing](sealing.md) |
-| [sealing](sealing.md) | ended campaigns on a scratch file, behind the same objects |
+| [cost-of-a-commit](cost-of-a-commit.md) | why the commit rate fell in 0.4.0, a measure that repeats, and what won most of it back |
+| [sealing](sealing.md) | ended campaigns on a scratch file, behind the same objects. Its search for the leader's lost slack is **Replaced** by [cost-of-a-commit](cost-of-a-commit.md) |
 | [cheap-requests](cheap-requests.md) | the appends that a submit waits for, stalls at 200 million files, and what history cost a leader |
 | [the-page-in-a-crowd](the-page-in-a-crowd.md) | search, groups and failures on the page; a request's expected wait; `why` among 10,000 |
 
@@ -79,7 +80,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [real-bytes](real-bytes.md) | large files, from tape to committed outputs. Its pool of processes is **Replaced** by [one-process-an-attempt](one-process-an-attempt.md) |
 | [errands](errands.md) | nodes decide on their loop and move bytes on native threads. Its roofline is **Replaced** by [large-files](large-files.md) |
 | [large-files](large-files.md) | where each CPU-second of a GB goes; gathered records, shared fetches, ranges from tape |
-| [node-transfers](node-transfers.md) | what a file costs a storage node: orders in batches. Its Python thread for each connection is **Replaced** by [errands](errands.md). It **Replaces** the prefetching of [leader-throughput](leader-throughput.md) |
+| [node-transfers](node-transfers.md) | what a file costs a storage node: orders in batches. Its Python thread for each connection is **Replaced** by [errands](errands.md). Its dropping of prefetching is **Replaced** by [cost-of-a-commit](cost-of-a-commit.md) |
 | [in-place](in-place.md) | inputs that are read where they lie, and tasks beside their copies |
 | [large-transfers](large-transfers.md) | a thread for each large transfer. **Replaced**, in its decrypting processes, by [real-bytes](real-bytes.md) |
 | [tiny-outputs](tiny-outputs.md) | batches and rows for tiny files |

@@ -93,7 +93,7 @@ The growth was in the loops that [had lost their prefetching](node-transfers.md)
 | 0.4.0 with prefetching | 21,544; 22,205; 21,544; 20,446 | 440; 1,133; 587; 1,386 | 1,273; 1,762; 1,980; 1,862 | 1.00; 1.03; 1.00; 1.04 |
 
 **So the second guess is at most a part of it.** The leader is still saturated, and its cores and the waits are within the range of the runs without prefetching. It was left out.
-`bench/alternatives/prefetch.patch` has it, against `6052be7e`, with a guard for the columns of shelved campaigns. Only half of the core's tests were run on it.
+[A later search](cost-of-a-commit.md) put it back, and found other causes.
 
 The cause is still open, and the highest rate was not measured. Three leads were not followed:
 
