@@ -72,9 +72,9 @@ of the table and the changes for appends. Two of its three runs of 0.4.0 were be
 
 A real leader still takes 13% more CPU than in 0.3.0, and the measure above explains 4. The likely rest is the number of relays. 0.3.0 had two.
 Now each coordinator [starts up to six processes](herds.md) while workers queue for handshakes, and keeps them, and each sends and gets
-its own frames. 14 relays cost 3.5% in the measure above (26.8 against 25.9), before any socket or TLS. That was found last, and was not tested on a real leader.
+its own frames. One run with 1,000 workers counted 18 relays. 14 relays cost 3.5% in the measure above (26.8 against 25.9), before any socket or TLS. That was found last, and its cost to a real leader was not measured.
 The next things to try are to let surplus relays go once the handshakes are over, and to have the leader tell relays and storage nodes how long to gather.
 
 The simulator shares this path. Helix with 2 million files took 140 CPU-seconds against 162, side by side on one core, so Helix in full
 still misses ten minutes. `monday` took 252, 280 and 284 CPU-seconds along the way, and 265 before, each at another load: no gain is shown.
-A third of its time is in choosing reads, and little in work for each task. Both printed the same summaries as before.
+A quarter of its time is in choosing reads, and little in work for each task. Both printed the same summaries as before.
