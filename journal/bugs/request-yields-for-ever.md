@@ -11,4 +11,6 @@ On 440128 the leader met an `OverflowError` after 1,024 such rounds.
   With the first two fixed, 440128 still yielded 500 times and read 1,103 files. Tape now counts as wanted while any healthy request has tasks without their files: 17 yields, and 134 reads.
 - Its time away doubled without a limit, as an integer. It now stops at a year.
 
-**Tests.** The last two of `tests/trials/test_requests.py`, and `a_request_that_was_stuck_when_it_left_gets_its_whole_patience_when_it_returns`.
+Seed 453107, with `--steps --with-raw`, then had a parent yield every 16 s to its own steps, which give up their claims with it. So "not itself" became one rule, `gains_if_it_yields`.
+
+**Tests.** The last three of `tests/trials/test_requests.py`, and `a_request_that_was_stuck_when_it_left_gets_its_whole_patience_when_it_returns`.

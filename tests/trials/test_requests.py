@@ -41,3 +41,7 @@ def test_a_request_never_yields_to_itself(monkeypatch):
 def test_a_request_that_has_yielded_stays_away_while_the_others_errand_is_under_way():
     """If it is back at once, it yields 500 times, and its files are read ten times each."""
     assert 0 < ProductionTrial(440128, requests=True).run()["Yielded"] < 50
+
+
+def test_a_parent_does_not_yield_to_its_own_steps():
+    assert ProductionTrial(453107, requests=True, raw_odds=0.8, delivered=True).run()["ASIDE"] < 50

@@ -1,17 +1,19 @@
 """Finds the campaigns whose claims hold other campaigns up at this moment."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
 
 from carousel.core.buffer.copies import Buffer
+from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.recall.admission import Admission
 from carousel.core.recall.errands import Errands
 from carousel.core.recall.orders import Lack
 from carousel.core.recall.replanning import Replanner
-from carousel.core.steps.raw import read_together
+from carousel.core.steps.raw import gains_if_it_yields, read_together
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.dispatch import Dispatcher
 from carousel.core.tasks.queues import TaskQueues
@@ -121,11 +123,15 @@ class Holdups:
         requests, queues = self._admission.requests, self._queues
         if not (requests.barring and queues.readers):
             return
-        wanted: set[int] = set()
+        wanted = defaultdict[int, set[Campaign]](set)  # by file
         for campaign, files, tasks in queues.readers.of(requests.barred_files(), WIDE_READERS):
             queue = queues.live.get(campaign)
             if queue and campaign not in requests.barring and not self.is_halted(queue):
-                wanted.update(files[queue.campaign.state[tasks] == TaskState.OPEN].tolist())
+                for file in files[queue.campaign.state[tasks] == TaskState.OPEN].tolist():
+                    wanted[file].add(queue.campaign)
         for queue in filter(None, map(queues.requests.get, requests.barring if wanted else ())):
-            if not wanted.isdisjoint(requests.unread(queue).tolist()):
+            waiters = (
+                it for file in requests.unread(queue).tolist() for it in wanted.get(file, ())
+            )
+            if any(gains_if_it_yields(self._catalog, it, queue.campaign) for it in waiters):
                 yield queue.id

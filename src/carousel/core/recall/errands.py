@@ -22,6 +22,7 @@ from carousel.core.recall.requests import toll_s
 from carousel.core.recall.stops import Due, Line
 from carousel.core.recall.turns import CLEAR_LEAD, Turns
 from carousel.core.recall.visits import FEW_READS, Visit, Visits
+from carousel.core.steps.raw import gains_if_it_yields
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.readers import WIDE_READERS
@@ -325,9 +326,14 @@ class Errands:
             if campaign in barring:
                 claiming = self._queues.all[campaign].campaign.state[tasks] <= LAST_CLAIMING
                 shut |= np.isin(files, its[claiming])
-                if campaign in crowded and errand.due.keys() != {campaign} and claiming.any():
+                if campaign in crowded and claiming.any() and self._is_held_up(errand, campaign):
                     self.shut_by.add(campaign)
         return shut
+
+    def _is_held_up(self, errand: Errand, by: int) -> bool:
+        catalog = self._context.catalog
+        waiters = (catalog.campaigns[number] for number in errand.due)
+        return any(gains_if_it_yields(catalog, it, catalog.campaigns[by]) for it in waiters)
 
     def _has_room(self, errand: Errand, file: int) -> bool:
         size, line, requests = self._files.size.item(file), errand.line, self._requests

@@ -73,6 +73,14 @@ def read_together(catalog: Catalog, one: Campaign, other: Campaign) -> bool:
     return tied and catalog.owner_of(one) == catalog.owner_of(other)
 
 
+def gains_if_it_yields(catalog: Catalog, waiter: Campaign, holder: Campaign) -> bool:
+    """Say whether the waiter is other than the holder, its steps, and those read with it."""
+    followed = waiter
+    while followed is not holder and followed.step and followed.step.raw:
+        followed = followed.step.parent
+    return followed is not holder and not read_together(catalog, waiter, holder)
+
+
 def task_list(parent: TaskBatch, reading: Reading, datasets: Datasets) -> pa.Table:
     """Return the step's tasks: the `files` of each, and the parent's keys that are its `sources`.
     This is slow and pure.
