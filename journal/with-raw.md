@@ -136,6 +136,9 @@ is staged. The copy cannot be made until that file goes, and its task cannot com
 A queued step lets its parent free files, which are then read twice: 4 to 6 of 40 in the tests. So the parent starts no task while the supplier's files have room or could get it, for up to 30 minutes. The limit means that
 no mistake about room can make this wait a gridlock. Where the parent fills the buffer first, it runs, and some files are read twice.
 
+A second tester found that this wait could last its whole 30 minutes beside idle slots. If the shared file is also one of the parent's inputs, it is read at the parent's pace, and the parent had used up its budget.
+The parent now does not wait for a file that it reads itself.
+
 The tester's four scenes hold on real processes. `tests/core/steps/test_raw_shared.py` has them in virtual time, and the walk of the riders draws shared files and redos of suppliers too.
 
 ## `group_by`

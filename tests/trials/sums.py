@@ -4,7 +4,7 @@ from carousel.coordinator import manifest
 from carousel.core.catalog.account import redo_forgotten
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
-from carousel.core.steps.cascade import head_of
+from carousel.core.catalog.ties import head_of
 from carousel.sim.workers import measure_of
 from tests.trials.books import Account
 

@@ -14,8 +14,8 @@ from carousel.coordinator.ledger import Pages
 from carousel.core.catalog.account import redo_forgotten
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.ties import head_of
 from carousel.core.outputs import deletion
-from carousel.core.steps.cascade import head_of
 from carousel.errors import Conflict, TooLarge
 from carousel.protocol import counters
 from carousel.protocol.api import Counters

@@ -20,9 +20,9 @@ from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import NONE
 from carousel.core.catalog.succession import unreplaced
+from carousel.core.catalog.ties import head_of
 from carousel.core.outputs import deletion
 from carousel.core.outputs.owed import once_delivered
-from carousel.core.steps.cascade import head_of
 from carousel.errors import Conflict, NotFound
 from carousel.protocol.api import (
     CampaignDetail,

@@ -19,8 +19,8 @@ from carousel.core.campaigns import corrections
 from carousel.core.catalog.bulk import FileBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.steps import Ints
+from carousel.core.catalog.ties import head_of
 from carousel.core.outputs import deletion
-from carousel.core.steps.cascade import head_of
 from carousel.inputs.unplaced import Shape
 from carousel.protocol.api import InventoryOutcome, InventoryRequest
 from carousel.protocol.commands import Outcome

@@ -410,7 +410,7 @@ def _add_names(catalog: Catalog, sends: list[tuple[Peer, Message]]) -> None:
                         files.append(one)
         elif type(message) is Recall:
             files += message.reads
-    if floor := catalog.site.restored_floor:  # a restore may give an id and a name other bytes
+    if files and (floor := catalog.site.restored_floor):  # a restore may give a name other bytes
         for item in files:
             if isinstance(item, Input):
                 item.edition = max(item.edition, floor)

@@ -20,8 +20,9 @@ from carousel.core.catalog.datasets import Datasets
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import Ints, ranges
 from carousel.core.catalog.succession import chain_of, through
+from carousel.core.catalog.ties import head_of
 from carousel.core.steps import raw
-from carousel.core.steps.cascade import SLICE, head_of
+from carousel.core.steps.cascade import SLICE
 from carousel.core.steps.selection import Selection
 from carousel.errors import BadInput, NotFound
 from carousel.inputs.resolve import TASKS_SCHEMA

@@ -76,3 +76,16 @@ def test_a_corrected_shared_file_gets_room_and_stops_no_stranger(tasks):
     assert "the tasks of reco and third give up their claims" in redos.claims_withdrawn(redo, parts)
     site.redo("reco.shared", [0])
     ends(site)
+
+
+def test_the_parent_does_not_wait_for_a_shared_file_that_is_read_at_its_own_pace():
+    site = Works(table=TABLE, shares=(7, 7, 7), drives=1)
+    site.head("calib", each(range(FILES)), seconds=1)
+    site.head("other", each(range(FILES)), seconds=1)
+    site.step("reco", "calib", {"with_raw": True, "shared": [f"/raw/{FILES - 1}"]})
+    site.command(HoldCartridge(cartridge="T1"))
+    site.wait(300)
+    site.command(HoldCartridge(cartridge="T1", held=False))
+    site.wait(900)
+    assert site.status("calib").committed
+    site.settle()

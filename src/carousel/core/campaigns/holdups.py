@@ -9,11 +9,11 @@ from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.state import Catalog
+from carousel.core.catalog.ties import gains_if_it_yields, read_together
 from carousel.core.recall.admission import Admission
 from carousel.core.recall.errands import Errands
 from carousel.core.recall.orders import Lack
 from carousel.core.recall.replanning import Replanner
-from carousel.core.steps.raw import gains_if_it_yields, read_together
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.dispatch import Dispatcher
 from carousel.core.tasks.queues import TaskQueues

@@ -34,6 +34,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.files import parts_of
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.steps import NONE
+from carousel.core.catalog.ties import head_of
 from carousel.core.context import Context, Scheduling
 from carousel.core.outputs.redirect import redo_warning
 from carousel.core.steps import cascade, raw
@@ -138,7 +139,7 @@ class Redos:
             yield None
             rows = np.flatnonzero(parent.state <= TaskState.UNREADABLE)
             seeds.append((parent, cascade.reopened(parent, parent.versions.keys(parent, rows))))
-        yield from self._reached(seeds, bad, cascade.head_of(parent))
+        yield from self._reached(seeds, bad, head_of(parent))
 
     def sequel(
         self, redo: Redo, parts: Sequence[Part]
@@ -156,7 +157,7 @@ class Redos:
             for seed in cascade.missing_inputs(self._context, root, keys)
         ]
         later = Redo(campaign=step.name, name=redo.name, missing_inputs=True)
-        return later, self._reached(seeds, [], cascade.head_of(step))
+        return later, self._reached(seeds, [], head_of(step))
 
     def _reached(
         self, seeds: cascade.Seeds, bad: Sequence[tuple[Campaign, Tasks]], head: Campaign
@@ -288,7 +289,7 @@ class Redos:
     def _parent(self, redo: Redo) -> Campaign:
         """Of the linked campaign."""
         named = self._catalog.campaign(redo.campaign)
-        return cascade.head_of(named) if named.step else named
+        return head_of(named) if named.step else named
 
     def _models(self, redo: Redo, parts: Sequence[Part]) -> list[Campaign]:
         """Whose commands the linked campaign needs, the newest first. An output that is merely made

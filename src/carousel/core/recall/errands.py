@@ -13,6 +13,7 @@ import numpy as np
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog.campaign import LAST_CLAIMING
+from carousel.core.catalog.ties import gains_if_it_yields
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints
 from carousel.core.recall.admission import Admission
@@ -22,7 +23,6 @@ from carousel.core.recall.requests import toll_s
 from carousel.core.recall.stops import Due, Line
 from carousel.core.recall.turns import CLEAR_LEAD, Turns
 from carousel.core.recall.visits import FEW_READS, Visit, Visits
-from carousel.core.steps.raw import gains_if_it_yields
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.readers import WIDE_READERS

@@ -20,16 +20,12 @@ from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.claims import gone
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.steps import NONE, Column, Ints
+from carousel.core.catalog.ties import head_of
 from carousel.core.context import Context
 
 Marks = dict[Campaign, NDArray[np.bool_]]  # by root, for each key: its output is to be superseded
 Seeds = Iterable[tuple[Campaign, Ints]]  # roots, and keys of theirs
 SLICE = 2**19  # outputs: about a tenth of a second of the loop
-
-
-def head_of(campaign: Campaign) -> Campaign:
-    """The root of the campaign whose files on tape this one's outputs stem from."""
-    return head_of(campaign.step.parent) if campaign.step else campaign.root
 
 
 def source_of(campaign: Campaign) -> Campaign:

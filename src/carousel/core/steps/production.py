@@ -11,11 +11,11 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import passes_through, unfinished_supplier
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
+from carousel.core.catalog.ties import read_together
 from carousel.core.context import Context
 from carousel.core.interface import Commit, Peer
 from carousel.core.recall.entrance import Entrance
 from carousel.core.steps.cascade import source_of
-from carousel.core.steps.raw import read_together
 from carousel.core.steps.reader import Reader
 from carousel.core.steps.riders import Riders
 from carousel.core.steps.turnover import NODES_FRACTION, Turnover
@@ -179,7 +179,10 @@ class Production:
             return None
         queue, files = self._queues.all[supplier.id], supplier.claimed_inputs()
         stopped = supplier.facts.phase > Phase.ACTIVE or (queue.live and queue.stalled)
-        sizes = context.catalog.files.size[files[~self._buffer.counted[files]]]
+        sizes = context.catalog.files.size[unread := files[~self._buffer.counted[files]]]
+        readers = self._queues.readers.of(unread, 1) if self._queues.readers else ()
+        if any(context.catalog.campaigns[it].root is reader.step.parent for it, _, _ in readers):
+            return None  # such a file is read at the parent's own pace
         gaps = (store.room_bytes - store.used_bytes for store in self._buffer.stores)
         if stopped or not queue.open_tasks or (len(sizes) and sizes.max() > max(gaps, default=0)):
             return None

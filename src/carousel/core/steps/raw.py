@@ -21,12 +21,10 @@ from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.claims import gone, unfinished_supplier
 from carousel.core.catalog.datasets import Datasets
 from carousel.core.catalog.records import Cause, Phase, TaskState
-from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import Ints, any_in_runs
 from carousel.core.context import Context
 from carousel.core.plan.demand import distinct
 from carousel.core.recall.entrance import Entrance
-from carousel.core.steps.cascade import head_of
 from carousel.core.steps.former import first_labels
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.errors import BadInput
@@ -65,20 +63,6 @@ def claiming_from(step: Campaign) -> list[str]:
         return []
     has_claims = step.active and any(step.facts.counts[:DEFERRED])
     return [step.name] * has_claims + [n for later in step.readers for n in claiming_from(later)]
-
-
-def read_together(catalog: Catalog, one: Campaign, other: Campaign) -> bool:
-    """Say whether one owner has tied these two campaigns, which read tape, to one pass over it."""
-    tied = one.root is not other.root and head_of(one) is head_of(other)
-    return tied and catalog.owner_of(one) == catalog.owner_of(other)
-
-
-def gains_if_it_yields(catalog: Catalog, waiter: Campaign, holder: Campaign) -> bool:
-    """Say whether the waiter is other than the holder, its steps, and those read with it."""
-    followed = waiter
-    while followed is not holder and followed.step and followed.step.raw:
-        followed = followed.step.parent
-    return followed is not holder and not read_together(catalog, waiter, holder)
 
 
 def task_list(parent: TaskBatch, reading: Reading, datasets: Datasets) -> pa.Table:

@@ -14,10 +14,10 @@ import numpy as np
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
 from carousel.core.catalog.records import Cause, Phase, TaskFlag, TaskState
+from carousel.core.catalog.ties import head_of
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints
 from carousel.core.recall.entrance import Entrance
-from carousel.core.steps.cascade import head_of
 from carousel.core.steps.raw import ENTERING, prospects
 from carousel.core.tasks.attempts import TaskQueue
 
