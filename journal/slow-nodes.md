@@ -72,7 +72,7 @@ Each command starts a Python, for some 45 ms of CPU. With the cluster beside the
 Over the whole run, useful slots and the tasks' length correlate by 0.86. This time the paces were 78% to 136%, and the miss fell on another fault. The check was not changed, and the part needs more cores.
 
 That run also had a `status` of 8.4 s. It was asked just as the leader's link slowed, and the leader handed over 5.9 s later. A status is about 1 kB a campaign, and the checker asks for ten a second, which alone fills such a link.
-Large JSON answers are now compressed: 115 kB to 10 kB, in 0.4 ms.
+Large JSON answers are now compressed: 115 kB to 10 kB, in 0.4 ms. In the next run that `status` took just over 5 s, which is still a miss. So were paces of 79% and 77%, and a `submit` of 14.1 s beside a slow worker, whose cause was not sought.
 
 ## A node that has stopped in good order
 

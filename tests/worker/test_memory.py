@@ -164,14 +164,15 @@ async def test_a_child_that_has_yet_to_start_its_program_does_not_double_its_par
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no process grows")
 @pytest.mark.parametrize("flags", [["--slots", "1", "--memory", "500MB"]])
 async def test_pages_that_are_copied_after_a_fork_do_not_pass_the_limit(pilot, tmp_path):
+    """It is not traced, so that no halt for the forks themselves can stop it by chance."""
     (script := tmp_path / "copies.py").write_text(COPIES)
-    pilot.assign(sys.executable, str(script), str(tmp_path), ">", "x")
+    pilot.assign(sys.executable, str(script), str(tmp_path), ">", "x", trace_processes=False)
     await until((tmp_path / "forked").exists)
     pilot.process.send_signal(signal.SIGSTOP)
     try:
         (tmp_path / "go").touch()
         root = int((tmp_path / "forked").readlink().name)
-        await until(lambda: proc.name_of(root) == "?")
+        await until(lambda: (tmp_path / "past").exists() or proc.name_of(root) == "?")
     finally:
         pilot.process.send_signal(signal.SIGCONT)
     assert not (tmp_path / "past").exists()

@@ -17,6 +17,7 @@ from carousel.worker.tether import Tether
 FASTEST_BYTES_PER_S = 1e10  # at which a command is taken to fill memory
 LEAST_GAP_S = 0.002
 REST_FACTOR = 10  # between two looks, times the CPU that the last one took
+SLIGHT_BYTES = 2 * 10**6  # a process that has grown less, such as a new fork, is not halted
 CROWDED_OUT = "crowded out of the worker's memory"
 
 
@@ -58,7 +59,7 @@ class Growth:
                 raise NoResult("returned", "interrupted while it waited for memory")
 
     def _accept(self, room: orders.Room) -> None:
-        self._room, self._at_first = room, self._sizes
+        self._room, self._at_first, self._first_seen = room, self._sizes, self._sizes
         self._grown_bytes, self._has_asked = 0, False
         self._halted: dict[int, int] = {}  # their sizes at that time
 
@@ -72,9 +73,10 @@ class Growth:
         before, sizes = self._sizes, footprint.sizes(self._processes())
         self._sizes = sizes
         self._grown_bytes = sum(max(sizes[pid] - self._at_first.get(pid, 0), 0) for pid in sizes)
+        self._first_seen = {pid: self._first_seen.get(pid, sizes[pid]) for pid in sizes}
         if self._grown_bytes > self._room.own_bytes:
             for pid in sizes.keys() & before.keys():
-                if sizes[pid] > before[pid]:
+                if sizes[pid] > max(before[pid], self._first_seen[pid] + SLIGHT_BYTES):
                     self._stopping.update(halting.halt(pid) if self._order.may_halt else ())
                     self._halted.setdefault(pid, sizes[pid])
         if 2 * self._grown_bytes > self._room.own_bytes and not self._has_asked:
