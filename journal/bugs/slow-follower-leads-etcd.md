@@ -17,3 +17,13 @@ The likely reasons for the second design's failure: reads are quickest at etcd's
 Killing the member would also force an election, but it would then fetch the whole log over that link.
 
 **Left.** A process that waits for a processor does not judge its link, so on overloaded cores the gaps remain.
+
+## Trials filled the only link
+
+A model tester killed one of the two sound coordinators, and commits then nearly stopped for as long as the third was slow. The first guess was the pause of its member, but it showed without one too.
+Each survivor found both peers slow, sent three echoes of 256 kB each way over the link that every write now needed, found no rival, and began again a second later.
+
+A trial now begins with an empty echo. If too few answer that, the rival is sought first, and without one nothing more is sent.
+Skipping the trial altogether was rejected, since a slow leader that alone cannot reach one follower must still hand over. Longer pauses would have left the first trials' seconds.
+
+With four engines committing and a `submit` of 30 kB every 0.3 s, the commits in the 4 s from 10 s after the kill rose from 5 and 5 to 233 and 156 (a follower killed, and the leader).

@@ -9,6 +9,7 @@ import pytest
 
 from carousel.consensus import fitness
 from carousel.consensus.peers import Peers
+from carousel.errors import Unavailable
 from tests.support.logs import needs_etcd, started
 from tests.support.sites import make_site
 
@@ -28,6 +29,38 @@ async def test_a_stall_during_a_trial_is_not_blamed_on_the_disk(tmp_path: Path, 
     if slow == "loop":
         asyncio.get_running_loop().call_later(fitness.WRITE_GAP_S, time.sleep, 2)
     assert await judge._is_slow() == (slow == "disk")
+
+
+@pytest.mark.parametrize("third", ["dead", "cut off from this one"])
+async def test_no_trial_fills_the_only_link_of_a_bare_majority(tmp_path: Path, monkeypatch, third):
+    echoed, asked = [], []
+
+    async def call(url: str, body, *_):
+        if url.startswith(peers.url("c3") + "/"):
+            raise Unavailable("no answer")
+        if url.endswith(fitness.RIVAL_PATH):
+            asked.append(body)
+            return third != "dead"
+        if body:
+            echoed.append(len(body))
+            raise Unavailable("too slow")
+        return body
+
+    peers = Peers(make_site(tmp_path, coordinators=3))
+    monkeypatch.setattr(peers, "call", call)
+    monkeypatch.setattr(fitness, "PAUSE_S", 0)
+    monkeypatch.setattr(fitness, "is_busy", AsyncMock(return_value=False))
+    judge = fitness.Fitness("c1", peers, tmp_path)
+    trials = asyncio.create_task(judge.until_outdone())
+    asyncio.get_running_loop().call_soon(judge.wrote, 1)
+    async with asyncio.timeout(30):
+        if third == "dead":
+            while len(asked) < 3:
+                judge.wrote(1)
+                await asyncio.sleep(0.01)
+            assert trials.cancel() and not echoed
+        else:
+            assert await trials == "c2" and echoed
 
 
 @needs_etcd

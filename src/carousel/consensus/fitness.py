@@ -61,19 +61,34 @@ class Fitness:
             await self._late.wait()
             if leads is None or await leads():
                 self._tried_at = time.monotonic()
-                if await self._is_slow() and (rival := await self._find_rival()):
+                if rival := await self._trial():
                     return rival
             await asyncio.sleep(PAUSE_S)
+
+    async def _trial(self) -> str | None:
+        """Return a quick rival, if this coordinator is slow.
+
+        Where few answer there may be no rival, and echoes would only fill a link that every write
+        needs. So the rival is then sought first.
+        """
+        heard = await self._echoes(self._others, RIVAL_FRACTION * SLOW_ECHO_S, b"")
+        if not is_most(heard, len(self._others)):
+            rival = await self._find_rival()
+            return rival if rival and await self._is_slow() else None
+        if not await self._is_slow():
+            return None
+        if not (rival := await self._find_rival()):
+            log.info("slow, and no better leader")
+        return rival
 
     async def _find_rival(self) -> str | None:
         """The first that is quick, since over a slow link another's answer may take seconds."""
         asks = {asyncio.create_task(poll([name], self._ask)) for name in self._others}
         try:
             for ask in asyncio.as_completed(asks):
-                verdicts, failures = await ask
+                verdicts, _failures = await ask
                 if any(verdicts.values()):
                     return min(verdicts)
-                log.info("slow, and no better leader", extra={"found": str(verdicts or failures)})
         finally:
             for ask in asks:
                 ask.cancel()
@@ -118,11 +133,11 @@ class Fitness:
             return not isinstance(error, TimeoutError)
         return True
 
-    async def _echoes(self, names: list[str], timeout_s: float) -> int:
+    async def _echoes(self, names: list[str], timeout_s: float, data: bytes = ECHO) -> int:
         """How many come back in time."""
 
         async def echo(name: str) -> bytes:
-            return await self._peers.call(self._peers.url(name) + ECHO_PATH, ECHO, bytes, timeout_s)
+            return await self._peers.call(self._peers.url(name) + ECHO_PATH, data, bytes, timeout_s)
 
         return len((await poll(names, echo))[0])
 
