@@ -2,6 +2,7 @@
 
 import tarfile
 from pathlib import Path
+from unittest.mock import ANY
 
 import pytest
 
@@ -52,7 +53,8 @@ async def test_a_restore_goes_back_and_says_what_it_lost(tmp_path, size: int, wi
         assert leader.term.epoch >= report["epoch"] > epoch
         for keeper in cluster.keepers.values():
             assert keeper.catalog[:-1] == [*saved, b"restored"]
-            assert Restored(len(saved) + 1, report["epoch"], keeps_shares=False) in keeper.taken
+            restored = Restored(len(saved) + 1, report["epoch"], keeps_shares=False, at=ANY)
+            assert restored in keeper.taken
             assert keeper.log.blobs.path(blob).read_bytes() == b"a task list"
 
 

@@ -43,6 +43,7 @@ class Restored(msgspec.Struct, array_like=True):
     redone: list[int] = []  # as in the entries that it is known to have lost, or ANY_CAMPAIGN
     # For some of those, as in `Entry`. A backup that has reached the total has lost no such entry.
     redone_totals: dict[int, int] = {}
+    at: float = 0  # releases up to 0.3.0 recorded no time
 
 
 class Lost(Exception):

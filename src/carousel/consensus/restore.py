@@ -93,6 +93,7 @@ async def restore(
                 sequence, epoch + 1, keeps_shares=False, lossless=lossless, redone=since
             )
             restored.redone_totals = {one.campaign: one.total for one in redone if one.total}
+            restored.at = time.time()
             link = frames.encode_link(history.head.digest, restored)
             digest = frames.digest_of(link)
             head = Head(generation, epoch, sequence, digest, roster.digest, generation)

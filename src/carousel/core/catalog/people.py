@@ -57,8 +57,8 @@ class People(msgspec.Struct):
                 self.deletes.append((record.campaign, record.superseded, record.through))
                 del self.deletes[:-MAX_DECISIONS]
 
-    def restored(self) -> None:
+    def restored(self, at: float) -> None:
         """Any token may have been revoked in the part of the log that a backup lacks."""
         latest_at = self.decisions[-1].at if self.decisions else 0
         for token in self.valid().values():
-            token.revoked_at = max(latest_at, token.issued_at)
+            token.revoked_at = at or max(latest_at, token.issued_at)  # old logs have no time

@@ -739,7 +739,7 @@ class Catalog:
         self.site.restored_floor, self.site.learned_doubt_bytes = record.floor, 0
         self.site.learned_bytes = None if record.keeps_shares else 0
         self.site.learned_edition, self.site.sharing_edition = 0, record.floor
-        self.site.people.restored()
+        self.site.people.restored(record.at)
         for campaign in self.campaigns:
             campaign.facts.floor = record.floor
             if not record.lossless:
