@@ -123,3 +123,14 @@ def test_pilots_that_leave_while_tape_is_slow_have_not_died():
     farm.life_s, farm.has_files = float("inf"), True
     farm.run(2 * EVERY_S, wanted=400)
     assert len(farm.started) == 50
+
+
+def test_pilots_that_idle_out_while_a_later_sweep_waits_have_not_died(caplog):
+    """Such a sweep wants a slot only while the pool has none."""
+    farm = Farm()
+    farm.life_s, farm.has_files = IDLE_S, False
+    farm.run(EVERY_S, wanted=1)
+    for _ in range(10):
+        farm.run(IDLE_S, wanted=0)
+        farm.run(EVERY_S, wanted=1)
+    assert farm.submitted == 11 and "died young" not in caplog.text

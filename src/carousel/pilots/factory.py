@@ -39,7 +39,7 @@ class Factory:
         self._window = FIRST_WINDOW
         self._pause_s, self._paused_until = 0.0, -math.inf
         self._busy_at = -math.inf  # when the pool last ran a task
-        self._starved_at = -math.inf  # when its slots last waited for tape
+        self._starved_at = -math.inf  # when it last had slots with nothing to do
         self._surplus_since = math.inf
 
     def step(self, now: float, pool: PoolStatus) -> None:
@@ -66,7 +66,7 @@ class Factory:
         sound = {pilot.id: pilot for pilot in listed if pilot.id not in broken}
         self._cores = listed[-1].cores if listed else self._cores
         self._busy_at = now if pool.busy else self._busy_at
-        if pool.busy < min(pool.slots, pool.wanted_slots) and not pool.quarantined + pool.drained:
+        if pool.busy < pool.slots and not pool.quarantined + pool.drained:
             self._starved_at = now
         dead = dict(broken)
         for job, since in list(self._unproven.items()):
