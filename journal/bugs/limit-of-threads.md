@@ -30,3 +30,8 @@ With limits of 22, 30 and 34 the buffer now empties, and with 46 no draft stays.
 
 The tests of power cuts turn the native modules off, and passed with the fsync taken out of either. `storage/test_node_system_calls.py` now reads the calls with `strace`, and fails for both.
 The real modules were right: nodes on ext4 that was shut down with no flush, under load, kept every committed output.
+
+## A worker at its limit
+
+A worker took Python's "can't start new thread" for an unforeseen error, which uses one of the task's retries. It now counts as the machine's fault, like a failed `fork`.
+A command that itself fails for want of a thread still looks like any other failure.

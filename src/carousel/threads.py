@@ -32,6 +32,11 @@ class Threads(ThreadPoolExecutor):
                 raise
 
 
+def is_shortage(error: Exception) -> bool:
+    """Say whether a thread could not be started. Python has no class for that error."""
+    return isinstance(error, RuntimeError) and str(error) == "can't start new thread"
+
+
 @functools.cache
 def _warn_once() -> None:
     log.warning("no more threads can be started, so work waits: raise `ulimit -u` or TasksMax")

@@ -201,6 +201,7 @@ async def test_only_the_tasks_own_faults_are_failures(site, error, outcome):
     ("error", "outcome"),
     [
         (RecursionError(), "failed"),
+        (RuntimeError("can't start new thread"), "worker"),
         (NoResult("failed", "\udcff", "\udcff"), "failed"),
     ],
 )

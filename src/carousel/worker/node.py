@@ -46,6 +46,7 @@ from carousel.protocol.worker import (
 )
 from carousel.storage.client import StorageClient
 from carousel.storage.patience import Patience
+from carousel.threads import is_shortage
 from carousel.worker.job import Job, NoResult, Output, Runner
 from carousel.worker.offers import Offers
 from carousel.worker.sharing import Key, worth_sharing
@@ -591,6 +592,8 @@ def _within(needs: Resources, limits: Resources) -> bool:
 
 def _blame(error: Exception) -> NoResult:
     """An attempt shares no state with the others, so whatever it raises ends only itself."""
+    if is_shortage(error):
+        return NoResult("worker", "no thread can be started", "raise `ulimit -u` or TasksMax")
     if not isinstance(error, CarouselError | OSError):
         log.error("an attempt has met an unforeseen error", exc_info=error)
         # It uses a retry: a task that draws it on every worker must be held in the end.
