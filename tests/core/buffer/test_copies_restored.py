@@ -12,7 +12,7 @@ from carousel.protocol import listing
 from carousel.protocol.base import first_id
 from carousel.protocol.storage import Sharing, StorageHello
 from tests.support.changing_sites import correct
-from tests.support.expected_failures import known
+from tests.support.expected_failures import known, need
 from tests.support.restores import last_orders
 from tests.support.scheduler import Site, each, inventory, task_table, tidy
 
@@ -156,6 +156,17 @@ def test_unchanged_files_outlast_the_restore_of_a_correction_that_was_undone():
         site.restore(backup)
         site.wait(1_000)
     assert len(before.keys() & site.staged().keys()) == 19
+
+
+@known("journal/bugs/restore-deletes-claimed-files.md")
+def test_unchanged_files_outlast_a_restore_that_forgets_corrections_in_over_64_places():
+    site, backup = staging(200)
+    correct(site, tidy(200), [0, *range(2, 192, 3)])  # 65 places, the nearest on each side of 1
+    site.wait(1_000)
+    need(len(before := site.staged()) == 20)
+    site.restore(backup)
+    site.wait(2_000)
+    assert 1 not in {before[copy] for copy in before.keys() - site.staged().keys()}
 
 
 def test_files_from_before_another_restore_outlast_a_second_one_of_the_same_backup():
