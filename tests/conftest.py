@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from aiohttp import web_app
 
 from carousel.config import Site
 from tests.support.disks import Disks
@@ -47,6 +48,13 @@ def no_hidden_failure(request, caplog) -> Iterator[None]:
         assert not [
             x.exc_text for x in logged if x.name == "carousel.coordinator.troubles" and x.exc_info
         ]
+
+
+@pytest.fixture(autouse=True, scope="module")
+def no_server_kept() -> Iterator[None]:
+    """aiohttp caches its last 1,024 handlers, which keep stopped servers and their pipes."""
+    yield
+    web_app._cached_build_middleware.cache_clear()
 
 
 @pytest.fixture

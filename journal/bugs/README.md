@@ -37,6 +37,7 @@ Names that begin with `r` and a number were known from earlier entries.
 
 | entry | about |
 | --- | --- |
+| [pipes-left-open](pipes-left-open.md) | A `Client` that was dropped unclosed kept its threads and descriptors. Its loop now stops |
 | [cpu-time-omits-children](cpu-time-omits-children.md) | A task's CPU time omitted the children of a process that ignored `SIGCHLD`. The tracer now adds up each process's own |
 | [tape-service-grows](tape-service-grows.md) | The tape service seemed to leak. It was garbage that awaited its collection |
 | [slow-follower-leads-etcd](slow-follower-leads-etcd.md) | A follower with a slow link stopped commits for 20 s, if its member led etcd. It now gives that lead up |

@@ -41,6 +41,20 @@ def test_the_next_client_takes_over_and_the_closed_one_stays_closed(site):
             first.hooks()
 
 
+def test_a_client_that_is_dropped_unclosed_leaves_no_thread(site):
+    thread, _ = Client(site.folder).hooks()
+    thread.join(PATIENCE_S)
+    assert not thread.is_alive()
+
+
+def test_a_closed_client_that_is_dropped_does_not_stop_its_successor(site):
+    with Client(site.folder) as first:
+        used = first.hooks()
+    with Client(site.folder) as second:
+        del first
+        assert second.hooks() == second.hooks() == used
+
+
 def test_a_new_token_is_used_at_once(site):
     thread, role = call(site)
     security.token_path(site, "operator").rename(security.token_path(site, "personal"))

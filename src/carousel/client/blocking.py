@@ -68,6 +68,8 @@ class Client:
         self._loop, self._pid = Loop.take(site, patience_s), os.getpid()
         self._client, self._closed = self._loop.client, threading.Lock()
         self.site, self._patience_s = self._client.site, patience_s
+        self._if_dropped = weakref.finalize(self, self._loop.abandon)
+        self._if_dropped.atexit = False  # other handlers may still call it then
 
     def __enter__(self) -> Self:
         return self
@@ -81,6 +83,7 @@ class Client:
             for leases in list(self._leases):
                 leases.close()
             if self._closed.acquire(blocking=False):
+                self._if_dropped.detach()
                 self._loop.leave()
 
     def _require_callable(self, call: Coroutine[Any, Any, object] | None = None) -> None:

@@ -99,6 +99,11 @@ class Loop:
         self._loop.call_soon_threadsafe(self._loop.stop)
         self._thread.join()
 
+    def abandon(self) -> None:
+        """Stop it without waiting, since the garbage collector may call this on any thread."""
+        if self._thread.is_alive():  # in a forked process it is not
+            self._loop.call_soon_threadsafe(self._loop.stop)
+
     def _expire(self, turn: int) -> None:
         with suppress(ValueError):  # it has just been taken
             if self._idle and turn == self._turn:
