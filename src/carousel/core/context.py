@@ -86,7 +86,7 @@ class Scheduling(Part, Protocol):
         """Return how many more bytes of outputs the campaign's group may commit."""
 
     def crowded_out(self, campaign: int) -> bool:
-        """Whether a queued campaign would not fit beside the others even in an empty buffer."""
+        """Whether a queued campaign would not fit beside the others once the buffer had drained."""
 
     def deleting_for(self, campaign: int) -> Collection[int]:
         """The nodes that have yet to answer a delete of a file which the campaign claims."""

@@ -185,7 +185,8 @@ class Scheduler(Observed):
 
     def crowded_out(self, campaign: int) -> bool:
         queue = self.queues.all[campaign]
-        return self.entrance.is_crowded_out(queue) or campaign in self.replanner.crowded_out
+        by_plan = campaign in self.replanner.crowded_out or campaign in self.replanner.behind_paused
+        return by_plan or self.entrance.is_crowded_out(queue)
 
     def deleting_for(self, campaign: int) -> set[int]:
         readers, queue = self.queues.readers, self.queues.all[campaign]

@@ -261,6 +261,17 @@ def test_a_paused_step_that_keeps_a_redo_out_is_named_and_may_yield():
     ends_whole(site, tasks)
 
 
+def test_resume_says_at_once_that_a_paused_step_keeps_a_redo_out():
+    site, tasks = redo_that_does_not_fit()
+    site.wait(500)
+    site.tell("fix", "suspend")
+    asked_at = site.now
+    assert "is queued" in site.tell("fix", "resume").message
+    assert site.now < asked_at + 5
+    site.tell("reco", "resume")
+    ends_whole(site, tasks)
+
+
 def test_riders_keep_no_file_once_the_step_has_given_it_up():
     site, tasks = redo_that_does_not_fit(seconds=300)
     site.command(Limit(drives=0))

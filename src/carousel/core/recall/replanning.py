@@ -75,6 +75,7 @@ class Replanner:
         self.crowded_out: dict[int, int] = {}
         self.choice = Choice(0)
         self._in_the_way: dict[int, frozenset[int]] = {}  # likewise
+        self.behind_paused = frozenset[int]()  # likewise: they lack room that will not drain
         self._found_blockers = False
         self._weighed: frozenset[int] = frozenset()  # the campaigns that might have been in it
         self._answers: list[Callable[[], None]] = []  # to those retries, after the next plan
@@ -94,6 +95,7 @@ class Replanner:
 
     def replan(self) -> None:
         self._stale, self.crowded_out, self._in_the_way = True, {}, {}
+        self.behind_paused = frozenset()
         self._admission.review(recount=True)
 
     def advance(self) -> None:
@@ -407,6 +409,9 @@ class Replanner:
         self.choice, self._obstacles = sharing.choice, None
         self._in_the_way, self._weighed = proposal.in_the_way, begun.yielding
         self.entrance.left_out = proposal.left_out
+        lasts = begun.drained and not (self._stale or begun.yielding or begun.unheard or in_the_way)
+        paused = any(queue.campaign.facts.paused for queue in self._queues.swept.values())
+        self.behind_paused = proposal.left_out if lasts and paused else frozenset()
         self._found_blockers = any(proposal.in_the_way.values())
         admission, plan = self._admission, proposal.progress.plan
         on_disk = np.r_[self._buffer.files(), self._unstaged()]
