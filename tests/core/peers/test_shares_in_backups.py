@@ -6,6 +6,7 @@ from carousel.core.catalog.records import RestoredFromBackup
 from carousel.protocol.base import first_id
 from carousel.protocol.commands import ChangeNode
 from carousel.protocol.storage import StorageHello
+from tests.support.expected_failures import known
 from tests.support.node_faults import bring_back
 from tests.support.restores import restore, roomy_site
 from tests.support.scheduler import Site
@@ -55,3 +56,16 @@ def test_a_node_that_is_still_destroyed_costs_no_room():
     site.wait(100)
     restore(site)
     assert shares(site)[:3] == [13.333] * 3
+
+
+@pytest.mark.parametrize("forgetful", [None, pytest.param("s1", marks=known("a known issue"))])
+def test_only_the_share_of_the_node_that_is_away_stays_unused(forgetful):
+    site = roomy_site()
+    site.nodes.storage["s4"].kill(site.now)
+    site.catalog.apply(RestoredFromBackup(site.now, first_id(3)))
+    site.fail_over()
+    for _, hello in site.nodes.wire.sent:
+        if isinstance(hello, StorageHello):
+            hello.last_share_bytes = None if hello.name == forgetful else hello.share_bytes
+    site.wait(1_000)
+    assert sum(shares(site)[:3]) == 30

@@ -228,6 +228,17 @@ async def test_a_release_that_a_front_swallows_is_made_again_where_that_is_safe(
     assert rehearsal.leftovers(rig.journal)["pins_left"] == left
 
 
+@known("on EOS it is not safe to repeat a release that may have arrived")
+async def test_the_pins_of_a_release_that_never_reached_eos_are_released(tmp_path, monkeypatch):
+    front = Front(monkeypatch, lambda r: 502 * bool(front.refused or "/release/" in r.path))
+    async with connected(tmp_path, "eos", **ONE_FILE) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+        await until(lambda: recorded(rig) == ["release_reply_lost"])
+        front.refuse = lambda request: None
+        await rig.check_bytes(rig.recall(2, "T1"))
+    assert not rig.remote.pinned()
+
+
 @known("only the lost reply has the request's id, and the API lists no requests")
 async def test_the_pins_of_a_stage_with_no_reply_are_released(tmp_path):
     async with connected(tmp_path, "eos", [SMALL]) as rig:
