@@ -27,3 +27,4 @@ A trial now begins with an empty echo. If too few answer that, the rival is soug
 Skipping the trial altogether was rejected, since a slow leader that alone cannot reach one follower must still hand over. Longer pauses would have left the first trials' seconds.
 
 With four engines committing and a `submit` of 30 kB every 0.3 s, the commits in the 4 s from 10 s after the kill rose from 5 and 5 to 233 and 156 (a follower killed, and the leader).
+A second run gave 226 and 41. One gap remains, of 3 to 10 s in those four tries, while the slow link is noticed and a leader is elected over it.
