@@ -57,6 +57,12 @@ of tasks that would have levelled off. One long system call (`MAP_POPULATE`, the
 `dd if=/dev/zero bs=300M count=1 | wc -c` commit short. Now each halted thread is looked at where it stops. Unless that is outside any system call, in one of a few that are known to be safe, or in a read or write of a file on disk, the attempt is handed back.
 From its third start a task is not halted, so that it cannot be handed back for ever. The same tester had 600 MB of shared memory counted as 1.98 GB, from shares that were 2 s old. They are now read afresh before any stop.
 
+**No task is killed on an estimate.** That was not the last false kill. The shepherd's own went by the sum of its processes' growth, so 1.2 GB of shared memory that eight untraced processes read "used 2.46 GB", in 8 of 8 runs.
+Now a sum of sizes only says when to measure, and both the worker and the shepherd kill on `footprint.weigh`. Adding up proportional sizes is not enough for that: the processes are read in turn, so a parent that is read
+before its children map its pages counts them whole, and they count them again. What a process maps or lets go during the measurement is therefore left out. The shepherd skips the 30 ms a GB if one process alone is too large.
+Counting only anonymous pages was the other option, but would miss one `MAP_POPULATE` of shared memory. The price: the shepherd has no measurement from before the halt, and takes the sum of sizes for it. So in a task that already shares much,
+one long system call is left to the worker's next look. Where the kernel gives no proportional sizes (before Linux 5.3, or for a privileged process), a process still counts whole.
+
 The lab's `pilots 1`, which had lost a pilot in each of its last two runs, peaked at 851 MB, where the mark is 840.
 With the worker stopped by `SIGSTOP`, neither one nor three tasks of 400 MB get there under a limit of 400 MB. Before, nothing stopped them.
 With two tasks of 600 MB and two of 150 MB under 1 GB, on two cores beside six busy loops, three alternating runs peaked at 892, 891 and 889 MB, and the old guard's at 817, 874 and 832. So that scene does not show a gain:

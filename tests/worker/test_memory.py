@@ -51,6 +51,18 @@ open(turns[place + 1], "w")
 if place < 5:
     os.wait()
 """
+# Eight processes read the same 100 MB of shared memory, a little at a time.
+READS = """
+import mmap, os, time
+shared = mmap.mmap(-1, 10**8)
+is_parent = all(os.fork() for _ in range(7))
+for at in range(0, 10**8, 10**6):
+    shared.find(b"x", at, at + 10**6)
+    time.sleep(0.005)
+time.sleep(0.3)
+for _ in range(7 * is_parent):
+    os.wait()
+"""
 
 
 @pytest.mark.parametrize("flags", [["--slots", "3", "--memory", "600MB"]])
@@ -102,11 +114,11 @@ def test_a_function_is_blamed_only_in_a_process_of_its_own(number, outcome):
     assert greediest({0: job}, [9_900])[1].outcome == outcome
 
 
-async def run_while_the_worker_is_paused(pilot, tmp_path, code, count=1):
+async def run_while_the_worker_is_paused(pilot, tmp_path, code, count=1, **options):
     """Return once each command has ended or stands still. The worker might wait so for a core."""
     script = 'touch $0/up$$; until [ -e $0/go ]; do sleep 0.02; done; "$1" -c "$2" && touch $0/past'
     command = "sh", "-c", f"{script}; echo", str(tmp_path), sys.executable, code, ">", "x"
-    pilot.assign(*command, count=count)
+    pilot.assign(*command, count=count, **options)
     await until(lambda: len(list(tmp_path.glob("up*"))) == count)
     shells = [int(path.name[2:]) for path in tmp_path.glob("up*")]
     pilot.process.send_signal(signal.SIGSTOP)
@@ -197,3 +209,26 @@ async def test_pages_that_have_become_shared_since_the_last_close_look_count_onc
             seen.append((await gauge.look_closely([root.pid])).by_root[root.pid])
             root.stdin.write(b"\n")
     assert len(seen) == 2 and 10**8 < max(seen) < 1.5 * 10**8
+
+
+@pytest.mark.parametrize("flags", [["--slots", "1", "--memory", "500MB"]])
+async def test_a_shepherd_does_not_kill_for_pages_that_many_processes_read(pilot, tmp_path):
+    await run_while_the_worker_is_paused(pilot, tmp_path, READS, trace_processes=False)
+    await until(lambda: pilot.told("results") + pilot.told("ended"))
+    assert not pilot.told("ended")
+
+
+@pytest.mark.parametrize(("before", "after"), [({1}, {1, 2}), ({1, 2}, {2})])
+async def test_pages_that_change_hands_during_a_close_look_count_once(monkeypatch, before, after):
+    def read(pid, file):
+        kib = 100 * (pid in holders)
+        text = f"RssShmem: {kib} kB\nPss_Shmem: {kib // len(holders)} kB\n"
+        if (pid, file) == (1, "smaps_rollup"):
+            holders[:] = after
+        return b"0 " * 7 if file == "stat" else text.encode()
+
+    holders = list(before)
+    monkeypatch.setattr(proc, "read", read)
+    monkeypatch.setattr(proc, "family_of", lambda _: [0, 1, 2])
+    (gauge := memory.Gauge(None)).look()
+    assert await gauge.look_closely([0]) == (100 << 10, {0: 100 << 10})

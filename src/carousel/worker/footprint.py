@@ -3,10 +3,19 @@
 import contextlib
 import os
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from carousel.worker import proc
 
 FORKED_WITHOUT_EXEC = 0x40  # among a process's flags
+
+
+class Weight(NamedTuple):
+    """One process's memory in bytes."""
+
+    resident: int
+    own: int
+    sure: int  # of its own, what no other process's weight holds too
 
 
 def resident_bytes(pid: int) -> int:
@@ -33,12 +42,37 @@ def own_bytes(pid: int) -> int:
     return found or resident_bytes(pid)
 
 
+def weigh(pids: Iterable[int]) -> dict[int, Weight]:
+    """Measure running processes closely, as is needed before any is killed for its memory.
+
+    They are read in turn, so pages that one maps or lets go meanwhile could count twice. Those are
+    not `sure`.
+    """
+    mapped, read, weights = {}, {}, {}
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            mapped[pid] = _shmem_bytes(pid)
+    for pid, before in mapped.items():
+        with contextlib.suppress(OSError, IndexError):
+            if own := own_bytes(pid):
+                read[pid] = own, resident_bytes(pid), max(_shmem_bytes(pid) - before, 0)
+    for pid, after in sizes(read).items():
+        own, resident, gained = read[pid]
+        sure = min(own - gained - max(resident - after, 0), after)
+        weights[pid] = Weight(resident, own, max(sure, 0))
+    return weights
+
+
 def raised_peak(peak_bytes: int, pids: list[int]) -> int:
     """Return the peak, or what these processes now hold together if that is more."""
     with contextlib.suppress(OSError, IndexError):
         if len(pids) > 1 and sum(map(resident_bytes, pids)) > peak_bytes:
             return max(sum(map(own_bytes, pids)), peak_bytes)
     return peak_bytes
+
+
+def _shmem_bytes(pid: int) -> int:
+    return _sum_of(proc.read(pid, "status"), b"RssShmem:")
 
 
 def _may_be_vforked(pid: int) -> bool:

@@ -85,8 +85,16 @@ class Growth:
         # Only a KILL interrupts one long system call, such as the `read` of a whole file.
         unchecked_bytes = sum(sizes.get(pid, then) - then for pid, then in self._halted.items())
         if 0 < self._room.spare_bytes < unchecked_bytes:
-            reaping.kill(sizes)
-            raise self._out_of_memory(sum(sizes.values()))
+            self._kill_if_over(sum(sizes.values()) - unchecked_bytes + self._room.spare_bytes)
+
+    def _kill_if_over(self, most_bytes: int) -> None:
+        """Measure the command first: a sum of sizes counts a shared page once for each reader."""
+        used_bytes = max(self._sizes.values())
+        if used_bytes <= most_bytes:
+            used_bytes = sum(weight.sure for weight in footprint.weigh(self._sizes).values())
+        if used_bytes > most_bytes:
+            reaping.kill(self._sizes)
+            raise self._out_of_memory(used_bytes)
 
     def _out_of_memory(self, used_bytes: int) -> NoResult:
         if used_bytes <= self._order.memory_bytes:

@@ -154,7 +154,7 @@ class Gauge:
         if self._group:
             return machine.group_bytes(self._group)
         self._read_sizes()
-        return self._total(self._sizes)
+        return sum(self._estimates().values())
 
     @property
     def is_exact(self) -> bool:
@@ -165,33 +165,27 @@ class Gauge:
         """Give the parts of the last `look`, which may also be too high."""
         if self._group:
             self._read_sizes()
-        return self._use(roots)
+        return self._use(roots, self._estimates())
 
     async def look_closely(self, roots: Collection[int]) -> Use:
-        """Count each shared page once. For that the kernel goes through all pages."""
+        """Count no page twice. For that the kernel goes through all pages."""
         began = time.monotonic()
-        await asyncio.to_thread(self._read_shares)
+        weights = await asyncio.to_thread(footprint.weigh, self._sizes)
+        self._shared = {pid: max(x.resident - x.own, 0) for pid, x in weights.items()}
         self._shared_until = began + max(REST_FACTOR * (time.monotonic() - began), MOST_GAP_S)
-        return self._use(roots)
+        return self._use(roots, {pid: weight.sure for pid, weight in weights.items()})
 
-    def _use(self, roots: Collection[int]) -> Use:
-        by_root = {root: self._total(proc.family_of(root)[1:]) for root in roots}
-        total_bytes = machine.group_bytes(self._group) if self._group else self._total(self._sizes)
+    def _use(self, roots: Collection[int], parts: dict[int, int]) -> Use:
+        by_root = {
+            root: sum(parts.get(pid, 0) for pid in proc.family_of(root)[1:]) for root in roots
+        }
+        total_bytes = machine.group_bytes(self._group) if self._group else sum(parts.values())
         return Use(total_bytes, by_root)
 
-    def _total(self, pids: Iterable[int]) -> int:
-        return sum(max(self._sizes.get(pid, 0) - self._shared.get(pid, 0), 0) for pid in pids)
+    def _estimates(self) -> dict[int, int]:
+        return {pid: max(n - self._shared.get(pid, 0), 0) for pid, n in self._sizes.items()}
 
     def _read_sizes(self) -> None:
         self._sizes = footprint.sizes(proc.family_of(os.getpid()))
         if time.monotonic() > self._shared_until:
             self._shared = {}
-
-    def _read_shares(self) -> None:
-        """Read the sizes again with them. Parents come first, so an exec meanwhile adds nothing."""
-        pids, self._sizes, self._shared = self._sizes, {}, {}
-        for pid in pids:
-            with contextlib.suppress(OSError, IndexError):
-                if own_bytes := footprint.own_bytes(pid):
-                    self._sizes[pid] = size_bytes = footprint.resident_bytes(pid)
-                    self._shared[pid] = max(size_bytes - own_bytes, 0)
