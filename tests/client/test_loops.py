@@ -81,3 +81,14 @@ def test_a_thread_that_nobody_takes_over_ends(site, monkeypatch):
     monkeypatch.setattr(loops, "_left_at", float("inf"))
     thread, _ = call(site)
     eventually(lambda: not thread.is_alive())
+
+
+async def test_an_answer_from_the_remembered_leader_makes_the_next_outage_worth_waiting_for(site):
+    async def answer(url):
+        return url
+
+    async with AsyncClient(site.folder) as client:
+        client._transport._leader = "the leader"
+        client.begin_anew()
+        assert await client._transport.with_leader(answer) == "the leader"
+        assert client._transport.has_answered

@@ -107,7 +107,8 @@ class Transport:
                     kept_s = DETOUR_KEPT_S if url.endswith(wire.THROUGH) else LEADER_KEPT_S
                     self._leader_until = time.monotonic() + kept_s
                 sent_at = time.monotonic()
-                return await self._watched(attempt, url)
+                result, self.has_answered = await self._watched(attempt, url), True
+                return result
             except (Unavailable, TooFast) as error:
                 self._leader = None
                 # A leader had it for a while, so this is another outage.
