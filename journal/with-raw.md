@@ -137,7 +137,8 @@ A queued step lets its parent free files, which are then read twice: 4 to 6 of 4
 no mistake about room can make this wait a gridlock. Where the parent fills the buffer first, it runs, and some files are read twice.
 
 A second tester found that this wait could last its whole 30 minutes beside idle slots. If the shared file is also one of the parent's inputs, it is read at the parent's pace, and the parent had used up its budget.
-The parent now does not wait for a file that it reads itself.
+Not waiting for a file that the parent reads itself cured one scene. The tester then got the same stall through a third campaign's pairs, and through two productions that read each other's shared files.
+So a parent waits only for files that none but suppliers read, whose pace it cannot set.
 
 The tester's four scenes hold on real processes. `tests/core/steps/test_raw_shared.py` has them in virtual time, and the walk of the riders draws shared files and redos of suppliers too.
 

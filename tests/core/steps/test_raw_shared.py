@@ -78,10 +78,12 @@ def test_a_corrected_shared_file_gets_room_and_stops_no_stranger(tasks):
     ends(site)
 
 
-def test_the_parent_does_not_wait_for_a_shared_file_that_is_read_at_its_own_pace():
+@pytest.mark.parametrize("width", [1, 2])
+def test_the_parent_does_not_wait_for_a_shared_file_that_is_read_at_its_own_pace(width):
+    """It reads the file itself, or another campaign's task links that to one of its files."""
     site = Works(table=TABLE, shares=(7, 7, 7), drives=1)
-    site.head("calib", each(range(FILES)), seconds=1)
-    site.head("other", each(range(FILES)), seconds=1)
+    site.head("calib", each(range(FILES + 1 - width)), seconds=1)
+    site.head("other", groups(range(FILES), width), seconds=1)
     site.step("reco", "calib", {"with_raw": True, "shared": [f"/raw/{FILES - 1}"]})
     site.command(HoldCartridge(cartridge="T1"))
     site.wait(300)

@@ -181,8 +181,8 @@ class Production:
         stopped = supplier.facts.phase > Phase.ACTIVE or (queue.live and queue.stalled)
         sizes = context.catalog.files.size[unread := files[~self._buffer.counted[files]]]
         readers = self._queues.readers.of(unread, 1) if self._queues.readers else ()
-        if any(context.catalog.campaigns[it].root is reader.step.parent for it, _, _ in readers):
-            return None  # such a file is read at the parent's own pace
+        if not all(context.catalog.campaigns[it].root.supplies for it, _, _ in readers):
+            return None  # it is read at the pace of its other readers, which may be the parent's
         gaps = (store.room_bytes - store.used_bytes for store in self._buffer.stores)
         if stopped or not queue.open_tasks or (len(sizes) and sizes.max() > max(gaps, default=0)):
             return None
