@@ -65,6 +65,8 @@ class Course:
         self.spare_stakes_bytes = math.inf  # below their limit; endless until they are weighed
         self._draining: frozenset[int] = frozenset()  # to look at again when their queues run dry
         self.counted_bytes, self._settled = progress.booked_bytes, (-1, -1)
+        self._lowest_bytes = math.inf  # of the stakes, since they passed their limit or grew
+        self._backfired = False  # they grew under relief, whatever it was reckoned to free
         self._stakes_bytes = self._least_stakes_bytes = self._early_price = 0.0
         self._coming_bytes = 0.0  # what the guard will grant once the started tasks are done
         if starts:
@@ -310,13 +312,27 @@ class Course:
         seen, batch_bytes = (self.progress.booked_bytes, self._buffer.used_bytes), self._batch_bytes
         moved_bytes = abs(seen[0] - self._settled[0]) + abs(seen[1] - self._settled[1])
         starter.obey(self._ceiling(starter))
+        self._judge_relief(starter)
         under_way = bool(starter.relief or starter.due or self.progress.debts)
         if self.spare_stakes_bytes < 0 and moved_bytes > under_way * batch_bytes / 2:
             self._settled = seen
             coming_bytes = self._coming_bytes
             if self.guard:
                 coming_bytes = max(coming_bytes, self.guard.headroom_bytes(room_bytes))
+            coming_bytes = -math.inf if self._backfired else coming_bytes
             starter.seek_relief(self.filters, self.survey.toll_bytes, coming_bytes, batch_bytes / 2)
+
+    def _judge_relief(self, starter: Starter) -> None:
+        """It counts on parts of files, and only whole ones go. So it can add stakes without end,
+        and so can doing without it. Whichever lets them grow gives way to the other.
+        """
+        if self.spare_stakes_bytes >= 0:
+            self._lowest_bytes, self._backfired = math.inf, False
+            return
+        self._lowest_bytes = min(self._lowest_bytes, self._stakes_bytes)
+        if self._stakes_bytes > self._lowest_bytes + self._batch_bytes / 2:
+            self._backfired, starter.relief = not self._backfired, []
+            self._lowest_bytes = self._stakes_bytes
 
     def _ceiling(self, starter: Starter) -> Ceiling:
         progress, room_bytes = self.progress, self._buffer.extent_bytes

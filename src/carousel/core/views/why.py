@@ -404,7 +404,8 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
         return room.too_small(context, of, queue)
     if admission.frozen and queue.id not in admission.exempt:
         return Why(limit="buffer", message="reads wait while the buffer drains for a new plan")
-    if admission.lack is Lack.ROOM:
+    account = admission.budgets.accounts.get(queue.id)
+    if admission.lack is Lack.ROOM or (account and account.charge > account.window):
         message = (
             f"drives wait for room: {size(of.buffer.used_bytes)} of {size(of.buffer.room_bytes)} "
             "is in use"
