@@ -78,12 +78,10 @@ def test_a_corrected_shared_file_gets_room_and_stops_no_stranger(tasks):
     ends(site)
 
 
-@pytest.mark.parametrize("width", [1, 2])
-def test_the_parent_does_not_wait_for_a_shared_file_that_is_read_at_its_own_pace(width):
-    """It reads the file itself, or another campaign's task links that to one of its files."""
+def test_the_parent_does_not_wait_for_a_shared_file_that_is_read_at_its_own_pace():
     site = Works(table=TABLE, shares=(7, 7, 7), drives=1)
-    site.head("calib", each(range(FILES + 1 - width)), seconds=1)
-    site.head("other", groups(range(FILES), width), seconds=1)
+    site.head("calib", each(range(FILES)), seconds=1)
+    site.head("other", each(range(FILES)), seconds=1)
     site.step("reco", "calib", {"with_raw": True, "shared": [f"/raw/{FILES - 1}"]})
     site.command(HoldCartridge(cartridge="T1"))
     site.wait(300)
@@ -91,3 +89,13 @@ def test_the_parent_does_not_wait_for_a_shared_file_that_is_read_at_its_own_pace
     site.wait(900)
     assert site.status("calib").committed
     site.settle()
+
+
+def test_the_parent_does_not_wait_for_a_shared_file_that_a_third_campaign_reads():
+    site = Works(table=TABLE, shares=(40, 40, 40))
+    site.command(HoldCartridge(cartridge="T2"))
+    site.head("calib", each(range(FILES)))
+    site.head("pairs", [[0, SHARED]])
+    site.step("reco", "calib", READING)
+    site.wait(500)
+    assert site.status("calib").committed
