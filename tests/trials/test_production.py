@@ -15,6 +15,7 @@ from tests.trials.checks import Violation
 from tests.trials.production import ProductionTrial
 
 MAX_SEEDS = 100
+FIRST_SEED = 37  # the search goes round from here, since the first seeds are slow and catch little
 SMALL = ["split"]
 
 
@@ -112,7 +113,8 @@ def broken_rule(seed, faults):
 def test_a_planted_bug_is_caught(monkeypatch, plant, faults, rules):
     with monkeypatch.context() as patch:
         plant(patch)
-        seed = next((s for s in range(MAX_SEEDS) if broken_rule(s, faults) in rules), None)
+        seeds = np.roll(range(MAX_SEEDS), -FIRST_SEED).tolist()
+        seed = next((s for s in seeds if broken_rule(s, faults) in rules), None)
     assert seed is not None
     assert broken_rule(seed, faults) is None, "the seed fails without the bug too"
 
