@@ -21,8 +21,8 @@ A small scene shows the same: a chain of 999 tasks, a buffer of 100 files, and 6
 | **That, and a ceiling** | 1,105 | 40 to 45% |
 | Also without the rule that changed method when relief backfired, and with small campaigns overtaking | not run | 51 to 54% |
 
-The ceiling counts whole files: what a task would leave on disk, less what it frees. It binds due tasks, relief, lists, visits and requests alike. So it replaces the rule that judged relief by its result.
-Site 2382, for which that rule was made, ends in 24.53 days with or without it. Site 2338, which clogged under small changes, ends in 32.06.
+The ceiling counts whole files: what a task would leave on disk, less what it frees. It binds due tasks, relief, lists, visits and requests alike.
+Site 2382 still ends in 24.53 days. Site 2338, which clogged under small changes, ends in 32.06.
 
 | Failed | On day 2 of 10021, against stakes of 61% and 53% of the drives |
 | --- | --- |
@@ -68,3 +68,16 @@ Three of the last entry's rules were switched off together on 46 fresh sites bet
 | "Short first" only among campaigns with the same pools | no site moves by 1% | Kept: the old form is no shorter, and loses 3.5% on site 2207 |
 
 One new rule was tried. A campaign whose pool has come back before might fill a third of the buffer while the pool is away, not a sixth. Of 17 sites with nights or weekends, one gained 2.3% and no other moved by 1%. It was left out.
+
+## A rule that had to come back
+
+We took the ceiling to replace the rule that judges relief by its result, and deleted that. Sites 2382 and 2338 did not need it, and 58 sites from 6000 took 0.9999 of their days with all these changes.
+That was wrong. The test of site 2032, which we had not run, failed: 24.82 days, against 23.67 with the rule. The ceiling spares a campaign that a stalled one holds up, and without that exception it took 24.08.
+
+The rule is back. The figures above for the whole design, and most in the manual, were measured without it. Of sites 6100 to 6129, it took 6107 from 57.42 to 38.95 days and 6118 from 31.53 to 31.49, and changed no other.
+It also took 6158 from 31.26 to 30.60, which is just within 3% of its rival; the manual's count still has that site as a miss.
+
+## The result on fresh sites
+
+Of sites 6100 to 6199, 13 are over 3% behind the best rival. **The target of one in twenty is far off.** The eight worst were also run on c20d9215. Seven took the same days to within 0.4%, and 6158 took 32.14.
+So these changes neither caused those misses nor cured them. Their causes were not traced. Sites 6000 to 6059 had only 3 misses in 58, and two that passed 100 CPU-seconds.

@@ -606,3 +606,195 @@ These were taken out of the manual's pages for 0.4.0, and not measured again.
 | The least peak memory that a task reports | about 20 MB |
 | A member of etcd 3.6 or later joins | sometimes 6 s later |
 | Serpentine tape, for a tenth of each cartridge | three times as long as linear; a site that reorders reads is up to 1.8 times faster |
+
+## The scheduler before the ceiling on stakes
+
+The manual gave these until [that change](a-ceiling-on-stakes.md). They come from revisions between 0.2.0 and c20d9215.
+
+### Scheduling, before the ceiling
+
+Days in the simulator, judged by the referee. They do not depend on the hardware.
+
+```sh
+python bench/schedule.py --seeds 9401 9402 9403
+python bench/schedule.py --hard --seeds 9401 9402 9403
+```
+
+Seed 9401 was used to tune the reading of linked tasks. So `joined`, `scattered`, `conditions`, `interrupted`, `latepass` and `survey` ran on 9402 to 9404.
+
+| Workload | Figure | Target | First seed | Second | Third |
+| --- | --- | --- | --- | --- | --- |
+| `helix` | days | 67.5 | 67.4 | 67.4 | 67.3 |
+| `tight` | days | 67.5 | 67.4 | 67.4 | 67.3 |
+| `late` | days | 84.8 | 83.9 | 83.6 | 83.5 |
+| `joined` | days | 67.8 | 67.4 | 67.3 | 67.3 |
+| `scattered` | days | 73.0 | 71.7 | 71.8 | 71.7 |
+| `sparse` | efficiency | 0.980 | 0.994 | 0.993 | 0.993 |
+| `busy` | efficiency | 0.970 | 0.974 | 0.974 | 0.975 |
+| `urgent` | days | 68.3 | 68.1 | 68.0 | 68.0 |
+|  | end of `skim` | 19.5 to 21.0 | 19.0 | 16.9 | 18.5 |
+| `stalled` | days | 68.0 | 67.4 | 67.4 | 67.4 |
+| `slow` | days | 68.7 | 68.0 | 68.0 | 68.0 |
+| `hold` | end of `survey` | 35.4 to 36.8 | 35.1 | 36.5 | 36.4 |
+|  | days | 77.6 to 78.9 | 78.1 | 76.7 | 76.8 |
+| `aside` | end of `reco` | 68.0 | 66.9 | 66.9 | 66.9 |
+|  | days | 77.5 | 76.9 | 76.9 | 76.8 |
+| `trickle` | days | 41.5 | 40.3 | 40.3 | 40.3 |
+| `nights` | days | 42.5 | 41.3 | 41.3 | 41.3 |
+| `outranked` | days | 42.0 | 40.3 | 40.3 | 40.3 |
+|  | end of `reco` | 31.0 | 29.7 | 29.5 | 29.6 |
+| `dominoes` | end of `reco` | 41.5 | 30.4 | 30.3 | 30.4 |
+|  | days | 44.0 | 42.9 | 42.8 | 43.1 |
+| `conditions` | end of `reco` | 27.0 | 26.3 | 26.4 | 26.4 |
+| `overlap` | end of `reco` | 17.0 | 16.2 | 16.2 | 16.3 |
+| `interrupted` | days | 16.5 | 15.9 | 15.8 | 15.1 |
+| `latepass` | end of `reco` | 18.0 | 16.5 | 16.6 | 16.6 |
+|  | days | 28.0 | 26.3 | 26.3 | 26.3 |
+| `latecomers` | mean end | 16.5 | 15.4 | 15.5 | 15.5 |
+|  | days | 41.5 | 40.9 | 41.0 | 41.1 |
+| `survey` | days | 42.0 | 40.2 | 40.1 | 40.2 |
+
+`helix` takes about 6,170 mounts, and reads each file 1.004 times. `joined` takes 9,300 to 9,600 mounts. On seed 1, `lab` takes 0.74 days and 20.
+
+### Requests, before the ceiling
+
+Thousands of [requests](../docs/requests.md) beside two productions, `reco` and the shorter `calib`. The rival's figure is in brackets. It reacts at once and keeps no shares.
+The targets are 2% behind it for `reco`, half its time for `calib`, and 10% for the waits. Seeds 1 and 12 were used to tune, and 21 of `picks`.
+
+```sh
+python bench/crowd.py picks site --seed 21
+carousel simulate site --trace ours
+python bench/model/express.py site rival
+python bench/waits.py site ours      # and likewise for the rival
+```
+
+| Workload | Seed | `reco`, days | `calib`, days | Median wait, minutes | p99 | Largest |
+| --- | --- | --- | --- | --- | --- | --- |
+| `analysis` | 21 | 6.68 (6.63) | 2.28 (6.58) | 11.9 (11.8) | 21.8 (21.6) | 32.6 (33.2) |
+|  | 22 | 6.68 (6.60) | 2.42 (6.55) | 11.9 (11.7) | 21.4 (21.5) | 35.9 (34.7) |
+|  | 23 | 6.63 (6.57) | 2.44 (6.53) | 11.9 (11.7) | 21.0 (21.4) | 28.1 (27.7) |
+|  | 31 | 6.66 (6.63) | 2.22 (6.56) | 11.8 (11.7) | 20.4 (21.0) | 29.7 (29.3) |
+| `picks` | 21 | 5.14 (5.09) | 2.30 (5.02) | 9.7 (9.4) | 20.7 (22.0) | 40.5 (50.8) |
+|  | 22 | 5.16 (5.08) | 2.24 (5.01) | 9.8 (9.4) | 27.0 (27.7) | 61.0 (62.5) |
+|  | 23 | 5.11 (5.04) | 2.37 (5.01) | 9.8 (9.4) | 27.5 (28.7) | 58.9 (62.0) |
+|  | 31 | 5.11 (5.07) | 2.40 (5.00) | 9.8 (9.3) | 19.4 (20.3) | 31.3 (32.4) |
+| `monday` | 21 | 4.40 (4.42) | 1.74 (4.31) | 47.4 (48.6) | 200 (191) | 220 (218) |
+|  | 22 | 4.38 (4.34) | 1.60 (4.31) | 37.5 (39.8) | 188 (183) | 203 (200) |
+|  | 23 | 4.42 (4.37) | 1.50 (4.31) | 44.0 (43.5) | 190 (183) | 208 (201) |
+|  | 31 | 4.40 (4.36) | 1.60 (4.30) | 42.8 (42.0) | 191 (186) | 207 (205) |
+| `deluge` | 21 | 6.19 (6.25) | 2.04 (6.18) | 12.0 (12.0) | 21.8 (22.4) | 27.8 (28.4) |
+|  | 22 | 6.17 (6.24) | 2.30 (6.19) | 11.7 (11.7) | 20.6 (20.6) | 31.9 (31.9) |
+|  | 23 | 6.18 (6.28) | 2.36 (6.23) | 11.8 (11.8) | 21.2 (21.9) | 24.5 (30.9) |
+|  | 31 | 6.21 (6.28) | 2.12 (6.19) | 11.8 (11.8) | 20.8 (21.4) | 26.0 (26.4) |
+
+The waits of `deluge` are those of the groups beside the flood. The flood's own are four to five days, within 6% of the rival's.
+No request is refused, and the referee finds no violation. The p99 stretch on `picks` is 1.8 to **2.6**, against a target of 2.
+On seed 31 and the large VM under load, `picks` takes 3.0 CPU-minutes, `analysis` 3.2, `deluge` 4.4 and `monday` **5.3**, against a target of 5.
+
+`python bench/crowd_rehearsal.py DIR` plays `analysis` on a real cluster, and kills the leader at the peak. In one run, with `--seed 21` on four cores, its 3,002 campaigns took 6.76 days against the simulator's 6.68.
+The median, p99 and largest wait were 12.9, 24.9 and 37.6 minutes, against 11.9, 21.8 and 32.8. All 1,075,701 outputs were read back.
+
+`python bench/compare.py 10000-10007` adds 300 requests, many with several inputs a task, to each of eight random sites. All finish, with no violation. The median wait for tape is 0.2 to 0.6 h.
+The longest is 1 to 8 h, but **56 h** on one site, where ten requests waited until a stalled production could run again.
+Of sites 10020 to 10025, five have a longest wait of 1 to 5 h, and **10021 [crawls](../docs/known-issues.md#waits)** and was stopped.
+
+### Yielding, before the ceiling
+
+`python bench/holdups.py hold stalled --seed 9402` sets [`--yield-after 12h`](../docs/scheduling.md#yielding). The healthy campaign of `hold` ends on day 67.70, against 67.34 with no fault.
+That of `stalled` ends on day 67.36, against 66.91, and nobody has to yield. The target is 3% and those 12 hours.
+
+### Several libraries, before the ceiling
+
+Helix's archive in [three unlike libraries](../bench/libraries.py), with 25 drives of 160 to 400 MB/s, and 40% of the datasets in two of them. A million files, on seeds 7101 to 7103, none used for tuning.
+
+```sh
+python bench/libraries.py helix scenario --seed 7101
+carousel simulate scenario --trace trace
+python bench/referee.py scenario trace
+```
+
+| Workload | Bound, days | Days | Of the bound (target 97%) |
+| --- | --- | --- | --- |
+| `helix` | 66.5 | 67.3, 67.4, 67.4 | 98.7 to 98.8% |
+| `helix --outages`: one library down for ten days, later the largest for five | 72.4 | 73.8, 73.8, 74.0 | 97.9 to 98.2% |
+| `joined` | 66.5 | 67.3, 67.4, 67.3 | 98.7 to 98.9% |
+
+If nearly every task has inputs in all three, it is slower: `joined --by-file --outages` reached 88%, in one run of 200,000 files on half the archive.
+
+### Random sites, before the ceiling
+
+`python bench/compare.py 2200-2399` runs 200 sites that mix layouts, linked tasks, pools, arrivals and sickness. Its *rivals* are
+release 0.1.0 and the policy in `bench/model`. All 200 finish, with no violation. A rival's run was cut off at 60 to 240 CPU-seconds, which left one site with none.
+
+| Days, divided by | Geometric mean | Median | 90% | Worst |
+| --- | --- | --- | --- | --- |
+| the best rival's, on each site | 0.982 | 1.000 | 1.026 | **1.13** |
+| the referee's bound | 1.13 | 1.10 | 1.28 | 1.68 |
+
+The target is at most 1.03 times the best rival on every site, and **18 sites miss it**. The worst, seeds 2247, 2202 and 2323, have linked tasks and a full buffer.
+Four rules were [chosen on these sites](mounts-and-sharers.md), and 140 of them were last run with one more, which acts only when stakes pass their limit. Of 27 fresh sites, **4 miss**.
+
+### On a real cluster, before the ceiling
+
+`carousel rehearse` at the default size, each on an 8-core VM. The target is within 3% of the simulator.
+
+| Workload | Seeds | `--time-scale` | Days | Simulated |
+| --- | --- | --- | --- | --- |
+| `trickle` | 8201 | 9,000 | 40.28 | 40.31 |
+| `interrupted` | 8201 | 4,000 | 15.46 | 15.28 |
+| `dominoes` | 8201; 8202 | 4,000 | 42.95; 43.20 | 42.93; 43.01 |
+
+At 9,000, `dominoes` is **5% late**, since [that scale](../docs/rehearsal.md#what-is-played) magnifies real latencies too much.
+
+[Helix in full](../docs/rehearsal.md#helix-in-full), with its three kills, took 67.89 days on seed 9301: **98.3%** of the bound, where the target is 99%. It committed 29 million
+tasks in 98 minutes with no violation, and the slowest removal took 33 s. That is one run, on the large VM while other work kept all its cores busy.
+
+Simulating Helix with 20 million files takes **17 CPU-minutes** on the large VM when it is busy, in one run. The target is 10. Release 0.1.0, beside it, took 21.
+
+### Baselines, before the ceiling
+
+What [other ways of reading](../docs/simulation.md#the-baselines) cost, simulated on seed 1 with
+`bench/schedule.py helix joined lab --policy POLICY`. The lists of `lab` are in no order.
+
+| Site | Policy | Days | Mounts | Reads of each file | Drives reading |
+| --- | --- | --- | --- | --- | --- |
+| `helix`, 6,000 cartridges | `window-in-step` | 84.1 | 42,840 | 1.16 | 91% |
+| | `window` | 104.5 | 57,954 | 1.44 | 91% |
+| | `window-fullest` | 107.1 | 104,867 | 1.40 | 87% |
+| | `on-demand` | 111.0 | 115,208 | 1.45 | 86% |
+| | `window-keep` | stuck on day 6.1 | | | |
+| `joined`, 6,000 cartridges | `window-in-step` | 98.3 | 69,056 | 1.32 | 89% |
+| | `window` | 109.1 | 76,420 | 1.47 | 89% |
+| | `window-fullest` | 118.0 | 156,930 | 1.49 | 83% |
+| | `on-demand` | 110.8 | 89,157 | 1.47 | 88% |
+| | `window-keep` | stuck on day 4.1 | | | |
+| `lab`, 20 cartridges | `window-in-step` | 6.16 | 1,595 | 1.39 | 16% |
+| | `window` | 6.15 | 1,594 | 1.40 | 16% |
+| | `window-fullest` | 6.13 | 1,566 | 1.40 | 16% |
+| | `on-demand` | 15.53 | 12,932 | 1.40 | 7% |
+| | `window-keep` | stuck on day 0.15 | | | |
+
+### Forecasts, before the ceiling
+
+Each [forecast](../docs/forecast.md) in `status` is held against the real end, in the simulator and with no outage. It counts
+from when 5% of a campaign has committed and its last rival has come. An error is a share of the campaign's
+whole duration, and a swing is the change between two forecasts. The target is an error of at most 10% throughout.
+
+```sh
+python bench/forecast.py --seed 9403          # 17 reference and hard workloads
+python bench/forecast.py --sites 3100 3159    # random sites
+```
+
+| Campaigns | Always within 10% | Worst error: median, largest | Largest swing | Forecasts within 10% | `plan` within 10% |
+| --- | --- | --- | --- | --- | --- |
+| workloads, over a day | **37 of 38** | 0.3%, **110%** | 18% | 97% | 5 of 5 |
+| workloads, shorter | **46 of 69** | 6.4%, **59%** | 45% | 84% | 40 of 68 |
+| random sites, over a day | **150 of 192** | 2.6%, **732%** | 732% | 84% | 26 of 43 |
+| random sites, shorter | **119 of 327** | **14%**, and three with no bound | 102% | 67% | 126 of 248 |
+
+The miss in the first row is `calib` of `nights`. On the random sites, 22 forecasts were withheld. [Part of the error is chance](forecast-errors.md).
+For Helix's 6,000 cartridges, one forecast takes 0.6 s of CPU on an 8-core VM with 3 campaigns, and 6.6 s with 100
+(`python bench/forecast_cost.py --files 4000000`).
+
+`python bench/why.py --sites 3000 3023` tries more workers in each pool, and each campaign's suspension. Of 357 answers of `why`,
+**11** leave out a remedy that gains 50% or more, and 26 name only remedies that gain under 5%.

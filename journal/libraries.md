@@ -40,7 +40,7 @@ the floor lists the copies that other libraries have on order there. That list i
 
 ## Figures
 
-[docs/performance.md](../docs/performance.md#several-libraries) has those on fresh seeds. No constant was tuned: the first run of `helix` gave 98.96%. The options that lost were not built. Each rule was switched off in turn:
+[earlier-figures](earlier-figures.md) has those on fresh seeds. No constant was tuned: the first run of `helix` gave 98.96%. The options that lost were not built. Each rule was switched off in turn:
 
 | | `helix --outages`, 200,000 files; bound 72.4 days | A small library with a tenth of its stated speed, half its files doubled; ideal 2,055 s | The same, two thirds doubled |
 | --- | --- | --- | --- |
