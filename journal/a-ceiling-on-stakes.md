@@ -72,7 +72,7 @@ One new rule was tried. A campaign whose pool has come back before might fill a 
 ## A rule that had to come back
 
 We took the ceiling to replace the rule that judges relief by its result, and deleted that. Sites 2382 and 2338 did not need it, and 58 sites from 6000 took 0.9999 of their days with all these changes.
-That was wrong. The test of site 2032, which we had not run, failed: 24.82 days, against 23.67 with the rule. The ceiling spares a campaign that a stalled one holds up, and without that exception it took 24.08.
+That was wrong. The test of site 2032, which we had not run again after the last changes, failed: 24.82 days, against 23.67 with the rule. The ceiling spares a campaign that a stalled one holds up, and without that exception it took 24.08.
 
 The rule is back. The figures above for the whole design, and most in the manual, were measured without it. Of sites 6100 to 6129, it took 6107 from 57.42 to 38.95 days and 6118 from 31.53 to 31.49, and changed no other.
 It also took 6158 from 31.26 to 30.60, which is just within 3% of its rival; the manual's count still has that site as a miss.
