@@ -56,7 +56,18 @@ The catalog, the worker and delivery were then rewritten, so 277 scripts were ru
 | 6: five of those above, and `degraded-is-zero-with-most-nodes-gone` | [no longer reach their fault](restores-and-rosters.md) |
 | 6 | did not run, since they need an older release, or another etcd, Python or XRootD |
 
+For 0.4.0 the same 277 ran once more, on `3276453f`: 244 hold, and none that held before fails. Nine say "BUG", all among those above: the five known issues, and the four that ask for another contract or set-up.
+Of the seven in `scale`, run a little earlier, four held. Two stop in their set-up, since mounts are now slowed and a move needs `--unchanged`. One [showed a real bug](bugs/shared-input-deposes-every-leader.md), now fixed.
+
+A model tester mixed pilots, groups and yielding, and found two stalls. A campaign that had yielded, or had only deferred tasks left, wanted no slots, so `carousel pilots` never sent the worker that it needed to come back.
+It now wants one. And lost outputs counted against their group's limit, which stopped the redo that would replace them.
+
 ## Tests that failed now and then
+
+`make test` on two cores, with two processes on a busy machine, showed three. A worker left its scratch folder behind if its warden had just been killed, which was a real fault. A rehearsal's `resurrect` came before there was anything to bring back,
+probably since a listing raced with the node's renames. And a test called `select` with a descriptor above 1,024.
+
+`test_a_sample_and_usage_count_all_of_a_commands_processes` allowed 1 to 3 CPU-seconds, and saw 3.5 under load, where fresh pages can be slow. It now holds the figure to within a second above what the two processes measure themselves.
 
 `test_staged_files_leave_room_on_the_disk_and_never_stop_dispatch` failed once under load. Its stand-in for the disk showed the first node's staged files to the second node too, which rightly called itself full at its next look, a second later.
 With a pause of 3 s added it failed every time, and passes now that each node has a disk of its own. Its sizes and assertions are as they were.

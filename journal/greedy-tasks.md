@@ -53,6 +53,8 @@ The worker shares half of what is free among its slots, 10 MB at least. A shephe
 whole it halts the running threads of each process that is still growing. The worker can then take as long as it likes to count shared pages, so the forecast went, and with it the stopping
 of tasks that would have levelled off. One long system call (`MAP_POPULATE`, the `read` of a whole file) heeds only `KILL`, so a halted process that still takes all that the worker has spare is killed by its shepherd.
 
+**Dropping the forecast has a cost.** It also covered files on a tmpfs, which no shepherd sees. A test in which memory grows by 1 GB a second during a slow look passed with it, and is now expected to fail.
+
 **The first version committed wrong outputs.** A halt can cut a system call short, as Ctrl-Z does. We knew that, left sleeping threads alone, and guessed that the rest was too rare to matter. A model tester then had 20 of 40 runs of
 `dd if=/dev/zero bs=300M count=1 | wc -c` commit short. Now each halted thread is looked at where it stops. Unless that is outside any system call, in one of a few that are known to be safe, or in a read or write of a file on disk, the attempt is handed back.
 From its third start a task is not halted, so that it cannot be handed back for ever. The same tester had 600 MB of shared memory counted as 1.98 GB, from shares that were 2 s old. They are now read afresh before any stop.

@@ -18,7 +18,7 @@ echo $FACTOR > {output}/factor
 """
 MERGE = 'sed "s/^/factors /" {inputs} > "$CAROUSEL_COUNTERS"; cat {inputs} > {output}/all'
 WORK = """
-import time
+import os, sys, time
 def run(task=None, hold_s=0):
     heavy = task is None or task.name == "1"
     held, until = b"x" * (heavy * 150 * 2**20), time.process_time() + 0.5 * heavy
@@ -30,6 +30,8 @@ def run(task=None, hold_s=0):
         (task.output / "x").write_text("x")
 if __name__ == "__main__":
     run(hold_s=3)
+    with open(os.environ["CAROUSEL_COUNTERS"], "a") as counters:
+        print(sys.argv[1], int(1000 * time.process_time()), file=counters)
 """
 
 
@@ -93,10 +95,12 @@ def test_each_call_of_a_function_has_its_own_cpu_time_and_peak(carousel):
 
 
 def test_a_sample_and_usage_count_all_of_a_commands_processes(carousel):
-    script = 'python3 {sent}/work.py | python3 {sent}/work.py; echo n 5 | tee "$CAROUSEL_COUNTERS"'
+    script = "python3 {sent}/work.py a_ms | python3 {sent}/work.py b_ms; "
+    script += 'echo n 5 | tee -a "$CAROUSEL_COUNTERS"'
     file = carousel.campaign("two", ["{script}", script + " > {output}/x"], ALL, send="work.py")
     sample = carousel.json("submit", file, "--sample", 1)
-    assert sample["counters"] == {"n": 5} and 1 <= sample["cpu_seconds"][0] < 3
+    own_s = (sample["counters"].pop("a_ms") + sample["counters"].pop("b_ms")) / 1000
+    assert sample["counters"] == {"n": 5} and 1 <= own_s <= sample["cpu_seconds"][0] < own_s + 1
     assert 300 * MB < sample["peak_memory_bytes"][0] < 350 * MB
     total = carousel.client.usage().groups[0].total
     assert total.cpu_s >= 1 and 0 <= total.peak_memory_bytes - sample["peak_memory_bytes"][0] < MB

@@ -114,6 +114,29 @@ def test_a_function_is_blamed_only_in_a_process_of_its_own(number, outcome):
     assert greediest({0: job}, [9_900])[1].outcome == outcome
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tmpfs is only sampled")
+async def test_a_task_that_fills_a_tmpfs_is_stopped_in_time_though_a_look_is_slow(monkeypatch):
+    """In virtual time, the task takes 1 GB a second. The look that could stop it takes 0.1 s."""
+    waits_s = []
+
+    def look():
+        waits_s.append(memory.BUSY_GAP_S)
+        guard.look_now()
+        return int(10**9 * sum(waits_s))
+
+    async def look_closely(_):
+        waits_s.append(0.1)
+        return memory.Use(used_bytes := look(), {1: used_bytes})
+
+    guard, gauge = memory.Guard(bool), Mock(look=look, look_closely=look_closely, is_exact=False)
+    monkeypatch.setattr(memory, "Gauge", lambda _: gauge)
+    monkeypatch.setattr(memory, "_stop_at_once", Mock(side_effect=asyncio.CancelledError))
+    job = Mock(root=1, shepherd=None, payload=payload("x", resources=Resources(memory_bytes=10**8)))
+    with pytest.raises(asyncio.CancelledError):
+        await guard.watch(10**9, 1, lambda: [job], Mock())
+    assert sum(waits_s) < 1
+
+
 async def run_while_the_worker_is_paused(pilot, tmp_path, code, count=1, **options):
     """Return once each command has ended or stands still. The worker might wait so for a core."""
     script = 'touch $0/up$$; until [ -e $0/go ]; do sleep 0.02; done; "$1" -c "$2" && touch $0/past'
