@@ -798,3 +798,83 @@ For Helix's 6,000 cartridges, one forecast takes 0.6 s of CPU on an 8-core VM wi
 
 `python bench/why.py --sites 3000 3023` tries more workers in each pool, and each campaign's suspension. Of 357 answers of `why`,
 **11** leave out a remedy that gains 50% or more, and 26 name only remedies that gain under 5%.
+
+## Real bytes until c20d9215
+
+The manual gave these at `c20d9215`, in its own words. "This release" is the code of that time, between 0.3.0 and 0.4.0. The first tables are of `bench/realjob.py --tls`.
+
+Files of 0.5 MB, in turns on a fresh 32-core VM, with fresh seeds and runs of over 10 s. Its host was badly overloaded until half-way through the second round.
+
+| files a second (CPU-seconds a GB) | `--gb` | first round | second | third | target |
+| --- | --- | --- | --- | --- | --- |
+| this release | 6 | passed the limit of 300 s | 864 (58) | **1,132** (47) | 2,000 |
+| with `--function` | 7 | not reached | 968 (40) | **1,087** (35) | 6,000 |
+| 0.3.0 | 1.4 | 32 | 41 | 203 (132) | |
+| TaskVine 7.16 (`bench/peers.py taskvine`) | 2 | 127 | 159 | 290 (25) | |
+
+Three more rounds in turns, on the large VM when it was quiet, gave **1,105, 1,205 and 1,061** files a second, and TaskVine 349, 354 and 326.
+TaskVine moves the bytes over TLS, but has no tape, checksums, fsyncs or second copies. [The journal](small-files.md) has more runs, and the roofline.
+
+Larger files, in turns on such a VM, an AMD EPYC without AVX-512. Its memory was touched once beforehand, since a fresh VM gets each page from its host.
+Each range is three runs of 8 to 17 s, on fresh seeds. The peer is `bench/peers.py nginx`, which makes the same hops with curl.
+
+| GB/s from tape (CPU-seconds a GB) | files of 200 MB | 10 MB | 2 GB, one run |
+| --- | --- | --- | --- |
+| this release | **3.60 to 3.89 (6.5 to 6.6)** | **2.82 to 2.90** (9.4 to 9.7) | **2.40 (6.2)** |
+| its target | 7 (4) | 5 | 7 (4) |
+| with `--in-place` | **5.47 to 5.98** (4.2 to 4.3) | **3.96 to 4.14** (6.4 to 6.8) | **3.07** (4.2) |
+| its target | 10 | 7 | 10 |
+| 0.3.0 | 3.27 to 3.67 (6.6 to 7.0) | 0.98 to 1.08 (14.2 to 15.2) | |
+| nginx with curl | 2.11 to 2.39 (11.3 to 12.4) | 1.48 to 1.57 (17.9 to 18.5) | 1.29 (10.8) |
+| `--gb` | 36; in place 50 | 28; in place 36; 0.3.0, 12; nginx 20 | 28 |
+
+The processor is the limit. A bare hop over TLS costs 2.0 to 2.2 CPU-seconds a GB there (`bench/hop.py`), and the job makes about 2.4 hops, or 1.3 in place.
+With AVX-512, on a newer EPYC, a hop costs about 0.9. The 19 files of 2 GB are too few to keep 32 cores busy.
+[The journal](errands.md) has the roofline, and the rates on a disk, with delay and with a node killed.
+
+The rest of this section was measured on 0.3.0 or earlier.
+
+One worker with 32 slots takes in 6.4 to 7.1 GB/s over TLS, at 2.1 to 2.3 CPU-seconds a GB with its
+commands (`python bench/intake.py --file-mb 100 --seconds 4`). Its main process then has 76 MB, and
+each storage node under 100 MB.
+
+`bench/full_rate.py` runs drives at their real speed, with files of about 2 GB and TLS, on separate
+4-core VMs whose links carry 0.03 to 0.35 GB/s each. One campaign reads each byte once. One run each:
+
+| drives | tape servers, storage nodes, workers | the drives could give, GB/s | `iperf3` from those servers | staged, GB/s | over |
+| --- | --- | --- | --- | --- | --- |
+| 4 | 8, 10, 9 | 1.2 | 1.35 | 0.91 | 50 s |
+| 12 | 25, 30, 28 | 3.5 | 3.55 | 2.97 | 50 s |
+| 24 | 50, 60, 56 | 7.0 | 7.30 | **5.80** | 300 s, with a storage node killed half-way |
+
+All outputs of the two larger runs were checked, and right. Helix's 7 GB/s has not been sustained.
+
+### Fetching and delivery
+
+`python bench/outputs.py /dev/shm/out --tls ...` on the large VM, with three storage nodes, in
+memory. Each range is three runs, with every file checked. A fetch includes the command's start.
+
+| GB/s | `outputs --fetch` | delivery, read back |
+| --- | --- | --- |
+| `--gb 3 --file-mb 250`, to a folder | 1.9 to 2.0 | 4.4 (one run) |
+| `--gb 3 --file-mb 3000`: one output alone, to a folder | **0.70 to 0.79** | 1.40 (one run); 1.31 to 1.46 with 2 and 6 GB |
+| `--gb 3 --file-mb 500 --s3`, to MinIO, all on an 8-core VM | **0.96** to 1.19 | **0.72** to 1.14 |
+
+The target is 1 GB/s. One core checks an output's SHA-256, at 1.39 GB/s on the large VM, and a fetch takes 0.6 s to start. A fetch takes 16
+outputs at once, and each node delivers four large ones at once. The first two rows' fetches buffered eight pieces of each output, where this release buffers three.
+
+### The tape side
+
+The tape side alone, with real storage nodes and TLS, on the large VM and in memory (`TMPDIR=/dev/shm`). Each range is three
+runs of 2 to 6 s.
+
+| what | figure | `python bench/...` |
+| --- | --- | --- |
+| From a site, 500 MB files | 8.2 to 8.4 GB/s; the gateway takes 0.2 cores and 88 MB | `tape_gateway.py --tls --files 64` |
+| From the library, 200 MB files | 5.2 to 6.2 GB/s, in 110 MB | `tape.py --tls --nodes 6 --cartridges 24 --files 3 --time-scale 100000 --size-scale 10` |
+| From the library, 0.5 MB files | 630 to 660 a second | `tape.py --tls --nodes 6 --cartridges 24 --files 150 --time-scale 1000000 --size-scale 4000` |
+
+### What a task cost
+
+A task costs 2.8 to 3.2 ms beyond its command (p99 5 to 7), or **2.2 to 2.5** beyond its function, from one start to the next in one slot, with the fetch and two fsynced copies:
+`TMPDIR=/dev/shm python bench/overhead.py [--function]`, twice each, on 32-core VMs. The targets are 5 and 1.5 ms. On a disk, one run with a command gave 4.1 ms.

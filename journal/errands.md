@@ -57,7 +57,7 @@ On a newer EPYC, which has that, a hop costs 0.8 to 0.9.
 **So the aims for large files are beyond that machine,** and the job's CPU is within a fifth of its floor. The rate is further off, since a run of 9 s loses 0.6 s to the command line's start,
 and about 1.5 s to its last large files.
 
-[The final runs](../docs/performance.md#real-bytes), at `3c24bc6f`, **missed every aim for bytes.** Over sockets they were 1.6 to 1.7 times as fast as nginx with curl at 200 MB, and 1.8 to 1.9 times at 10 MB,
+[The final runs](earlier-figures.md#real-bytes-until-c20d9215), at `3c24bc6f`, **missed every aim for bytes.** Over sockets they were 1.6 to 1.7 times as fast as nginx with curl at 200 MB, and 1.8 to 1.9 times at 10 MB,
 where the least aim was twice. In place they were 2.3 to 2.7 times as fast, with more data. At 200 MB the gain over `f013c15` is only 5 to 18%, and 1 to 6% of the CPU.
 Twice the peer is within the floor. It would take a shorter end, by giving the largest files room first, which was not tried. Most runs took 8 to 10 s, where we had meant at least 10.
 Threads wrote the input files, with the same bytes. The job was not run on 32 quiet cores with AVX-512.

@@ -24,7 +24,7 @@ byte from tape, which no neighbour changes. The least is 2.29. [The manual](../d
 | the sum | | | 6.7 |
 | the job, with files of 200 MB | | | **6.0 to 6.1** |
 
-So nothing is left over for the interpreter to have wasted. Between its ends the job keeps nine tenths of the cores busy, and **that machine allows about 5.3 GB/s.**
+The sum is an upper estimate, but it leaves little for anything else. Between its ends the job keeps nine tenths of the cores busy, and **that machine allows about 5.3 GB/s.**
 The first 0.7 s of a run are nearly idle, since they hold the start of `carousel limit`.
 
 On a newer EPYC with AVX-512, two processes paid 0.09 for the cipher, and a job of 3.6 GB cost 3.5 in all. Its cores were shared, so its rate says nothing.
@@ -47,6 +47,9 @@ So one file's tasks no longer came together, and most fetched it again. The lead
 
 Three of these changes help only a cluster on one machine, or the simulated library. A site's servers are never asked for ranges.
 With a storage node killed in the middle of a file's ranges, and then with the tape service, every output was right, on ext4. The rates on a disk and with delay were not measured again.
+
+In the checked runs, files of 10 MB reached 2.0 to 2.1 times the peer's rate. **Those of 200 MB missed,** at 1.7 and 1.9 times, and 1.2 on a crowded host. They cost 6.2 to 6.9 CPU-seconds a GB there.
+The peer spends only 1.7 to 2.0 times as much, since it pays for the same cipher.
 
 ## What did not work
 
