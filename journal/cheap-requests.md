@@ -68,7 +68,8 @@ A new leader made no such queues, so history that was put into the log and then 
 A restart takes ended campaigns in by runs of 256, with one write to the shelf and one count of their outputs: 125 µs each fell to 50 in a loop. On the real site the first answer came after 16 s, not 22.
 The first version took **34 s** there. It left possible suppliers to the slow path, and knew them by their command, which is also the benchmark's. It now goes by the name.
 
-Of the 0.33 GB that this history added to a follower, 0.13 is in use, and the rest was kept by the C library. A coordinator now gives that back each minute.
+This history added 0.33 GB to a follower, where opening its checkpoint alone adds 0.13. The guess was that the C library kept the rest, so a coordinator now has it give freed memory back each minute.
+**That was mostly wrong.** A follower falls from 0.79 to 0.60 GB, but one with no history from 0.38 to 0.31. A leader still gained 0.19 GB over 20,000 cancelled requests. Traced over 1,500, the growth was bounded caches, the log's tail, and cycles that wait for the collector.
 
 ## The migration, on real processes
 
@@ -76,6 +77,14 @@ Of the 0.33 GB that this history added to a follower, 0.13 is in use, and the re
 and each coordinator and storage node killed itself before each of the first six renames or format marks of each kind that it had not yet died at: 102 kills.
 On plain processes the waiting campaign then ended, and after a restart both shelved ones were fetched the same as before. A wiped node was filled again, and all was fetched with another node down. Both were redone, and three audits agreed.
 This ran before the changes above; `tests/formats` ran after them.
+
+## The release
+
+The manual's figures are of `625b9ca4`, on sites that earlier code had built. The benchmark now makes its ten plain adds before the ten that are taken in. While they alternated, each met the last one's plan, and both took a median of 1.1 s at 200 million.
+That earlier run, with a sampling thread in each coordinator, restarted in 72 s after a stop and 54 after a kill. The 100,000 ended campaigns were not added at 200 million.
+
+**One stall is unexplained.** After the restart with 10,000 campaigns, the benchmark cancelled them all, in 85 s. The three storage nodes lost their links twice in the first 12 s. Alarms then said that fewer than two nodes had room for outputs,
+and the next request's first result took 90 s, where the others took 2. The disk had 24 GB free afterwards. The nodes were unlinking a million files on that one disk, which others used too. It was not tried again.
 
 ## What is left
 

@@ -878,3 +878,122 @@ runs of 2 to 6 s.
 
 A task costs 2.8 to 3.2 ms beyond its command (p99 5 to 7), or **2.2 to 2.5** beyond its function, from one start to the next in one slot, with the fetch and two fsynced copies:
 `TMPDIR=/dev/shm python bench/overhead.py [--function]`, twice each, on 32-core VMs. The targets are 5 and 1.5 ms. On a disk, one run with a command gave 4.1 ms.
+
+## Large sites, at `c20d9215`
+
+The manual gave these before [requests were made cheaper](cheap-requests.md). Run their commands in that revision.
+
+The next three benchmarks predate the inventory's index, and ran once, side by side on the large VM, with `POLARS_MAX_THREADS=4`. `python -m bench.commands --files N` has
+three coordinators and one campaign of N open tasks, with nothing committed. Each time includes about 0.4 s of start-up.
+
+| seconds | 1,000 files | 20 million |
+| --- | --- | --- |
+| `status`, `why`, `story`, `failures`, `outputs`, `audit`, `page` | 0.5 to 0.7 | 0.5 to 0.6 |
+| `pause`, `resume`, `amend`, `limit`, `hold`, `drain`, `retry`; `defer` and `abandon` by name | 0.5 to 0.7 | 0.6 to 0.7 |
+| `backup`, `cancel` | 0.5 to 0.6 | not timed |
+| `outputs --fetch`, before the first byte | 1.3 | 2.8 |
+| `submit`; the same again | 0.9 | 7.7; 6.4 |
+| `plan`; with `--inventory` | 1.0; 1.2 | 8.1; 14 |
+| `outputs --manifest`, as Parquet; as CSV; `--remainder` | 0.9 to 1.1 | 11; 24; 16 |
+| `inventory add`, from Parquet; the same again | 1.1; 0.9 | 38; 25 |
+
+`python bench/inputs.py DIR`, for a `joined` workload of 20 million files. Memory is the peak beyond the tables given.
+
+| | where | seconds | GB |
+| --- | --- | --- | --- |
+| Read and check an inventory: Parquet; CSV | client | 10; 24 | 4.8; 8.2 |
+| Compare it with an empty one; with itself | leader | 10; 10 | 3.7; 5.2 |
+| Resolve a list; a task table; the same, shuffled | leader | 4.9; 5.3; 9.2 | 1.4 to 1.8 |
+| Resolve `datasets = ["*"]`: one file to a task; five | leader | 2.8; 7.4 | 1.2; 2.1 |
+
+`python bench/inventory.py 20000000` has an open campaign over them all. The leader never stalled for more than 0.5 s.
+
+| | seconds |
+| --- | --- |
+| `submit`, with a shared input that depends on each task's own | 74 |
+| `inventory add` of 2,000 files, which the campaign takes in | 49 |
+| `inventory list`; with `--uncovered` | 1.9; 4.2 |
+| `inventory correct`; `retire` | 35; 5.2 |
+
+### A large inventory
+
+`bench/bigopen.py` has three coordinators, and one open campaign that claims every file. Each range is two or three runs on the large VM **under a load of 70 to 150**,
+so compare the columns, and not the seconds with the targets.
+
+| | 2 million files | 20 million | target, at 200 million |
+| --- | --- | --- | --- |
+| `submit` of 100 files from all over the inventory, s: median; p99 | 0.05 to 0.07; 0.10 to 0.15 | 0.06 to 0.07; **0.11 to 0.14** | p99 0.1 |
+| the same, while earlier ones run | 0.12; 0.18 to 0.24 | 0.11 to 0.14; **0.20 to 0.47** | p99 0.1 |
+| `inventory add` of 2,000 files, median s | 0.42 to 0.68 | **0.53 to 0.76** | 0.3 |
+| the same, if the campaign takes them in | 0.58 to 0.74 | 0.63 to 0.85 | 1 |
+| `plan` of 100 files from the command line, s | 1.5 to 1.9 | 1.3 to **2.6** | 1.5 |
+| failover, until a new request commits, s | 2.4 | 1.4 to 1.7 | 5 |
+| restart of all, likewise | 7 to 9 | 14 to 15 | 60 |
+| a coordinator's peak memory, with its children, GB | 0.7 | 2.8 to 3.0; 3.9 while 5 million are added | 24 |
+
+`python bench/bigsite.py DIR --files 200000000 --campaigns 9000` takes half an hour, 36 GB of disk and 44 GB of memory. The first column is one such run, under a load of 20 to 30, without [some later changes](sealing.md#at-200-million-files).
+The others are its steps, run one by one on ten cores of which a second cluster shared six, with the large campaign open. The last is also on a busier machine, with 1,000 or more requests waiting for slots, so it does not show the cost of ended campaigns alone.
+
+| with 200 million files | 9,000 unfinished | the same; load 45 to 150 | and 100,000 cancelled; load 110 to 150 | target |
+| --- | --- | --- | --- | --- |
+| `submit` of 100 files: median; slowest of ten, s | slowest 0.095 | 0.05; **0.30**, the first | 0.04; **0.18**, the first | p99 0.1 |
+| from eight threads at once: submits a second; p99, s | **50; 0.25** | **59; 0.25** | | 200; 0.1 |
+| from eight processes, likewise | | **91; 0.17** | **44 to 51; 0.50 to 0.66** | 200; 0.1 |
+| `inventory add` of 2,000 files, median s | 0.29 | **0.54** | **0.49 to 0.66** | 0.3 |
+| the same, if the campaign takes them in: median; slowest of five | | 0.87; **9.3**, the first | **1.01; 2.9** | 1 |
+| `plan` of 100 files, s | 1.0 | 1.1 | 1.0 | 1.5 |
+| `status`: median; slowest, s | 0.054; **0.39** | 0.044; **0.33** | 0.09; **0.30 to 0.43** | 0.1 |
+| failover, until a new read commits, s | 4.2 | **6.9** | **6.4 to 11.5** | 5 |
+| restart of all, likewise | 55 | **62** | **68 to 86** | 60 |
+| a coordinator's peak memory; a follower at rest, GB | peak 18.8 | 21.2; 8.9 | 20.9; 9.1 | 24 |
+| `submit` of a task for every file, s | 36 | 41 | | |
+
+A coordinator takes 12 GB of disk. Beside that campaign, one of 5 million tasks with four inputs each took 79 s to be accepted.
+
+At 20 million, the index takes 0.8 GB of disk, and the blobs 0.3. Reading names from it took under 2% of the samples of a leader at 8,000 commits a second.
+
+### Many campaigns
+
+Three coordinators on a 32-core VM, with the drives lent out, and campaigns of 100 files. `python bench/bigsite.py DIR --files 2000000 --campaigns 1000 --campaign-seconds 4` submits from
+eight threads of one process, with a new client each time. The two releases took turns, three times each.
+
+| | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| One `submit` alone, s | 0.95 to 0.99 | 0.05 to 0.08 |
+| Submits a second | 1.1 to 1.2 | 24 to 39 |
+| Their p99, s | 6.8 to 7.7 | 0.29 to 0.48 |
+
+`python -m bench.lifetime DIR --unfinished 10000` has eight clients in processes of their own. It ran once, beside another cluster.
+
+| with 10,000 unfinished | |
+| --- | --- |
+| Submits a second; p50 and p99 | 90; 0.08 and 0.15 s |
+| The leader's CPU for each, without its resident processes | 5.8 ms |
+| `status`, p50 and p99; with a search | 0.05 and 0.09 s; 0.04 and 0.06 s |
+| `Client.campaign`, likewise | 0.013 and 0.03 s |
+| Every campaign's row, a page at a time | 2.9 s |
+| The leader at rest; its memory; a follower's | 0.08 cores; 0.8 GB; 0.5 GB |
+
+Ended campaigns go to [the shelf](../docs/recovery.md#on-disk). `python -m bench.ended 100000 200000000` has 100,000 of 100 outputs each in one process, and then a full pass. Times are CPU-seconds of one run, on a busy machine.
+
+| with 100,000 ended | |
+| --- | --- |
+| Memory | 0.08 GB |
+| Added to a failover, with the first `status` | 0.06 |
+| Added to a restart, beside the reading of the inventory | 12 |
+| Finding which of them read any of 1,000 files | 0.2 |
+| Listing what one of twelve nodes should have, in short turns | 1.8 |
+| Finding what a lost node had, likewise | 6.4 |
+| A new leader's first checkpoint, in a thread | 4.5 |
+| A pass over 200 million files: memory before and after it is shelved; that work, in turns of up to 0.12 | 3.9 GB; 0.013 GB; 20 |
+
+On three real coordinators with 2 million files, 100,000 cancelled campaigns were put straight into the log. Each figure is one run, at a load of 45 to 60.
+
+| | before | after |
+| --- | --- | --- |
+| Submits a second, from eight threads | 40 | 43 |
+| `status`, median s | 0.05 | 0.03 |
+| Failover; restart of all, s | 2.5; 8 | 1.0; **29** |
+| A follower's memory after that restart, GB | 0.31 | **0.56** |
+
+There, a request with four inputs a task was answered in a median of 0.064 s, and in 0.046 s beside 500,000 such tasks (`bench/bigopen.py`).

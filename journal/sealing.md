@@ -52,7 +52,7 @@ Another found that a damaged shelf, if met in bulk work, failed the request for 
 
 ## At 200 million files
 
-[The figures](../docs/performance.md#a-large-inventory) are from a shared machine. The 100,000 campaigns were put into the log by a patched leader, already cancelled, since submitting them would have taken half an hour.
+[The figures](earlier-figures.md#a-large-inventory) are from a shared machine. The 100,000 campaigns were put into the log by a patched leader, already cancelled, since submitting them would have taken half an hour.
 The rounds before and after them differ in too much else to show "within 20%". Sampling the leader's loop did show what stalls it, and none of that was history:
 
 | seen | done |
