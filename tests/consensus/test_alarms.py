@@ -210,7 +210,9 @@ async def test_a_leader_whose_link_is_slow_hands_over_though_no_write_is_late(
 
         trials = set()
 
-        async def only_a_burst_in_time(names: list[str], timeout_s: float) -> int:
+        async def only_a_burst_in_time(names: list[str], timeout_s: float, data=None) -> int:
+            if data == b"":  # which any link carries
+                return len(names)
             first = fitness._tried_at not in trials
             trials.add(fitness._tried_at)
             return int(first)
