@@ -53,4 +53,25 @@ with mounts of 9 s, did likewise on one seed of six. The guard takes from the sp
 So owed reads were refused, and only the last resort read. The two together now count for no more than is in use, and that seed takes 198 s in place of 532. The proof against gridlock does not use that sum.
 
 That did not cure the lab. `pause 1` again had not come to rest after 400 s. The same campaign did 4 tasks in the last 100 s, with 7.4 of 12 MB in use, of which 3.1 were its own. So either the lab's cause was another, or there are two. Four small sites
-built after it did not crawl, and it has no test. **Open.**
+built after it did not crawl.
+
+**Room was still kept for a campaign that was held up.** The lab's own record of submissions and commands, replayed in virtual time with mounts of 9.5 s, crawled as the lab had: 1 to 4 commits each 25 s for 300 s, by the last resort.
+It is the first cause again. The guard's rule rested only while the very first task waited for the stalled campaign. While that task could run, it refused owed reads, to keep room for the next ones.
+
+*Fix.* The rule rests while the first task's campaign is held up. The proof against gridlock does not use it. Seconds from the last submission until rest, in steps of 25:
+
+| mounts of | 8 s | 8.5 s | 9 s | 9.5 s |
+| --- | --- | --- | --- | --- |
+| before | 200 | 125 | 275 | 525 |
+| the fix | 150 | 125 | 175 | 200 |
+| lending more reserves, alone | 225 | 125 | 175 | 175 |
+| both | 100 | 125 | 175 | 175 |
+
+On 90 small random sites, the sharer committed more beside the stalled campaign in 19, and fewer in 6 (at worst 8 tasks for 25). A later joined campaign with files of its own
+had not ended after 3,000 s in 43 of them before, and in 24 after, all among those 43. In the two that were looked at, the stalled campaign and the sharer held 82% and 99% of the buffer.
+The last test in `test_filters.py` is one of the sites: 35 tasks before, and 88 after.
+
+*Tried, and not taken:* lending more reserves. A campaign is not counted as held up if its files are kept out only for another reader's sake. So 4.2 MB of the 5 to 6 that were free stayed reserved for campaigns that could read nothing.
+Having `Budgets.note_passing` consider all campaigns, while any is held up, frees them. No small site showed a gain, so it has no test.
+
+**`pause 1` still ran out of time,** in one run on a loaded machine. It no longer crawled: the joined campaign did 27 to 55 tasks each 40 s. But the load submitted it only after about 300 s, and commits stopped between 440 and 480 s, where 400 are allowed. **Open.**

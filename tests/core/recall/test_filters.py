@@ -67,3 +67,20 @@ def test_a_stalled_campaigns_files_that_a_newcomer_also_reads_take_its_room_only
     site.submit("new", [[file, 0] for file in range(1, 300)], pools=["grid"])
     site.wait(2_000)
     assert site.status("new").committed == 299
+
+
+def test_joined_tasks_that_share_files_with_a_stalled_campaign_do_not_take_a_mount_each():
+    sizes = [14_000 if file in (126, 196, 245, 330, 388) else 1_000 for file in range(400)]
+    table = inventory([file // 50 for file in range(400)], sizes)
+    site = Site(table, shares=(25, 25, 25, 25), pools={"grid": (3, 4), "empty": (1, 1)})
+    site.set_pool("empty", False)
+    site.submit("stalled", each(range(3, 400, 4)), pools=["empty"])
+    site.submit("old", each(range(400)), pools=["grid"])
+    site.wait(5_000)
+    site.reads.clear()  # "old" has finished with some files that "new" needs
+    site.submit("new", groups(range(40, 230), 2), pools=["grid"])
+    site.wait(1_500)
+    assert site.status("new").committed >= 88  # the other seven wait for the stalled one
+    site.set_pool("empty", True)
+    site.finish()
+    assert set(site.reads.values()) == {1}

@@ -402,7 +402,7 @@ class Admission:
         orders.begin_step(max(self.drives, 1), only, short=self._expects_requests())
         if self.guard:
             idle_bytes, starts = self.budgets.idle_bytes, course.plan.starts
-            if idle_bytes and (self.blockage() or self._first_is_kept_out(course)):
+            if idle_bytes and (self.blockage() or self._first_is_held_up()):
                 idle_bytes = 0
             self.guard.begin_step(idle_bytes, used_bytes, starts.gap_bytes if starts else 0)
         if retries:
@@ -436,15 +436,12 @@ class Admission:
         lately = bool(timing and since_s < MEMORY_MOUNTS * mount_cost_s(timing))
         return lately or bool(self._context.catalog.site.groups.by_name)
 
-    def _first_is_kept_out(self, course: Course) -> bool:
-        """Whether the guard's first task waits until another campaign's owner or pool acts."""
-        if not (first := self.guard.first_task() if self.guard else None):
-            return False
-        (campaign, task), progress = first, course.progress
-        if not any(self.holds_up(other, campaign.id) for other in self.budgets.standing):
-            return False
-        lacking = [f for f in campaign.inputs(task) if progress.has(f) and progress.state_at[f]]
-        return not all(course.filters.open_visit[progress.kind_of(file)] for file in lacking)
+    def _first_is_held_up(self) -> bool:
+        """Whether the guard's first task is of a campaign that waits for another's owner or pool.
+        Room that is kept for its next tasks would then lie unused.
+        """
+        first = self.guard.first_task() if self.guard else None
+        return bool(first and first[0].id in self.budgets.held_up)
 
     def _start_due(self, course: Course) -> None:
         if not self.frozen:
