@@ -36,7 +36,11 @@ class Steps(Obliging):
         super().__init__(context)
         self.queues = TaskQueues(context, Buffer(context))
         self.production = Production(
-            context, (None, self.queues), entrance=None, cancel=lambda runs: None
+            context,
+            (None, self.queues),
+            entrance=None,
+            cancel=lambda runs: None,
+            bars_reads=lambda _: False,
         )
 
     def applied(self, record, unclaimed):

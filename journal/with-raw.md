@@ -138,7 +138,8 @@ no mistake about room can make this wait a gridlock. Where the parent fills the 
 
 A second tester found that this wait could last its whole 30 minutes beside idle slots. If the shared file is also one of the parent's inputs, it is read at the parent's pace, and the parent had used up its budget.
 Not waiting for a file that the parent reads itself cured one scene. The tester then got the same stall through a third campaign's pairs, and through two productions that read each other's shared files.
-So a parent waits only for files that none but suppliers read, whose pace it cannot set.
+Waiting only for files that none but suppliers read cured those, and cost the single pass where a shared file is a raw one too: 10 reads of 8 files in a test.
+So the parent gives up the wait for such files only once it is past its budget, which is when its claims begin to bar reads.
 
 The tester's four scenes hold on real processes. `tests/core/steps/test_raw_shared.py` has them in virtual time, and the walk of the riders draws shared files and redos of suppliers too.
 

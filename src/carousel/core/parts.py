@@ -46,7 +46,7 @@ class Parts:
         self.yielding = Yielding(context, parts, holdups, self.preemption)
         self.giving_way = GivingWay(context, queues, self.workforce, self.dispatcher)
         self.production = Production(
-            context, (self.buffer, queues), self.entrance, self.giving_way.stop
+            context, (self.buffer, queues), self.entrance, self.giving_way.stop, holdups.bars_reads
         )
         # Until the workers are back, a task whose inputs an earlier leader staged may be running.
         self.awaits_workers = any(

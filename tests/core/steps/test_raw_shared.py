@@ -92,7 +92,7 @@ def test_the_parent_does_not_wait_for_a_shared_file_that_is_read_at_its_own_pace
 
 
 def test_the_parent_does_not_wait_for_a_shared_file_that_a_third_campaign_reads():
-    site = Works(table=TABLE, shares=(40, 40, 40))
+    site = Works(table=TABLE, shares=(12, 12, 12))
     site.command(HoldCartridge(cartridge="T2"))
     site.head("calib", each(range(FILES)))
     site.head("pairs", [[0, SHARED]])

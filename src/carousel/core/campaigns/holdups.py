@@ -46,6 +46,11 @@ class Holdups:
         }
         return found, set(self._keeping_room_from(hungry))
 
+    def bars_reads(self, campaign: Campaign) -> bool:
+        """Return whether the campaign holds so much that its files are read only as it commits."""
+        admission = self._admission
+        return campaign.id in admission.budgets.soft or campaign.id in admission.requests.barring
+
     def is_halted(self, queue: TaskQueue) -> bool:
         """Return whether the campaign commits nothing, and so frees nothing."""
         return self._cannot_run(queue) or self._waits_for_a_cartridge(queue)

@@ -33,9 +33,10 @@ class Production:
         parts: tuple[Buffer, TaskQueues],
         entrance: Entrance,
         cancel: Callable[[list[Run]], None],
+        bars_reads: Callable[[Campaign], bool],
     ) -> None:
         self._buffer, queues = parts
-        self._entrance, self._cancel = entrance, cancel
+        self._entrance, self._cancel, self._bars_reads = entrance, cancel, bars_reads
         self.awaited_suppliers: dict[Campaign, Campaign] = {}  # by the root that waits for each
         self._told: dict[Peer, tuple[list[list[int]], list[int]]] = {}  # what each node paces
         self._undelivered, self._riders = Undelivered(context, queues), Riders(context, entrance)
@@ -180,7 +181,8 @@ class Production:
         queue, files = self._queues.all[supplier.id], supplier.claimed_inputs()
         stopped = supplier.facts.phase > Phase.ACTIVE or (queue.live and queue.stalled)
         sizes = context.catalog.files.size[unread := files[~self._buffer.counted[files]]]
-        readers = self._queues.readers.of(unread, 1) if self._queues.readers else ()
+        index, is_full = self._queues.readers, any(map(self._bars_reads, reader.step.parent.family))
+        readers = index.of(unread, 1) if index and is_full else ()
         if not all(context.catalog.campaigns[it].root.supplies for it, _, _ in readers):
             return None  # it is read at the pace of its other readers, which may be the parent's
         gaps = (store.room_bytes - store.used_bytes for store in self._buffer.stores)
