@@ -167,6 +167,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [trials](trials.md) | seeded trials of the core |
 | [checking-histories](checking-histories.md) | checking a rehearsal's history by cause, not by clock |
 | [independent-check](independent-check.md) | checking the promises from outside |
+| [independent-check-of-0.4.0](independent-check-of-0.4.0.md) | a second checker, with the features of 0.4.0 mixed under faults |
 | [a-jump-of-the-date](a-jump-of-the-date.md) | early deletes that were the checker's clock; the lab on the merged changes |
 | [faults-on-real-machines](faults-on-real-machines.md) | the same on separate machines |
 | [replaced-tests](replaced-tests.md) | a check of the tests that changed with the bugs' fixes |
