@@ -136,12 +136,20 @@ def delivers(h: History) -> Found:
             }
             if due - places and not p.spans_redo(look["asked"], look["at"]):
                 yield f"{name}: at {look['at']}, the destination lacks {sorted(due - places)[:3]}"
-            if "rows" in look:
+            if "rows" in look and _needs_manifests(h, name, look):
                 yield from _manifests_agree(name, look, due, there)
             # Only the node that began a draft knows of it.
             faults = h.during(p.plan["at"], p.closing[0]["at"] if p.closing else 0, "storage")
             if look["moment"] == "last" and not any(f.how in DISK_LOST for f in faults):
                 yield from (f"{name}: {d} is left" for d in look["there"][name] if is_draft(d))
+
+
+def _needs_manifests(h: History, name: str, look: dict) -> bool:
+    """A destination of 0.3.0 gets manifests at its next delivery. So it may lack them only while it
+    has the very files that 0.3.0 left there. Once they list anything, they must list all.
+    """
+    left = (row["there"] for row in h.rows["inherited"] if row["campaign"] == name)
+    return bool(look["listed"][name]) or look["there"][name] not in left
 
 
 def _manifests_agree(name: str, look: dict, due: set, there: dict[str, str]) -> Found:
@@ -207,7 +215,7 @@ def restores_productions(h: History) -> Found:
                 yield f"{p.plan['make']}: {forgotten} committed before the backup, and are lost"
             if len(found["rows"]) == 2:  # or the backup came before the step
                 yield from _wrongly_made(p.plan, found["rows"], made)
-            yield from _misplaced(found, ends)
+            yield from _misplaced(h, found, ends)
             standing = {row["attempt"] for rows in found["rows"].values() for row in rows}
             if bad := [n for n in standing if n in made and made[n]["release"] == "bad"]:
                 yield f"{p.plan['make']}: {bad[:3]} stand after the redo was given again"
@@ -216,11 +224,12 @@ def restores_productions(h: History) -> Found:
                     yield f"{name}: after the restore, the destination has lost {gone[:3]}"
 
 
-def _misplaced(found: dict, ends: dict[int, dict]) -> Found:
+def _misplaced(h: History, found: dict, ends: dict[int, dict]) -> Found:
     """Each output is where its manifest says, and only those are gone that had gone before."""
     for name, rows in found["rows"].items():
         due = {file["sha256"] for row in rows if row["delivered"] for file in row["files"]}
-        if name in found["listed"] and (odd := due ^ set(found["listed"][name].values())):
+        needed = name in found["listed"] and _needs_manifests(h, name, found)
+        if needed and (odd := due ^ set(found["listed"][name].values())):
             yield f"{name}: after the restore, its manifests are wrong about {len(odd)} files"
         for row in rows:
             what, files = f"{name}/{row['task']}", {file["sha256"] for file in row["files"]}

@@ -572,15 +572,19 @@ def run(lab: Lab, part: str, seed: int, faults: list[str]) -> None:
 
     with lab.running(**site), ExitStack() as clients:
 
-        def begin_load() -> None:
+        def begin_poll() -> None:
             clients.enter_context(checker(lab.record, "poll", lab.cluster))
+
+        def begin_load() -> None:
             words = [lab.cluster, lab.files, seed, *produce]
             clients.callback(clients.enter_context(checker(lab.record, "load", *words)).wait)
             clients.callback((lab.record / "stop").touch)
 
         lab.on(lab.keeper, read_tapes)
         if part == "upgrade":
-            clients.enter_context(upgrade.run(lab, seed, produce[1:]))
+            clients.enter_context(upgrade.run(lab, seed, produce[1:], begin_poll))
+        else:
+            lab.on(CLIENTS, begin_poll)
         lab.on(CLIENTS, begin_load)
         played = lab.attempt(Lab.mend) and lab.attempt(schedule)
         lab.on(CLIENTS, clients.close)

@@ -273,6 +273,12 @@ class Productions:
         self._plans.append(plan)
         self._produce(draw, number, plan)
 
+    def note_inherited(self) -> None:
+        """Record the files that an earlier release has left at the destinations."""
+        for plan in self._plans:
+            for name, to in plan["destinations"].items():
+                self._recorder.add("inherited", campaign=name, there=contents(to["url"], {}))
+
     def close_books(self) -> None:
         for plan in self._plans:
             self._look(plan, "last")

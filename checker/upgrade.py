@@ -10,6 +10,7 @@ import signal
 import subprocess
 import time
 import urllib.request
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -60,6 +61,8 @@ class Bridge:
             self._later()
         keys = ("type", "campaign", "name", "revision", "tasks", "command")
         body = {key: value for key, value in msgspec.to_builtins(command).items() if key in keys}
+        if isinstance(command, Amend) and command.destination:
+            body["destination"] = {"drop": command.destination.drop}
         return json.loads(self._ask("/v1/commands", json.dumps(body).encode()))
 
     def _manifest(self, campaign: str) -> pa.Table:
@@ -78,7 +81,7 @@ class Bridge:
 
 
 @contextmanager
-def run(lab: Lab, seed: int, destinations: list[str]) -> Held:
+def run(lab: Lab, seed: int, destinations: list[str], begin_poll: Callable[[], None]) -> Held:
     """Begin work on the earlier release, upgrade, and see that work through beside the load."""
     bridge, draw = Bridge(lab), random.Random(seed)
     owner = load.Load(lab.recorder, bridge, lab.record, lab.files)
@@ -96,6 +99,10 @@ def run(lab: Lab, seed: int, destinations: list[str]) -> Held:
         )
         return sum("fix" in one["name"] for one in json.loads(status)["campaigns"])
 
+    def installed() -> None:
+        productions.note_inherited()
+        begin_poll()
+
     with ThreadPoolExecutor(len(PRODUCTIONS)) as pool, ExitStack() as stack:
         stack.callback(owner.given_up.set)
         made = [pool.submit(productions.produce, seed, lab.files, n) for n in PRODUCTIONS]
@@ -106,7 +113,7 @@ def run(lab: Lab, seed: int, destinations: list[str]) -> Held:
         for name in campaigns:
             call = {"node": "c1", "asked": lab.recorder.now(), "campaign": name}
             lab.recorder.add("manifest", **call, changed=winners(bridge.manifest(name)))
-        upgrade(lab)
+        upgrade(lab, installed)
         yield
         for future in made:
             future.result(load.SETTLE_S)
@@ -140,7 +147,7 @@ def note_strangers(lab: Lab, program: str) -> None:
         note_refusal(lab, what, "protocol", program, *words, "--cluster", lab.cluster)
 
 
-def upgrade(lab: Lab) -> None:
+def upgrade(lab: Lab, installed: Callable[[], None]) -> None:
     """Follow the changelog. Then the earlier release meets this one's cluster, and its folders."""
     earlier = lab.program
     lab.back_up(0)
@@ -154,6 +161,7 @@ def upgrade(lab: Lab) -> None:
                 machine.program = CAROUSEL
         with noted(lab.recorder, "majority", "upgrade", "install"):
             time.sleep(INSTALL_S)
+        installed()
         for kind in reversed(STOPS):
             for machine in lab.of(kind):
                 machine.start()

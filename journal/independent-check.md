@@ -622,3 +622,16 @@ its 41 files. The harness now waits for the states that it needs: a staged file 
 all campaigns that read it have finished. Two new cases of the test failed before that.
 
 The four newest tests in `tests/core/plan/test_allotments.py` all fail on the code before `6ab74a3`, each on its own assertion.
+
+### Three false findings about an upgrade
+
+`upgrade` with seed 42 broke four checks. All three causes were in the checker.
+
+- **25 outputs were not dropped.** The bridge to 0.3.0 left `destination` out of an `Amend`, so the campaign was never told to drop them. After the restore, today's client
+  gave the whole order again, and they went. The bridge now passes `drop` on.
+- **Two destinations had no manifests.** 0.3.0 had delivered all their files, and the changelog gives such a place manifests only at its next delivery
+  ([why](bugs/delivered-outputs-called-lost.md)). The checker now records each destination's files while all is stopped. It accepts a lack of manifests only if those
+  are unchanged. The rule has a cost: such a campaign has no `outputs --link`. To let `collect` write the manifests would cure that, and was not tried.
+- **No commit was seen for 11.9 s after the last node's start.** The poller began only after the old release had been tried against the new cluster, and that was its first answer.
+  The productions' own looks had shown new commits within 6.6 s. The poller now begins before the nodes do. Its first answer still counts as a commit, so `goes_on` times
+  that answer, and not the first commit after it.
