@@ -25,15 +25,16 @@ The record has every command and its answer, statuses, manifests, each run's own
 | 5 | `e5437ade` | 26 | 809 | 23,457 | 13,278 | 7.98; 8 | the same, twice |
 | 6 | `65ea9570` | 8 | 238 | 7,638 | 5,256 | 7.85; 8 | all held up to the backup. We stopped it after the restore, for newer code |
 | 7101 | `717ca993` | 25 | 631 | 18,907 | 12,258 | 4.98; 5 | all held |
-| 7102 | `ded56a12`, the released source | 20 | 420 | 11,409 | 7,040 | 2.94; 3 | all held, with two alarms that are [explained below](#false-alarms) |
+| 7102 | `ded56a12` | 20 | 420 | 11,409 | 7,040 | 2.94; 3 | all held, with two alarms that are [explained below](#false-alarms) |
+| 7103 | `6b3d43e2` | 15 | 402 | 10,822 | 6,612 | 4.97; 5 | **two files were deleted early**, after a redo; all else held |
 
-Seeds 1 and 3 were stopped at once, to mend the load. The last three runs had their disks in memory. The last two first filled the log, so that they passed the 20,000 entries at which a checkpoint is due.
+Seeds 1 and 3 were stopped at once, to mend the load. The last four runs had their disks in memory. Those of 7101 and 7102 first filled the log, so that they passed the 20,000 entries at which a checkpoint is due.
 
 ## The promises
 
 | | promise | verdict |
 | --- | --- | --- |
-| 1 | A staged file stays until its readers have committed, or a recorded decision withdraws their claims | held. 146 claimed copies went with wiped disks |
+| 1 | A staged file stays until its readers have committed, or a recorded decision withdraws their claims | **broken once**, [after a redo](#what-it-found). Otherwise held; 146 claimed copies went with wiped disks |
 | 2 | Each task has one committed output, and only a redo changes it | held |
 | 3 | The buffer never exceeds its cap | held |
 | 4 | An unclaimed file is gone within 5 minutes | held: within 19 s of the end of the last campaign that could read it, and the buffer ended empty |
@@ -62,6 +63,10 @@ Seeds 1 and 3 were stopped at once, to mend the load. The last three runs had th
 The third `Client` in quick succession took over the second's loop. It forgot that the cluster had answered, but kept its leader, so nothing made it note an answer again.
 A restart of the coordinators then made `wait` and `leases` raise "no coordinator is running". A directed script showed that twice in two tries, and not without the earlier clients.
 
+With seed 7103, just after a failover, a redo of 20 tasks was answered as accepted. The 20 tasks of its `with_raw` step that were to run again, with three inputs each, showed as deferred until 1.1 s after that answer.
+They probably waited for a plan. Meanwhile one task of the redo ran, and two of its files were deleted, and read again for the step a second later. No output was lost or wrong,
+but promise 1 lists no such exception. It was seen once, was not repeated, and is not fixed.
+
 ## Doctored records
 
 Each of 19 checks has a change to the record that it must catch, such as a delete moved earlier, a changed winner, or a copy taken off a disk. With seed 2 all 19 were caught, and with 7101 all but one.
@@ -77,7 +82,7 @@ The first four were mended in the checker after it had raised them, and the reco
 | 4 | 14 early deletes | A `with_raw` step started while its parent stood aside, and its tasks were deferred on the record. They reopened 40 ms before the deletes were seen |
 | 4 | 12 failed calls | A new client fails at once when no coordinator is running, by design |
 | 7101 | 2 early deletes | The restore had forgotten a commit of `NAME.shared`, whose `cp` logs no run. One delete was after that commit. The other fell between the statuses round it, so the record cannot order the two |
-| 7102 | 2 staged copies with wrong bytes | The watcher read the first 4,096 and 8,192 bytes of small copies that were being written, since those are named `new` from the start. Every task read the whole files. The checker still reports these |
+| 7102 | 2 staged copies with wrong bytes | The watcher read the first 4,096 and 8,192 bytes of small copies that were being written, since those are named `new` from the start. Every task read the whole files. The checker still reports these, and the watcher now waits for the full size |
 
 ## Tests and promises that changed since `c20d9215`
 
@@ -89,6 +94,7 @@ The first four were mended in the checker after it had raised them, and the reco
 | Promise 1 said that only campaigns with several inputs a task can be queued | That was untrue, and now names a group's limit too |
 | In `test_raw.py`, "nothing is deferred" became "only the queued redo is", and the step is paused | As strict. The former scene keeps the new assertion too |
 | `resurrect` brings back only copies that the node logged as removed | As strict. Its tests still require that some return |
+| The test of a parent beside a third reader of the shared file has shares of 12, not 40 | Narrower, with the rule: in a roomy buffer the parent now waits |
 | A sample's CPU time is held to the task's own clocks; the search for a planted bug begins at seed 37; the rest | As strict |
 
 ## Leads that were not tried
