@@ -997,3 +997,200 @@ On three real coordinators with 2 million files, 100,000 cancelled campaigns wer
 | A follower's memory after that restart, GB | 0.31 | **0.56** |
 
 There, a request with four inputs a task was answered in a median of 0.064 s, and in 0.046 s beside 500,000 such tasks (`bench/bigopen.py`).
+
+## Faults, herds and sites, from 0.2.0 to the development of 0.4.0
+
+The manual gave these at `df948ecb`. They were measured on 0.2.0 or on various revisions since, and not on the released 0.4.0.
+
+### Many staged files
+
+```sh
+python bench/staged.py leader --staged 10000000 --tls --all
+python bench/staged.py node --staged 1000000
+```
+
+The first has three real coordinators, and plays 12 storage nodes and 200 workers that offer 2,000 results a second. The second has a real
+storage node with real files, whose folder is in the page cache.
+
+These are single runs on the large VM while it was overloaded, without `--tls`, with tasks of one input. No commit was wrong.
+
+| with 10 million staged files | longest gap in commits, s | |
+| --- | --- | --- |
+| the leader is killed | 1.0 | One change of leader. Its first own attempt commits after 2.2 s |
+| a storage node is lost; it returns | 0.4; 0.3 | |
+| a campaign over all files is submitted | 0.4 | |
+| two such campaigns are cancelled | 1.4 | 6.3 million files are deleted in 66 s |
+
+With `--workload joined`, the new leader's first attempt commits after 2.8 s. The node with a million files is back 3.1 to 3.8 s after its start, in 0.2 GB.
+
+With about four processes waiting for each core, three starts of that node took 6.1 to 7.6 s. A killed leader, with `--tls`, then gave a gap of 1.8 s and one change of leader,
+whose first own attempt committed after **5.5 s**. That run was stopped before its commits were checked.
+
+### A herd of pilots
+
+Two runs for the leader and two for a follower, on a quiet 32-core EPYC VM. No attempt was repeated and no commit was wrong, of over a million. Each loss of the leader took one election.
+
+| the machine of | its sockets | longest gap in commits, s | slowest `status`, s | half are back, s | all are back, s |
+| --- | --- | --- | --- | --- | --- |
+| the leader, paused | 7,500; 7,400 | 2.8; 2.8 | 4.1; 3.1 | 6.2; 5.2 | 11.3; 11.7 |
+| the leader, killed | 10,800; 10,600 | 0.6; 0.7 | 0.7; 0.9 | 5.0; 4.9 | 10.0; 8.8 |
+| a follower, paused | 5,000; 16,400 | 0.2; 0.3 | 2.0; 0.6 | 7.9; 10.2 | 11.5; 14.6 |
+| a follower, killed | 2,800; 7,800 | 0.2; 0.3 | 0.5; 1.0 | 2.5; 3.2 | 4.3; 4.6 |
+
+All four faults take about 195 s. One such run, on a host that withheld processors from the VM, had not ended at its limit of 205 s, and gave no figures.
+Release 0.3.0 gave none in three runs of 100 s: in two, no coordinator led.
+
+Between faults the leader uses 0.7 to 0.8 of a core, and all relays together 1.8 to 2.0. The pilots are played by 16 processes, which are full for a
+second or two after each fault. They move no bytes, and the network is loopback.
+
+### Overloaded storage nodes
+
+**This release has no figure for 1,000 workers on separate machines.** `bench/overload.py` runs a real cluster with TLS and
+100 workers on one machine, and starves its storage nodes. These runs shared a 32-core EPYC VM with other work, at a load
+of 75 to 110, so they show whether nodes collapse, and not their speed.
+
+```sh
+python bench/overload.py FOLDER --slots 20 --kill-at 35
+python bench/overload.py FOLDER --slots 40 --seconds 50 --nodes 3 --core 31 --file-bytes 80000 --files 2000 --readers 50
+```
+
+| load | tasks a second, in each 10 s | longest wait for a commit | a node's memory |
+| --- | --- | --- | --- |
+| small files, six nodes with a tenth of a core each, the leader killed | 204, 701, 451, 923, 731, 793 | 5.3 s at the start; 2.0 s at the kill | 107 to 121 MB |
+| files of 80 kB, 4,000 slots, three nodes on one core | 0, 27, 184, 69, 245 | 13.5 s at the start | 113 to 202 MB |
+
+In the first run no node was set aside. In the second, one was for a while.
+
+### A site with mount rules
+
+`python bench/site_pace.py` rehearses workloads from the library, and through the gateway from a site with CTA's
+[mount rules](../docs/tape.md#sites-with-mount-rules) and other users. The target is within 3% for the first two. The site took longer by:
+
+| workload | on | |
+| --- | --- | --- |
+| `helix` | five seeds, on an 8-core VM | -1.4, 0.4, -0.1, 0.3 and 0.2% |
+| `joined` | ten seeds, likewise | 0.2, 2.7, 1.4, 0.8, 1.4, 2.2, 1.8, **4.3**, 2.5 and 0.9% |
+| `sparse` | three seeds, on a busy large VM | 0.3, 0.1 and 1.5 hours of about 20, under a rule that waits one |
+
+### Unknown positions
+
+`python bench/unknown_positions.py` rehearses a workload at that site with its positions, and [without](../docs/inventory.md#unknown-positions). The cluster then knows
+when each file was taken, as after a scan, or only its name. The benchmark derives those times from the workload's order of taking, and leaves `cartridge_bytes` unset without `--cartridge-tb`.
+The target is 85% of the rate with positions. Each figure is one run, on a large VM that was loaded well past its cores.
+
+| options | days with positions | with times | with names only |
+| --- | --- | --- | --- |
+| none: a fifth of Helix, in 120,000 files | 13.80 | 15.14 (91%) | 16.61 (**83%**) |
+| `--seed 41 --time-scale 1500` | 13.69, at the usual scale | | 16.40 (**83%**) |
+| the same, with `--cartridge-tb 6.7` | | | 16.02 (85%) |
+| `--cartridges 300 --files 30000` | 3.57 | 3.92 (91%) | 4.18 (85%) |
+| `--cartridges 300 --files 30000 --requests 30` | 3.66 | 3.90 (94%) | |
+| `--workload joined --cartridges 300 --files 30000` | 3.58 | 4.01 (89%) | |
+| `--workload sparse --files 300000 --time-scale 1500` | 0.84 | 0.90 (93%) | |
+
+In the first row a mount reads 6,400, 600 and 290 GB, so the site makes ten or twenty times as many. The requests waited a median of 2.0 hours with positions, and 2.5 without.
+These files have 27 to 67 GB. With 4 GB (`--cartridges 150 --files 250000 --time-scale 600`) it took 2.17 days with positions and 2.11 with times, so the
+machine probably set that pace.
+
+`python bench/scan.py 4000000` scans a made-up WebDAV server into a coordinator in 135 s, and again in 123. The client takes 0.9 GB.
+
+### Faults
+
+`python -m checker far DIR partial SEED` ([checker](../checker/README.md)), on 21 VMs: three coordinators of two cores, 12 storage nodes and two tape services
+of one, and three workers and a client of five. It has 48 slots, TLS, default timers, a 24 MB cap, and five overlapping campaigns with a hot file and up to four
+inputs a task. Five runs played 60 faults, 20 of them drawn at random, most for 30 s. Each cell is the worst of its row. Traffic went through tunnels, and the
+machines' processors may differ by a factor of two.
+
+| Fault | Played | No commit, s | No read, s | Pace | `status`, s | `submit`, s | Alarm, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| *target* | | *5* | *5* | *85%* | *5* | *10* | *15* |
+| a storage node killed, paused, or its disk frozen | 5 | 0.5 | 3.9 | 93% | 0.5 | 4.2 | 7 |
+| its disk stalling for 0.9 s at a time | 2 | 0.3 | 4.6 | 97% | 0.4 | 0.6 | **19** |
+| at 2 Mbit/s | 2 | 2.3 | **5.2** | **72%** | 0.3 | 0.5 | 12 |
+| cut off from the workers, tape or the coordinators, also one way | 6 | 1.0 | 3.8 | 85% | 0.4 | 1.7 | 7 |
+| stopped in good order, for 40 s | 3 | **6.6** | 4.0 | **82%** | 0.5 | 0.8 | 6 |
+| the leader cut off from the workers, storage, or tape and clients, also one way | 6 | 3.2 | 3.5 | 91% | 3.1 | 1.5 | 5 |
+| its disk stalling | 4 | 4.0 | 4.5 | 98% | 4.7 | 3.9 | 9 |
+| at 2 Mbit/s | 1 | 0.3 | 4.6 | 100% | **6.7** | 0.6 | **none** |
+| a storage node and the leader, or three leaders in turn | 7 | 2.7 | 4.8 | **just under 85%** | 3.2 | 4.4 | 8 |
+| the tape service on duty killed, paused, slow or cut off | 9 | 0.5 | 3.5 | 95% | 0.4 | 8.4 | 9 |
+| a worker killed, paused, hung, slow or cut off | 9 | 0.4 | 4.0 | 88% | 0.5 | 0.6 | 12 |
+| a follower paused; cut off from tape | 3 | 0.2 | 4.2 | 99% | 0.5 | 0.6 | 3; **none** |
+| 5% of all packets lost; two cores for each machine | 3 | 0.3 | 4.9 | 97% | 1.2 | 0.8 | |
+
+- *No read* counts only while claimed files are unread and the healthy nodes are under a quarter full. Drives rested for up to
+  17 s when the slots were behind.
+- *Pace* is the number of useful commands running, from 15 s on, against the usual for the healthy workers. A stretch of short tasks
+  lowers it by a tenth with no fault.
+- Only the struck node's files were read again, and none after a stop or a fault of 7 s. But a node that is lost together with the leader is
+  awaited only for a mount, here 1.5 s, so some of its files are read again however brief the fault.
+- The two runs with set clocks and a whole record, of 57,527 commits, kept every check. The other three broke `claims`. Clock skew
+  [explains two](independent-check.md#the-three-runs-on-separate-machines). The third could be a lost record, or a bug that has since been fixed.
+- With every process confined to two cores of one VM for 30 s (`lab DIR partial 4 all:overload`, twice), the leader stayed, no node was dropped, and commits stopped
+  for 1.8 s at most. A `status` took up to 8 s, and a `submit` 20 s.
+
+That table was measured without [races](../docs/faults.md#a-node-that-is-slow-and-passes-its-probes), the leader's regular echoes and the alarm for a follower. With them, these faults have been
+played only on one 32-core VM, which other work overloaded (`python -m checker lab DIR partial SEED storage:slow-net@30` and the like). Each cell is the worst of its row.
+
+| Fault | Played | No commit, s | Pace | `status`, s | Alarm, s |
+| --- | --- | --- | --- | --- | --- |
+| a storage node at 2 Mbit/s | 7 | 1.2 | **55%** | 2.8 | 14 |
+| its disk stalling | 5 | 0.7 | **59%** | 3.9 | 10 |
+| stopped in good order, for 40 s | 1 | 0.5 | 85% | 1.4 | 7 |
+| the leader at 2 Mbit/s | 4 | 2.0 | 99% | 3.0 | **17** |
+| a follower cut off from tape, workers, storage or clients | 5 | 0.8 | **74%** | 3.2 | 9 |
+
+The pace was about as low just before the three faults in bold. [The journal](slow-nodes.md#in-the-lab) has each run.
+
+On six cores of their own, `relays 37` kept every check, with a longest gap of 5.0 s. `partial 371` had no gap over 3.1 s, but missed four limits: paces of **79%** and **77%** (85%), a `status` of **just over 5 s**, and a `submit` of **14.1 s** (10).
+Six cores are [too few for its short tasks](slow-nodes.md#the-pace-that-stayed-low), with or without a fault. `everything 1` kept every check, with no gap over 4.8 s in a fault of a minority of coordinators. So did `stalls 1`. `pause 1` [**ran out of time**](../docs/known-issues.md), twice.
+
+`python -m checker lab DIR pilots 1`, once, on six cores: with four hosts of five failing a campaign, its commands of 3 s filled 95% of the sound host's time.
+Tasks that took three times their `memory` at one stroke brought a pilot with a limit of 1 GB to 851 MB. No task was held.
+
+The checker with `--produce` kept every promise on 13 VMs of two to eight cores, with five coordinators, the REST gateway, delivery to
+MinIO and a restore: 10,492 commits, and 41 productions with a redo each. With two coordinators struck at once, commits stopped for
+2.9 s at most. [The journal](independent-check.md#the-runs) lists the faults.
+
+### Upkeep
+
+`python -m checker lab DIR weeks SEED` follows [upkeep.md](../docs/upkeep.md) on one VM: three coordinators, six storage nodes in three racks, 32 slots, 400 more pilots, TLS and default timers.
+Campaigns, steps, redos and deliveries run throughout. Each figure is one run's longest time in which clients saw no commit, against a target of 5 s. No node or pilot ended.
+
+| | on 8 cores of its own | on cores that it shared | a run that was cut short |
+| --- | --- | --- | --- |
+| every secret renewed, and three nodes restarted after the overlap | 1.2 | 2.1, 2.5, 2.3, 2.5, 1.3 | **6.7** |
+| every coordinator moved, and then the leader killed | 1.6 | 1.4, 3.4, 3.7, 1.2 | 3.2 |
+| a rack lost, with the leader, the tape service and two storage nodes | 2.9 | 2.9, 4.5, 3.1, 4.4 | **5.8**, 3.2 |
+
+The last column's run had 8 cores, and shared them with another cluster during its first lost rack. The cause of its 6.7 s is not known, and its seed gave 2.5 s when played again.
+[Two causes](commit-gaps.md) of long gaps have since been removed. With far too few processors, gaps still reach 20 s.
+
+`lab DIR upgrade 1 OLD_CAROUSEL` upgraded 0.3.0 with redos begun and 175 claimed files staged. By tape's own journal none was read again, after a stop of 70 s.
+Clients saw the first commit 19 s after the first storage node was started, of which the checker waits 7. A read that the stop cuts short is not counted.
+
+### Steps
+
+`python -m bench.steps --outputs 20000000 --files-per-task N` merges a finished campaign's outputs,
+and then redoes all of them. Only the steps' part of the core runs: there is no log, and the ledger
+answers at once. One run each, side by side on an 8-core VM. The leader's lease is 2.6 s.
+
+| outputs to a task | 100 | 1 |
+| --- | ---: | ---: |
+| The leader's loop, for each output | 12 µs | 22 µs |
+| Its longest turn | 0.07 s | 0.29 s |
+| The redo's longest turn | 0.75 s | 1.3 s |
+| Memory | 3.7 GB | 4.9 GB |
+
+### Sent files
+
+`python -m bench.sent --pilots N --bytes B`, once each on a busy machine: three coordinators with TLS, and a connection for each pilot, with no links or tasks.
+
+| pilots | sent | all have it after | a coordinator's slowest answer meanwhile |
+| --- | --- | --- | --- |
+| 20,000 | 100 kB | 39 s | 100 ms |
+| 1,000 | 19 MB | 36 s | 84 ms |
+
+### A coordinator's memory
+
+12 GB for Helix in full: 2.5 for itself and etcd, 3 for names and task lists, and 6 for the largest bulk job. The names have since moved to [the index](../docs/performance.md#a-large-inventory).
