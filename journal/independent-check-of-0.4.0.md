@@ -100,3 +100,5 @@ The first four were mended in the checker after it had raised them, and the reco
 ## Leads that were not tried
 
 Power cuts while a large file arrives in ranges; corrections of the inventory round a restore; a storage node's old disk beside these features; a redo that is let in by parts, with a fault aimed at it.
+
+The reread after a redo has no test yet. A redo beside a step that groups by dataset, with plans that take 500 s and no failover, read each file once in virtual time. No fix was tried.
