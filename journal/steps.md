@@ -51,7 +51,7 @@ that are kept when no step can run anything now count as others' bytes.
 
 ## Time on the leader's loop
 
-The figures are in [performance.md](../docs/performance.md#steps). Finding what a redo reaches first took 3.0 s
+The figures are in [performance.md](earlier-figures.md). Finding what a redo reaches first took 3.0 s
 in one turn at 20 million outputs, which is longer than the lease. It cannot go on a thread, as it reads columns
 that grow, so it now goes in slices. That is safe because the steps' share is worked out again, in one turn, when
 the redo is recorded, and because nothing is removed meanwhile.
