@@ -14,7 +14,7 @@ import msgspec
 from carousel.errors import BadInput, Conflict, Corrupt, VersionMismatch
 
 LOCK_FILE = "lock"
-FORMAT = 2  # of nodes' folders, the log and backups. tests/formats/schemas.py says when it rises
+FORMAT = 3  # of nodes' folders, the log and backups. tests/formats/schemas.py says when it rises
 MARKER_FILE = "format.json"
 OWNER_ONLY = 0o600
 _MFD_CLOEXEC = 1

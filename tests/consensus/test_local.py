@@ -139,7 +139,7 @@ async def test_misuse_is_refused_and_changes_nothing(site: Site) -> None:
 
 def test_another_format_is_refused(site: Site) -> None:
     marker = site.data("c1") / "consensus" / "format.json"
-    marker.write_text(marker.read_text().replace('"version":2', '"version":9'))
+    marker.write_text(marker.read_text().replace('"version":3', '"version":9'))
     with pytest.raises(VersionMismatch, match="format 9"):
         open_log(site, "c1", site.data("c1"))
 
