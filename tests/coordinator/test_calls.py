@@ -12,12 +12,14 @@ from carousel.consensus.interface import Lost
 from carousel.consensus.term import BaseTerm
 from carousel.coordinator import checkpoints, superseding
 from carousel.coordinator.leader import Leader
-from carousel.core.catalog.records import TaskState
+from carousel.core.catalog import people
+from carousel.core.catalog.records import Signed, TaskState
 from carousel.core.scheduler import Scheduler
 from carousel.errors import Conflict, Unavailable
+from carousel.inputs import inventory
 from carousel.net import security
 from carousel.protocol import commands as c
-from carousel.protocol.api import Submission
+from carousel.protocol.api import InventoryOutcome, InventoryRequest, Submission
 from carousel.protocol.people import CALL_HEADER
 from tests.support.leaders import playing
 from tests.support.requests import PAUSE, RESUME, campaign, head, post, prepare, small
@@ -75,6 +77,66 @@ async def test_a_call_whose_answer_is_lost_acts_once(tmp_path, monkeypatch, firs
         lose_next(monkeypatch, client, lambda: client.command(second))
         assert (await client.command(first)).changed
         assert ((await client.campaign("reco")).state == "paused") == (second is PAUSE)
+
+
+@pytest.fixture
+def hold(monkeypatch):
+    """Holds a task of `reco`."""
+    leaders, run = [], Leader.run
+    monkeypatch.setattr(Leader, "run", lambda self: leaders.append(self) or run(self))
+    return lambda task: leaders[-1].feed(
+        lambda _: leaders[-1].engine.context.set_tasks(1, [task], TaskState.HELD, "test")
+    )
+
+
+@pytest.mark.parametrize("verb", ["retry", "abandon", "defer"])
+async def test_a_repeat_gives_the_first_outcome_and_takes_no_further_task(
+    tmp_path, monkeypatch, hold, verb
+):
+    async def hold_two():
+        hold(1), hold(2)
+
+    async with small(tmp_path) as (_, client):
+        hold(0)
+        lose_next(monkeypatch, client, hold_two)
+        outcome = await client.command(c.ChangeTasks(campaign="reco", verb=verb))
+        assert (outcome.changed, outcome.tasks) == (True, 1)
+        assert "first answer was lost: 1 task of reco is" in outcome.message
+        assert (await client.campaign("reco")).held == 2
+
+
+@pytest.mark.parametrize("tail_entries", [1, 10_000], ids=["checkpoint", "log"])
+async def test_the_next_leader_knows_what_a_scan_found(tmp_path, monkeypatch, tail_entries):
+    async def scan(number: int, upload: str) -> InventoryOutcome:
+        return await client._transport.json(
+            "POST",
+            f"{rig.site.url(rig.site.coordinator('c1'))}/v1/inventory",
+            InventoryOutcome,
+            data=msgspec.json.encode(InventoryRequest(upload=upload, verb="scan")),
+            headers={CALL_HEADER: f"{'a' * 16}.{number}"},
+        )
+
+    monkeypatch.setattr(checkpoints, "MAX_TAIL_ENTRIES", tail_entries)
+    (listing := tmp_path / "scan.csv").write_text(
+        "file,size,cartridge,order\n/raw/0,5,T0,0\n/new,7,N,0\n"
+    )
+    async with playing(tmp_path) as (rig, client):
+        async with rig.coordinator():
+            await prepare(rig, client)
+            first = await scan(1, upload := await client.upload(inventory.read(listing)))
+        async with rig.coordinator():
+            second = await scan(2, upload)
+    assert (second.added, second.differing_count) == (1, 1)
+    assert second.message.endswith(first.message)
+    assert msgspec.structs.replace(second, message=first.message) == first
+
+
+def test_the_oldest_answers_make_room_for_the_latest():
+    known, large = people.People(), bytes(people.MAX_ANSWERS_BYTES // 2)
+    for call in "abc":
+        known.apply(Signed(0, "ann", "inventory scan", "", None, False, call, large))
+    assert list(known.answers) == ["b", "c"]
+    assert len(msgspec.msgpack.encode(known)) < people.MAX_ANSWERS_BYTES + 1_000
 
 
 async def test_a_repeated_redo_is_no_second_decision(tmp_path, monkeypatch):
@@ -226,18 +288,12 @@ async def test_a_delete_takes_no_more_than_its_question_counted(tmp_path):
         assert (await client.delete_outputs("done", superseded=True, dry_run=True)).tasks == 3
 
 
-async def test_abandon_takes_no_more_than_its_question_counted(tmp_path, monkeypatch):
-    def hold(task: int):
-        leaders[-1].feed(
-            lambda _: leaders[-1].engine.context.set_tasks(1, [task], TaskState.HELD, "test")
-        )
-
+async def test_abandon_takes_no_more_than_its_question_counted(tmp_path, monkeypatch, hold):
     def confirm(question, yes):
         assert "1 task of reco" in question
         loop.call_soon_threadsafe(hold, 1)
 
-    leaders, run, loop = [], Leader.run, asyncio.get_running_loop()
-    monkeypatch.setattr(Leader, "run", lambda self: leaders.append(self) or run(self))
+    loop = asyncio.get_running_loop()
     monkeypatch.setattr(common, "confirm", confirm)
     async with small(tmp_path) as (rig, client):
         hold(0)

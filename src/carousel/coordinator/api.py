@@ -449,8 +449,6 @@ async def _upload(leading: LeaderContext, request: web.Request) -> object:
 async def _inventory(leading: LeaderContext, request: web.Request) -> object:
     change = await _body(request, InventoryRequest)
     await calls.begin(leading, request, access.signature(request, f"inventory {change.verb}"))
-    if repeat := await calls.answer_repeat(leading, None):
-        return repeat
     return await inventory.change(leading, change, Caller(request))
 
 

@@ -7,6 +7,7 @@ from collections.abc import Callable, Coroutine
 from itertools import takewhile
 from typing import Any, TypeVar, cast
 
+import msgspec
 from aiohttp import web
 
 from carousel import waits
@@ -20,6 +21,7 @@ from carousel.protocol import commands as c
 from carousel.protocol.people import CALL_HEADER
 
 T = TypeVar("T")
+Answer = TypeVar("Answer", bound=c.Outcome)
 
 _CALL = re.compile(r"([\w-]{16,64})\.([1-9]\d{0,8})", re.ASCII)
 _ON_SOME_TASKS = ("retry", "abandon", "defer")
@@ -152,25 +154,31 @@ def _gist(what: str) -> tuple[str, str]:
     return words[0], words[0] if words[0] == "inventory" else words[-1]
 
 
-async def answer_repeat(leading: LeaderContext, command: c.Command | None) -> c.Outcome | None:
-    """The answer, if an earlier copy of the call has made its change: `command`, or else one of the
-    inventory. Making it again would undo whatever has come since.
-    """
-    signature, leader = SIGNATURE.get(), leading.leader
-    if not signature or (later := leading.engine.signer.since_carried_out(signature)) is None:
+def first_answer(leading: LeaderContext, kind: type[Answer]) -> Answer | None:
+    """Return what an earlier copy of the call answered, if that has made its change."""
+    signature = SIGNATURE.get()
+    if not signature or not (first := leading.engine.signer.carried_out(signature)):
         return None
-    outcome = c.Outcome(
-        changed=True, message=f"`{signature.what}` was carried out, and its first answer was lost"
-    )
+    message = f"`{first.what}` was carried out, and its first answer was lost"
+    fields: dict[str, Any] = {"notes": ["the figures of a call whose answer was lost are missing"]}
+    if kept := leading.catalog.site.people.answers.get(first.call):
+        fields = msgspec.msgpack.decode(kept)
+        message += f": {fields['message']}"
+    return msgspec.convert(fields | {"changed": True, "message": message}, kind)
+
+
+async def answer_repeat(leading: LeaderContext, command: c.Command) -> c.Outcome | None:
+    """The answer, if an earlier copy of the call has carried the command out. To do so again would
+    undo whatever has come since.
+    """
+    if not (outcome := first_answer(leading, c.Outcome)):
+        return None
     match command:
         # These take several steps, of which the first copy may have made only some.
         case c.Redo() | c.DeleteOutputs() | c.ChangeCampaign(verb="close"):
             return None
-        case c.ChangeTasks(verb="retry", campaign=name):
-            if not any(decision.campaign == name for decision in later):
-                return None
-            return await leader.ask(leading.engine.answer_when_claims_bind, name, outcome)
-        case c.ChangeCampaign(verb="resume", campaign=name):
-            return await leader.ask(leading.engine.answer_when_claims_bind, name, outcome)
-    await leader.confirm()
+        case c.ChangeTasks(verb="retry") | c.ChangeCampaign(verb="resume"):
+            answer = leading.engine.answer_when_claims_bind
+            return await leading.leader.ask(answer, command.campaign, outcome)
+    await leading.leader.confirm()
     return outcome

@@ -12,9 +12,10 @@ from msgspec.structs import asdict, replace
 
 from carousel import waits
 from carousel.config import GatewayConfig
-from carousel.coordinator import growth, preparation, tables
+from carousel.coordinator import calls, growth, preparation, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
+from carousel.coordinator.leader import SIGNATURE
 from carousel.core.campaigns import corrections
 from carousel.core.catalog.bulk import FileBatch
 from carousel.core.catalog.campaign import Campaign
@@ -28,6 +29,9 @@ from carousel.units import count
 
 
 async def change(leading: LeaderContext, request: InventoryRequest, caller: Caller) -> Outcome:
+    if found := calls.first_answer(leading, InventoryOutcome):
+        await leading.leader.confirm()
+        return await _with_news(leading, found)
     upload = leading.uploads.path(request.upload)
     async with leading.inventory_lock:  # new files are numbered from the inventory that they met
         rows = await caller.awaits(leading.weight(upload))
@@ -44,12 +48,18 @@ async def change(leading: LeaderContext, request: InventoryRequest, caller: Call
             added, moved, corrected = [await _publish(leading, path) for path in paths]
         if added:
             await waits.in_thread(partial(leading.catalog.files.prepare, added[1]))
+        if signature := SIGNATURE.get():
+            signature.will_answer(found)
         outcome = await leading.leader.ask(leading.engine.add_files, added, moved, corrected)
     if request.verb == "retire" and not outcome.changed:
         outcome.message = "nothing to change: these files are retired already"
-    found.notes += await growth.catch_up(leading)
-    outcome.message = "; ".join([outcome.message, *found.notes])
-    return replace(found, **asdict(outcome))
+    return await _with_news(leading, replace(found, **asdict(outcome)))
+
+
+async def _with_news(leading: LeaderContext, outcome: InventoryOutcome) -> InventoryOutcome:
+    """Let open campaigns take in the new files, and end the message with all the notes."""
+    notes = outcome.notes + await growth.catch_up(leading)
+    return replace(outcome, notes=notes, message="; ".join([outcome.message, *notes]))
 
 
 def _shape(leading: LeaderContext) -> Shape:

@@ -5,6 +5,8 @@ from contextlib import contextmanager
 from functools import partial
 from typing import Any, Generic, Self, TypeVar
 
+from msgspec.structs import replace
+
 from carousel.core.campaigns.controls import Controls, Tasks
 from carousel.core.campaigns.corrections import Corrections
 from carousel.core.campaigns.growth import Growth
@@ -143,17 +145,20 @@ class Engine(Generic[S]):
         context = self.context
         counts = [len(change[1].size) if change else 0 for change in (added, moved)]
 
-        def answer(outcome: Outcome) -> None:
+        def worded(outcome: Outcome) -> Outcome:
             files = context.catalog.files
             parts = [f"{count(counts[0], 'file')} added and {counts[1]:,} moved"]
             parts = parts * (any(counts) or not corrected) + [outcome.message] * bool(corrected)
             parts.append(f"the inventory has {len(files) - len(files.retired):,}")
-            outcome.message = "; ".join(parts)
-            context.ready.replies.append((request, outcome))
+            return replace(outcome, message="; ".join(parts))
+
+        def answer(outcome: Outcome) -> None:
+            context.ready.replies.append((request, worded(outcome)))
 
         with self._answering(now, request):
+            outcome = Outcome(changed=any(counts), message="")
             if corrected:
-                self.corrections.review(corrected[1])  # a refusal must change nothing
+                outcome = self.corrections.review(corrected[1])  # a refusal must change nothing
             for kind, change in ((r.FilesAdded, added), (r.FilesMoved, moved)):
                 if change:
                     context.catalog.attach(*change)
@@ -161,7 +166,8 @@ class Engine(Generic[S]):
             if corrected:
                 self.corrections.apply(*corrected, answer)
             else:
-                answer(Outcome(changed=any(counts), message=""))
+                answer(outcome)
+            self.signer.will_answer(worded(outcome))
 
     def submit(
         self,
@@ -222,6 +228,7 @@ class Engine(Generic[S]):
             self.context.record(record)
         preface = "nothing to change: " if not records else "dry run: " * dry_run
         outcome = Outcome(changed=bool(records), message=preface + what)
+        self.signer.will_answer(outcome)
         self.context.ready.replies.append((request, outcome))
 
     def answer_when_settled(self, now: float, request: int, name: str, outcome: Outcome) -> None:

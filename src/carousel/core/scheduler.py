@@ -160,16 +160,7 @@ class Scheduler(Observed):
                 )
             then()
             return
-        queue = self.queues.all[campaign.id]
-
-        def decided() -> None:
-            if (campaign.state[tasks] == TaskState.DEFERRED).any():
-                # so that the next leader runs them too
-                self.preemption.deferred(queue, by_owner=True)
-                self._preemption_due = True
-            then()
-
-        self.replanner.retry(queue, tasks, decided)
+        self.replanner.retry(self.queues.all[campaign.id], tasks, then)
 
     def staged(self, files: NDArray[np.int32]) -> NDArray[np.int32]:
         return files[self.buffer.counted[files]]

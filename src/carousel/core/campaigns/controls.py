@@ -86,6 +86,7 @@ class Controls:
             self._retry(request, campaign, change, outcome)
             return
         if not command.dry_run:
+            self._intake.signer.will_answer(outcome)
             for record in change.records:
                 context.record(record)
         match command:
@@ -96,19 +97,25 @@ class Controls:
                 self._answer(request, outcome)
 
     def _retry(self, request: int, campaign: Campaign, change: _Change, outcome: Outcome) -> None:
-        tasks, sign = change.reopened, self._intake.signer.for_later()
+        tasks, signer = change.reopened, self._intake.signer
 
-        def decided() -> None:
-            if outcome.changed:
-                sign()
+        def as_things_stand() -> Outcome:
             if waiting := int(np.count_nonzero(campaign.state[tasks] == TaskState.DEFERRED)):
-                outcome.message = (
+                message = (
                     f"{count(len(tasks), 'task')} of {campaign.name} will run again; "
                     f"{waiting:,} must wait for room in the buffer, and are deferred until then"
                 )
-            self._intake.when_claims_bind(campaign, partial(self._answer, request, outcome))
+                return replace(outcome, message=message)
+            return outcome
+
+        def decided() -> None:
+            answer = partial(self._answer, request, as_things_stand())
+            self._intake.when_claims_bind(campaign, answer)
 
         self._scheduler.retry(campaign, tasks, decided)
+        if outcome.changed:  # perhaps with no record, if it only tries a delivery again
+            signer.will_answer(as_things_stand())
+            signer.for_later()()
 
     def _answer(self, request: int, outcome: Outcome) -> None:
         self._context.ready.replies.append((request, outcome))

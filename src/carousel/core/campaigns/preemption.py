@@ -31,7 +31,6 @@ class Preemption:
         self._back_at: dict[int, float] = {}
         self._sweeping: dict[int, int] = {}  # how many campaigns there were at its last deferral
         self._inherited = len(context.catalog.campaigns)
-        self._asked: set[int] = set()  # their owners have deferred tasks since the last sweep
         self._watched = dict(self._queues.on_tape)  # all that may stand aside or have a later sweep
 
     @property
@@ -52,18 +51,17 @@ class Preemption:
     def deferred(self, queue: TaskQueue, *, by_owner: bool) -> None:
         self.watch(queue)
         self._sweeping[queue.id] = len(self._context.catalog.campaigns)
-        if by_owner:
-            self._asked.add(queue.id)
+        if by_owner and queue.campaign.facts.swept:
+            self._context.record(r.LaterSweep(self._context.now, queue.id, spent=False))
 
     def mended(self, queue: TaskQueue) -> None:
         self._back_at.pop(queue.id, None)
 
     def swept(self, queue: TaskQueue) -> bool:
         """Tasks get one later sweep. Those that fail in it too wait for their owner."""
-        return queue.campaign.facts.swept
+        return queue.campaign.facts.swept and queue.id not in self._entrance.retried
 
     def sweep_begun(self, queue: TaskQueue) -> None:
-        self._asked.discard(queue.id)
         self._back_at.pop(queue.id, None)
         self._context.record(r.LaterSweep(self._context.now, queue.id, spent=True))
 
@@ -84,8 +82,6 @@ class Preemption:
                 self._context.timers.set(self._back_at[queue.id], self._is_due_back, queue)
 
     def review(self) -> None:
-        while self._asked:
-            self._context.record(r.LaterSweep(self._context.now, self._asked.pop(), spent=False))
         self._watched = {c: queue for c, queue in self._watched.items() if self._matters(queue)}
         tape_is_wanted = cache(self._tape_is_wanted)
         for _, queue in sorted(self._watched.items()):
@@ -117,7 +113,7 @@ class Preemption:
 
     def _consider_later_sweep(self, queue: TaskQueue) -> None:
         """The sweep is over once the campaigns that were in it have read all that they can."""
-        if queue.open_tasks or queue.stalled or self.swept(queue):
+        if queue.open_tasks or queue.stalled or queue.campaign.facts.swept:
             return
         campaign = queue.campaign
         if campaign.step and campaign.follows(campaign.state == TaskState.DEFERRED).all():

@@ -86,9 +86,10 @@ class Redos:
         same &= all(
             x.name != redo.name for c in self._catalog.unsealed() for x in c.facts.redone_as
         )
+        same &= declared.redo_digest in (b"", _digest(redo))
         if named is not None:
             asked = len(named[parent.root.id])
-            same &= asked == len(named.get(known.id, ()))
+            same &= declared.redone_revision is None and asked == len(named.get(known.id, ()))
             same &= asked == known.tasks.count or bool(parent.root.readers)  # who may need more
         elif declared.first_revision is not None:
             same &= declared.redone_revision == redo.revision
@@ -434,6 +435,7 @@ class Redos:
         context, campaigns, parent = self._context, self._catalog.campaigns, self._parent(redo)
         listed = [part for part in parts if not part.in_place]
         record = r.Declared(context.now, parent.spec, blob, parent=parent.id)
+        record.redo_digest = _digest(redo)
         record.redone_revision = redo.revision if parent.name == redo.campaign else None
 
         def follow_parent() -> None:

@@ -6,12 +6,18 @@ any time. So a repeat is recorded before it is answered, and that voids the copi
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
+from typing import Any
+
+import msgspec
 
 from carousel.core.catalog import records as r
 from carousel.core.context import Context
 from carousel.errors import Conflict
+from carousel.protocol.commands import Outcome
+
+MAX_KEPT_CHARACTERS = 1_000  # of an answer's message
 
 
 @dataclass(slots=True)
@@ -27,6 +33,15 @@ class Signature:
     copy_number: int = 1
     require_right: Callable[[], None] = lambda: None  # raises unless they may ask for it now
     signed_at: float | None = None  # its latest step
+    answer: dict[str, Any] = field(default_factory=dict)  # its outcome's fields, once known
+
+    def will_answer(self, outcome: Outcome) -> None:
+        """Have this recorded with the change, for a later copy of the call. It overrides the same
+        fields of an earlier outcome.
+        """
+        self.answer |= msgspec.structs.asdict(outcome)
+        if len(outcome.message) > MAX_KEPT_CHARACTERS:
+            self.answer["message"] = outcome.message[:MAX_KEPT_CHARACTERS] + "..."
 
 
 class Signer:
@@ -48,13 +63,15 @@ class Signer:
                 r.CallRepeated(self._context.now, signature.call, signature.copy_number)
             )
 
-    def since_carried_out(self, signature: Signature) -> list[r.Signed] | None:
-        """If an earlier copy of the call has changed the catalog: the decisions after it."""
-        decisions = self._people.decisions
-        for place in reversed(range(len(decisions) if signature.copy_number > 1 else 0)):
-            if decisions[place].call == signature.call:
-                return decisions[place + 1 :]
-        return None
+    def carried_out(self, signature: Signature) -> r.Signed | None:
+        """Return the record of an earlier copy of the call, if that has changed the catalog."""
+        earlier = self._people.decisions if signature.copy_number > 1 else []
+        same = (x for x in earlier if x.call == signature.call and x.what == signature.what)
+        return next(same, None)
+
+    def will_answer(self, outcome: Outcome) -> None:
+        if self.current:
+            self.current.will_answer(outcome)
 
     @contextmanager
     def signing(self, signature: Signature | None) -> Iterator[None]:
@@ -82,9 +99,10 @@ class Signer:
     def _sign(self, signature: Signature | None) -> None:
         now = self._context.now
         if signature and signature.signed_at != now:
-            earlier = self._people.decisions if signature.copy_number > 1 else ()
-            repeated = any((x.call, x.what) == (signature.call, signature.what) for x in earlier)
-            continued, signature.signed_at = repeated or signature.signed_at is not None, now
+            continued = signature.signed_at is not None or bool(self.carried_out(signature))
+            signature.signed_at = now
+            kept = {key: value for key, value in signature.answer.items() if value}
+            answer = msgspec.msgpack.encode(kept) if kept and signature.call else b""
             said = signature.what, signature.reason, signature.campaign
             who = signature.person or "operator"
-            self._context.record(r.Signed(now, who, *said, continued, signature.call))
+            self._context.record(r.Signed(now, who, *said, continued, signature.call, answer))

@@ -314,6 +314,11 @@ class Campaign:
         flagged = self.flags[tasks] & np.uint16(TaskFlag.FOLLOWS) > 0
         return np.asarray(flagged & (self.state[tasks] < TaskState.COMMITTED))
 
+    def retried(self, tasks: NDArray[Any] | slice = slice(None)) -> NDArray[np.bool_]:
+        """Say which tasks have been retried, and are deferred only until there is room."""
+        flagged = self.flags[tasks] & np.uint16(TaskFlag.RETRIED) > 0
+        return np.asarray(flagged & (self.state[tasks] == TaskState.DEFERRED))
+
     def rides(self, tasks: NDArray[Any] | slice = slice(None)) -> NDArray[np.bool_]:
         """Say which tasks may run on the files of a step's tasks, though they are in no plan."""
         flagged = self.flags[tasks] & np.uint16(TaskFlag.RIDES) > 0

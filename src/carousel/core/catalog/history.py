@@ -25,6 +25,7 @@ def opened(campaign: Campaign, count: int) -> None:
 def note_cause(campaign: Campaign, record: r.TasksChanged) -> None:
     """Mark the tasks that follow a parent's. One that yields goes on doing so."""
     tasks, flag = r.unpack(record.tasks), np.uint16(r.TaskFlag.FOLLOWS)
+    campaign.flags[tasks] &= ~np.uint16(r.TaskFlag.RETRIED)
     if record.cause == r.Cause.PARENT and record.state != TaskState.OPEN:
         campaign.flags[tasks] |= flag
     elif record.cause != r.Cause.YIELDED:

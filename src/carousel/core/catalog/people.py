@@ -6,6 +6,7 @@ from carousel.core.catalog import records as r
 from carousel.protocol.commands import PersonRole
 
 MAX_DECISIONS = 20_000  # and as many repeated calls, and deletes
+MAX_ANSWERS_BYTES = 2**22  # the latest is kept whatever its size
 
 PeopleRecord = (
     r.TokenIssued | r.TokenRevoked | r.OwnerChanged | r.Signed | r.CallRepeated | r.DeleteEnded
@@ -27,6 +28,8 @@ class People(msgspec.Struct):
     repeats: dict[str, int] = {}  # by call: the number of its latest copy
     deletes: list[tuple[int, bool, int]] = []  # the fields of each `DeleteEnded`
     groups: dict[str, str] = {}  # by name, as that name's latest token says
+    answers: dict[str, bytes] = {}  # by call, as in `Signed`. `decisions` do not have them
+    answers_bytes: int = 0
 
     def group_for(self, owner: str | None, named: str | None) -> str:
         """Return the group of a campaign: its owner's, or else the one that it names, if any."""
@@ -47,8 +50,9 @@ class People(msgspec.Struct):
             case r.OwnerChanged(owner=str(owner)):
                 self.owners[record.campaign] = owner
             case r.Signed():
-                self.decisions.append(record)
+                self.decisions.append(msgspec.structs.replace(record, answer=b""))
                 del self.decisions[:-MAX_DECISIONS]
+                self._keep_answer(record)
             case r.CallRepeated():
                 self.repeats[record.call] = record.copy_number
                 if len(self.repeats) > MAX_DECISIONS:
@@ -56,6 +60,15 @@ class People(msgspec.Struct):
             case r.DeleteEnded():
                 self.deletes.append((record.campaign, record.superseded, record.through))
                 del self.deletes[:-MAX_DECISIONS]
+
+    def _keep_answer(self, record: r.Signed) -> None:
+        if record.answer:
+            self.answers_bytes += len(record.answer) - len(self.answers.pop(record.call, b""))
+            while self.answers and (
+                self.answers_bytes > MAX_ANSWERS_BYTES or len(self.answers) >= MAX_DECISIONS
+            ):
+                self.answers_bytes -= len(self.answers.pop(next(iter(self.answers))))
+            self.answers[record.call] = record.answer
 
     def restored(self, at: float) -> None:
         """Any token may have been revoked in the part of the log that a backup lacks."""

@@ -78,6 +78,7 @@ class TaskFlag(IntFlag):
     RIDES = 32  # of a campaign that reads tape, which dissolves none: see core/steps/riders.py
     KEPT = 64  # it was owed to a destination that was removed, so it is no intermediate
     REPLACEABLE = 128  # only read, from stored catalogs; it has no effect
+    RETRIED = 128  # of a DEFERRED task: it is to be open again as soon as there is room
     LISTED = 256  # a manifest at its present destination has its files
     RETRACTED = 512  # one there says that it no longer stands
     DOOMED = 1024  # to be collected, and so never delivered again
@@ -145,6 +146,7 @@ class Declared(Record):
     replacing: bool | None = None  # only read, from stored logs; it has no effect
     strict_braces: bool = False  # see `Scope.lenient`, which a record without this field gets
     enclosed: bytes = b""  # a short task list itself. `blob` is then only its checksum
+    redo_digest: bytes = b""  # for a redo: as in `StepRedone`
 
 
 class TasksListed(Record):
@@ -620,6 +622,7 @@ class Signed(Record):
     campaign: str | None
     continued: bool  # a later step of a request that is on record already
     call: str = ""  # the id that the request's copies share, if it had one
+    answer: bytes = b""  # for those copies: the fields of its outcome, in MessagePack
 
 
 class CallRepeated(Record):

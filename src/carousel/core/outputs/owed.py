@@ -56,7 +56,7 @@ def has_one_path(campaign: Campaign) -> bool:
 def had_replacing_redo(root: Campaign) -> bool:
     """Tell whether a release before 0.4.0 may have removed or replaced files of this family."""
     if root.step and root.facts.delivered and root.step.count > root.step.keys:
-        if flagged(root, slice(None), TaskFlag.REPLACEABLE).any():
+        if (flagged(root, slice(None), TaskFlag.REPLACEABLE) & ~root.retried()).any():
             return True
     elif len(root.family) == 1:
         return False

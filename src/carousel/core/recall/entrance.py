@@ -57,6 +57,8 @@ class Entrance:
         self._seen: object = None  # how things stood when those were last tried
         self._seats = len(self._queues.seats)
         self.turnstile = Turnstile(self._catalog, self._queues)
+        for queue in self._queues.on_tape.values():
+            self._take_up_retries(queue)
 
     def consider(self, queue: TaskQueue) -> None:
         """The campaign, or some of its tasks, may now wait to be let in."""
@@ -134,6 +136,13 @@ class Entrance:
         earlier = self.retried.get(queue.id, tasks[:0])
         self.retried[queue.id] = distinct(np.concatenate([earlier, tasks]))
         self.consider(queue)
+
+    def _take_up_retries(self, queue: TaskQueue) -> None:
+        """Retried tasks keep their place through a failover, and through a time without claims."""
+        campaign = queue.campaign
+        may_have_any = campaign.active and campaign.facts.counts[TaskState.DEFERRED]
+        if may_have_any and len(tasks := np.flatnonzero(campaign.retried())):
+            self.retry(queue, tasks.astype(np.int32))
 
     def follow(self, queue: TaskQueue, tasks: Ints) -> None:
         """Open these tasks of a step, which waited for its parent. Joined ones may lack room."""
@@ -241,6 +250,7 @@ class Entrance:
             self._end_rides(queue, want)
         if not queue.live:
             self._context.set_phase(queue.id, Phase.ACTIVE)
+            self._take_up_retries(queue)
             self.turnstile.review(queue)
             self._consider_steps(queue)
         elif queue.id in self.second_sweep or queue.id in self.retried:
@@ -264,8 +274,8 @@ class Entrance:
         swept = queue.id in self.second_sweep and not left.any()
         if swept:
             self.second_sweep.remove(queue.id)
-        if not left[self.retried.get(queue.id, tasks)].any():
-            self.retried.pop(queue.id, None)
+        if (retried := self.retried.pop(queue.id, None)) is not None and left[retried].any():
+            self.retried[queue.id] = retried[left[retried]]
         follows, other = queue.campaign.follows(tasks), Cause.LATER_SWEEP if swept else Cause.OWNER
         for its, cause in ((tasks[~follows], other), (tasks[follows], Cause.PARENT)):
             if len(its):

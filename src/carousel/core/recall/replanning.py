@@ -159,6 +159,8 @@ class Replanner:
             )
         if len(abandoned := tasks[waits & (state == TaskState.ABANDONED)]):
             context.set_tasks(queue.id, abandoned, TaskState.DEFERRED, "to be retried")
+        if len(new := tasks[waits & ~queue.campaign.retried(tasks)]):
+            context.record(r.OutputsFlagged(context.now, queue.id, r.pack(new), r.TaskFlag.RETRIED))
         if waits.any():
             self.entrance.retry(queue, tasks[waits])
             self.entrance.advance()

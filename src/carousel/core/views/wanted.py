@@ -61,8 +61,11 @@ class WantedSlots:
 def _returns_with_a_worker(queue: TaskQueue) -> bool:
     """Say whether the campaign has given up claims, and needs a worker to get them back."""
     facts = queue.campaign.facts
-    deferred = queue.live and facts.counts[TaskState.DEFERRED] and not facts.swept
-    return bool(facts.phase == Phase.ASIDE or deferred) and not (queue.slots or facts.paused)
+    if queue.slots or facts.paused:
+        return False
+    if queue.live and facts.counts[TaskState.DEFERRED]:
+        return not facts.swept or bool(queue.campaign.retried().any())
+    return facts.phase == Phase.ASIDE
 
 
 def _wanted(pool: Pool, waiting: Counter[tuple[frozenset[str], Resources]]) -> int:

@@ -155,6 +155,9 @@ def _by_owner(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         commands = [f"carousel failures {name}", *verbs]
         return Why(limit="held", message=message, commands=commands, blocked=True)
     deferred = count(counts[TaskState.DEFERRED], "deferred task")
+    if retried := queue.id in of.entrance.retried and int(queue.campaign.retried().sum()):
+        message = f"{count(retried, 'retried task')} will run once there is room in the buffer"
+        return Why(limit="buffer", message=message)
     if of.preemption.swept(queue):
         message = f"{deferred} failed again in the later sweep"
         return Why(limit="held", message=message, commands=verbs[:1], blocked=True)
