@@ -13,20 +13,31 @@ fi
 # hsi reads its argument as a command line, in which other characters could begin a command.
 is_plain() { [[ ${1#"$root"} =~ ^[A-Za-z0-9/._+=-]+$ ]]; }
 
-fetch() {
-    local draft
+# Sets `draft`, where a file's copy is written, and `note`, which names the request that fetched it.
+# A copy counts only for that request, since the file may have been written anew before the next.
+locate() {
     draft=$root/.carousel-scratch/$(sha256sum <<<"$1" | cut -c -32)
-    is_plain "$1" && hsi -q "get $draft : ${1#"$root"}" >&2 && mkdir -p "${1%/*}" && mv "$draft" "$1"
+    note=$draft.request
+}
+
+fetch() {
+    locate "$1"
+    is_plain "$1" && hsi -q "get $draft : ${1#"$root"}" >&2 && mkdir -p "${1%/*}" &&
+        mv "$draft" "$1" && echo "$CAROUSEL_REQUEST" >"$note"
+}
+
+is_fetched() {  # by this request or, if a poll names none, by any
+    [[ -f $1 ]] && locate "$1" && [[ -f $note && $(<"$note") == "$CAROUSEL_REQUEST"* ]]
 }
 
 case $verb in
 stage) for path; do fetch "$path" || exit; done ;;
-release) rm -f -- "$@" ;;
+release) for path; do locate "$path" && rm -f -- "$path" "$note"; done ;;
 poll)
     for path; do
         if ! is_plain "$path"; then
             echo "failed hsi could misread this name"
-        elif [[ -f $path ]]; then
+        elif is_fetched "$path"; then
             echo online
         else
             echo offline

@@ -118,7 +118,8 @@ def test_an_inventory_reads_the_same(saved, content):
 
 @pytest.mark.parametrize("mark", ",.")
 def test_one_separator_groups_digits_if_the_table_shows_that_it_does(saved, mark):
-    content = "file;cartridge;order;size\n/a;T;1;4_000_000_000\n/b;T;2;806_400".replace("_", mark)
+    content = "file;cartridge;order;size\n/a;T;1;4_000_000_000\n/b;T;2;806_400\n"
+    content = content.replace("_", mark)
     assert rows(inventory.read(saved("i.csv", content)), "size") == [(4 * 10**9,), (806_400,)]
 
 

@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -12,6 +13,7 @@ from typer.testing import CliRunner
 
 from carousel.cli import library
 from carousel.config import LibraryConfig
+from carousel.errors import Conflict
 from carousel.inputs import inventory
 from carousel.tape.cartridge import Shelf
 from carousel.tape.ingest import ingest
@@ -88,3 +90,38 @@ def test_a_copy_of_another_cartridge_does_not_pass_for_it(shelf: Shelf) -> None:
     shelf.path("TC0002").unlink()
     shutil.copy(shelf.path("TC0001"), shelf.path("TC0002"))
     assert damaged(shelf) == {"TC0002"}
+
+
+@pytest.mark.parametrize("renamed", [True, False])
+def test_a_killed_ingest_does_not_answer_for_other_files(shelf, tmp_path, renamed):
+    subprocess.run([sys.executable, "-c", KILLED_AT_A_LINK, "2"], cwd=tmp_path)
+    for path in list((tmp_path / "raw").iterdir()):
+        path.rename(f"{path}x") if renamed else path.write_bytes(b"x" * 10)
+    again = partial(ingest, tmp_path / "raw", tmp_path / "cluster", LibraryConfig(), tmp_path / "2")
+    if renamed:
+        assert shelf.open(again().cartridges[0]).find("/raw/f0x")
+    else:
+        with pytest.raises(Conflict, match="never rewritten"):
+            again()
+
+
+KILLED_IN_CLEANING_UP = """
+import os, pathlib, shutil
+from carousel.config import LibraryConfig
+from carousel.tape.ingest import ingest
+shutil.rmtree = lambda drafts, **_: (os.unlink(f"{drafts}/listing"), os._exit(9))
+ingest(pathlib.Path("raw"), pathlib.Path("cluster"), LibraryConfig(), cartridge_bytes=1)
+"""
+
+
+def test_an_ingest_that_is_killed_as_it_cleans_up_bars_no_other(shelf, tmp_path):
+    killed = subprocess.run([sys.executable, "-c", KILLED_IN_CLEANING_UP], cwd=tmp_path)
+    assert killed.returncode == 9
+    assert len(put(shelf, "other")) == 4 and not damaged(shelf)
+
+
+def test_a_snapshot_or_a_link_is_not_ingested_as_a_further_file(shelf, tmp_path):
+    shutil.copytree(tmp_path / "raw", tmp_path / "daily")
+    (tmp_path / "daily").rename(tmp_path / "raw/.snapshot")
+    (tmp_path / "raw/latest").symlink_to("f3")
+    assert len(put(shelf)) == 4

@@ -165,3 +165,17 @@ async def test_nothing_outside_the_root_is_staged_or_read(tmp_path):
         with pytest.raises(SourceBroke, match="leads out of"):
             async with site.download(site.path_of("link"), checksum=False):
                 pass
+
+
+async def test_the_hpss_script_does_not_pass_off_a_copy_that_was_left(tmp_path, monkeypatch):
+    install(tmp_path, monkeypatch, "hsi", HSI)
+    (scratch := tmp_path / "root/.carousel-scratch").mkdir()
+    config = example("hpss.sh", tmp_path, ["stage", "poll", "release"])
+    async with contextlib.aclosing(CommandsAdapter(config, tmp_path)) as site:
+        paths = [site.path_of("/raw/a")]
+        for content in ("old", "new"):
+            (tmp_path / "tape/raw/a").write_text(content)
+            (news,) = await settled(site, request := await site.stage(paths), paths)
+            assert news.state == "on_disk" and (tmp_path / "root/raw/a").read_text() == content
+        await site.release(request, paths)
+    assert not [*scratch.iterdir(), *tmp_path.glob("root/raw/*")]

@@ -110,8 +110,8 @@ async def test_a_folder_is_listed_without_the_cluster_or_what_cannot_be_read(tmp
     for name, target in {"in": "a", "out": "../empty", "loop": ".", "broken": "gone"}.items():
         (odd / name).symlink_to(target)
     done, rows = await scanned(tmp_path, CommandsConfig, odd, root=str(odd))
-    assert sorted(rows["file"]) == ["/a", "/in"]
-    assert (done.skipped_count, done.unlisted_folders) == (6, 0)
+    assert sorted(rows["file"]) == ["/a"]
+    assert (done.skipped_count, done.unlisted_folders) == (7, 0)
     with pytest.raises(BadInput, match="is in no library"):
         await scanned(tmp_path, CommandsConfig, tmp_path, root=str(odd))
 

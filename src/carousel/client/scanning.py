@@ -95,7 +95,7 @@ async def run(
         label = _by_folder(start.top) if dataset is None else pl.lit(dataset)
         haul, walk = Haul(Path(scratch), label), scan.Walk(take, skip)
         await walk.run(start, site.folder)
-        done.listed, done.unlisted_folders = haul.files, walk.unlisted
+        done.listed, done.unlisted_folders = walk.files, walk.unlisted
         done.message = f"{count(done.listed, 'file')} listed"
         if to:
             whole = Path(scratch) / "whole"
@@ -104,6 +104,8 @@ async def run(
             done.message += f" in {to}"
         else:
             await _offer_all(haul, start.library, offer, done)
+    if walk.empty:
+        done.message += f"; {count(walk.empty, 'empty folder')}"
     return done
 
 

@@ -17,7 +17,7 @@ from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.errors import BadInput, NotFound
-from carousel.inputs import inventory, matching, unplaced, values
+from carousel.inputs import inventory, listings, matching, unplaced, values
 from carousel.inputs.archive import Archive, Ids, Spans
 from carousel.inputs.source import Source, shown
 from carousel.protocol.api import Coverage, InventoryQuery
@@ -108,6 +108,8 @@ def _chosen(archive: Archive, query: InventoryQuery) -> Spans:
 
 
 def _matching(archive: Archive, column: str, patterns: list[str]) -> Ids:
+    for cause in filter(None, map(listings.pattern_fault, patterns)):
+        raise BadInput(cause)
     asked = Source("the patterns"), pl.DataFrame({"name": patterns, "line": 1}), archive
     ids, used = matching.by_name(*asked) if column == "file" else matching.by_label(*asked, column)
     if not used.all():

@@ -8,6 +8,7 @@ import polars as pl
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from carousel.config import S3Config
 from carousel.coordinator import tables
 from carousel.coordinator.offload import THREAD_LIMIT_ROWS
 from carousel.core.catalog.bulk import TaskBatch
@@ -29,8 +30,9 @@ def compare_inventory(
 ) -> InventoryOutcome:
     """Write each part of `inventory.Changes` that has any files. The outcome has no message yet."""
     offered, found = tables.read_upload(upload), InventoryOutcome(changed=False, message="")
-    if request.verb == "scan" or (request.verb == "add" and all(shape.sites.values())):
-        offered = comparison.under_known_names(archive, offered)
+    if any(sites := shape.sites.values()):  # the simulated library takes a name as it stands
+        has_keys = any(isinstance(site, S3Config) for site in sites)  # in which `//` is no `/`
+        offered = comparison.under_known_names(archive, offered, 1 if has_keys else 2)
     if request.verb == "scan":
         sifted = comparison.sift(archive, offered, shape, request.unchanged)
         offered, differing, found.unproven, found.namesakes = sifted

@@ -216,6 +216,7 @@ def _destination(document: Document) -> dict[str, Any]:
             place["url"] = str(_beside(document, url).resolve())
         if isinstance(place.get("files"), str):
             place["files"] = [place["files"]]
+        _refuse_double_star(document, (*keys, "files"), place.get("files"))
     return table
 
 
@@ -262,6 +263,12 @@ def _read_words(document: Document, table: dict[str, Any]) -> None:
 def _refuse_variable(document: Document, keys: Keys, value: object) -> None:
     if isinstance(value, str) and (found := re.search(r"\$\{?[A-Za-z_]\w*\}?", value)):
         raise document.error(keys, f"nothing expands {found[0]} here: write the path out")
+
+
+def _refuse_double_star(document: Document, keys: Keys, patterns: object) -> None:
+    for pattern in patterns if isinstance(patterns, list | tuple) else ():
+        if cause := listings.pattern_fault(str(pattern)):
+            raise document.error(keys, cause)
 
 
 def _deadline(text: str) -> float:
@@ -325,6 +332,7 @@ def _read_inputs(document: Document) -> _Inputs:
     for key in ("datasets", "files", "shared", "columns"):
         if isinstance(table.get(key), str):
             table[key] = [table[key]]
+        _refuse_double_star(document, ("inputs", key), table.get(key))
     if isinstance(size := table.get("bytes_per_task"), str):
         keys = ("inputs", "bytes_per_task")
         table["bytes_per_task"] = _parsed(document, keys, size, units.parse_size)

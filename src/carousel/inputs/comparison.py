@@ -9,12 +9,13 @@ import polars as pl
 import pyarrow as pa
 
 from carousel.core.plan.demand import distinct
-from carousel.errors import TooLarge
+from carousel.errors import Conflict, TooLarge
 from carousel.inputs import inventory
 from carousel.inputs.archive import Archive, Ids
 from carousel.inputs.inventory import Changes
-from carousel.inputs.lookup import ABSENT
-from carousel.inputs.unplaced import COPIES, Guesser, Shape, in_same_library
+from carousel.inputs.lookup import ABSENT, repeated
+from carousel.inputs.source import shown
+from carousel.inputs.unplaced import COPIES, Guesser, Shape, has_two_copies, in_same_library
 from carousel.protocol.base import NO_CHECKSUM
 
 _PLACES = ["size", *(copy + column for copy in COPIES for column in ("cartridge", "position"))]
@@ -35,18 +36,34 @@ def compare(
     return changes
 
 
-def under_known_names(archive: Archive, offered: pa.Table) -> pa.Table:
-    """Add or drop a leading slash where the inventory spells a name so. A site ignores it."""
-    inventory.require_columns(offered)
-    names = pl.Series(offered["file"]).cast(pl.String)
-    rows = np.flatnonzero(archive.ids_of(names.fill_null("")) == ABSENT)
-    new = names[rows].fill_null("")
-    others = new.str.slice(1).zip_with(new.str.starts_with("/"), "/" + new)
-    known = np.flatnonzero(archive.ids_of(others) != ABSENT)
-    if not len(known):
+def under_known_names(archive: Archive, offered: pa.Table, most_slashes: int) -> pa.Table:
+    """Spell each name as the inventory does, for a site that ignores so many leading slashes."""
+    if offered.column_names != ["file"]:
+        inventory.require_columns(offered)
+    names = pl.Series(offered["file"])
+    if names.dtype != pl.String:
         return offered
-    column = names.scatter(rows[known], others[known]).to_arrow().cast(offered["file"].type)
-    return offered.set_column(offered.column_names.index("file"), "file", column)
+    bare = names.fill_null("").str.replace(f"^/{{1,{most_slashes}}}", "")
+    is_new = archive.ids_of(names.fill_null("")) == ABSENT
+    _refuse_twins(pl.DataFrame({"name": names, "bare": bare, "is_new": is_new}))
+    rows = np.flatnonzero(is_new & ~bare.str.starts_with("/").to_numpy())
+    for slashes in range(most_slashes + 1):
+        others = "/" * slashes + bare[rows]
+        asked = np.flatnonzero(others.ne_missing(names[rows]))
+        known = asked[archive.ids_of(others[asked]) != ABSENT]
+        if len(known):
+            names, rows = names.scatter(rows[known], others[known]), np.delete(rows, known)
+            column = names.to_arrow().cast(offered["file"].type)
+            offered = offered.set_column(offered.column_names.index("file"), "file", column)
+    return offered
+
+
+def _refuse_twins(names: pl.DataFrame) -> None:
+    """Refuse two spellings of one `bare` name, unless the inventory has both already."""
+    twins = names.filter(repeated(names["bare"])).filter(pl.col("is_new").any().over("bare"))
+    twins = twins.select("name", first=pl.col("name").first().over("bare"))
+    for name, first in twins.filter(pl.col("name") != pl.col("first")).head(1).rows():
+        raise Conflict(f"{shown(name)} and {shown(first)} are one file: spell it in one way")
 
 
 class Sifted(NamedTuple):
@@ -73,7 +90,7 @@ def sift(archive: Archive, found: pa.Table, shape: Shape, vouched: bool = False)
     differs = pl.col("size") != pl.col("old_size")
     differs |= summed & (pl.col("adler32") != pl.col("old_adler32"))
     others = both.filter(~(own := in_same_library(shape.sites)))
-    alike = others.filter(~differs, pl.col("old_second_cartridge").is_null())
+    alike = others.filter(~differs, ~has_two_copies("old_"))
     copies = alike.filter((pl.col("old_adler32") != NO_CHECKSUM) | vouched)
     bare = copies.with_columns(dataset=pl.lit(""), adler32=pl.lit(NO_CHECKSUM, pl.Int64))
     more = bare.select(found.column_names).to_arrow().cast(found.schema)

@@ -35,8 +35,11 @@ SCHEMA = pa.schema(
 # another. A table has these columns, after the others, only if some file has a value there.
 ORDERS = ("order", "second_order")
 WITH_ORDERS = pa.schema([*SCHEMA, *(pa.field(name, pa.int64()) for name in ORDERS)])
+# A listing's last column, if it gives some file only as a copy after the second.
+SPARE = "spare"
 _STATED_BASES: dict[str, values.Base] = {"adler32_hex": 16, "adler32_decimal": 10}
 _OFFSET_BITS = 41  # of an order that stands for SECTION+OFFSET: a section may have 2 TB
+_TOTAL = r"(?i)^\W*(?:grand |sub-?)?(?:totals?|totale|totaal|sum|summe|(?:ins)?gesamt)\W*$"
 _ESTIMATED = {b"carousel.positions": b"estimated"}
 _LIBRARIES_NAMED = {b"carousel.libraries": b"named"}
 
@@ -66,15 +69,6 @@ COLUMNS = Columns(
         "second_order": ("secondorder",),
     },
     required=("file", "size"),
-    cut_short=(
-        "size",
-        "position",
-        "order",
-        "dataset",
-        "cartridge",
-        "second_position",
-        "second_order",
-    ),
     unchecked=("dataset",),
 )
 # Read only from a table that leaves out some position.
@@ -130,6 +124,7 @@ def _from_cells(path: Path, source: Source, cells: pl.DataFrame) -> pa.Table:
         _refuse_contrary_order(source, copies.head(cells.height), cells["order"])
     for column in cells.columns:
         cells.drop_in_place(column)
+    _refuse_totals(source, copies)
     copies = layout.without_repeats(source, copies)
 
     def cause(row: Row) -> str:
@@ -141,8 +136,28 @@ def _from_cells(path: Path, source: Source, cells: pl.DataFrame) -> pa.Table:
         copies = copies.with_columns(layout.offsets_from_order(copies), order="at")
     if copies["at"].has_nulls():
         copies = _with_write_order(path, source, copies)
-    table = _to_arrow(layout.one_row_a_file(copies))
+    files = layout.one_row_a_file(copies)
+    spare = (files["copy"] > 2).fill_null(False)
+    table = _to_arrow(files)
+    table = table.append_column(SPARE, spare.to_arrow()) if spare.any() else table
     return table.replace_schema_metadata(_ESTIMATED) if ordinal else table
+
+
+def _refuse_totals(source: Source, copies: pl.DataFrame) -> None:
+    """Refuse a row with no folder and no position that is called a total, or adds up all others."""
+    if not copies["at"].has_nulls():
+        return
+    bare = pl.col("at").is_null() & ~pl.col("file").str.contains("/", literal=True)
+    size = pl.col("size").cast(pl.Int128)
+    adds_up = (2 * size == size.sum()) & ((size > 0).sum() > 2) & (bare.sum() == 1)
+    source.refuse(
+        copies,
+        bare & (pl.col("file").str.contains(_TOTAL) | adds_up),
+        lambda row: (
+            f"{shown(row['file'])} looks like a total of other rows. Delete the row or, if it is "
+            "a file, put a / before its name"
+        ),
+    )
 
 
 def _with_write_order(path: Path, source: Source, copies: pl.DataFrame) -> pl.DataFrame:
@@ -418,17 +433,22 @@ def compare(
     both = both.with_columns(lone=pl.col("second_cartridge").is_null())
     both = both.with_columns(values.look(both["old_dataset"]))
     is_named = _LIBRARIES_NAMED.items() <= (offered.schema.metadata or {}).items()
-    both = unplaced.with_known_places(both, correct, is_named)
     stays = listed(known)
     other = ~stays[both["id"].to_numpy()]
+    if SPARE in offered.column_names:
+        both = _without_spares(
+            both, pl.Series(offered[SPARE]).filter(ids != ABSENT) & pl.Series(~other)
+        )
+    both = unplaced.with_known_places(both, correct, is_named)
     if correct:
         other |= both.select(_rewritten()).to_series().to_numpy()
     dataset = pl.when(pl.col("dataset") != "").then("dataset").otherwise("old_dataset")
     corrected = both.filter(other).with_columns(dataset)
     corrected = corrected.select("id", *WITH_ORDERS.names, gained=pl.lit(False))
-    moved = _moves(both.filter(~other) if corrected.height else both, correct)
+    both = _matched(both.filter(~other) if corrected.height else both)
+    moved = _moves(both, correct)
     if not (correct or unchanged):
-        _refuse_unproven(both.filter(~other & (both["old_adler32"] == NO_CHECKSUM).to_numpy()))
+        _refuse_unproven(both.filter(pl.col("old_adler32") == NO_CHECKSUM))
     del offered, offer, both
     if not estimated:
         stays[moved["id"]] = stays[corrected["id"]] = False
@@ -439,6 +459,29 @@ def compare(
         moved.filter(~moved["gained"]),
     )
     return Changes(_to_arrow(new), _with_ids(moved), _with_ids(corrected, retired=False))
+
+
+def _without_spares(both: pl.DataFrame, spare: pl.Series) -> pl.DataFrame:
+    """Give the `spare` rows the places of their entries, unless they show another content."""
+    summed = pl.min_horizontal("adler32", "old_adler32") != NO_CHECKSUM
+    same = (pl.col("size") == pl.col("old_size")) & spare.fill_null(False)
+    same &= ~summed | (pl.col("adler32") == pl.col("old_adler32"))
+    return both.with_columns(
+        column for copy in unplaced.COPIES for column in unplaced.take(copy, f"old_{copy}", same)
+    )
+
+
+def _matched(both: pl.DataFrame) -> pl.DataFrame:
+    """Make a row with one place tell of the copy that its entry has on that cartridge, or else in
+    that library. So it cannot take the other copy away.
+    """
+    to_first, to_second = (unplaced.nearness("", old) for old in ("old_", "old_second_"))
+    is_second = pl.col("second_cartridge").is_null() & ((to_second > to_first) | (to_second == 2))
+    is_first = pl.col("second_cartridge") == pl.col("cartridge")
+    is_first &= unplaced.has_two_copies("old_") & (to_first > to_second)
+    both = both.with_columns(is_first=is_first, lone=pl.col("lone") & ~is_second.fill_null(False))
+    both = both.with_columns(unplaced.take("second_", "", is_second))
+    return both.with_columns(unplaced.take("second_", "old_second_", pl.col("is_first")))
 
 
 def _rewritten() -> pl.Expr:
@@ -515,7 +558,8 @@ def is_estimated(offered: pa.Table) -> bool:
 
 def require_columns(offered: pa.Table) -> None:
     names = [*SCHEMA.names, *(name for name in ORDERS if name in offered.column_names)]
-    if not offered.schema.equals(pa.schema(map(WITH_ORDERS.field, names))):
+    spare = [pa.field(SPARE, pa.bool_())] * (SPARE in offered.column_names)
+    if not offered.schema.equals(pa.schema([*map(WITH_ORDERS.field, names), *spare])):
         wanted = ", ".join(f"{field.name} {field.type}" for field in SCHEMA)
         raise BadInput(f"an uploaded inventory must have exactly these columns: {wanted}")
 

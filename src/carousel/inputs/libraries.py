@@ -43,6 +43,12 @@ def shelved(source: Source, cells: pl.DataFrame, shelving: Shelving) -> pl.DataF
             pl.col("^cartridge$").cast(pl.String).replace("", None), pl.lit(TRANCHE)
         )
     )
+    if "second_library" in cells.columns:
+        given = pl.col("second_library").cast(pl.String) != ""
+        label = pl.col("^second_cartridge$").cast(pl.String).replace("", None)
+        cells = cells.with_columns(
+            second_cartridge=pl.coalesce(label, pl.when(given).then(pl.lit(TRANCHE)))
+        )
     for copy in (it for it in ("", "second_") if f"{it}cartridge" in cells.columns):
         if f"{copy}library" in cells.columns:
             library = pl.col(f"{copy}library").cast(pl.String).replace("", None).fill_null(library)

@@ -36,6 +36,7 @@ TASK_COLUMNS = Columns(
     {"task": ("task", "taskid", "taskname", "job"), "file": (*FILE_NAMES, "input")},
     required=("task", "file"),
     keep_others=True,
+    looked_up=("file",),
 )
 _INPUT_HEADING = re.compile(r"(?i)\('(?:file|input|lfn)[ _]?\d+'\)$")
 
@@ -135,7 +136,7 @@ def read_task_table(path: Path, wanted: Sequence[str] = ()) -> tuple[Source, pl.
     """
     keys = {f"{{{name}}}": name for name in wanted}
     headings = {**TASK_COLUMNS.headings, **{key: (plain(name),) for key, name in keys.items()}}
-    columns = replace(TASK_COLUMNS, headings=headings, cut_short=list(keys), unchecked=list(keys))
+    columns = replace(TASK_COLUMNS, headings=headings, unchecked=list(keys))
     source, cells = read_table(path, columns)
     task = cells["task"]
     if not task.dtype.is_integer() or task.has_nulls():

@@ -49,8 +49,8 @@ class Columns:
     headings: Mapping[str, Sequence[str]]
     required: Sequence[str]
     keep_others: bool = False  # each under its heading, after OTHER
-    cut_short: Sequence[str] = ()  # those in which nothing else would show that a cell was cut
-    unchecked: Sequence[str] = ()  # of those, the ones in which any text would pass later checks
+    looked_up: Sequence[str] = ()  # those in which a later check shows that a cell was cut
+    unchecked: Sequence[str] = ()  # those in which any text would pass later checks
 
     def chosen(self, cells: Sequence[str]) -> dict[str, int]:
         found = self.find(cells)
@@ -203,10 +203,10 @@ def _read_delimited(path: Path, source: Source, columns: Columns) -> pl.DataFram
     frame = _parse(path, source, separator, len(header), skip=index + 1)
     places = columns.find(header)
     frame = _without_headers(source, frame, header, [places[name] for name in columns.required])
-    for column in columns.cut_short:
-        if places.get(column) == len(header) - 1:
-            cells = frame.select("line", cell=str(places[column]))
-            _refuse_cut_end(path, source, cells, column, column in columns.unchecked)
+    for column, place in places.items():
+        may_be_cut = place == len(header) - 1 and column not in columns.looked_up
+        if may_be_cut and _looks_cut(frame[str(place)], column in columns.unchecked):
+            _refuse_open_end(path, source, frame.select("line", cell=str(place)), column, separator)
     remark = pl.col("0").str.starts_with("#").fill_null(False)
     frame = frame.filter(~(remark & pl.all_horizontal(pl.exclude("0", "line").is_null())))
     source.refuse(
@@ -229,22 +229,31 @@ def _without_headers(
     return frame.filter(~again)
 
 
-def _refuse_cut_end(
-    path: Path, source: Source, cells: pl.DataFrame, column: str, unchecked: bool
-) -> None:
-    """Many whole files lack a last line end, so the last cell must be in doubt as well. One that is
-    `unchecked` later is in doubt unless an earlier row has it too.
+def _looks_cut(cells: pl.Series, unchecked: bool) -> bool:
+    """Say whether a column's last cell could be the start of a longer one, to go by the others.
+
+    If it is `unchecked` later, it is in doubt unless an earlier row has it too.
     """
-    last = cells["cell"].last() if cells.height > 1 else None
-    if not isinstance(last, str):
-        return
-    longer = cells["cell"].filter(cells["cell"].str.len_chars() > len(last))
-    unseen = unchecked and (cells["cell"] == last).sum() == 1
-    if not (unseen or (len(longer) if last.isdigit() else longer.str.starts_with(last).any())):
-        return
-    with path.open("rb") as file:  # one that is compressed has a check of its own
-        file.seek(max(0, path.stat().st_size - len(last.encode())))
-        if file.read() == last.encode():
+    if len(cells) < 2:
+        return False
+    if (last := cells[-1]) is None:
+        return cells.null_count() == 1 and len(cells) > 2
+    longer = cells.filter(cells.str.len_chars() > len(last))
+    is_new = (cells == last).sum() == 1
+    if is_new and unchecked:
+        return True
+    return bool(len(longer) if is_new or last.isdigit() else longer.str.starts_with(last).any())
+
+
+def _refuse_open_end(
+    path: Path, source: Source, cells: pl.DataFrame, column: str, separator: str
+) -> None:
+    """Refuse a file that ends with its last cell. One that is compressed has a check of its own."""
+    last = cells["cell"][-1] or ""
+    ending = (last or separator).encode()
+    with path.open("rb") as file:
+        file.seek(max(0, path.stat().st_size - len(ending)))
+        if file.read() == ending:
             raise source.error(
                 cells["line"][-1],
                 f"the last line has no end, so {column} {shown(last)} may have been cut short. "

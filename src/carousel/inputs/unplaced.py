@@ -66,6 +66,11 @@ def is_guessed(copy: str) -> pl.Expr:
     return pl.col(f"{copy}order").eq_missing(GUESSED)
 
 
+def has_two_copies(entry: str) -> pl.Expr:
+    """Say whether the columns with this prefix give two places. A sole second copy fills both."""
+    return (pl.col(f"{entry}cartridge") != pl.col(f"{entry}second_cartridge")).fill_null(False)
+
+
 def write_order(source: Source, rows: pl.DataFrame) -> pl.Series:
     """Rank files as they were probably written: by `modified`, and then by name."""
     padded = pl.col("file").str.replace_all("[0-9]+", "0" * _DIGITS + "$0")
@@ -116,28 +121,39 @@ def covers(vague: str, other: str) -> pl.Expr:
     return two.is_not_null() & ((one == two) | (in_tranche(f"{vague}cartridge") & same_library))
 
 
+def nearness(copy: str, other: str) -> pl.Expr:
+    """Give 2 for copies on one cartridge, 1 for copies in one library, and otherwise 0."""
+    one, two = pl.col(f"{copy}cartridge"), pl.col(f"{other}cartridge")
+    return (one == two).cast(pl.Int8) + _library(one).eq_missing(_library(two))
+
+
+def take(copy: str, other: str, where: pl.Expr) -> list[pl.Expr]:
+    """Give the columns of a copy that has the other's place in these rows."""
+    return [pl.when(where).then(other + c).otherwise(copy + c).alias(copy + c) for c in PLACE]
+
+
 def with_known_places(both: pl.DataFrame, correct: bool, names_libraries: bool) -> pl.DataFrame:
     """Give each offered copy with no position the place that its entry, in `old_*`, has for it.
 
-    A file that is only said to be somewhere in another library has a second copy there, unless
+    A file that is only said to be somewhere in another library has a further copy there, unless
     the listing is to `correct` it. It then moves, but to `main` only if no row just implies that.
     """
     if not (both["position"].has_nulls() or both["second_position"].has_nulls()):
         return both
-
-    def take(copy: str, other: str, where: pl.Expr) -> list[pl.Expr]:
-        return [pl.when(where).then(other + c).otherwise(copy + c).alias(copy + c) for c in PLACE]
-
     resized = both["size"] != both["old_size"]  # so it cannot be where it was
     doubts = {copy: resized & both[f"{copy}position"].is_null() for copy in COPIES}
     sole = pl.col("second_cartridge").is_null() & pl.col("position").is_null()
     known = covers("", "old_") | covers("", "old_second_")
     further = sole & in_tranche("cartridge") & ~known
     moves = (_library(pl.col("cartridge")).is_not_null() | names_libraries) & correct
+    joins = further & ~has_two_copies("old_") & (not correct)
+    is_first = joins & pl.col("old_second_cartridge").is_not_null()
     both = both.with_columns(
-        *take("second_", "", further & pl.col("old_second_cartridge").is_null() & (not correct)),
-        *take("", "old_", (further & ~moves) | (sole & known)),
+        *take("second_", "", joins),
+        *take("", "old_", (further & ~moves & ~is_first) | (sole & known)),
+        is_first=is_first,
     )
+    both = both.with_columns(take("second_", "old_second_", pl.col("is_first"))).drop("is_first")
     for copy in COPIES:
         for old in ("old_", "old_second_"):
             vague = pl.col(f"{copy}position").is_null()

@@ -31,7 +31,7 @@ class Ingested(msgspec.Struct):
     files: int
     bytes: int
     cartridges: list[str]
-    skipped: list[str]  # neither files nor folders, or links to folders
+    skipped: list[str]  # what was left out of the folder
 
 
 @contextmanager
@@ -49,7 +49,10 @@ def alone(shelf: Shelf) -> Iterator[None]:
 @contextmanager
 def drafting(shelf: Shelf) -> Iterator[Shelf]:
     with tempfile.TemporaryDirectory(prefix=DRAFTS, dir=shelf.folder) as scratch:
-        yield Shelf(Path(scratch))
+        try:
+            yield Shelf(Path(scratch))
+        finally:  # the plan goes first, since it says that the other drafts are whole
+            Path(scratch, PLAN).unlink(missing_ok=True)
 
 
 def new_labels(shelf: Shelf, count: int) -> list[str]:
@@ -83,7 +86,7 @@ def finish_killed(shelf: Shelf) -> list[Ingested]:
                 _shelve(shelf, drafts)
             except FileExistsError:  # an earlier release gave its labels away: `audit` says so
                 continue
-            if (plan := drafts.folder / PLAN).exists():
+            if (plan := drafts.folder / PLAN).exists() and (drafts.folder / LISTING).exists():
                 finished.append(done := msgspec.json.decode(plan.read_bytes(), type=Ingested))
                 files.make_folder(Path(done.inventory).parent)
                 with suppress(FileExistsError):

@@ -34,6 +34,7 @@ _STATES = {
 
 @dataclass
 class _Request:
+    name: str
     paths: list[str]  # that were offline, and have not been cancelled
     errors: dict[str, str] = field(default_factory=dict)  # of `stage_command`, by path
     staging: asyncio.Task[None] | None = None
@@ -66,20 +67,20 @@ class CommandsAdapter:
         if not self._config.poll_command:
             return
         try:
-            await self._run("poll_command", [])
+            await self._run("poll_command", "", [])
         except programs.ProgramFailed as failure:
             raise NotDone(Unavailable(str(failure))) from None
 
     async def stage(self, paths: Sequence[str]) -> str:
-        name, request = str(uuid.uuid4()), _Request(await self._offline(paths))
-        self._requests[name] = request
+        name = str(uuid.uuid4())
+        request = self._requests[name] = _Request(name, await self._offline(name, paths))
         request.staging = asyncio.create_task(self._recall(request, request.paths))
         return name
 
     async def poll(self, request: str, paths: Sequence[str]) -> dict[str, News]:
-        ours = self._requests.get(request) or _Request([])
+        ours = self._requests.get(request) or _Request(request, [])
         under_way = set(ours.paths if ours.staging and not ours.staging.done() else ())
-        news = await self._look(paths)
+        news = await self._look(request, paths)
         for path in (path for path in paths if news[path] == _OFFLINE):
             if path in ours.errors:
                 news[path] = News("failed", ours.errors[path])
@@ -94,25 +95,25 @@ class CommandsAdapter:
             ours.paths = [path for path in ours.paths if path not in cancelled]
             ours.staging = asyncio.create_task(self._recall_the_rest(ours, ours.paths))
         if self._config.cancel_command:
-            news = await self._look(paths)
+            news = await self._look(request, paths)
             if waiting := [path for path in paths if news[path].state == "waiting"]:
-                await self._call("cancel_command", waiting)
+                await self._call("cancel_command", request, waiting)
 
     async def release(self, request: str, paths: Sequence[str]) -> None:
         if self._config.release_command:
-            await self._call("release_command", paths)
+            await self._call("release_command", request, paths)
 
     async def forget(self, request: str) -> None:
         if ours := self._requests.pop(request, None):
             await _interrupt(ours)
 
     async def locality(self, path: str) -> tuple[str | None, str | None]:
-        return (await self._look([path]))[path].locality
+        return (await self._look("", [path]))[path].locality
 
     async def size(self, path: str) -> int | None:
         return None
 
-    async def listing(self, path: str) -> AsyncIterator[Page]:
+    async def listing(self, path: str, rest: str) -> AsyncIterator[Page]:
         pages = folders.pages(path, self._config.root, but=self._folder)
         while page := await asyncio.to_thread(next, pages, None):
             yield page
@@ -133,7 +134,7 @@ class CommandsAdapter:
         if not paths:
             return
         try:
-            await self._run("stage_command", paths, timeout_s=None)
+            await self._run("stage_command", request.name, paths, timeout_s=None)
         except programs.ProgramFailed as failure:
             if len(paths) == 1:
                 request.errors[paths[0]] = str(failure)
@@ -143,36 +144,37 @@ class CommandsAdapter:
 
     async def _recall_the_rest(self, request: _Request, paths: list[str]) -> None:
         with contextlib.suppress(NotDone, Refused):  # they will show as dropped
-            await self._recall(request, await self._offline(paths))
+            await self._recall(request, await self._offline(request.name, paths))
 
-    async def _offline(self, paths: Sequence[str]) -> list[str]:
-        news = await self._look(paths)
+    async def _offline(self, request: str, paths: Sequence[str]) -> list[str]:
+        news = await self._look(request, paths)
         return [path for path in paths if news[path] == _OFFLINE]
 
-    async def _look(self, paths: Sequence[str]) -> dict[str, News]:
+    async def _look(self, request: str, paths: Sequence[str]) -> dict[str, News]:
         """Ask `poll_command`. No command is ever given a path that climbs out of the root."""
         news = {it: News("failed", f"{it} has a `..`") for it in paths if ".." in it.split("/")}
         asked = [path for path in paths if path not in news]
         if not self._config.poll_command:
             return news | dict.fromkeys(asked, _STATES["online"])
-        printed = await self._call("poll_command", asked) if asked else b""
+        printed = await self._call("poll_command", request, asked) if asked else b""
         lines = [line.decode(errors="replace").strip() for line in printed.splitlines()]
         if len(lines) != len(asked):
             raise Refused(f"[tape] poll_command printed {len(lines)} lines for {len(asked)} files")
         return news | {path: _news(line) for path, line in zip(asked, lines, strict=True)}
 
-    async def _call(self, key: str, paths: Sequence[str]) -> bytes:
+    async def _call(self, key: str, request: str, paths: Sequence[str]) -> bytes:
         """A failure is a refusal of these files, unless a ping fails too."""
         try:
-            return await self._run(key, paths)
+            return await self._run(key, request, paths)
         except programs.ProgramFailed as failure:
             await self.ping()
             raise Refused(str(failure)) from None
 
     async def _run(
-        self, key: str, paths: Sequence[str], timeout_s: float | None = CALL_TIMEOUT_S
+        self, key: str, request: str, paths: Sequence[str], timeout_s: float | None = CALL_TIMEOUT_S
     ) -> bytes:
-        words, env = [*getattr(self._config, key), *paths], {"CAROUSEL_ROOT": self._config.root}
+        words = [*getattr(self._config, key), *paths]
+        env = {"CAROUSEL_ROOT": self._config.root, "CAROUSEL_REQUEST": request}
         return await programs.run(f"[tape] {key}", words, self._folder, timeout_s, env)
 
 

@@ -6,9 +6,14 @@ from collections.abc import Iterator
 from itertools import islice
 from pathlib import Path
 
-from carousel.tape.gateway.adapter import Entry, Page, Refused
+from carousel.errors import Unavailable
+from carousel.tape.gateway.adapter import Entry, NotDone, Page, Refused
 
 PAGE_ENTRIES = 10_000
+# The folders in which file servers show earlier states of their files.
+SNAPSHOTS = frozenset(
+    (".snapshot", ".snapshots", ".snap", ".zfs", "~snapshot", "#snapshot", "@Recently-Snapshot")
+)
 
 
 def pages(path: str, root: str, but: Path) -> Iterator[Page]:
@@ -18,29 +23,31 @@ def pages(path: str, root: str, but: Path) -> Iterator[Page]:
             return
         with os.scandir(path) as found:
             while some := list(islice(found, PAGE_ENTRIES)):
-                page = Page([], [], [])
+                page = Page([], [], [], [])
                 for entry in some:
-                    if why := _add(page, entry, root):
-                        page.skipped.append((entry.name, why))
+                    _add(page, entry)
                 yield page
     except OSError as error:
-        raise Refused(f"{path}: {error.strerror}") from None
+        raise _failure(f"{path}: {error.strerror}", error) from None
 
 
-def _add(page: Page, entry: os.DirEntry[str], root: str) -> str | None:
-    """Add a file or a folder to the page, or else say why not."""
+def _add(page: Page, entry: os.DirEntry[str]) -> None:
     try:
-        facts = entry.stat()
+        facts = entry.stat(follow_symlinks=False)
+    except FileNotFoundError:
+        page.skipped.append((entry.name, "it went while its folder was being listed"))
     except OSError as error:
-        return error.strerror
-    if stat.S_ISDIR(facts.st_mode):
-        if entry.is_symlink():
-            return "it is a link to a folder"
-        page.folders.append(entry.name)
-    elif not stat.S_ISREG(facts.st_mode):
-        return "it is not a plain file"
-    elif entry.is_symlink() and not Path(entry).resolve().is_relative_to(Path(root).resolve()):
-        return f"it is a link that leads out of {root}"
+        page.failed.append((entry.name, _failure(str(error.strerror), error)))
     else:
-        page.files.append(Entry(entry.name, facts.st_size, int(facts.st_mtime)))
-    return None
+        if stat.S_ISDIR(facts.st_mode):
+            page.folders.append(entry.name)
+        elif stat.S_ISREG(facts.st_mode):
+            page.files.append(Entry(entry.name, facts.st_size, int(facts.st_mtime)))
+        else:
+            kind = "a link" if stat.S_ISLNK(facts.st_mode) else "not a plain file"
+            page.skipped.append((entry.name, f"it is {kind}"))
+
+
+def _failure(detail: str, error: OSError) -> NotDone | Refused:
+    lasting = isinstance(error, PermissionError | FileNotFoundError | NotADirectoryError)
+    return Refused(detail) if lasting else NotDone(Unavailable(detail))

@@ -23,6 +23,7 @@ from carousel.protocol.base import as_hex
 from carousel.protocol.tape import MAIN, qualified
 from carousel.tape import accession, cartridge, recipe
 from carousel.tape.accession import Ingested
+from carousel.tape.folders import SNAPSHOTS
 
 FULL_CARTRIDGE_BYTES = 6_666_666_666_667
 MAX_FILES_PER_CARTRIDGE = 50_000  # an index is read in one go, between two reads of other drives
@@ -99,11 +100,7 @@ def _put(
     try:
         with accession.alone(shelf):
             for killed in accession.finish_killed(shelf):
-                if (killed.dataset, killed.files, killed.bytes) == (
-                    dataset,
-                    done.files,
-                    done.bytes,
-                ):
+                if _has_just(shelf, killed, sources):
                     return killed
             _refuse_known(shelf, sources)
             if inventory.exists():
@@ -121,18 +118,38 @@ def _put(
     return done
 
 
+def _has_just(shelf: cartridge.Shelf, done: Ingested, sources: list[_Source]) -> bool:
+    """Say whether an ingest wrote these very files, by their names, lengths and checksums."""
+
+    def facts(index: cartridge.Index) -> Iterator[tuple[str, int, int]]:
+        return zip(index.names, index.lengths, index.adler32s, strict=True)
+
+    written = [it for label in done.cartridges for it in facts(shelf.open(label).index)]
+    if [name for name, *_ in written] != [source.name for source in sources]:
+        return False
+    for _ in _read(sources, offered := cartridge.Index(), 1):
+        pass
+    return written == list(facts(offered))
+
+
 def _survey(folder: Path, dataset: str, own: set[Path]) -> tuple[list[_Source], list[str]]:
-    """The files in order of name. The cluster's own folder, with its secrets, is left out."""
+    """List the files in order of name, and what is left out: the cluster's own folder with its
+    secrets, snapshots, and links to files that are listed anyway.
+    """
     sources, skipped, pending = [], [], [folder]
     while pending:
         for path in pending.pop().iterdir():
-            if path.is_file():
+            if path.is_symlink() and any(
+                map(Path(os.path.realpath(path)).is_relative_to, (folder, *own))
+            ):
+                skipped.append(str(path))
+            elif path.is_file():
                 name = f"/{dataset}/{path.relative_to(folder).as_posix()}"
                 if not name.isprintable() or name.endswith(" "):  # an inventory would lose it
                     cause = "is not printable text, or ends in a space"
                     raise BadInput(f"{str(path)!r}: the name {cause}; rename the file")
                 sources.append(_Source(name, path, path.stat().st_size))
-            elif path.is_dir() and not path.is_symlink() and path not in own:
+            elif path.is_dir() and not (path.is_symlink() or path in own or path.name in SNAPSHOTS):
                 pending.append(path)
             else:
                 skipped.append(str(path))

@@ -10,6 +10,7 @@ import math
 import uuid
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -129,23 +130,30 @@ class S3Adapter(Door):
     async def size(self, path: str) -> int | None:
         return None
 
-    async def listing(self, path: str) -> AsyncIterator[Page]:
+    async def listing(self, path: str, rest: str) -> AsyncIterator[Page]:
         """Give every object under a prefix, however deep. Some stores mark folders by objects."""
-        pages = self._client.get_paginator("list_objects_v2")
-        answers, found = iter(pages.paginate(Bucket=self._bucket, Prefix=path)), False
-        with self._translated(path):
-            while answer := await asyncio.to_thread(next, answers, None):
-                found |= bool(answer.get("Contents"))
-                rows = (row for row in answer.get("Contents", ()) if not row["Key"].endswith("/"))
-                files = [
-                    Entry(
-                        row["Key"][len(path) :], row["Size"], int(row["LastModified"].timestamp())
-                    )
-                    for row in rows
-                ]
-                yield Page(files, [], [])
-        if not found:
-            raise Refused(f"s3://{self._bucket}/{path} has no objects")
+        ask = partial(self._client.list_objects_v2, Bucket=self._bucket, Prefix=path)
+        address = f"s3://{self._bucket}/{path}"
+        while True:
+            with self._translated(path):
+                answer = await asyncio.to_thread(ask, **{"ContinuationToken": rest} if rest else {})
+            rows, given = answer.get("Contents", ()), rest
+            rest = answer.get("NextContinuationToken", "")
+            if not (rows or given or rest):
+                raise Refused(f"{address} has no objects")
+            files = [
+                Entry(row["Key"][len(path) :], row["Size"], int(row["LastModified"].timestamp()))
+                for row in rows
+                if not row["Key"].endswith("/")
+            ]
+            yield Page(files, [], [], [], rest)
+            if answer.get("IsTruncated") is False:
+                return
+            if rest in ("", given):
+                raise Refused(
+                    f"the listing of {address} has not ended, but the store names no next page. "
+                    "It may lack ListObjectsV2"
+                )
 
     async def _url_of(self, path: str) -> URL:
         """It is signed, so storage nodes need no keys. Signing may have to renew ours."""

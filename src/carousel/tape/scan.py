@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import re
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import unquote
@@ -20,6 +21,7 @@ from carousel.config import (
 from carousel.errors import BadInput, Unavailable
 from carousel.inputs import values
 from carousel.tape.adapters import adapter_for
+from carousel.tape.folders import SNAPSHOTS
 from carousel.tape.gateway.adapter import Adapter, Entry, NotDone, Page, Refused, ReplyLost
 
 FOLDERS_AT_ONCE = 8
@@ -82,6 +84,48 @@ def _parts(url: str) -> list[str]:
     return [f"{scheme}://{host.lower().removesuffix(_USUAL_PORTS.get(scheme, ''))}", *folders]
 
 
+@dataclass
+class _Folder:
+    """What the tries at one folder have found. Its members' names are relative to it."""
+
+    name: str
+    tries: int = 0  # at the present page
+    rest: str = ""  # from which the next try goes on
+    files: int = 0  # since the listing last began anew
+    most_files: int = 0
+    folders: set[str] = field(default_factory=set)  # by their whole names
+    skipped: dict[str, str] = field(default_factory=dict)
+    failed: dict[str, Exception] = field(default_factory=dict)
+
+    def begin_try(self) -> None:
+        self.tries += 1
+        if not self.rest:
+            self.files, self.failed = 0, {}
+
+    def note(self, page: Page) -> list[Entry]:
+        """Take in a page, and return its files under their whole names."""
+        self.skipped.update(page.skipped)
+        self.failed.update(page.failed)
+        self.folders.update(f"{self.name}{it}/" for it in page.folders if self._keeps(f"{it}/"))
+        files = [it._replace(name=self.name + it.name) for it in page.files if self._keeps(it.name)]
+        self.files += len(files)
+        self.most_files = max(self.most_files, self.files)
+        if page.rest not in ("", self.rest):
+            self.rest, self.tries = page.rest, 1
+        return files
+
+    def _keeps(self, member: str) -> bool:
+        if _UNFIT.search(self.name + member):
+            self.skipped[member] = "its name has a control character, or is not UTF-8"
+        elif len((self.name + member).encode()) > values.MAX_FILE_NAME_BYTES:
+            self.skipped[member] = f"its name is longer than {values.MAX_FILE_NAME_BYTES:,} bytes"
+        elif member.endswith("/") and member[:-1] in SNAPSHOTS:
+            self.skipped[member] = "it holds snapshots of other files"
+        else:
+            return True
+        return False
+
+
 class Walk:
     """Lists a few folders at a time. A folder that is tried again may give some files twice."""
 
@@ -92,12 +136,14 @@ class Walk:
         self._take, self._skip = take, skip
         self._waiting: list[str] = []
         self._answered, self._failed_in_a_row = False, 0
+        self.files = 0  # found, each counted once
         self.unlisted = 0  # folders that could not be listed to their end
+        self.empty = 0  # folders, which is also how some sites show one that they cannot list
 
     async def run(self, start: Start, cluster: Path) -> None:
         try:
             async with contextlib.aclosing(adapter_for(start.config, cluster)) as site:
-                await self._list(site, start.folder)
+                await self._list_or_skip(site, start.folder, is_first=True)
                 await self._list_the_rest(site)
         except NotDone as failure:
             raise failure.cause from None
@@ -120,47 +166,42 @@ class Walk:
                 task.cancel()
             await asyncio.gather(*running, return_exceptions=True)
 
-    async def _list_or_skip(self, site: Adapter, folder: str) -> None:
+    async def _list_or_skip(self, site: Adapter, name: str, is_first: bool = False) -> None:
+        """List a folder as far as can be. Only a first folder that gives nothing raises."""
+        folder = _Folder(name)
         try:
             await self._list(site, folder)
-            self._failed_in_a_row = 0
         except (NotDone, ReplyLost, Refused) as failure:
-            self.unlisted += 1
-            self._failed_in_a_row += not isinstance(failure, Refused)
-            self._skip(folder, str(failure))
+            if is_first and not (folder.most_files or folder.folders):
+                raise
+            folder.failed[""] = failure
+        self._waiting += sorted(folder.folders, reverse=True)
+        for member, why in (folder.skipped | folder.failed).items():
+            self._skip(name + member, str(why))
+        self.files += folder.most_files
+        self.unlisted += bool(folder.failed)
+        self.empty += not (folder.most_files or folder.folders or folder.skipped or folder.failed)
+        is_down = any(not isinstance(it, Refused) for it in folder.failed.values())
+        self._failed_in_a_row = self._failed_in_a_row + 1 if is_down else 0
         if self._failed_in_a_row >= MAX_FAILED_IN_A_ROW:
             self.unlisted += len(self._waiting)
             self._waiting.clear()
 
-    async def _list(self, site: Adapter, folder: str) -> None:
-        for tries in range(1, TRIES + 1):
-            folders = []
+    async def _list(self, site: Adapter, folder: _Folder) -> None:
+        """Try a folder until the site has told of all its members, or the tries are spent."""
+        while True:
+            folder.begin_try()
             try:
-                async for page in site.listing(site.path_of(folder)):
+                async for page in site.listing(site.path_of(folder.name), folder.rest):
                     self._answered = True
-                    folders += self._note(folder, page)
+                    self._take(folder.note(page))
             except (NotDone, ReplyLost) as failure:
-                if tries >= (TRIES if self._answered else FIRST_TRIES):
+                if folder.tries >= (TRIES if self._answered else FIRST_TRIES):
                     raise
                 asked_s = failure.retry_after_s if isinstance(failure, NotDone) else 0
-                await asyncio.sleep(max(PAUSES.after(tries - 1), asked_s))
             else:
-                self._waiting += sorted(folders, reverse=True)
-                return
-
-    def _note(self, folder: str, page: Page) -> list[str]:
-        """Pass on a page's files, and return its folders."""
-        for name, why in page.skipped:
-            self._skip(folder + name, why)
-        files = (Entry(folder + name, *facts) for name, *facts in page.files)
-        self._take([file for file in files if self._is_fit(file.name)])
-        return [name for it in page.folders if self._is_fit(name := f"{folder}{it}/")]
-
-    def _is_fit(self, name: str) -> bool:
-        if _UNFIT.search(name):
-            self._skip(name, "its name has a control character, or is not UTF-8")
-        elif len(name.encode()) > values.MAX_FILE_NAME_BYTES:
-            self._skip(name, f"its name is longer than {values.MAX_FILE_NAME_BYTES:,} bytes")
-        else:
-            return True
-        return False
+                may_mend = any(isinstance(it, NotDone) for it in folder.failed.values())
+                if not may_mend or folder.tries >= TRIES:
+                    return
+                asked_s = 0
+            await asyncio.sleep(max(PAUSES.after(folder.tries - 1), asked_s))

@@ -65,6 +65,8 @@ class Page(NamedTuple):
     files: list[Entry]
     folders: list[str]  # that have yet to be listed
     skipped: list[tuple[str, str]]  # what is neither, and why
+    failed: list[tuple[str, NotDone | Refused]]  # what may be either, since the site did not say
+    rest: str = ""  # if the site can go on after this page in a new listing, its word for that
 
 
 class Adapter(Protocol):
@@ -107,8 +109,11 @@ class Adapter(Protocol):
     async def size(self, path: str) -> int | None:
         """The length of a file that need not be staged, if the site tells. It never raises."""
 
-    def listing(self, path: str) -> AsyncIterator[Page]:
-        """List the folder whose path this is, with a slash at its end. It needs no `connect`."""
+    def listing(self, path: str, rest: str) -> AsyncIterator[Page]:
+        """List a folder, or the `rest` that one of its pages gave. It needs no `connect`.
+
+        The path ends in a slash. It raises unless the site shows that the listing has ended.
+        """
 
     async def source(self, path: str) -> Source:
         """Where and how a storage node fetches a staged file. It raises only `SourceBroke`."""

@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import uuid
 from collections.abc import AsyncIterator
 from http import HTTPStatus
 from pathlib import Path
@@ -75,20 +76,24 @@ class Door:
                 raise SourceBroke(detail, response.status, False, after_s)
             yield _chunks(response, url), pull.adler32_in(response.headers.getall("Digest", []))
 
-    async def listing(self, path: str) -> AsyncIterator[Page]:
+    async def listing(self, path: str, rest: str) -> AsyncIterator[Page]:
         async for page in self._propfind(path, propfind.Reader(path), depth=1):
             odd = next((name for name in propfind.names_in(page) if "%" in name), None)
-            if odd and self._quotes_names is None:
-                self._quotes_names = not await self._echoes(path, odd)
-            yield propfind.unquoted(page) if odd and self._quotes_names else page
+            if odd and self._quotes_names is None:  # XRootD 5 does not
+                self._quotes_names = odd not in await self._echoes(path, odd)
+            page = propfind.unquoted(page) if odd and self._quotes_names else page
+            # XRootD answers for what comes before a `?`, whatever follows it.
+            doubtful = [name for name in propfind.names_in(page) if "?" in name]
+            cut = {name for name in doubtful if await self._echoes(path, name + uuid.uuid4().hex)}
+            yield propfind.without(page, cut, "the site takes its name to end at the `?`")
 
-    async def _echoes(self, folder: str, name: str) -> bool:
-        """Say whether a listed name is meant as it stands. XRootD 5 does not quote names."""
+    async def _echoes(self, folder: str, name: str) -> list[str]:
+        """Ask for one member of a folder, and return the names in the site's answer."""
         asking = self._propfind(folder + name, propfind.Reader(folder), depth=0)
         try:
-            return name in [it async for page in asking for it in propfind.names_in(page)]
+            return [it async for page in asking for it in propfind.names_in(page)]
         except Refused:
-            return False
+            return []
 
     async def _propfind(
         self, path: str, reader: propfind.Reader, depth: int

@@ -7,8 +7,9 @@ from typing import Any
 from urllib.parse import unquote
 from xml.etree import ElementTree
 
+from carousel.errors import Unavailable
 from carousel.storage import pull
-from carousel.tape.gateway.adapter import Entry, Page, ReplyLost
+from carousel.tape.gateway.adapter import Entry, NotDone, Page, Refused, ReplyLost
 
 _CHECKSUMS = "{http://www.dcache.org/2013/webdav}Checksums"  # other servers say that they lack it
 QUESTION = (
@@ -28,7 +29,7 @@ class Reader:
 
     def feed(self, chunk: bytes) -> Page:
         """Return what this piece completes. An empty one is the answer's end."""
-        page = Page([], [], [])
+        page = Page([], [], [], [])
         try:
             self._parser.feed(chunk) if chunk else self._parser.close()
             for event, element in self._parser.read_events():
@@ -49,12 +50,16 @@ class Reader:
         is_folder = "{DAV:}collection" in said
         with contextlib.suppress(ValueError):
             size = int(said.get("{DAV:}getcontentlength", ""))
+        failure = None if is_folder or size is not None else _failure(response)
         if self._is_ours(parts):
-            page.skipped.extend([] if is_folder else [("", "it is not a folder")])
+            if not is_folder:
+                page.failed.append(("", failure or Refused("it is not a folder")))
         elif not self._is_ours(parts[:-1]):
-            page.skipped.append(("", f"its listing has {href!r}, which is not in it"))
+            page.failed.append(("", Refused(f"its listing has {href!r}, which is not in it")))
         elif is_folder:
             page.folders.append(parts[-1])
+        elif failure:
+            page.failed.append((parts[-1], failure))
         elif size is None:
             page.skipped.append((parts[-1], "the site gives no size"))
         else:
@@ -68,6 +73,18 @@ class Reader:
         return same_depth and self._parts in (parts, list(map(unquote, parts)))
 
 
+def _failure(response: ElementTree.Element) -> NotDone | Refused | None:
+    """Give the error that the site has for a member, unless that only says that it is absent."""
+    for status in response.iter("{DAV:}status"):
+        code = "".join((status.text or "").split()[1:2])
+        detail = f"the site gives it the status {code}"
+        if code.startswith("5") or code in ("401", "429"):
+            return NotDone(Unavailable(detail))
+        if not code.startswith("2") and code not in ("404", "410"):
+            return Refused(detail)
+    return None
+
+
 def names_in(page: Page) -> list[str]:
     return [*(file.name for file in page.files), *page.folders]
 
@@ -75,7 +92,16 @@ def names_in(page: Page) -> list[str]:
 def unquoted(page: Page) -> Page:
     plain = partial(unquote, errors="surrogateescape")
     files = [file._replace(name=plain(file.name)) for file in page.files]
-    return Page(files, list(map(plain, page.folders)), page.skipped)
+    return page._replace(files=files, folders=list(map(plain, page.folders)))
+
+
+def without(page: Page, names: set[str], why: str) -> Page:
+    """Return the page with these files and folders skipped."""
+    return page._replace(
+        files=[file for file in page.files if file.name not in names],
+        folders=[folder for folder in page.folders if folder not in names],
+        skipped=[*page.skipped, *((name, why) for name in sorted(names))],
+    )
 
 
 def _parts(path: str) -> list[str]:

@@ -1,0 +1,90 @@
+"""A listing of one of a file's copies takes no other copy away."""
+
+import itertools
+
+import polars as pl
+import pytest
+
+from carousel.config import TapeConfig
+from carousel.errors import Conflict
+from carousel.inputs import comparison, inventory
+from carousel.inputs.archive import Archive
+from carousel.inputs.libraries import Shelving
+from carousel.inputs.unplaced import Shape
+
+SHAPE = Shape({name: TapeConfig(drives=1) for name in ("main", "east")})
+HEAD = "file,size,adler32,library,cartridge,order,copy"
+
+
+class Entry:
+    """An inventory of the one file /a."""
+
+    def __init__(self, folder):
+        self._path, self.archive = folder / "listing.csv", Archive()
+
+    def add(self, *rows, head=HEAD, facts="5,0a", **options):
+        self._path.write_text("".join([f"{head}\n", *(f"/a,{facts},{row}\n" for row in rows)]))
+        return self.take(inventory.read(self._path, None, Shelving(SHAPE.sites)), **options)
+
+    def take(self, listing, **options):
+        """Return whether anything changed."""
+        changed = list(filter(len, comparison.compare(self.archive, listing, **options)))
+        for table in changed:
+            table = comparison.placed(table, SHAPE)
+            kept = [name for name in inventory.WITH_ORDERS.names if name in table.column_names]
+            self.archive = Archive.of(table.select(kept))
+        return bool(changed)
+
+    @property
+    def places(self):
+        ids = self.archive.ids_of(pl.Series(["/a"]))
+        return self.archive.take(ids, ["cartridge", "second_cartridge"]).row(0)
+
+
+@pytest.fixture
+def entry(tmp_path):
+    return Entry(tmp_path)
+
+
+@pytest.mark.parametrize("correct", [False, True])
+@pytest.mark.parametrize("facts", ["5,0a", "5,"])
+@pytest.mark.parametrize("row", [",A,1,", ",B,1,", ",A,1,2", ",B,1,1", ",B,,", ",C,1,3"])
+def test_a_copy_that_is_listed_again_changes_nothing(entry, row, facts, correct):
+    entry.add(",A,1,", ",B,1,", facts=facts)
+    assert not entry.add(row, facts=facts, correct=correct)
+
+
+@pytest.mark.parametrize("second", ["east,E1,1,", "east,,,"])
+def test_a_repack_moves_the_copy_in_its_own_library(entry, second):
+    entry.add(",A,1,", second)
+    assert entry.add("east,E2,1,") and entry.places == ("A", "east:E2")
+    assert entry.add(",B,1,") and entry.places == ("B", "east:E2")
+
+
+@pytest.mark.parametrize("listings", [*itertools.permutations("123"), ("1", "23"), ("32", "1")])
+def test_copies_after_the_second_are_left_out_in_any_order(entry, listings):
+    for changes in (True, False):
+        added = [entry.add(*(f",T{n},1,{n}" for n in copies)) for copies in listings]
+        assert any(added) == changes and entry.places == ("T1", "T2")
+
+
+def test_a_third_copy_still_shows_another_content(entry):
+    entry.add(",T1,1,1", ",T2,1,2")
+    with pytest.raises(Conflict, match="size '5', not '6'"):
+        entry.add(",T3,1,3", facts="6,0a")
+
+
+@pytest.mark.parametrize(("facts", "vouched"), [("5,0a", False), ("5,", True), ("5,", False)])
+def test_a_scan_finds_the_first_copy_of_a_second(entry, facts, vouched):
+    entry.add("east,E1,1,2", facts=facts)
+    found = pl.DataFrame({"file": "/a", "size": 5, "adler32": -1, "modified": 0, "dataset": "d"})
+    sifted = comparison.sift(entry.archive, inventory.of_scan(found, "main"), SHAPE, vouched)
+    entry.take(sifted.news, unchanged=vouched)
+    proven = vouched or facts != "5,"
+    assert sifted.unproven == (not proven)
+    assert entry.places == ("unknown#1" if proven else "east:E1", "east:E1")
+
+
+def test_a_second_library_needs_no_cartridge(entry):
+    entry.add("main,east", head="file,size,adler32,library,second_library")
+    assert entry.places == ("unknown#1", "east:unknown#1")
