@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import os
+import stat
 import uuid
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from io import FileIO
@@ -179,16 +180,20 @@ def drop_cache(descriptor: int) -> None:
     os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def read_back(path: Path) -> tuple[bytes, str]:
-    """A file's SHA-256 and its `stamp`, as the disk has it."""
-    with path.open("rb") as file:
+def read_back(path: Path) -> tuple[bytes | None, str]:
+    """Give a file's SHA-256 and its `stamp`, as the disk has it. This is the test of a copy for
+    which others may go, so only a regular file has a sum. A link is no copy of what it leads to.
+    """
+    if not stat.S_ISREG(path.lstat().st_mode):
+        return None, ""
+    with open(os.open(path, os.O_RDONLY | os.O_NOFOLLOW), "rb") as file:
         drop_cache(file.fileno())
         return hashlib.file_digest(file, "sha256").digest(), stamp(file.fileno())
 
 
 def stamp(file: Path | int) -> str:
     """It differs once another file has taken this one's place. A rename leaves it."""
-    found = os.stat(file)
+    found = os.fstat(file) if isinstance(file, int) else file.lstat()
     return f"{found.st_ino} {found.st_size} {found.st_mtime_ns}"
 
 

@@ -8,7 +8,7 @@ import pytest
 
 from carousel import streams
 from carousel.cli import views
-from carousel.errors import Unavailable
+from carousel.errors import BadInput, Unavailable
 from carousel.storage.client import StorageClient
 from tests.support import live_fetches
 from tests.support.live_destinations import FILES, RAW, tree
@@ -122,3 +122,18 @@ def test_a_file_where_another_needs_a_folder_is_refused_before_writing(carousel)
     carousel("submit", carousel.campaign("nested", command, {"tasks": "t.csv"}), "--wait")
     said = carousel("outputs", "nested", "--fetch", "nested", "--path", "{task}", status=2)
     assert "run and run/a/b would both be" in said and not (carousel.folder / "nested").exists()
+
+
+def test_a_link_is_no_copy(carousel, made, tmp_path):
+    carousel.client.fetch(made, tmp_path / "old")
+    (link := tmp_path / "new/0/out").parent.mkdir(parents=True)
+    link.symlink_to(old := tmp_path / "old/0/out")
+    fetched = carousel.client.fetch(made, tmp_path / "new")
+    assert fetched.failed == 1 and "is a link" in fetched.problems[0]
+    assert not carousel.client.fetch(made, tmp_path / "new", overwrite=True).failed
+    assert not link.is_symlink() and link.read_bytes() == old.read_bytes()
+
+
+def test_nothing_is_fetched_into_a_nodes_data(carousel, made):
+    with pytest.raises(BadInput, match="the cluster's own files"):
+        carousel.client.fetch(made, carousel.site.data("s1") / "outputs/pending")

@@ -39,7 +39,7 @@ class _File:
 
     def is_there(self) -> bool:
         sha256, its = read_back(Path(self.path))
-        self.stamp = its if sha256.hex() == self.sha256 else ""
+        self.stamp = its if sha256 == bytes.fromhex(self.sha256) else ""
         return bool(self.stamp)
 
 
@@ -119,6 +119,8 @@ class Fetch:
         """
         if role == "viewer":
             raise Forbidden("fetching outputs needs a named token, or the operator's")
+        if any(self._folder.resolve().is_relative_to(it.resolve()) for it in site.own_paths):
+            raise BadInput(f"{self._folder} is among the cluster's own files: name another folder")
         self._layout.refuse_clashes(manifest)
         files.make_folder(self._folder)
         if stale:
@@ -193,7 +195,7 @@ class Fetch:
         }
         there = 0
         for path, file in its.items():
-            if not path.exists():
+            if not os.path.lexists(path):
                 continue
             if await asyncio.to_thread(file.is_there):
                 there += 1
@@ -246,7 +248,8 @@ def _move_to_free_name(draft: Path, path: Path) -> None:
 
 
 def _in_the_way(path: Path) -> Conflict:
-    return Conflict(f"{path} exists with other content: move it, or pass --overwrite")
+    what = "is a link, and no copy" if path.is_symlink() else "exists with other content"
+    return Conflict(f"{path} {what}: move it, or pass --overwrite")
 
 
 def rows_of(manifest: Path) -> Iterator[Row]:

@@ -66,9 +66,10 @@ async def test_an_upload_whose_order_lapses_during_its_last_look_is_not_complete
             raise Unavailable("the order has lapsed")
 
     bucket.before, write = before, changed(write_of(SMALL), check_wanted=check_wanted)
+    store = s3.store(URL)
     async with bucket.up():
         with pytest.raises(Unavailable, match="lapsed"):
-            await asyncio.to_thread(s3.store(URL).upload, write, PART_BYTES)
+            await asyncio.to_thread(store.upload, write, PART_BYTES, lambda: not store.has("x"))
     assert not bucket.objects
 
 

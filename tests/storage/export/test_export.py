@@ -14,12 +14,12 @@ from carousel.errors import BadInput
 from carousel.protocol import delivery as m
 from carousel.protocol import destination, paths
 from carousel.protocol.commands import Destination
-from carousel.storage.export.bucket import _same
+from carousel.storage.export.bucket import _same_bytes
 from carousel.storage.export.drafts import Drafts
 from carousel.storage.export.folder import MARKS, Folder
 from carousel.storage.export.place import Draft
 from tests.support import exports
-from tests.support.exports import LARGE, SMALL, arrived, deliver, parcel, tree
+from tests.support.exports import LARGE, SMALL, arrived, deliver, packed, parcel, tree
 from tests.support.sites import until
 from tests.support.storage import spoil_output
 
@@ -156,7 +156,8 @@ async def test_a_folder_that_has_gone_is_an_outage_and_is_not_made_again(rig, tm
 def test_streams_are_compared_however_they_are_cut(ours, theirs):
     whole = b"".join(ours)
     for other in (theirs, [whole], [whole[:1], whole[1:]], [whole[:-1]], [whole, b"x"]):
-        assert _same(iter(ours), iter(other)) == (whole == b"".join(other))
+        size = len(start) if whole.startswith(start := b"".join(other)) else None
+        assert _same_bytes(iter(ours), iter(other)) == size
 
 
 async def test_a_corrupt_output_never_reaches_the_destination(rig, tmp_path):
@@ -238,3 +239,11 @@ async def test_only_a_path_with_its_outputs_id_is_removed(rig, bucket, tmp_path,
         assert not await remove(own) and not await remove(own)
     assert (bucket.objects or tree(tmp_path / "out")) == {"y": b"2"}
     assert not list(tmp_path.glob("out/top/*"))
+
+
+async def test_a_link_to_the_same_bytes_is_not_a_delivered_file(rig, tmp_path):
+    (tmp_path / "old").write_bytes(SMALL)
+    (out := tmp_path / "out").mkdir()
+    (out / "a").symlink_to(tmp_path / "old")
+    answer = await deliver(rig, out, await parcel(rig, 1, {"a": SMALL}), packed(2, {"a": SMALL}))
+    assert (arrived(answer), len(answer.refused), answer.absent) == ([], 1, [2])

@@ -180,7 +180,8 @@ async def test_azure_drops_an_upload_that_is_overtaken_after_its_last_look(monke
             blobs.write("x", b"theirs")
 
     def upload():
-        return asyncio.to_thread(store.upload, write_of(LARGE[: PART_BYTES + 1]), PART_BYTES)
+        write = write_of(LARGE[: PART_BYTES + 1])
+        return asyncio.to_thread(store.upload, write, PART_BYTES, lambda: not store.has("x"))
 
     blobs.before_block, store = slow_block, Azure("az://results")
     async with blobs.up():

@@ -75,8 +75,9 @@ async def test_nothing_that_is_there_is_touched(rig, grid, name):
     assert tree(grid.out) == before | {"2-id/a": SMALL}
 
 
+@pytest.mark.parametrize("folder", ["", "1-id.2-id/"], ids=["plain", "with the output's id"])
 @both
-async def test_a_late_move_to_a_plain_path_replaces_nothing(rig, grid, monkeypatch):
+async def test_a_late_move_replaces_nothing(rig, grid, monkeypatch, folder):
     server, held, go = SERVERS[grid.scheme], threading.Event(), threading.Event()
 
     def late(self, old, new, move=server.move):
@@ -87,13 +88,13 @@ async def test_a_late_move_to_a_plain_path_replaces_nothing(rig, grid, monkeypat
 
     monkeypatch.setattr(server, "move", late)
     monkeypatch.setattr("carousel.storage.export.grid.LOCK_PAUSES_S", [0])
-    url, plain = serve(grid, rig, CHECKSUMS), "{campaign}/{task}/{file}"
+    url, plain = serve(grid, rig, CHECKSUMS), folder + "{campaign}/{task}/{file}"
     first = asyncio.create_task(deliver(rig, url, await parcel(rig, 1, {"a": b"late"}, plain)))
     await until(held.is_set)
     assert arrived(await deliver(rig, url, await parcel(rig, 2, {"a": b"good"}, plain))) == [2]
     go.set()
     assert not arrived(await first)
-    assert tree(grid.out) == {"reco/task/a": b"good"} and not list(grid.out.rglob(".*"))
+    assert tree(grid.out) == {f"{folder}reco/task/a": b"good"} and not list(grid.out.rglob(".*"))
 
 
 @pytest.mark.parametrize("role", ["manager", "server"])

@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
@@ -51,7 +51,7 @@ class Azure:
             for page in self._store.list(folder, offset=f"{folder}/{after}"):
                 yield from (found["path"].rpartition("/")[2] for found in page)
 
-    def upload(self, write: Write, part_bytes: int) -> bool:
+    def upload(self, write: Write, part_bytes: int, is_free: Callable[[], bool]) -> bool:
         """The library can give no condition without holding the whole file in memory.
 
         But any write of a blob drops the blocks that wait for it, and so fails this upload. A look
@@ -62,7 +62,7 @@ class Azure:
         def pieces() -> Iterator[bytes]:
             yield from write.pieces(part_bytes)
             with ThreadPoolExecutor(1, "look") as thread:  # a call within its call makes it panic
-                if thread.submit(self.has, path).result():
+                if not thread.submit(is_free).result():
                     raise Unavailable(f"{path} was written by another during its upload")
             write.check_wanted()
 

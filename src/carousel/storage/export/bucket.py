@@ -1,4 +1,9 @@
-"""An object store as a destination."""
+"""An object store as a destination.
+
+A store that ignores conditions lets a late or cut-off `PUT` replace or remove the file at its path.
+So there every file is an upload in parts, which touches its path only when it is completed. Its
+node first looks that the path is free, and whoever counts a file has first aborted all its uploads.
+"""
 
 import contextlib
 import dataclasses
@@ -9,7 +14,7 @@ from functools import partial
 
 from carousel.errors import Corrupt, Unavailable
 from carousel.lane import Lane
-from carousel.storage.export.place import Draft, Unguarded, Write
+from carousel.storage.export.place import Draft, PathClosed, Unguarded, Write
 from carousel.storage.export.store import BadName, Denied, Store
 
 PART_BYTES = 8 << 20  # of a multipart upload, or more if it would take too many
@@ -54,18 +59,29 @@ class Bucket:
                 pass
 
     def add(self, write: Write) -> bool:
-        path, in_parts = write.draft.path, write.size > PART_BYTES
+        path, in_parts = write.draft.path, write.size > PART_BYTES or not self._guards_puts
         if write.contested:
             self._require_guard(in_parts)
-        added = not self._store.has(path) and self._put(write, in_parts)
-        if in_parts:  # to clear away other nodes' uploads; not every key may list those
-            with contextlib.suppress(Unavailable):
+        added = self._is_free(write) and self._put(write, in_parts)
+        if in_parts:  # where conditions hold, this only tidies, and not every key may list uploads
+            with contextlib.suppress(Unavailable if self._guards_puts else PathClosed):
                 self._store.abort_all(path)
         # What was sent has been hashed, so a comparison does as well as a second hash.
-        if added and not _same(write.pieces(COMPARED_BYTES), self._get(path)):
+        if added and _same_bytes(write.pieces(COMPARED_BYTES), self._get(path)) != write.size:
             raise Unavailable(f"{path} did not read back as it was written")
         self._written = path if added else self._written
         return added
+
+    def _is_free(self, write: Write) -> bool:
+        """A store that writes in place may die meanwhile, and leave the start of a file. At a path
+        that only this output can have, that is completed.
+        """
+        if not self._store.has(path := write.draft.path):
+            return True
+        if self._guards_puts or write.plain:
+            return False
+        same_bytes = _same_bytes(write.pieces(COMPARED_BYTES), self._get(path))
+        return same_bytes is not None and same_bytes < write.size
 
     def _require_guard(self, in_parts: bool) -> None:
         """Where two outputs may be given one path, the store itself must keep the first."""
@@ -81,7 +97,8 @@ class Bucket:
     def _put(self, write: Write, in_parts: bool) -> bool:
         checked = dataclasses.replace(write, pieces=partial(_checked, write))
         if in_parts:
-            return self._store.upload(checked, max(PART_BYTES, -(-write.size // MAX_PARTS)))
+            part_bytes = max(PART_BYTES, -(-write.size // MAX_PARTS))
+            return self._store.upload(checked, part_bytes, partial(self._is_free, write))
         return self._store.put(write.draft.path, b"".join(checked.pieces(PART_BYTES)))
 
     def sha256(self, path: str) -> bytes | None:
@@ -127,19 +144,19 @@ def _checked(write: Write, piece_bytes: int) -> Iterator[bytes]:
         raise Corrupt(f"{write.draft.path} is not the file that was committed")
 
 
-def _same(ours: Iterator[bytes], theirs: Iterator[bytes] | None) -> bool:
-    """The two may be cut at different places."""
-    piece, at = b"", 0
+def _same_bytes(ours: Iterator[bytes], theirs: Iterator[bytes] | None) -> int | None:
+    """Give the size of theirs, if ours begins with it. The two may be cut at different places."""
+    piece, at, size_bytes = b"", 0, 0
     for other in theirs or ():
-        view = memoryview(other)
+        view, size_bytes = memoryview(other), size_bytes + len(other)
         while view:
             if at == len(piece):
                 piece, at = next(ours, b""), 0
             part, view = view[: len(piece) - at], view[len(piece) - at :]
             if not (piece and piece.startswith(part, at)):
-                return False
+                return None
             at += len(part)
-    return theirs is not None and at == len(piece) and not any(ours)
+    return None if theirs is None else size_bytes
 
 
 def _sha256(pieces: Iterable[bytes]) -> bytes:

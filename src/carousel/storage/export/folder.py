@@ -104,7 +104,7 @@ class Folder:
             added = not os.path.lexists(target) and self._write(write)
             for node in write.holders:
                 self.discard(Draft(draft.path, draft.attempt, node))
-            if not added and target.exists():  # a link that leads nowhere is in the way too
+            if not added and target.is_file() and not target.is_symlink():
                 files.sync(target)
             files.sync(target.parent)
         except OSError as error:

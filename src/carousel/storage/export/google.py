@@ -5,7 +5,7 @@ import io
 import json
 import os
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import botocore
@@ -37,7 +37,7 @@ class _Google(S3):
     def guards_uploads(self, path: str) -> bool:
         return True
 
-    def upload(self, write: Write, part_bytes: int) -> bool:
+    def upload(self, write: Write, part_bytes: int, is_free: Callable[[], bool]) -> bool:
         """In one request, which may be of any size here. An upload in parts has no condition."""
         body = _Body(write)
         fields: dict[str, Any] = {"Body": body, "ContentLength": write.size, "IfNoneMatch": "*"}

@@ -3,8 +3,8 @@
 A file goes to a draft with a name of its own, is checked there, and is then moved to its path.
 So no upload, cut off or late, ever touches a file that stands.
 
-XRootD's move replaces a file, but not a folder that has one. So there the draft for a plain path
-lies in a folder, which is first moved to that path's lock. See journal/grid-delivery.md.
+XRootD's move replaces a file, but not a folder that has one. So there a draft lies in a folder,
+which is first moved to its path's lock. See journal/grid-delivery.md.
 """
 
 import contextlib
@@ -81,10 +81,11 @@ class GridFolder:
             pass
 
     def add(self, write: Write) -> bool:
-        if locking := write.plain and not self._spares_files:
+        if write.plain and not self._spares_files:
             self.require_one_namespace("a plain path", _OWN_PATHS)
             if not self._spares_folders:
                 raise Unavailable(f"the server lets a move replace another's file: {_OWN_PATHS}")
+        locking = not (self._spares_files or self._split) and self._spares_folders
         path = self._whole(write.draft.path)
         self._make_folder(parent(path))
         if self._is_taken(path):

@@ -60,7 +60,9 @@ class Job:
             sums.append(checksum.value)
 
         path = write.draft.path
-        refusal: CarouselError = Conflict(f"{path} is there already, with other content")
+        refusal: CarouselError = Conflict(
+            f"{path} is there already, with other content or as a link"
+        )
         try:
             if self.place.add(dataclasses.replace(write, pieces=summed)):
                 return sums[-1]

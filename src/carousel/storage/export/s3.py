@@ -5,9 +5,10 @@ import os
 import re
 import threading
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
+from itertools import chain
 from typing import Any
 from urllib.parse import unquote, urlsplit
 
@@ -79,7 +80,7 @@ class S3:
     def put(self, path: str, data: bytes) -> bool:
         return self._call("put_object", path, (TAKEN,), Body=data, IfNoneMatch="*") is not None
 
-    def upload(self, write: Write, part_bytes: int) -> bool:
+    def upload(self, write: Write, part_bytes: int, is_free: Callable[[], bool]) -> bool:
         path = write.draft.path
         upload_id = self._call("create_multipart_upload", path)["UploadId"]
         write.note(changed(write.draft, upload_id=upload_id))
@@ -92,16 +93,17 @@ class S3:
                 self._turns.release()
             return {"PartNumber": number, "ETag": sent["ETag"]}
 
+        pieces = chain(filter(None, write.pieces(part_bytes)), [b""] * (not write.size))
         parts: list[dict[str, Any]] = []
         sending: deque[Future[dict[str, Any]]] = deque()
         with ThreadPoolExecutor(PARTS_AT_ONCE, "upload") as threads:
-            for number, data in enumerate(write.pieces(part_bytes), 1):
+            for number, data in enumerate(pieces, 1):
                 self._turns.acquire()
                 sending.append(threads.submit(send, number, data))
                 while sending and sending[0].done():
                     parts.append(sending.popleft().result())
             parts += [future.result() for future in sending]
-        free = not self.has(path)  # for a store that ignores the condition
+        free = is_free()  # for a store that ignores the condition
         write.check_wanted()
         if free and self._complete(path, upload_id, parts):
             return True

@@ -1,6 +1,6 @@
 """What delivery needs of an object store."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Protocol
 
 from carousel.errors import Conflict
@@ -27,8 +27,8 @@ class Store(Protocol):
     def put(self, path: str, data: bytes) -> bool:
         """Create an object. The answer is False if the store refuses because it has one."""
 
-    def upload(self, write: Write, part_bytes: int) -> bool:
-        """Do as `put` does, a piece at a time."""
+    def upload(self, write: Write, part_bytes: int, is_free: Callable[[], bool]) -> bool:
+        """Do as `put` does, a piece at a time. `is_free` is the last look at the path."""
 
     def guards_uploads(self, path: str) -> bool:
         """Tell whether `upload` is sure to leave an object alone, such as the one at `path`."""
