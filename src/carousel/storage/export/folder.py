@@ -99,12 +99,14 @@ class Folder:
         draft, target = write.draft, self._target(write.draft.path)
         try:
             self._make_folder(draft.path.rpartition("/")[0])
+            if target.is_symlink():
+                raise Conflict(f"{target} is a link, and no copy")
             if target.is_dir():
                 raise Conflict(f"{target} is a folder")
             added = not os.path.lexists(target) and self._write(write)
             for node in write.holders:
                 self.discard(Draft(draft.path, draft.attempt, node))
-            if not added and target.is_file() and not target.is_symlink():
+            if not added and target.is_file():
                 files.sync(target)
             files.sync(target.parent)
         except OSError as error:

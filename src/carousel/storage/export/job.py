@@ -60,9 +60,7 @@ class Job:
             sums.append(checksum.value)
 
         path = write.draft.path
-        refusal: CarouselError = Conflict(
-            f"{path} is there already, with other content or as a link"
-        )
+        refusal: CarouselError = Conflict(f"{path} is there already, with other content")
         try:
             if self.place.add(dataclasses.replace(write, pieces=summed)):
                 return sums[-1]
