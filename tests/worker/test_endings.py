@@ -38,9 +38,10 @@ async def test_a_task_that_is_signalled_every_time_fails_in_the_end(bench):
     assert (await signalled(bench, run, signal.SIGTERM)).outcome == "failed"
 
 
-async def test_untraced_a_signal_to_the_whole_job_is_still_seen(bench):
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGCONT])
+async def test_untraced_a_signal_to_the_whole_job_is_still_seen(bench, number):
     run = bench.fail("sh", "-c", WAITS, ">", "x", trace_processes=False)
-    why = await signalled(bench, run, signal.SIGTERM, whom=lambda pid: state_and_parent(pid)[1])
+    why = await signalled(bench, run, number, whom=lambda pid: state_and_parent(pid)[1])
     assert why.outcome == "returned"
 
 

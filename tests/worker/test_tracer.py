@@ -298,7 +298,7 @@ def stop(event):
 @pytest.fixture
 def watch(monkeypatch):
     """Each request fails, as it does for a process that has just been killed."""
-    monkeypatch.setattr(tracer._libc, "ptrace", lambda *_: -1)
+    monkeypatch.setattr(tracer.ptrace._libc, "ptrace", lambda *_: -1)
     return tracer.Tracer(COMMAND)
 
 
@@ -311,10 +311,10 @@ def test_a_thread_that_execs_gives_up_its_id_and_is_stepped_no_more(watch, monke
     thread = os.getppid()
 
     def ptrace(request, _thread, _address, data):
-        if request == tracer.PTRACE_GETEVENTMSG:
+        if request == tracer.ptrace.GETEVENTMSG:
             data._obj.value = thread
 
-    monkeypatch.setattr(tracer._libc, "ptrace", ptrace)
+    monkeypatch.setattr(tracer.ptrace._libc, "ptrace", ptrace)
     watch.stopped(thread, stop(tracer.EVENT_STOP))
     watch._stepped = {COMMAND, thread}
     watch.stopped(COMMAND, stop(tracer.EVENT_EXEC))
@@ -357,10 +357,10 @@ def test_a_fork_may_be_reported_after_the_child_has_ended(monkeypatch):
     parent, child = os.getppid(), os.getpid()
 
     def ptrace(request, _thread, _address, data):
-        if request == tracer.PTRACE_GETEVENTMSG:
+        if request == tracer.ptrace.GETEVENTMSG:
             data._obj.value = child
 
-    monkeypatch.setattr(tracer._libc, "ptrace", ptrace)
+    monkeypatch.setattr(tracer.ptrace._libc, "ptrace", ptrace)
     watch = tracer.Tracer(parent)
     for status in (1, 2):  # the second time, its id is in use again
         watch.stopped(child, stop(tracer.EVENT_STOP))

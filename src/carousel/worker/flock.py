@@ -10,7 +10,7 @@ import signal
 import time
 from collections.abc import Callable
 
-from carousel.worker import footprint, proc, reaping, tracer
+from carousel.worker import footprint, proc, reaping, resuming, tracer
 from carousel.worker.growth import Growth
 from carousel.worker.log import Log
 from carousel.worker.orders import Answer, LogEnd, Order, Setup
@@ -138,6 +138,8 @@ class Flock:
         signals, self._signals = self._signals - {signal.SIGCHLD}, set()
         if self._traced:
             signals.discard(signal.SIGUSR1)
+        if self._traced and resuming.WORKS_HERE:  # otherwise a suspension may have cut a write
+            signals.discard(signal.SIGCONT)
         try:
             if order.keep_log and status == 0:
                 self._printed.save(order.keep_log)

@@ -8,7 +8,7 @@ import contextlib
 import os
 import stat
 
-from carousel.worker import proc, tracer
+from carousel.worker import proc, ptrace
 
 NO_CALL = -1
 MACHINES = ("x86_64", "aarch64", "ppc64le")
@@ -44,7 +44,7 @@ def halt(pid: int) -> list[int]:
     with contextlib.suppress(OSError):
         for thread in map(int, os.listdir(f"/proc/{pid}/task")):
             state = proc.read(pid, f"task/{thread}/stat").rpartition(b") ")[2][:1]
-            if state in (b"R", b"D") and tracer.interrupt(thread):
+            if state in (b"R", b"D") and ptrace.interrupt(thread):
                 halted.append(thread)
     return halted
 

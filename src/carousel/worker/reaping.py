@@ -17,9 +17,10 @@ _libc = ctypes.CDLL(None, use_errno=True)
 
 
 def adopt_orphans() -> int:
-    """Become a subreaper. Return a descriptor for `take_signals`, which has CHLD among them."""
+    """Become a subreaper. Return a descriptor for `take_signals`, with CHLD and CONT too."""
     hiding.check(_libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0), "become a subreaper")
-    signal.pthread_sigmask(signal.SIG_BLOCK, numbers := (signal.SIGCHLD, *WORKERS_SIGNALS))
+    numbers = signal.SIGCHLD, signal.SIGCONT, *WORKERS_SIGNALS
+    signal.pthread_sigmask(signal.SIG_BLOCK, numbers)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # if it were ignored, no status would be kept
     mask = (ctypes.c_ulong * 16)(sum(1 << (number - 1) for number in numbers))
     return hiding.check(_libc.signalfd(-1, mask, os.O_CLOEXEC), "wait for signals")

@@ -40,14 +40,11 @@ from signal import (
     SIGXCPU,
 )
 
-from carousel.worker import proc, seccomp
+from carousel.worker import proc, ptrace, resuming, seccomp
 from carousel.worker.roles import Process
 from carousel.worker.seccomp import ALLOW, CALLS, TRACE
 from carousel.worker.verdict import End, Stopper
 
-PTRACE_CONT, PTRACE_GETEVENTMSG, PTRACE_GETSIGINFO = 7, 0x4201, 0x4202
-PTRACE_SEIZE, PTRACE_INTERRUPT, PTRACE_LISTEN = 0x4206, 0x4207, 0x4208
-PTRACE_SYSCALL, PTRACE_GET_SYSCALL_INFO = 24, 0x420E
 MARK_RETURNS, RETURNED = 1, SIGTRAP | 0x80  # an option, and the stops that it marks
 EVENT_FORK, EVENT_VFORK, EVENT_CLONE, EVENT_SECCOMP, EVENT_STOP = 1, 2, 3, 7, 128
 EVENT_EXEC = 4
@@ -56,8 +53,10 @@ KILL_WITH_TRACER = 1 << 20
 SI_USER, SI_QUEUE, SI_TKILL, SI_KERNEL = 0, -1, -6, 0x80
 SIGINFO_BYTES = 128
 CALL_BEGINS = 1
-# A batch system suspends and resumes a job with some of these. None asks a program to end.
-HARMLESS = {SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH}
+# A batch system suspends and resumes a job with these, and its processes' parents get such CHLDs.
+SUSPENDING = {SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU}
+CHILD_SUSPENDED = {(SIGCHLD, os.CLD_STOPPED), (SIGCHLD, os.CLD_CONTINUED)}
+HARMLESS = {*SUSPENDING, SIGCHLD, SIGURG, SIGWINCH}  # none asks a program to end
 # People and batch systems ask for an end with these. Others, of an unknown sender, are timers'.
 REQUESTS = (SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM, SIGXCPU)
 # A program that exits after one of these has survived it, as `dd` does a USR1.
@@ -83,39 +82,16 @@ FILTER = seccomp.program(
     *((CALLS.tgkill, (None, None, number), TRACE) for number in REQUESTS),
 )
 
-_libc = ctypes.CDLL(None, use_errno=True)
-_libc.ptrace.argtypes = [ctypes.c_long, ctypes.c_long, ctypes.c_void_p, ctypes.c_void_p]
-
 
 def seize(pid: int) -> bool:
     """Trace a process and all that it starts. False where the machine forbids that."""
     options = sum(1 << event for event in (*BIRTHS, EVENT_EXEC, EVENT_SECCOMP)) | KILL_WITH_TRACER
-    return not _libc.ptrace(PTRACE_SEIZE, pid, None, options | MARK_RETURNS)
-
-
-def interrupt(thread: int) -> bool:
-    """Stop a thread until it is tended. False unless it is traced."""
-    return not _libc.ptrace(PTRACE_INTERRUPT, thread, None, None)
+    return ptrace.order(ptrace.SEIZE, pid, options | MARK_RETURNS)
 
 
 def show_own_kills() -> None:
     """For a traced process, before its exec."""
     seccomp.install(FILTER)
-
-
-def _ask(request: int, thread: int) -> bytes:
-    answer = ctypes.create_string_buffer(SIGINFO_BYTES)
-    if _libc.ptrace(request, thread, len(answer), answer) < 0:
-        raise OSError(ctypes.get_errno(), "ptrace")
-    return answer.raw
-
-
-def _other_id(thread: int) -> int:
-    """The id of the child that it has just made, or its own before the exec that it has made."""
-    other = ctypes.c_ulong()
-    if _libc.ptrace(PTRACE_GETEVENTMSG, thread, None, ctypes.byref(other)):
-        raise OSError(ctypes.get_errno(), "ptrace")
-    return other.value
 
 
 def _call_of(thread: int) -> list[int]:
@@ -150,6 +126,7 @@ class Tracer:
         # Threads that may read a signal from a signalfd. They stop at every system call.
         self._stepped: set[int] = set()
         self._asked: set[int] = set()  # shells that do so until their `$!` can be trusted
+        self._resumer = resuming.Resumer()
 
     def stopped(self, thread: int, status: int) -> None:
         """Look at a stopped thread, and let it go on as if nobody had."""
@@ -159,6 +136,9 @@ class Tracer:
             self._born(thread)
             self._early.add(thread)
         # It may be killed at any moment, and its end is then reported in its turn.
+        with contextlib.suppress(OSError):
+            if event in (0, EVENT_STOP):
+                self._resumer.stopped(thread)
         with contextlib.suppress(OSError):
             # A birth is reported by the parent and by the child, in either order.
             if new and (fields := proc.Status(thread)).process == thread:
@@ -171,15 +151,13 @@ class Tracer:
                 waits = self._filtered(thread) == CALLS.sigtimedwait
             elif number == RETURNED:
                 self._at_call(thread)
-            elif not event and number == SIGCHLD:
-                self._ask_shell(thread, call_begins=False)
-            elif not event and number not in HARMLESS:
-                self._gets(thread, *_sent(_ask(PTRACE_GETSIGINFO, thread)))
+            elif not event:
+                self._takes(thread, *_sent(ptrace.ask(ptrace.GETSIGINFO, thread, SIGINFO_BYTES)))
         steps = waits or thread in self._stepped or thread in self._asked
-        onward = PTRACE_SYSCALL if steps else PTRACE_CONT
+        onward = ptrace.SYSCALL if steps or self._resumer.follows(thread) else ptrace.CONT
         if event == EVENT_STOP and number != SIGTRAP:
-            onward = PTRACE_LISTEN
-        _libc.ptrace(onward, thread, 0, 0 if event or number == RETURNED else number)
+            onward = ptrace.LISTEN
+        ptrace.order(onward, thread, 0 if event or number == RETURNED else number)
 
     def ended(self, thread: int, status: int) -> None:
         """Note an end, before the thread is reaped. `status` is negative for a signal."""
@@ -193,6 +171,7 @@ class Tracer:
                     self._process(thread).failed(end, fields)
                 if thread in self._live:
                     self._ended_cpu_s += proc.cpu_s(thread)
+                self._goes_to_parent(fields)
         self._gone(thread)
 
     def orphaned(self, pid: int) -> None:
@@ -240,18 +219,27 @@ class Tracer:
         self._live.discard(thread)
         self._asked.discard(thread)
         self._stepped.discard(thread)
+        self._resumer.forget(thread)
         if process := self._processes.get(thread):
             process.ended()
         self._ended[thread] = time.monotonic()
         if len(self._ended) > REMEMBERED:
             self._forget(next(iter(self._ended)))
 
+    def _goes_to_parent(self, ended: proc.Status) -> None:
+        """Prepare for the CHLD that the parent of an ended process is about to get."""
+        if ended.parent not in self._live:
+            return
+        parent = proc.Status(ended.parent)
+        if parent.ids(b"Threads") != [1] and not parent.has(b"SigCgt", SIGCHLD):
+            resuming.expect_signal(ended.parent)
+
     def _forget(self, pid: int) -> None:
         for table in (self._ended, self._processes, self._told, self._due):
             table.pop(pid, None)
 
     def _forked(self, parent: int, is_process: bool) -> None:
-        child = _other_id(parent)
+        child = ptrace.other_id(parent)
         new = child not in self._early  # otherwise it may even have ended by now
         self._early.discard(child)
         if new:
@@ -271,7 +259,8 @@ class Tracer:
         with contextlib.suppress(ChildProcessError):
             os.waitid(os.P_PID, process, os.WSTOPPED | os.WNOHANG)
         self._stepped.discard(process)
-        if (former := _other_id(process)) != process:
+        self._resumer.forget(process)
+        if (former := ptrace.other_id(process)) != process:
             self._early.discard(former)
             self._gone(former)
         self._process(process).started_program()
@@ -322,7 +311,7 @@ class Tracer:
     def _step(self, thread: int) -> None:
         if thread not in self._stepped:
             self._stepped.add(thread)
-            interrupt(thread)  # in case it is running
+            ptrace.interrupt(thread)  # in case it is running
 
     def _ask_shell(self, thread: int, call_begins: bool) -> None:
         self._asked.discard(thread)
@@ -330,7 +319,8 @@ class Tracer:
             self._asked.add(thread)
 
     def _at_call(self, thread: int) -> None:
-        moment, value = struct.unpack_from("B23xq", _ask(PTRACE_GET_SYSCALL_INFO, thread))
+        about = ptrace.ask(ptrace.GET_SYSCALL_INFO, thread, SIGINFO_BYTES)
+        moment, value = struct.unpack_from("B23xq", about)
         if thread in self._asked:
             self._ask_shell(thread, moment == CALL_BEGINS)
         if moment == CALL_BEGINS or value <= 0:
@@ -349,6 +339,15 @@ class Tracer:
         for number, code, sender in taken:
             if number not in HARMLESS:
                 self._gets(thread, number, code, sender)
+
+    def _takes(self, thread: int, number: int, code: int, sender: int) -> None:
+        """Deal with a signal for which a thread has stopped."""
+        of_suspension = number in SUSPENDING or (number, code) in CHILD_SUSPENDED
+        self._resumer.gets(thread, number, of_suspension)
+        if number == SIGCHLD:
+            self._ask_shell(thread, call_begins=False)
+        elif number not in HARMLESS:
+            self._gets(thread, number, code, sender)
 
     def _gets(self, thread: int, number: int, code: int, sender: int) -> None:
         from_process = code in (SI_USER, SI_QUEUE, SI_TKILL)

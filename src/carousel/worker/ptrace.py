@@ -1,0 +1,55 @@
+"""Requests to Linux about a traced thread. Most raise OSError unless that is stopped.
+
+This file imports only the standard library, as the warden does.
+"""
+
+import ctypes
+
+CONT, GETREGS, SETREGS, SYSCALL = 7, 12, 13, 24
+GETEVENTMSG, GETSIGINFO, SEIZE, INTERRUPT, LISTEN = 0x4201, 0x4202, 0x4206, 0x4207, 0x4208
+GETSIGMASK, SETSIGMASK, GET_SYSCALL_INFO = 0x420A, 0x420B, 0x420E
+WORD_BYTES = 8
+
+_libc = ctypes.CDLL(None, use_errno=True)
+_libc.ptrace.argtypes = [ctypes.c_long, ctypes.c_long, ctypes.c_void_p, ctypes.c_void_p]
+
+
+def order(request: int, thread: int, value: int = 0) -> bool:
+    """Make a request that takes a number. Say whether it was granted."""
+    return not _libc.ptrace(request, thread, None, value)
+
+
+def interrupt(thread: int) -> bool:
+    """Stop a thread until it is tended. False unless it is traced."""
+    return order(INTERRUPT, thread)
+
+
+def ask(request: int, thread: int, size_bytes: int) -> bytes:
+    answer = ctypes.create_string_buffer(size_bytes)
+    _check(_libc.ptrace(request, thread, size_bytes, answer))
+    return answer.raw
+
+
+def tell(request: int, thread: int, data: bytes) -> None:
+    _check(_libc.ptrace(request, thread, len(data), data))
+
+
+def other_id(thread: int) -> int:
+    """The id of the child that it has just made, or its own before the exec that it has made."""
+    other = ctypes.c_ulong()
+    _check(_libc.ptrace(GETEVENTMSG, thread, None, ctypes.byref(other)))
+    return other.value
+
+
+def blocked(thread: int) -> int:
+    """Give the signals that it blocks, as bits."""
+    return int.from_bytes(ask(GETSIGMASK, thread, WORD_BYTES), "little")
+
+
+def block(thread: int, signals: int) -> None:
+    tell(SETSIGMASK, thread, signals.to_bytes(WORD_BYTES, "little"))
+
+
+def _check(answer: int) -> None:
+    if answer == -1:
+        raise OSError(ctypes.get_errno(), "ptrace")

@@ -1,0 +1,148 @@
+"""Neither tracing nor a suspension cuts a system call short."""
+
+import sys
+
+import pytest
+
+from carousel.worker import resuming
+
+pytestmark = [
+    pytest.mark.usefixtures("no_notice"),
+    pytest.mark.skipif(not resuming.WORKS_HERE, reason="this machine's registers are not known"),
+]
+
+# A child disturbs its parent three times, each while that waits within one large call.
+SCENE = """
+import ctypes, os, random, signal, socket, sys, threading, time
+from signal import *
+DATA = random.Random(1).randbytes(4_000_000)
+def wait_for(condition):
+    while not condition():
+        time.sleep(0.001)
+def state(pid):
+    return open(f"/proc/{pid}/stat").read().rpartition(")")[2].split()[0]
+def send(number):
+    os.kill(parent, number)
+    wait_for(lambda: "ShdPnd:\\t" + 16 * "0" in open(f"/proc/{parent}/status").read())
+def suspend(pid=None):
+    os.kill(pid or parent, SIGSTOP)
+    wait_for(lambda: state(pid or parent) in "tT")
+    os.kill(pid or parent, SIGCONT)
+def end_a_sibling():
+    os.kill(pid := siblings.pop(), SIGKILL)
+    wait_for(lambda: "TracerPid:\\t0" in open(f"/proc/{pid}/status").read())
+def handle(number):
+    signal(number, lambda *_: handled.append(number))
+prepare, call, disturb = sys.argv[1:]
+parent, handled = os.getpid(), []
+siblings = [os.fork() or pause() for _ in range(3)]
+ours, theirs = socket.socketpair()
+reading, writing = (theirs.fileno(), ours.fileno()) if "ours" in call else os.pipe()
+if not (child := os.fork()):
+    os.close(writing)
+    got, source = b"", open(reading, "rb")
+    for _ in range(3):
+        got += source.read(500_000)
+        wait_for(lambda: state(parent) == "S")
+        exec(disturb)
+    got += source.read()
+    os.write(1, b"%d " % len(got) if DATA.startswith(got) else b"garbled ")
+    os._exit(0)
+os.close(reading)
+exec(prepare)
+written = eval(call)
+os.close(writing)
+os.waitpid(child, 0)
+assert not pthread_sigmask(SIG_BLOCK, []) and bool(handled) == ("handle" in prepare)
+for pid in siblings:
+    os.kill(pid, SIGKILL)
+print(written)
+"""
+WRITE = "os.write(writing, DATA)"
+PIECES = "[DATA[:10], b'', DATA[10:900_000], DATA[900_000:900_001], DATA[900_001:], b'']"
+WHOLE = [b"4000000"] * 2
+
+
+async def sizes(bench, prepare, call, disturb):
+    """Give the bytes that were read, and those that the call says it wrote."""
+    command = sys.executable, "-c", "import os; exec(os.environ['SCENE'])", prepare, call, disturb
+    return (await bench.run(*command, ">", "x", env={"SCENE": SCENE}, time_limit_s=20))["x"].split()
+
+
+@pytest.mark.parametrize("disturb", ["end_a_sibling()", "suspend()", "send(SIGWINCH)"])
+@pytest.mark.parametrize(
+    "call",
+    [
+        WRITE,
+        f"os.writev(writing, {PIECES})",
+        "ours.send(DATA)",
+        f"ours.sendmsg({PIECES})",
+        "os.sendfile(ours.fileno(), os.open('data', 0), 0, len(DATA))",
+    ],
+)
+async def test_one_call_writes_everything(bench, call, disturb):
+    assert await sizes(bench, "open('data', 'wb').write(DATA)", call, disturb) == WHOLE
+
+
+@pytest.mark.parametrize(
+    ("prepare", "disturb"),
+    [
+        ("signal(SIGHUP, SIG_IGN)", "send(SIGHUP)"),
+        ("handle(SIGCONT)", "suspend()"),
+        ("handle(SIGCHLD)", "suspend(siblings[0])"),
+        ("ctypes.CDLL(None).signalfd(-1, bytes([1] + [0] * 127), 0)", "end_a_sibling()"),
+    ],
+)
+async def test_so_it_does_whatever_the_program_makes_of_signals(bench, prepare, disturb):
+    assert await sizes(bench, prepare, WRITE, disturb) == WHOLE
+
+
+async def test_so_it_does_if_another_thread_takes_the_signal(bench):
+    thief = """if True:
+        def steal():
+            while True:
+                pthread_sigmask(SIG_BLOCK, [SIGUSR1]), pthread_sigmask(SIG_SETMASK, [])
+        threading.Thread(target=steal, daemon=True).start()
+    """
+    assert await sizes(bench, thief, WRITE, "end_a_sibling()") == WHOLE
+
+
+async def test_a_signal_that_the_program_handles_still_ends_the_call_with_the_right_count(bench):
+    disturb = "suspend() if len(got) < 10**6 else send(SIGALRM)"
+    read, written = map(int, await sizes(bench, "handle(SIGALRM)", WRITE, disturb))
+    assert 10**6 <= read == written < 1.5 * 10**6
+
+
+async def test_a_reader_that_leaves_ends_the_call(bench):
+    disturb = "suspend() if len(got) < 10**6 else os._exit(0)"
+    (written,) = map(int, await sizes(bench, "", WRITE, disturb))
+    assert 10**6 <= written < 1.5 * 10**6
+
+
+# The timer's signal is ignored, so it would never come to a process that is not traced.
+READS = """
+import ctypes, os, signal, socket, sys
+SIZE = 10**7
+ours, theirs = socket.socketpair()
+if "ours" in sys.argv[1] and not os.fork():
+    os._exit(theirs.sendall(bytes(SIZE)) or 0)
+open("data", "wb").write(bytes(SIZE))
+data, copy = os.open("data", 0), os.open("copy", os.O_WRONLY | os.O_CREAT)
+signal.signal(signal.SIGALRM, signal.SIG_IGN)
+signal.setitimer(signal.ITIMER_REAL, 0.002, 0.002)
+print(eval(sys.argv[1]))
+"""
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "len(os.read(os.open('/dev/urandom', 0), SIZE))",
+        "ctypes.CDLL(None).syscall(318, ctypes.create_string_buffer(SIZE), SIZE, 0)",
+        "len(ours.recv(SIZE, socket.MSG_WAITALL))",
+        "os.sendfile(copy, data, None, 2 * SIZE)",
+        "os.copy_file_range(data, copy, SIZE)",
+    ],
+)
+async def test_one_call_reads_everything(bench, call):
+    assert await bench.run(sys.executable, "-c", READS, call, ">", "x") == {"x": b"10000000\n"}
