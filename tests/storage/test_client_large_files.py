@@ -37,7 +37,7 @@ async def rig(tmp_path, monkeypatch, request):
 async def test_nothing_is_left_of_the_file_that_an_input_is_written_over(rig, memory, old_bytes):
     for path in (memory / "input", memory / "copy"):
         path.write_bytes(b"\xff" * old_bytes)
-    await rig.worker.fetch_to(input_of(1, DATA), memory / "input")
+    assert await rig.worker.fetch_to(input_of(1, DATA), memory / "input") == zlib.adler32(DATA)
     streams.copy_over(memory / "input", memory / "copy")
     assert (memory / "input").read_bytes() == (memory / "copy").read_bytes() == DATA
 

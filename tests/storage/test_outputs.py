@@ -6,6 +6,7 @@ import random
 import shutil
 import sqlite3
 import threading
+import zlib
 from types import SimpleNamespace
 
 import msgspec
@@ -295,7 +296,8 @@ async def test_each_file_of_an_output_is_an_input_from_any_good_copy(rig, tmp_pa
     for file in stored.files:
         part = OutputPart(*msgspec.structs.astuple(KEY), offset, file.sha256, nodes, stored.sha256)
         source = Input(-1, -1, nodes[0], file.size, part=part)
-        await rig.worker.fetch_to(source, tmp_path / "got")
+        adler32 = await rig.worker.fetch_to(source, tmp_path / "got")
+        assert adler32 == zlib.adler32(contents[file.name])
         assert (tmp_path / "got").read_bytes() == contents[file.name]
         offset += file.size
     check = lambda token: m.CheckOutputs(token, [KEY])  # noqa: E731

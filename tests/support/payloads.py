@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import zlib
 from collections import Counter
 from pathlib import Path
 
@@ -35,6 +36,7 @@ class MemoryStorage:
         self.on_cramped: list = []
         self.lookout = Lookout(lambda node: asyncio.sleep(0), lambda *_: asyncio.sleep(0, False))
         self.fetches: Counter[int] = Counter()
+        self.lost_writes = 0  # the worker's disk has zeros for so many of the first fetches
         self.outputs: dict[int, dict[str, bytes]] = {}
 
     def stage(self, content: bytes, path: str = "/raw/a.dat", shared: bool = False) -> Input:
@@ -51,11 +53,13 @@ class MemoryStorage:
     def targets(self) -> list:
         return []
 
-    async def fetch_to(self, source: Input, path: Path, patience_s: float) -> None:
+    async def fetch_to(self, source: Input, path: Path, patience_s: float) -> int:
         if source.copy not in self.copies:
             raise NotFound(f"no copy {source.copy}")
         self.fetches[source.copy] += 1
-        path.write_bytes(self.copies[source.copy])
+        data, is_lost = self.copies[source.copy], self.fetches.total() <= self.lost_writes
+        path.write_bytes(bytes(len(data)) if is_lost else data)
+        return zlib.adler32(data)
 
     async def store_files(self, key, folder: Path, names, earlier=(), known=None) -> Stored:
         files = self.outputs[key.attempt] = {name: (folder / name).read_bytes() for name in names}

@@ -165,6 +165,19 @@ async def test_a_file_id_that_a_restore_gave_to_another_file_is_no_cache_hit(ben
         assert await bench.run("cat", "{input}", ">", "x", inputs=[wanted]) == {"x": content}
 
 
+async def test_a_file_that_is_read_from_tape_again_is_no_cache_hit(bench):
+    old, new = (bench.storage.stage(data, "/calib/flat", shared=True) for data in (b"121", b"202"))
+    new.file = old.file  # and the two have one size and one adler32
+    for wanted, content in [(old, b"121"), (new, b"202")]:
+        assert await bench.run("cat", "{input}", ">", "x", inputs=[wanted]) == {"x": content}
+
+
+async def test_what_the_disk_has_lost_of_a_cached_input_is_fetched_again(bench):
+    hot, bench.storage.lost_writes = bench.storage.stage(b"dark", shared=True), 1
+    for _ in range(3):
+        assert await bench.run("cat", "{input}", ">", "x", inputs=[hot]) == {"x": b"dark"}
+
+
 async def test_a_shared_input_is_fetched_once_and_cannot_be_spoilt(bench):
     hot = bench.storage.stage(b"dark", shared=True)
     spoil = ("sh", "-c", "cat {input}; echo spoilt > {input}", ">", "x")

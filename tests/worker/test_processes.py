@@ -30,7 +30,7 @@ class Gate:
             await self.opened.wait()
             if first_fails and self.calls == 1:
                 raise NotFound("not this time")
-            await fetch_to(*arguments)
+            return await fetch_to(*arguments)
 
         bench.storage.fetch_to = held
 
@@ -43,6 +43,13 @@ async def three_at_once(bench, gate):
     [fetch] = bench.runner._staging._fetches._under_way.values()
     await until(lambda: len(fetch.followers) == 2)
     return runs
+
+
+async def test_what_the_disk_has_lost_of_a_shared_fetch_is_not_copied(bench):
+    bench.storage.lost_writes = 1
+    runs = await three_at_once(bench, gate := Gate(bench))
+    gate.opened.set()
+    assert (await asyncio.gather(*runs))[1:] == [{"x": b"raw"}] * 2
 
 
 async def test_attempts_that_want_one_input_share_a_fetch_and_not_a_file(bench):

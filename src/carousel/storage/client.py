@@ -212,23 +212,30 @@ class StorageClient:
             raise await self._doubt(source)
         return reply.data
 
-    async def fetch_to(self, source: Input, path: Path, patience_s: float = 0) -> None:
-        """As `fetch`, into a file. After a failure, the file is the caller's to remove."""
-        if source.size <= SMALL_BYTES:
-            path.write_bytes(await self.fetch(source, patience_s))
-            return
+    async def fetch_to(self, source: Input, path: Path, patience_s: float = 0) -> int:
+        """As `fetch`, into a file. After a failure, the file is the caller's to remove.
 
-        async def download(node: str) -> None:
+        Returns the adler32 of the checked bytes as they came, whatever the disk makes of them.
+        """
+        if source.size <= SMALL_BYTES:
+            path.write_bytes(data := await self.fetch(source, patience_s))
+            return zlib.adler32(data)
+
+        async def download(node: str) -> int:
             if source.part:
                 with FileIO(path, "w") as file:
-                    return await self.fetch_into(source, partial(streams.write_all, file), node)
+                    checksum = streams.Adler32()
+                    await self.fetch_into(source, streams.FileSink(file, checksum), node)
+                    return checksum.value
             work = partial(Call.download_copy, path=path, whole_bytes=source.size)
             came = await waits.together(
                 self._stream(node, partial(work, request=get)) for get in ranges.of(source)
             )
-            await self._vet_copy(source, *ranges.joined(came))
+            reply, adler32 = ranges.joined(came)
+            await self._vet_copy(source, reply, adler32)
+            return adler32
 
-        await _patiently(lambda: self._from_any(source.holders, download), patience_s)
+        return await _patiently(lambda: self._from_any(source.holders, download), patience_s)
 
     async def fetch_into(self, source: Input, sink: streams.Sink, node: str = "") -> None:
         """Stream an input to `sink`, which runs in a thread. The bytes are good if this returns."""
@@ -367,7 +374,7 @@ class StorageClient:
         """An output's size and checksum as the node has them, and its data if it is small."""
         return self._ask(node, wire.GetOutput(key))
 
-    async def _from_any(self, nodes: Sequence[str], read: Callable[[str], Awaitable[None]]) -> None:
+    async def _from_any(self, nodes: Sequence[str], read: Callable[[str], Awaitable[T]]) -> T:
         """Nodes that are silent, or have lately not answered, come last. Raises the last error."""
         now = time.monotonic()
 
@@ -384,7 +391,7 @@ class StorageClient:
                 self._read_last_until[node] = time.monotonic() + rest_s
             except (NotFound, Corrupt):
                 pass
-        await read(last)
+        return await read(last)
 
     async def _fetch_part(self, part: OutputPart, size: int, sink: streams.Sink, node: str) -> None:
         key, digest = OutputKey(part.campaign, part.task, part.attempt), hashlib.sha256()

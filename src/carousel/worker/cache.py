@@ -10,7 +10,14 @@ from typing import Generic, TypeVar
 from carousel.protocol.worker import Input
 
 T = TypeVar("T")
-_Key = tuple[int, str, int]  # the id, the name and the edition of a file
+_Key = tuple[int, str, int, int]
+
+
+def _key(wanted: Input) -> _Key:
+    """Name an input's bytes. Its file does not: the archive may have others at the next read, and
+    a restore may hand its id out anew.
+    """
+    return wanted.file, wanted.path, wanted.edition, wanted.copy
 
 
 @dataclass(slots=True)
@@ -22,9 +29,7 @@ class _Entry(Generic[T]):
 
 
 class Cache(Generic[T]):
-    """The least recently used go first, never while in use. An edition's bytes never change, so a
-    copy that is staged again is a hit. An id is not enough, since a restore may hand it out anew.
-    """
+    """The least recently used go first, never while in use."""
 
     def __init__(self, limit_bytes: int, evict: Callable[[T], None]) -> None:
         self._limit_bytes, self._evict = limit_bytes, evict
@@ -32,7 +37,7 @@ class Cache(Generic[T]):
         self.size_bytes = 0
 
     def has(self, wanted: Input) -> bool:
-        entry = self._entries.get((wanted.file, wanted.path, wanted.edition))
+        entry = self._entries.get(_key(wanted))
         return entry is not None and entry.value is not None
 
     @asynccontextmanager
@@ -40,7 +45,7 @@ class Cache(Generic[T]):
         self, wanted: Input, load: Callable[[], Awaitable[T]]
     ) -> AsyncIterator[T | None]:
         """Yields None for a file that is not shared or has no room: fetch that one yourself."""
-        file = wanted.file, wanted.path, wanted.edition
+        file = _key(wanted)
         entry = self._entries.get(file)
         if entry is None:
             if not wanted.shared or not self._make_room(wanted.size):
@@ -63,7 +68,7 @@ class Cache(Generic[T]):
 
     def reject(self, wanted: Input, value: T) -> None:
         """For one who holds it, and finds it gone or changed. The next user loads it again."""
-        entry = self._entries[wanted.file, wanted.path, wanted.edition]
+        entry = self._entries[_key(wanted)]
         if entry.value is value:
             entry.value = None
             self._evict(value)

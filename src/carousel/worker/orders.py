@@ -78,7 +78,7 @@ class Source(msgspec.Struct, array_like=True, gc=False):
 
     url: str = ""
     path: str = ""
-    adler32: int | None = None  # that the copy must have
+    adler32: int | None = None  # that the copy must have: its node's, and never one read back here
     in_place: bool = False  # link to the node's own file, or else do without
 
 
@@ -134,7 +134,11 @@ class Born(_Message):
 
 class Fetched(_Message):
     paths: list[str] = []  # of the inputs, if it waits
-    lacking: list[int] = []
+    adler32s: list[int | None] = []  # likewise, as their sources have them; None if it lacks one
+
+    @property
+    def lacking(self) -> list[int]:
+        return [place for place, adler32 in enumerate(self.adler32s) if adler32 is None]
 
 
 class Declined(_Message):

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 from carousel.protocol.worker import Input
+from carousel.worker.orders import Source
 
 WORTH_SHARING_BYTES = 2 << 20  # on a busy worker, a smaller input costs less to fetch twice
 
@@ -23,11 +24,11 @@ def worth_sharing(inputs: list[Input]) -> Key | None:
 
 @dataclass(slots=True)
 class _Fetch:
-    arrived: asyncio.Future[str | None]  # none if it has failed
+    arrived: asyncio.Future[Source | None]  # none if it has failed
     followers: list[asyncio.Event] = field(default_factory=list)  # each set once it has its copy
 
 
-Fetch = Callable[[str | None], Awaitable[str]]  # takes the path of another's, and gives its own
+Fetch = Callable[[Source | None], Awaitable[Source]]  # takes another's file, and gives its own
 
 
 class SharedFetches:

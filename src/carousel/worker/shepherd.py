@@ -152,7 +152,7 @@ class Shepherd:
 
     def _prepare(self, begin: Begin, values: Values) -> orders.Go:
         """Return once the attempt has all its inputs, and a slot."""
-        lacking: list[int] = []
+        came: list[int | None] = []
         if begin.sources:
             folder.lay_out(begin.folder, begin.attempt.inputs, values, begin.spare)
             work = begin.attempt.inputs, begin.sources, values.inputs
@@ -161,32 +161,33 @@ class Shepherd:
                     came = list(threads.map(self._get, *work))
             else:
                 came = list(map(self._get, *work))
-            lacking = [place for place, has_come in enumerate(came) if not has_come]
         elif self._programs[begin.attempt.campaign].payload.in_place:
             self._in_place.take_over(begin.attempt.inputs, values.inputs)
-        waits, go = begin.waits or bool(lacking), None
+        waits, go = begin.waits or None in came, None
         self._has_spoken = waits or not begin.terse
         if self._has_spoken:
-            self._tether.send(orders.Fetched(list(values.inputs) if waits else [], lacking))
+            self._tether.send(orders.Fetched([*values.inputs], came) if waits else orders.Fetched())
         while waits or not go:
             if isinstance(message := self._tether.next(), orders.Go):
                 go = message
             waits &= not isinstance(message, orders.Supplied)
         return go
 
-    def _get(self, wanted: Input, source: Source | None, path: str) -> bool:
+    def _get(self, wanted: Input, source: Source | None, path: str) -> int | None:
+        """Give the input's adler32, if it has come and is sound."""
         if source and source.url and self._transfers:
             if source.in_place:
                 found = self._transfers.find(wanted, source.url)
-                return bool(found and self._in_place.link(wanted, found, path))
+                return found.adler32 if found and self._in_place.link(wanted, found, path) else None
             return self._transfers.fetch(wanted, source.url, path)
         if source and source.path:
             # A copy rather than a link: a command may write to its inputs.
             with contextlib.suppress(OSError):
                 streams.copy_over(Path(source.path), Path(path))
-                sound = source.adler32 is None or streams.adler32_of(path) == source.adler32
-                return sound and os.stat(path).st_size == wanted.size
-        return False
+                copied = os.stat(path).st_size, streams.adler32_of(path)
+                if copied == (wanted.size, source.adler32):
+                    return source.adler32
+        return None
 
     def _check_fitness(self) -> None:
         if self._heritage.has_changed():

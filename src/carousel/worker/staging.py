@@ -8,10 +8,8 @@ from contextlib import AsyncExitStack
 from functools import partial
 from pathlib import Path
 
-from carousel import streams
 from carousel.protocol.worker import Input
 from carousel.storage.client import SMALL_BYTES, StorageClient
-from carousel.waits import in_thread
 from carousel.worker.cache import Cache
 from carousel.worker.inputs import for_each
 from carousel.worker.job import INPUT_PATIENCE_S
@@ -71,11 +69,11 @@ class Staging:
             held = self.cache.hold(inputs[place], partial(self._load, inputs[place], storage))
             sources[place] = await holds.enter_async_context(held) or sources[place]
 
-        async def fetch(neighbours: str | None) -> str:
-            fetched = await ask([Source(path=neighbours), *sources[1:]] if neighbours else sources)
+        async def fetch(neighbours: Source | None) -> Source:
+            fetched = await ask([neighbours, *sources[1:]] if neighbours else sources)
             self.note_lacking(inputs, sources, fetched)
             await supply(inputs, storage, fetched)
-            return fetched.paths[0]
+            return Source("", fetched.paths[0], fetched.adler32s[0])
 
         async with AsyncExitStack() as holds:
             linked = {n for n, source in enumerate(sources) if source and source.in_place}
@@ -90,16 +88,17 @@ class Staging:
         # A site's cleaner may have removed an idle worker's empty folder, and those above it.
         (path := next(self._names)).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         try:
-            await storage.fetch_to(wanted, path, INPUT_PATIENCE_S)
-            return Source("", str(path), await in_thread(partial(streams.adler32_of, path)))
+            return Source("", str(path), await storage.fetch_to(wanted, path, INPUT_PATIENCE_S))
         except BaseException:
             path.unlink(missing_ok=True)
             raise
 
 
 async def supply(inputs: list[Input], storage: StorageClient, fetched: Fetched) -> None:
-    """Fetch what a shepherd lacks. Raises NoResult."""
-    await for_each(
-        fetched.lacking,
-        lambda n: storage.fetch_to(inputs[n], Path(fetched.paths[n]), INPUT_PATIENCE_S),
-    )
+    """Fetch what a shepherd lacks, and note the sums in `fetched`. Raises NoResult."""
+
+    async def fetch(place: int) -> None:
+        path = Path(fetched.paths[place])
+        fetched.adler32s[place] = await storage.fetch_to(inputs[place], path, INPUT_PATIENCE_S)
+
+    await for_each(fetched.lacking, fetch)

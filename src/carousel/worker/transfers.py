@@ -33,8 +33,8 @@ class Transfers:
             for _, pipe in self._idle.popitem()[1]:
                 pipe.close()
 
-    def fetch(self, wanted: Input, url: str, path: str) -> bool:
-        """Say whether the input has come, and is sound."""
+    def fetch(self, wanted: Input, url: str, path: str) -> int | None:
+        """Give the input's adler32, if it has come and is sound."""
 
         def download(get: wire.GetCopy) -> tuple[wire.Reply, int]:
             with self._calls([(wanted.node, url)]) as (call,):
@@ -47,9 +47,9 @@ class Transfers:
                 with ThreadPoolExecutor(len(gets)) as threads:
                     came = list(threads.map(download, gets))
         except CarouselError:
-            return False
+            return None
         reply, adler32 = ranges.joined(came)
-        return (reply.size, reply.adler32) == (wanted.size, adler32)
+        return adler32 if (reply.size, reply.adler32) == (wanted.size, adler32) else None
 
     def find(self, wanted: Input, url: str) -> wire.Reply | None:
         """Ask where the input lies on its node's disk."""
