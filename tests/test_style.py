@@ -15,9 +15,9 @@ IMPURE = {
 # Each imports only from those before it. src/README.md lists them in this order.
 LAYERS = [
     "errors", "units", "backoff", "files", "waits", "threads", "lane", "pages", "streams",
-    "eventlog", "locality", "protocol", "core", "inputs", "config", "net", "web", "consensus",
-    "coordinator", "storage", "tape", "worker", "client", "pilots", "site", "sim", "rehearsal",
-    "demo", "cli",
+    "eventlog", "locality", "protocol", "core", "inputs", "config", "own_files", "net", "web",
+    "consensus", "coordinator", "storage", "tape", "worker", "client", "pilots", "site", "sim",
+    "rehearsal", "demo", "cli",
     "__main__",
 ]  # fmt: skip
 

@@ -2,6 +2,7 @@
 
 import ipaddress
 import logging
+import os
 from collections import Counter
 from contextlib import suppress
 from functools import lru_cache
@@ -22,6 +23,7 @@ log = logging.getLogger(__name__)
 
 FORMAT = 1
 FILE_NAME = "cluster.toml"
+OWN_NAMES = (FILE_NAME, "secrets", "data", "logs", "run")  # in a cluster's folder
 
 Port = Annotated[int, Meta(ge=1, le=65_535)]
 Host = Annotated[str, Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9_.:-]{0,252}\Z")]
@@ -194,6 +196,9 @@ class Endpoint(Strict, frozen=True, kw_only=True):
     key_file: str | None = None
     authorities: str | None = None
 
+    def admits(self, group: str) -> bool:
+        return not {group, "*"}.isdisjoint(self.groups)
+
 
 class Timers(Strict, frozen=True, kw_only=True):
     """In wall seconds."""
@@ -251,6 +256,12 @@ class Cluster(Strict, frozen=True, kw_only=True):
     @property
     def simulated(self) -> list[LibraryConfig]:
         return [tape for tape in self.libraries.values() if isinstance(tape, LibraryConfig)]
+
+    @property
+    def archives(self) -> list[Path]:
+        """The mounted folders with files on tape. A `root` of / does not say where they are."""
+        mounted = [tape for tape in self.libraries.values() if isinstance(tape, CommandsConfig)]
+        return [Path(tape.root) for tape in mounted if tape.root.strip("/")]
 
     @property
     def tape_servers(self) -> list[Listener]:
@@ -324,10 +335,13 @@ class Site:
 
     @property
     def own_paths(self) -> list[Path]:
-        """What the cluster itself keeps in its folder."""
-        names = [FILE_NAME, "secrets", "data", "logs", "run"]
-        names += [tape.path for tape in self.cluster.simulated]
-        return [self.folder / name for name in names]
+        """What the cluster itself keeps in its folder, and its credentials, all resolved."""
+        names = [*OWN_NAMES, *(tape.path for tape in self.cluster.simulated)]
+        for door in (*self.cluster.libraries.values(), *(self.cluster.endpoint or ())):
+            if isinstance(door, DoorConfig | Endpoint):
+                names += filter(None, (door.token_file, door.certificate_file, door.key_file))
+        names += (str(path) for path in self.secrets.rglob("*") if path.is_symlink())
+        return [Path(os.path.realpath(self.folder / name)) for name in names]
 
     def data(self, node: str) -> Path:
         """Where a node keeps its files, unless it is started with another folder."""
@@ -390,6 +404,14 @@ def endpoint_of(folder: Path, url: str) -> tuple[Endpoint, str]:
         )
     nearest = max(above, key=len)
     return above[nearest], place.removeprefix(nearest)
+
+
+def closed_endpoint(folder: Path, url: str, path: str) -> Endpoint | None:
+    """Find the endpoint that a path under a grid destination leads into, if that is closed to a
+    group which may use the destination's own.
+    """
+    outer, inner = (endpoint_of(folder, it)[0] for it in (url, f"{url}/{path}"))
+    return None if all(map(inner.admits, outer.groups)) else inner
 
 
 def _is_loopback(host: str) -> bool:

@@ -16,6 +16,7 @@ from carousel.errors import BadInput, Conflict, Corrupt, VersionMismatch
 LOCK_FILE = "lock"
 FORMAT = 3  # of nodes' folders, the log and backups. tests/formats/schemas.py says when it rises
 MARKER_FILE = "format.json"
+MAX_MARKER_BYTES = 4_096
 OWNER_ONLY = 0o600
 _MFD_CLOEXEC = 1
 
@@ -142,6 +143,17 @@ def require_format(found: int, what: object) -> None:
         raise VersionMismatch(
             f"{what} has format {found}; this release reads up to {FORMAT}, so upgrade it"
         )
+
+
+def is_claimed(folder: Path) -> bool:
+    """Tell whether `claim_folder` has marked it."""
+    try:
+        if not (path := folder / MARKER_FILE).is_file() or path.stat().st_size > MAX_MARKER_BYTES:
+            return False
+        msgspec.json.decode(path.read_bytes(), type=_Marker)
+    except (OSError, ValueError, msgspec.DecodeError):
+        return False
+    return True
 
 
 def claim_folder(folder: Path, kind: str, owner: str) -> None:

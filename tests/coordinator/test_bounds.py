@@ -1,9 +1,11 @@
 """Input that used to stop a leader is refused first, and a catalog that holds some still works."""
 
+import asyncio
 import fnmatch
 import io
 import random
 import shutil
+import threading
 import time
 from types import SimpleNamespace
 
@@ -15,18 +17,19 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from carousel.coordinator import offload, tables
+from carousel.coordinator import access, offload, preparation, tables
 from carousel.core.catalog.texts import Texts
 from carousel.core.steps.selection import Selection
 from carousel.errors import BadInput, TooLarge
 from carousel.inputs import companions, inventory, selection
-from carousel.inputs.archive import Archive
+from carousel.inputs.archive import Archive, Overrun
 from carousel.inputs.archive.segment import Segment
 from carousel.net import security
 from carousel.protocol import commands as c
 from carousel.protocol.forecast import Forecast
 from tests.support.leaders import playing
 from tests.support.requests import campaign, prepare, repeated, small
+from tests.support.sites import PATIENCE_S, until
 
 STEP = c.CampaignSpec(name="step", command=["true"], outputs_of=c.Reading(campaign="reco"))
 
@@ -195,3 +198,82 @@ async def test_an_open_campaigns_patterns_are_bounded(tmp_path):
         wanted = selection.pack(selection.Rules(kind="patterns", source="x", open=True), rows)
         with pytest.raises(TooLarge, match="patterns would take"):
             await client.submit((c.CampaignSpec(name="open", command=["true"]), wanted), True)
+
+
+async def test_a_body_with_millions_of_values_is_refused_before_it_is_decoded(tmp_path):
+    """Each ends in an unknown field, which a decoder would report."""
+    env = b'{"env":{' + b'"a":"",' * 600_000 + b'"a":""},"unknown":1}'
+    codes = b'{"final_exit_codes":[' + b"1," * 2_000_000 + b'1],"unknown":1}'
+    async with small(tmp_path) as (rig, client):
+        url = rig.site.url(rig.site.coordinator("c1"))
+        for path, start in (
+            ("plan", b'{"spec":'),
+            ("campaigns", b'{"spec":'),
+            ("commands", b'{"type":"Amend","campaign":"reco","settings":'),
+        ):
+            for settings in env, codes:
+                body = io.BytesIO(start + settings + b"}")
+                with pytest.raises(TooLarge, match="more values"):
+                    await client._transport.json("POST", f"{url}/v1/{path}", dict, data=body)
+        many = c.ChangeTasks(campaign="reco", verb="defer", tasks=["1"] * 1_200_000)
+        assert (await client.command(many)).tasks == 1
+
+
+def test_an_upload_with_a_huge_footer_is_refused_before_that_is_parsed(tmp_path):
+    size_bytes = 9 * 2**20
+    footer = bytes(size_bytes) + size_bytes.to_bytes(4, "little")
+    (path := tmp_path / "upload").write_bytes(b"PAR1" + footer + b"PAR1")
+    with pytest.raises(TooLarge, match="larger row groups"):
+        tables.upload_rows(path)
+
+
+async def test_a_destination_past_a_limit_is_refused(tmp_path):
+    async with small(tmp_path) as (_, client):
+        (spec, tasks), url = campaign(tmp_path, "new"), str(tmp_path / "out")
+        for keys in (
+            {"url": url, "path": "{task}/" + "x" * 2_000},
+            {"url": url, "path": "{file}" * 100},
+            {"url": url + "/x" * 3_000},
+            {"url": url, "routes": (c.Route(files=("*",), url=url + "/x" * 3_000),)},
+        ):
+            with pytest.raises(BadInput, match="may have"):
+                await client.submit((replace(spec, destination=c.Destination(**keys)), tasks))
+            with pytest.raises(BadInput, match="may have"):
+                change = c.DestinationChange(**keys)
+                await client.command(c.Amend(campaign="reco", destination=change))
+
+
+def test_costly_shared_inputs_go_to_a_process_or_are_refused(tmp_path):
+    (tmp_path / "files.csv").write_text("file,size,cartridge,order\n/raw/0,5,T0,0\n")
+    archive = Archive.of(inventory.read(tmp_path / "files.csv"))
+
+    def resolve(entries: int, parts: int) -> None:
+        limited = archive.allowing(offload.THREAD_LIMIT_ROWS)
+        companions.Companions(["{input_stem}" * parts] * entries, np.zeros(1, np.int32), limited)
+
+    resolve(10, 2)
+    with pytest.raises(Overrun):
+        resolve(10, 100)
+    with pytest.raises(BadInput, match="3,100 placeholders"):
+        resolve(31, 100)
+
+
+async def test_slow_plans_leave_threads_for_a_submission(tmp_path, monkeypatch):
+    resolve, release, arrived = preparation.resolve_tasks, threading.Event(), []
+
+    def slowly(archive, upload, submission, *rest):
+        if submission.spec.name == "slow":
+            release.wait()
+        return resolve(archive, upload, submission, *rest)
+
+    async with small(tmp_path) as (_, client):
+        monkeypatch.setattr(preparation, "resolve_tasks", slowly)
+        monkeypatch.setattr(access, "check_group", lambda *_: arrived.append(1))
+        slow = campaign(tmp_path, "slow")
+        plans = asyncio.gather(*(client.plan(*slow, Forecast) for _ in range(offload.MAX_THREADS)))
+        try:
+            await until(lambda: len(arrived) == offload.MAX_THREADS)
+            await asyncio.wait_for(client.submit(campaign(tmp_path, "new")), PATIENCE_S)
+        finally:
+            release.set()
+            await plans

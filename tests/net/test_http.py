@@ -1,5 +1,6 @@
 """Tokens, roles, limits and TLS, on a small server of the same make as the real ones."""
 
+import asyncio
 from contextlib import asynccontextmanager
 
 import aiohttp
@@ -132,3 +133,16 @@ def test_a_token_that_others_can_read_is_not_used(site):
     security.token_path(site, "worker").chmod(0o640)
     with pytest.raises(errors.Forbidden, match="chmod 600"):
         security.token(site, "worker")
+
+
+@pytest.mark.parametrize("end", ["\r", "\n", "x" * 9_000])
+async def test_a_line_that_cannot_be_parsed_is_neither_logged_nor_quoted(site, caplog, end):
+    token = security.token(site, "operator")
+    caplog.set_level("DEBUG")
+    async with server(site):
+        reader, writer = await asyncio.open_connection("127.0.0.1", site.coordinator("c1").port)
+        writer.write(f"GET / HTTP/1.1\r\nAuthorization: Bearer {token}{end}\r\n\r\n".encode())
+        answer = (await reader.read()).decode()
+        writer.close()
+    assert " 400 " in answer and '"bad_input"' in answer
+    assert token[:16] not in answer + caplog.text + str([vars(it) for it in caplog.records])

@@ -7,12 +7,12 @@ from pathlib import Path
 
 import pytest
 
-from carousel.config import CommandsConfig
+from carousel.config import CommandsConfig, Site
 from carousel.storage.client import SourceBroke
 from carousel.tape.commands import CommandsAdapter
 from carousel.tape.gateway.adapter import NotDone, Refused
 from tests.support import site_jobs
-from tests.support.sites import PATIENCE_S, eventually, until
+from tests.support.sites import PATIENCE_S, eventually, make_site, until
 
 EXAMPLES = Path(__file__).parents[2] / "examples/tape"
 # A released file is an empty stub, and has a mark in `released`. It returns before the restore.
@@ -179,3 +179,19 @@ async def test_the_hpss_script_does_not_pass_off_a_copy_that_was_left(tmp_path, 
             assert news.state == "on_disk" and (tmp_path / "root/raw/a").read_text() == content
         await site.release(request, paths)
     assert not [*scratch.iterdir(), *tmp_path.glob("root/raw/*")]
+
+
+@pytest.mark.parametrize("name", ["cluster/secrets/operator.token", "link", "grid.token"])
+async def test_the_clusters_own_files_are_not_staged_from_under_the_root(tmp_path, name):
+    site = make_site(tmp_path / "cluster")
+    with (site.folder / "cluster.toml").open("a") as file:
+        file.write('\n[[endpoint]]\nurl = "davs://localhost/a"\ntoken_file = "../grid.token"\n')
+    (tmp_path / "link").symlink_to(site.secrets / "operator.token")
+    for plain in "raw", "grid.token":
+        (tmp_path / plain).write_text("bytes")
+    config = CommandsConfig(root=str(tmp_path), staged_bytes=1)
+    adapter = CommandsAdapter(config, site.folder, Site(site.folder).own_paths)
+    async with adapter.download(adapter.path_of("raw"), checksum=False) as (pieces, _):
+        assert [piece async for piece in pieces] == [b"bytes"]
+    with pytest.raises(SourceBroke, match="own files"):
+        await adapter.download(adapter.path_of(name), checksum=False).__aenter__()

@@ -1,5 +1,6 @@
 """What the holder of a named token may do, and the record of who asked for what."""
 
+import os
 import re
 from collections.abc import Iterator
 from pathlib import Path
@@ -11,7 +12,7 @@ import numpy as np
 from aiohttp import web
 from msgspec.structs import replace
 
-from carousel.config import endpoint_of
+from carousel.config import Endpoint, Site, closed_endpoint, endpoint_of
 from carousel.coordinator import webhooks
 from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog.claims import gone
@@ -33,16 +34,35 @@ _UNRECORDED = ("type", "sha256", "url", "proxy", "program")
 _SUBJECTS = ("campaign", "name", "node", "cartridge", "host")
 
 
-def check_command(request: web.Request, catalog: Catalog, folder: Path, command: c.Command) -> None:
-    """The `folder` is the cluster's."""
+def check_command(request: web.Request, catalog: Catalog, site: Site, command: c.Command) -> None:
+    """A campaign that was accepted goes on. But to have it run something else, deliver elsewhere or
+    rank otherwise takes the rights with which it could be submitted so now.
+    """
     _check_right(request, catalog, command)
-    if isinstance(command, c.Amend) and (change := command.destination) and change.moves_files:
-        for member, new in destinations_after(catalog.campaign(command.campaign), change):
-            _check_endpoints(request, catalog.group_of(member), folder, new)
-    if isinstance(command, c.Amend) and command.priority is not None:
-        campaign = catalog.campaign(command.campaign)
-        if command.priority != campaign.facts.priority:
+    if not isinstance(command, c.Amend | c.Redo):
+        return
+    campaign = catalog.campaign(command.campaign)
+    places = [campaign.destination]
+    is_new = isinstance(command, c.Redo)
+    if isinstance(command, c.Amend):
+        if change := command.destination:
+            places = [new for _, new in destinations_after(campaign, change)]
+        else:
+            places = [member.destination for member in campaign.with_its_redos]
+        is_new = _changes_payload(command)
+        places *= is_new or bool(change and change.moves_files)
+        if command.priority is not None and command.priority != campaign.facts.priority:
             check_priority(catalog, catalog.group_of(campaign), command.priority, campaign.name)
+            is_new |= command.priority > campaign.facts.priority
+    if is_new:
+        _require_member(request, catalog, catalog.group_of(campaign), "ask one")
+    for place in set(filter(None, places)):
+        _check_destination(request, catalog, site, place)
+
+
+def _changes_payload(amend: c.Amend) -> bool:
+    settings = amend.settings or c.SettingsChange()
+    return bool(amend.command or settings.env or settings.sent or settings.container is not None)
 
 
 def _check_right(request: web.Request, catalog: Catalog, command: c.Command) -> None:
@@ -79,26 +99,57 @@ def _check_right(request: web.Request, catalog: Catalog, command: c.Command) -> 
         step = step.parent.step
 
 
-def _check_endpoints(
-    request: web.Request, group: str, folder: Path, to: c.Destination | None
+def _own_group(request: web.Request, catalog: Catalog) -> str:
+    return catalog.site.people.group_for(request[http.IDENTITY].person, None)
+
+
+def _require_member(request: web.Request, catalog: Catalog, group: str | None, advice: str) -> None:
+    identity = request[http.IDENTITY]
+    known = group in catalog.site.groups.by_name
+    if identity.role == "owner" and known and group != _own_group(request, catalog):
+        raise Forbidden(
+            f"{identity.person} is not in the group {group}, and to use another's group takes an "
+            f"operator: {advice}"
+        )
+
+
+def _check_destination(
+    request: web.Request, catalog: Catalog, site: Site, to: c.Destination
 ) -> None:
-    """Refuse a grid server for which no endpoint lends its credentials to the caller."""
-    for url in filter(is_grid, to.urls if to else ()):
+    """Refuse the archive, and a grid server for which no endpoint lends its credentials to the
+    caller. The storage nodes look at each file's whole path, which only they get to see.
+    """
+    start = to.path.partition("{")[0].rpartition("/")[0]  # the folders that are named outright
+    for url in to.urls:
         destination.check_url(url)
-        endpoint, identity = endpoint_of(folder, url)[0], request[http.IDENTITY]
-        if identity.role == "owner" and {group, "*"}.isdisjoint(endpoint.groups):
-            who = f"the group {group}" if group else f"{identity.person}, who is in no group,"
-            raise Forbidden(
-                f"{who} may not use the credentials for {endpoint.url}: an operator says who may, "
-                "in the `groups` of that [[endpoint]]"
-            )
+        if is_grid(url):
+            _require_admitted(request, catalog, endpoint_of(site.folder, url)[0])
+            if inner := closed_endpoint(site.folder, url, start):
+                _require_admitted(request, catalog, inner)
+                raise BadInput(f"the destination's path leads into {inner.url}: put that in `url`")
+        elif folder := destination.folder_of(url):
+            under = Path(os.path.normpath(folder / start)).is_relative_to
+            for root in filter(under, site.cluster.archives):
+                raise BadInput(
+                    f"the destination is in the archive, {root}, which is only read: name another"
+                )
+
+
+def _require_admitted(request: web.Request, catalog: Catalog, endpoint: Endpoint) -> None:
+    identity, group = request[http.IDENTITY], _own_group(request, catalog)
+    if identity.role == "owner" and not endpoint.admits(group):
+        who = f"the group {group}" if group else f"{identity.person}, who is in no group,"
+        raise Forbidden(
+            f"{who} may not use the credentials for {endpoint.url}: an operator says who may, "
+            "in the `groups` of that [[endpoint]]"
+        )
 
 
 def check_submission(
-    request: web.Request, catalog: Catalog, folder: Path, spec: c.CampaignSpec
+    request: web.Request, catalog: Catalog, site: Site, spec: c.CampaignSpec
 ) -> None:
     """Where outputs leave the nodes, a step that reads them decides when, and paces its parent."""
-    check_group(request, catalog, folder, spec)
+    check_group(request, catalog, site, spec)
     if spec.outputs_of and spec.outputs_of.campaign in catalog.campaign_ids:
         parent = catalog.campaign(spec.outputs_of.campaign).root
         drops = any(member.destination and member.destination.drop for member in parent.family)
@@ -106,29 +157,24 @@ def check_submission(
             _require_owner(request, catalog, parent.name)
 
 
-def check_group(request: web.Request, catalog: Catalog, folder: Path, spec: c.CampaignSpec) -> None:
+def check_group(request: web.Request, catalog: Catalog, site: Site, spec: c.CampaignSpec) -> None:
     """Refuse a new campaign whose group, priority or endpoint is not its submitter's to ask for."""
     if spec.name in catalog.campaign_ids:  # a repeat, or a name that is refused anyway
         return
     identity, people = request[http.IDENTITY], catalog.site.people
     if spec.group:
-        if identity.role == "owner" and spec.group != people.group_for(identity.person, None):
-            raise Forbidden(
-                f"{identity.person} is not in the group {spec.group}, and to name another's group "
-                "takes an operator: leave `group` out"
-            )
+        _require_member(request, catalog, spec.group, "leave `group` out")
         catalog.site.groups.require(spec.group)
     group = people.group_for(identity.person, spec.group)
     check_priority(catalog, group, spec.priority, spec.name)
-    _check_endpoints(request, group, folder, spec.destination)
+    if spec.destination:
+        _check_destination(request, catalog, site, spec.destination)
 
 
 def within_priority(request: web.Request, catalog: Catalog, spec: c.CampaignSpec) -> c.CampaignSpec:
     """Lower the priority to its group's highest. It is for a sample, which nobody gave one."""
     name = catalog.site.people.group_for(request[http.IDENTITY].person, spec.group)
-    if (group := catalog.site.groups.by_name.get(name)) and group.max_priority is not None:
-        return replace(spec, priority=min(spec.priority, group.max_priority))
-    return spec
+    return replace(spec, priority=catalog.site.groups.allowed(name, spec.priority))
 
 
 def _require_owner(request: web.Request, catalog: Catalog, name: str) -> None:

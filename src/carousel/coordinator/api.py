@@ -36,7 +36,7 @@ from carousel.coordinator.watch import Watch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.shelf import ShelfDamaged
 from carousel.core.people import groups
-from carousel.errors import BadInput, CarouselError, Unavailable
+from carousel.errors import BadInput, CarouselError, TooLarge, Unavailable
 from carousel.net import http, hub, search, wire
 from carousel.net.forward import forward
 from carousel.net.relay import Relay
@@ -121,16 +121,16 @@ class Api:
             "/v1/names": self._names,
             "/v1/history": self._history,
             "/v1/cartridges": _confirmed(_cartridges),
-            "/v1/inventory": _droppable(_holdings),
-            "/v1/story": _droppable(_story),
-            "/v1/campaigns/{name}": _detail,
+            "/v1/inventory": _droppable(_confirmed(_holdings)),
+            "/v1/story": _droppable(_confirmed(_story)),
+            "/v1/campaigns/{name}": _confirmed(_detail),
             "/v1/campaigns/{name}/failures": _droppable(_confirmed(_failures)),
             "/v1/campaigns/{name}/skipped": _confirmed(_skipped),
             "/v1/campaigns/{name}/manifest": _droppable(_manifest),
             "/v1/campaigns/{name}/counters": _droppable(_counters),
             "/v1/campaigns/{name}/deliveries": _deliveries,
             "/v1/campaigns/{name}/outdated": _outdated,
-            "/v1/campaigns/{name}/log": _droppable(_log),
+            "/v1/campaigns/{name}/log": _droppable(_confirmed(_log)),
             "/v1/people": _confirmed(_people),
             "/v1/groups": _confirmed(_groups),
             "/v1/usage": _confirmed(_usage),
@@ -305,8 +305,12 @@ def _json(answer: object) -> web.Response:
 
 
 async def _body(request: web.Request, kind: Any) -> Any:
+    if (request.content_length or 0) > http.MAX_BODY_BYTES:
+        raise TooLarge(f"a request may have {http.MAX_BODY_BYTES >> 20} MiB of JSON at most")
+    body = await request.read()
     try:
-        return msgspec.json.decode(await request.read(), type=kind)
+        bounds.check_body(body, names_tasks=kind is AnyCommand)
+        return msgspec.json.decode(body, type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise BadInput(f"the request's body is wrong: {error}") from None
 
@@ -345,7 +349,6 @@ async def _story(leading: LeaderContext, request: web.Request) -> object:
 
 
 async def _detail(leading: LeaderContext, request: web.Request) -> object:
-    await leading.leader.confirm()
     detail = inquiries.detail(leading, _campaign(leading, request))
     return access.shown(request, leading.catalog, detail)
 
@@ -439,7 +442,7 @@ async def _download(leading: LeaderContext, request: web.Request) -> object:
 async def _upload(leading: LeaderContext, request: web.Request) -> object:
     path = await leading.uploads.receive(request)
     try:
-        tables.upload_rows(path)
+        await leading.offload.run(0, tables.upload_rows, path)
     except CarouselError:
         path.unlink(missing_ok=True)
         raise
@@ -461,7 +464,7 @@ async def _submit(leading: LeaderContext, request: web.Request) -> object:
 
     def check() -> None:
         for each in given:
-            access.check_submission(request, leading.catalog, leading.site.folder, each.spec)
+            access.check_submission(request, leading.catalog, leading.site, each.spec)
 
     name = given[0].spec.name
     calls.sign(leading, request, access.signature(request, f"submit {name}", name), check)
@@ -475,9 +478,10 @@ async def _submit(leading: LeaderContext, request: web.Request) -> object:
 
 async def _plan(leading: LeaderContext, request: web.Request) -> object:
     bounds.check_submission(submission := await _body(request, Submission))
-    access.check_group(request, leading.catalog, leading.site.folder, submission.spec)
-    with _uploaded(leading, submission) as submission:
-        return await changes.plan(leading, submission)
+    access.check_group(request, leading.catalog, leading.site, submission.spec)
+    async with leading.plan_turns:
+        with _uploaded(leading, submission) as submission:
+            return await changes.plan(leading, submission)
 
 
 @contextmanager
@@ -494,7 +498,7 @@ def _uploaded(leading: LeaderContext, submission: Submission) -> Iterator[Submis
 
 async def _command(leading: LeaderContext, request: web.Request) -> object:
     bounds.check_command(command := await _body(request, AnyCommand))
-    check = partial(access.check_command, request, leading.catalog, leading.site.folder, command)
+    check = partial(access.check_command, request, leading.catalog, leading.site, command)
     await calls.begin(leading, request, access.command_signature(request, command), check)
     if isinstance(command, SetHook):
         notifier.check(command)

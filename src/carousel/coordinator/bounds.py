@@ -3,18 +3,41 @@
 They are not on the types, since those are stored too, and what was once accepted must still open.
 """
 
+import msgspec
 from msgspec.structs import asdict, replace
 
 from carousel.core.steps.patterns import has_wildcard
-from carousel.errors import BadInput
+from carousel.errors import BadInput, TooLarge
 from carousel.inputs.matching import MAX_WILDCARD_PATTERNS
 from carousel.inputs.values import MAX_FILE_NAME_BYTES
 from carousel.protocol import commands as c
 from carousel.protocol.api import MAX_ROWS, Submission
+from carousel.protocol.paths import PLACEHOLDER
 from carousel.protocol.people import MAX_REASON_CHARACTERS
-from carousel.protocol.sizes import require_small
+from carousel.protocol.sizes import MAX_SETTINGS_BYTES, require_small
 
 MAX_TOGETHER = 50  # campaigns in one submission
+MAX_STRINGS = 2**19  # in a body, beside the names of a command's tasks
+MAX_PATH_CHARACTERS, MAX_PATH_PLACEHOLDERS = 1_024, 16  # an order has it once for each output
+
+
+class _Naming(msgspec.Struct):
+    tasks: msgspec.Raw = msgspec.Raw()
+
+
+def check_body(body: bytes, *, names_tasks: bool) -> None:
+    """Refuse JSON with more values than any settings have. Counting is quick, while decoding
+    millions of them would keep the interpreter's lock for longer than the leader's lease.
+    """
+
+    def is_crowded(but: bytes = b"") -> bool:
+        commas, quotes, escaped = (body.count(it) - but.count(it) for it in (b",", b'"', b'\\"'))
+        return commas > MAX_SETTINGS_BYTES or quotes - escaped > 2 * MAX_STRINGS
+
+    if len(body) > 2 * MAX_STRINGS and is_crowded(
+        bytes(msgspec.json.decode(body, type=_Naming).tasks) if names_tasks else b""
+    ):
+        raise TooLarge("the request has more values than 1 MiB of settings can have")
 
 
 def check_submissions(submissions: list[Submission]) -> None:
@@ -32,6 +55,8 @@ def check_submission(submission: Submission) -> None:
         if sample and sample > MAX_ROWS:
             raise BadInput(f"a sample may have {MAX_ROWS:,} tasks at most")
     require_small(submission.spec, "a campaign's settings")
+    if submission.spec.destination:
+        _check_destination(submission.spec.destination)
     if reading:
         if any(len(name) > MAX_FILE_NAME_BYTES for name in (*reading.files, *reading.shared)):
             raise BadInput(f"a name or pattern may have {MAX_FILE_NAME_BYTES:,} characters at most")
@@ -42,11 +67,25 @@ def check_submission(submission: Submission) -> None:
             )
 
 
+def _check_destination(to: c.Destination | c.DestinationChange) -> None:
+    for url in (to.url or "", *(route.url for route in to.routes or ())):
+        if len(url) > MAX_FILE_NAME_BYTES:
+            raise BadInput(f"a destination's `url` may have {MAX_FILE_NAME_BYTES:,} characters")
+    path = to.path or ""
+    if len(path) > MAX_PATH_CHARACTERS or len(PLACEHOLDER.findall(path)) > MAX_PATH_PLACEHOLDERS:
+        raise BadInput(
+            f"a destination's `path` may have {MAX_PATH_CHARACTERS:,} characters and "
+            f"{MAX_PATH_PLACEHOLDERS} placeholders at most"
+        )
+
+
 def check_command(command: c.AnyCommand) -> None:
     for key, value in asdict(command).items():
         most = MAX_REASON_CHARACTERS if key == "reason" else MAX_FILE_NAME_BYTES
         if isinstance(value, str) and len(value) > most:
             raise BadInput(f"`{key}` may have {most:,} characters at most")
+    if isinstance(command, c.Amend) and command.destination:
+        _check_destination(command.destination)
     if isinstance(command, c.ChangeTasks | c.Redo):  # their names of tasks are not stored
         command = replace(command, tasks=None)
     require_small(command, "a command's settings")

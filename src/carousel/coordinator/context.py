@@ -22,6 +22,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.inputs.archive import Archive, Overrun, Version
 
 MAX_ENCLOSED_TASKS_BYTES = 2**14  # some 4,000 inputs
+PLANS_AT_ONCE = 2  # any reader may ask for one, so they leave most of `Offload` to other work
 
 B = TypeVar("B")
 Arguments = TypeVarTuple("Arguments")
@@ -44,6 +45,7 @@ class LeaderContext:
         self.blobs, self.ledger = leader.replica.blobs, leader.replica.ledger
         self.inventory_lock, self.redo_lock = asyncio.Lock(), asyncio.Lock()
         self.growth_lock, self.looks = asyncio.Lock(), dict[int, Look]()  # by campaign
+        self.plan_turns = asyncio.Semaphore(PLANS_AT_ONCE)
         self.residents = Residents(offload)
         self.archives = leader.replica.archives
         self._archive = 0, Archive()  # after so many changes

@@ -1,6 +1,7 @@
 """The requests that look something up."""
 
 import asyncio
+import heapq
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -71,7 +72,8 @@ async def failures(leading: LeaderContext, campaign: Campaign) -> list[FailureGr
     """Group a campaign's failures. As in its row of `status`, those of its redos count too."""
     members = list(deletion.scope(campaign))
     merged: dict[tuple[FailureKind, str], FailureGroup] = {}
-    for group in sorted((g for it in members for g in _own_failures(it)), key=lambda g: g.at):
+    found = [(_latest_attempt(it, g), g) for it in members for g in _own_failures(it)]
+    for _, group in sorted(found, key=lambda pair: (pair[0], pair[1].at)):
         if earlier := merged.get((group.by, group.key)):
             group.count += earlier.count
         merged[group.by, group.key] = group
@@ -85,6 +87,12 @@ async def failures(leading: LeaderContext, campaign: Campaign) -> list[FailureGr
             group.committed = commits.get(group.key, 0)
             group.failure_rate = group.count / (group.count + group.committed)
     return groups
+
+
+def _latest_attempt(campaign: Campaign, group: FailureGroup) -> int:
+    """Attempts are numbered in order, while leaders' clocks may differ. With none, return 0."""
+    stored = campaign.facts.failure_groups.get(group.by, {}).get(group.key)
+    return stored.latest.attempt if stored else 0
 
 
 def _own_failures(campaign: Campaign) -> list[FailureGroup]:
@@ -275,20 +283,24 @@ def _task_now(leading: LeaderContext, campaign: Campaign, task: int) -> str:
 
 
 async def _history(leading: LeaderContext, labels: dict[tuple[int, int], str]) -> list[Moment]:
-    """The attempts of these tasks, among the decisions about their campaigns."""
+    """The attempts of these tasks, among the decisions about their campaigns. Leaders' clocks
+    may differ, so the attempts keep the log's order, and so do each campaign's decisions.
+    """
     campaigns = [leading.catalog.campaigns[c] for c in sorted({c for c, _ in labels})]
-    moments = [
-        Moment(at=decision.at, what=f"campaign {campaign.name}: {decision.what}")
+    strands = [
+        [
+            Moment(at=decision.at, what=f"campaign {campaign.name}: {decision.what}")
+            for decision in campaign.facts.decisions
+            if decision.campaign_wide
+        ]
         for campaign in campaigns
-        for decision in campaign.facts.decisions
-        if decision.campaign_wide
     ]
-    moments = _signed(leading, moments)
+    _signed(leading, [moment for strand in strands for moment in strand])
     await leading.leader.confirm()
     pages = leading.ledger.pages(campaigns)
     if labels:
-        moments += await leading.offload.run(pages.rows, _attempts, pages, labels)
-    return sorted(moments, key=lambda moment: moment.at)
+        strands.append(await leading.offload.run(pages.rows, _attempts, pages, labels))
+    return list(heapq.merge(*strands, key=lambda moment: moment.at))
 
 
 def _attempts(pages: Pages, labels: dict[tuple[int, int], str]) -> list[Moment]:
@@ -305,5 +317,5 @@ def _attempts(pages: Pages, labels: dict[tuple[int, int], str]) -> list[Moment]:
                 what = f"committed {run}: {size(row['size'])}, SHA-256 {row['sha256'].hex()}"
             else:
                 what = f"failed {run}: {row['cause']}\n{row['log_tail']}".rstrip()
-            moments.append(Moment(at=row["at"], what=label + what))
-    return moments
+            moments.append((row["sequence"], Moment(at=row["at"], what=label + what)))
+    return [moment for _, moment in sorted(moments, key=lambda pair: (pair[0], pair[1].at))]

@@ -20,6 +20,7 @@ from carousel.protocol.api import MAX_ROWS, UPLOAD_GONE
 
 UPLOAD_PART_ROWS = 2**20
 MAX_UPLOAD_COLUMNS = 16
+MAX_FOOTER_BYTES = 8 * 2**20  # some 10,000 row groups
 ROW_BYTES = 200  # of an ordinary row of an upload, unpacked
 FEW_ROWS = 1_000  # are read at once, and without Arrow's threads
 UNPACKED_BYTES = 2**28  # at a time, of text that has yet to be measured
@@ -79,12 +80,25 @@ def load_files(path: Path, index: Segment | None = None) -> bulk.FileBatch:
 @contextmanager
 def _upload(path: Path, dictionaries: list[str] | None = None) -> Iterator[pq.ParquetFile]:
     try:
+        _require_small_footer(path)
         with pq.ParquetFile(path, read_dictionary=dictionaries, pre_buffer=False) as file:
             yield file
     except FileNotFoundError:
         raise NotFound(UPLOAD_GONE) from None
     except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
         raise BadInput(f"the upload is not a Parquet file that can be read: {error}") from None
+
+
+def _require_small_footer(path: Path) -> None:
+    """A Parquet file ends with the size of its footer, which is parsed whole at each opening."""
+    with path.open("rb") as file:
+        file.seek(max(path.stat().st_size - 8, 0))
+        size_bytes, magic = int.from_bytes(file.read(4), "little"), file.read()
+    if magic == b"PAR1" and size_bytes > MAX_FOOTER_BYTES:
+        raise TooLarge(
+            f"the upload's Parquet footer has {size_bytes:,} bytes, and the limit is "
+            f"{MAX_FOOTER_BYTES >> 20} MiB: write it with larger row groups"
+        )
 
 
 def upload_rows(path: Path) -> int:

@@ -90,5 +90,6 @@ def _ran(row: dict[str, Any]) -> str:
 def _attempts(pages: Pages, campaign: int, task: int) -> list[dict[str, Any] | None]:
     """The task's commit and its latest failure."""
     its = (pl.col("campaign") == campaign) & (pl.col("task_id") == task)
-    found = (rows.filter(its).sort("at").collect() for rows in (pages.commits(), pages.failures()))
+    both = pages.commits(), pages.failures()
+    found = (rows.filter(its).sort("sequence", "attempt").collect() for rows in both)
     return [rows.row(-1, named=True) if len(rows) else None for rows in found]

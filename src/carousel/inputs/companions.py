@@ -20,6 +20,8 @@ Offsets = NDArray[np.int64]
 
 PLACEHOLDER = re.compile(r"\{(input_dir|input_name|input_stem)\}")
 MAX_PARENTS = 50  # each nests an expression, and some hundreds overflow the stack
+MAX_PARTS = 3_000  # placeholders and `../` in all entries: each is a pass over the files
+LEAST_PASS_COST = 50_000  # for `Archive.spend`: a pass takes a millisecond, however few they are
 DENSE = 64  # with over one file in so many, a table by id is quicker than a search
 _PARENT = r"(^|/)[^/]+/\.\./"
 
@@ -84,6 +86,13 @@ class Companions:
 
     def __init__(self, shared: Sequence[str], own: Ids, archive: Archive) -> None:
         self._shared, self._archive, self._own = shared, archive, distinct(own)
+        parts = sum(len(PLACEHOLDER.findall(entry)) + entry.count("../") for entry in shared)
+        if parts > MAX_PARTS:
+            raise BadInput(
+                f"shared: its entries have {parts:,} placeholders and `../` in all, and the limit "
+                f"is {MAX_PARTS:,}"
+            )
+        archive.spend((parts + len(shared)) * max(len(self._own), LEAST_PASS_COST))
         self._table = np.zeros((len(shared), len(self._own)), np.int32)
         for start in range(0, len(self._own), PART_FILES):
             part = slice(start, start + PART_FILES)

@@ -102,10 +102,12 @@ class Connection(web.RequestHandler):
         exc: BaseException | None = None,
         message: str | None = None,
     ) -> web.StreamResponse:
-        response = super().handle_error(request, status, exc, message)
-        if status == BadInput.http_status:
-            response = error_response(BadInput(f"the request cannot be read: {message}"))
-            response.force_close()
+        if status != BadInput.http_status:
+            return super().handle_error(request, status, exc, message)
+        cause = type(exc).__name__  # its message quotes the request, and so perhaps the token
+        log.info("a request cannot be read", extra={"peer": request.remote, "cause": cause})
+        response = error_response(BadInput(f"the request cannot be read: {cause}"))
+        response.force_close()
         return response
 
 

@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 from io import FileIO
 from pathlib import Path
 from typing import TypeVar
 
+from carousel import own_files
 from carousel.threads import Threads
 
 T = TypeVar("T")
@@ -26,8 +27,12 @@ class Unreadable(Exception):
 
 
 @contextlib.asynccontextmanager
-async def reading(root: str, path: str) -> AsyncIterator[tuple[int, AsyncIterator[bytes]]]:
-    """Gives the file's size and its bytes, unless a link or a `..` takes it out of `root`."""
+async def reading(
+    root: str, path: str, own: Sequence[Path] = ()
+) -> AsyncIterator[tuple[int, AsyncIterator[bytes]]]:
+    """Gives the file's size and its bytes, unless a link or a `..` takes it out of `root`, or it
+    is one of the cluster's own files, of which `own` names some.
+    """
 
     def find() -> tuple[FileIO, int]:
         with contextlib.ExitStack() as undo:
@@ -35,6 +40,8 @@ async def reading(root: str, path: str) -> AsyncIterator[tuple[int, AsyncIterato
             found = Path(os.readlink(f"/proc/self/fd/{file.fileno()}"))
             if not found.is_relative_to(os.path.realpath(root)):
                 raise Unreadable(f"{path} leads out of {root}, the `root` in [tape]")
+            if own_files.include(found, own):
+                raise Unreadable(f"{path} is among the cluster's own files")
             size_bytes = os.fstat(file.fileno()).st_size
             undo.pop_all()
         return file, size_bytes

@@ -11,7 +11,7 @@ import logging
 import re
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent import futures
 from fnmatch import fnmatchcase
 from functools import partial
@@ -23,7 +23,7 @@ from urllib.parse import quote
 from yarl import URL
 
 from carousel import files, streams, waits
-from carousel.config import AnyTapeConfig, CommandsConfig
+from carousel.config import CommandsConfig, Site
 from carousel.errors import BadInput, CarouselError, Corrupt, NotFound, Unavailable
 from carousel.net import steps
 from carousel.net.errands import Errands
@@ -160,11 +160,10 @@ class _Pull:
 
 
 class Puller:
-    def __init__(
-        self, buffer: Buffer, meter: Meter, errands: Errands, tapes: Iterable[AnyTapeConfig]
-    ) -> None:
+    def __init__(self, buffer: Buffer, meter: Meter, errands: Errands, site: Site) -> None:
         self._buffer, self._meter, self._errands = buffer, meter, errands
         self._loop = asyncio.get_running_loop()
+        tapes, self._own = site.cluster.libraries.values(), site.own_paths
         self._roots = [tape.root for tape in tapes if isinstance(tape, CommandsConfig)]
         for threads in (_threads, mounted.threads):
             threads.started()
@@ -374,7 +373,7 @@ class Puller:
             return poured_bytes
 
         try:
-            async with mounted.reading(root, path) as (size_bytes, parts):
+            async with mounted.reading(root, path, self._own) as (size_bytes, parts):
                 if size_bytes != order.size:
                     raise Corrupt(f"what was read has {size_bytes} bytes, not {order.size}")
                 admitted = True

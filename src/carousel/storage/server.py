@@ -49,7 +49,7 @@ class Server:
         self._buffer, self._outputs, self._probes = buffer, outputs, probes
         self._meter, self._races = Meter(), http.RateLimit("races", RACES_PER_S)
         errands = Errands()
-        self._puller = Puller(buffer, self._meter, errands, site.cluster.libraries.values())
+        self._puller = Puller(buffer, self._meter, errands, site)
         self._receipt = wire.Reply(incarnation=incarnation)
         self.streams = StreamServer(
             buffer, outputs, probes, self._vetting, self._meter, errands, self._receipt

@@ -1,5 +1,6 @@
 """Chooses the gateway's adapter by `kind` in `[tape]`."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 from carousel.config import AnyGatewayConfig, CommandsConfig, RestConfig, XrootdConfig
@@ -9,14 +10,14 @@ from carousel.tape.rest.adapter import RestAdapter
 from carousel.tape.xrootd import XrootdAdapter
 
 
-def adapter_for(config: AnyGatewayConfig, folder: Path) -> Adapter:
-    """Call it inside the event loop."""
+def adapter_for(config: AnyGatewayConfig, folder: Path, own: Sequence[Path] = ()) -> Adapter:
+    """Call it inside the event loop. It stages nothing under `own`: see `Site.own_paths`."""
     if isinstance(config, RestConfig):
         return RestAdapter(config, folder)
     if isinstance(config, XrootdConfig):
         return XrootdAdapter(config, folder)
     if isinstance(config, CommandsConfig):
-        return CommandsAdapter(config, folder)
+        return CommandsAdapter(config, folder, own)
     from carousel.tape.s3 import S3Adapter  # botocore is slow to import
 
     return S3Adapter(config, folder)

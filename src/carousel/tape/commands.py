@@ -45,8 +45,8 @@ class CommandsAdapter:
     open_requests: int | None = None
     stages_empty_files = True
 
-    def __init__(self, config: CommandsConfig, folder: Path) -> None:
-        self._config, self._folder = config, folder
+    def __init__(self, config: CommandsConfig, folder: Path, own: Sequence[Path] = ()) -> None:
+        self._config, self._folder, self._own = config, folder, own
         self.endpoint = config.root
         self._requests: dict[str, _Request] = {}
 
@@ -124,7 +124,7 @@ class CommandsAdapter:
     @contextlib.asynccontextmanager
     async def download(self, path: str, *, checksum: bool) -> AsyncIterator[Download]:
         try:
-            async with mounted.reading(self._config.root, path) as (_, pieces):
+            async with mounted.reading(self._config.root, path, self._own) as (_, pieces):
                 yield pieces, NO_CHECKSUM
         except mounted.Unreadable as error:
             raise SourceBroke(str(error)) from None

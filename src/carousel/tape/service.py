@@ -86,7 +86,7 @@ class _Service:
             self._backend = Library(tape, folder, events, courier, servers, send, tasks)
         elif isinstance(tape, AnyGatewayConfig):
             events.add("data", str(data.resolve()))
-            remote = adapter_for(tape, site.folder)
+            remote = adapter_for(tape, site.folder, site.own_paths)
             stack.push_async_callback(remote.aclose)
             record = stack.enter_context(contextlib.closing(Record(data)))
             disk = stack.enter_context(contextlib.closing(OwnDisk(data, durable=True)))

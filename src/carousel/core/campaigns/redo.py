@@ -312,11 +312,12 @@ class Redos:
         """Of the linked campaign, as things stand."""
         parent, model = self._parent(redo), self._models(redo, parts)[0]
         own = redo if parent.name == redo.campaign else replace(redo, command=None)
+        group = self._catalog.group_of(parent)
         return replace(
             model.spec,
             name=redo.name,
             command=_command(model, own),
-            priority=parent.facts.priority,
+            priority=self._catalog.site.groups.allowed(group, parent.facts.priority),
             # What one redo was told may go is no word on the outputs of the others.
             intermediate=model.spec.intermediate and parent.spec.intermediate,
             discard_unread=model.spec.discard_unread and parent.spec.discard_unread,

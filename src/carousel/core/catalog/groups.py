@@ -33,6 +33,11 @@ class Groups(msgspec.Struct):
         its_s = self.by_name[name].yield_after_s if name in self.by_name else None
         return self.yield_after_s if its_s is None else its_s
 
+    def allowed(self, name: str, priority: int) -> int:
+        """Return this priority, or the group's highest if that is lower."""
+        highest = group.max_priority if (group := self.by_name.get(name)) else None
+        return priority if highest is None else min(priority, highest)
+
     def require(self, name: str) -> None:
         if name not in self.by_name:
             raise BadInput(f"there is no group named {name!r}: `carousel group list` has the names")

@@ -173,6 +173,9 @@ class Courier:
             return range(len(self._context.nodes))
         return self.campaign.holder_at[2 * task : 2 * task + 2]
 
+    def parcel_bytes(self) -> int:
+        return sum(len(it.url) + 2 * len(it.path) for it in set(self.campaign.destinations))
+
     def order(self, token: int, commits: list[Commit]) -> DeliverOutputs:
         packed = parcels.parcels(self._context.catalog, self.campaign, commits)
         for parcel in packed:

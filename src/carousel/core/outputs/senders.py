@@ -30,6 +30,9 @@ class Client(Protocol):
     def carriers(self, task: int) -> Sequence[int]:
         """Give the nodes that could deliver this output: none if it is no longer owed."""
 
+    def parcel_bytes(self) -> int:
+        """Give about the most that an order needs for each output, beside its list of files."""
+
     def order(self, token: int, commits: list[Commit]) -> DeliverOutputs: ...
 
     def answered(self, node: LiveNode, order: DeliverOutputs, answer: OutputsDelivered) -> None: ...
@@ -152,12 +155,14 @@ class Senders:
 
     def _order(self, node: LiveNode, sender: _Sender) -> None:
         context, taken, size_bytes, listed_bytes = self._context, list[Commit](), 0, 0
+        parcel_bytes = self._client.parcel_bytes()
         for commit in islice(sender.queue.values(), MAX_ORDER_OUTPUTS):
             if size_bytes >= MAX_ORDER_BYTES or listed_bytes >= MAX_LISTED_BYTES:
                 break
             taken.append(commit)
             size_bytes += sum(file.size for file in commit.files)
             listed_bytes += sum(len(file.name) + LISTED_BYTES_PER_FILE for file in commit.files)
+            listed_bytes += parcel_bytes
         self._unqueue(taken)
         commits = []
         for commit in taken:

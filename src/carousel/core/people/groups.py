@@ -40,11 +40,10 @@ def listed(catalog: Catalog) -> list[Group]:
 
 
 def check_priority(catalog: Catalog, group: str, priority: int, campaign: str) -> None:
-    known = catalog.site.groups.by_name.get(group)
-    if known and known.max_priority is not None and priority > known.max_priority:
+    if priority > (highest := catalog.site.groups.allowed(group, priority)):
         raise BadInput(
             f"{campaign} cannot have priority {priority} in the group {group}, whose highest is "
-            f"{known.max_priority}"
+            f"{highest}"
         )
 
 

@@ -3,6 +3,7 @@
 from collections import defaultdict
 
 from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.people.groups import check_priority
@@ -103,12 +104,27 @@ class Tokens:
         if (step := root.supplies) and not same:
             raise Conflict(f"{root.name} belongs to whoever owns {step.name}: assign that")
         group = self._people.group_for(owner, root.spec.group)
-        for member in root.family:
-            if not (same or member.ended):
-                check_priority(self._context.catalog, group, member.facts.priority, member.name)
         what = f"{root.name} belongs to {owner or 'the operators'}"
         what += f", in the group {group}" * bool(group)
-        return what, [] if same else [r.OwnerChanged(self._context.now, root.id, owner)]
+        if same:
+            return what, []
+        if lowered := self._lowered(root, group):
+            what += f"; what has ended gets that group's highest priority, {lowered[0].priority}"
+        return what, [r.OwnerChanged(self._context.now, root.id, owner), *lowered]
+
+    def _lowered(self, root: Campaign, group: str) -> list[r.Amended]:
+        """Refuse a priority that is too high for the group, or lower it if its campaign has ended.
+        A retry or a redo can bring that one back, and a cancelled one cannot be amended.
+        """
+        catalog, records = self._context.catalog, []
+        supplier = root.step and root.step.supplier
+        for member in root.family + (supplier.family if supplier else []):
+            priority = member.facts.priority
+            if not member.ended:
+                check_priority(catalog, group, priority, member.name)
+            elif (highest := catalog.site.groups.allowed(group, priority)) < priority:
+                records.append(r.Amended(self._context.now, member.id, highest, None))
+        return records
 
     def _person(self, name: str) -> Person:
         for person in self.people():
