@@ -1,6 +1,6 @@
 """Trials of productions: steps on top of a random site, with redos, under the same faults."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass, field
 from dataclasses import replace as with_fields
@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
+from carousel.core.catalog.steps import CUT
 from carousel.core.interface import Commit, Lookup, Ready
 from carousel.core.outputs import deletion
 from carousel.core.steps import raw
@@ -56,6 +57,13 @@ def wanted_of(attempt: int, reading: c.Reading) -> list[tuple[int, int]]:
     ]
 
 
+def _fit_one_task(attempts: Collection[int], reading: c.Reading) -> bool:
+    files = (file for attempt in attempts for file in files_of(attempt))
+    sizes = [f.size for f in files if any(fnmatch(f.name, it) for it in reading.files or ["*"])]
+    most_files, most_bytes = reading.files_per_task or 1_000, reading.bytes_per_task or np.inf
+    return len(sizes) <= most_files and sum(sizes) <= most_bytes
+
+
 @dataclass(slots=True)
 class _Rows:
     keys: list[int] = field(default_factory=list)  # by row
@@ -73,6 +81,9 @@ class Lineages(Checker):
         self._read: dict[int, list[OutputPart]] = {}  # by attempt
         self._intermediate: dict[str, bool] = {}
         self._discards: dict[str, bool] = {}
+        self._cut: set[int] = set()  # steps in which some group has outgrown its limits
+        self._paced: set[str] = set()  # at any time, so that groups may have been cut for room
+        self.following: set[tuple[int, int]] = set()  # campaigns' rows that come back by themselves
         self.followers.append(self._follow)
         self.overseers.append(self._oversee)
 
@@ -91,15 +102,25 @@ class Lineages(Checker):
 
     def _follow(self, record: r.Record) -> None:
         accounts = self.books.accounts
+        if isinstance(record, r.TasksChanged) and record.cause != r.Cause.YIELDED:
+            tasks = {(record.campaign, row) for row in r.unpack(record.tasks).tolist()}
+            follow = record.cause == r.Cause.PARENT and record.state != TaskState.OPEN
+            self.following = self.following | tasks if follow else self.following - tasks
         match record:
             case r.Declared() | r.Reconfigured():
                 self._intermediate[record.spec.name] = record.spec.intermediate
                 self._discards[record.spec.name] = record.spec.discard_unread
+                if record.spec.intermediate or record.spec.destination:
+                    self._paced.add(record.spec.name)
                 if isinstance(record, r.Declared) and record.spec.outputs_of:
                     sources = self.declared_sources.get(record.blob, [])
                     self.rows[len(accounts) - 1] = _Rows(list(range(len(sources))), list(sources))
+            case r.DestinationChanged():
+                declared = accounts[record.campaign].declared
+                self._paced.add(declared.root or declared.spec.name)
             case r.TasksFormed():
                 ends, rows = np.cumsum(r.unpack(record.counts)), self.rows[record.campaign]
+                self._cut |= {record.campaign} if CUT in record.closures else set()
                 for sources in np.split(r.unpack(record.sources), ends[:-1]):
                     rows.sources.append(sources.tolist())
                     self._add_row(record.campaign, len(rows.sources) - 1)
@@ -126,6 +147,8 @@ class Lineages(Checker):
         inputs.append(inputs[key] if with_raw else [])
         account.take_in(account.declared)
         account.states[-1] = TaskState.DEFERRED if with_raw else TaskState.OPEN
+        if with_raw:
+            self.following.add((campaign, len(account.states) - 1))
 
     def family(self, root: str) -> list[Account]:
         return [a for a in self.books.accounts if root in (a.declared.root, a.declared.spec.name)]
@@ -196,9 +219,15 @@ class Lineages(Checker):
         return root.declared.inputs[key][0]
 
     def _readers(self, step: Account, key: int) -> list[TaskState]:
-        rows = self.rows[self.books.accounts.index(step)]
-        states = zip(rows.keys, step.states, strict=True)
-        return [s for its, s in states if key in rows.sources[its] and s != TaskState.SUPERSEDED]
+        """One that was abandoned only with its parent's task counts as deferred."""
+        rows = self.rows[number := self.books.accounts.index(step)]
+        return [
+            TaskState.DEFERRED
+            if s == TaskState.ABANDONED and (number, row) in self.following
+            else s
+            for row, (its, s) in enumerate(zip(rows.keys, step.states, strict=True))
+            if key in rows.sources[its] and s != TaskState.SUPERSEDED
+        ]
 
     def _removed(self, account: Account, tasks: bytes, as_intermediate: bool) -> None:
         root = account.declared.root or account.declared.spec.name
@@ -246,11 +275,30 @@ class Lineages(Checker):
                 whole = wanted == set(wanted_of(attempt, reading))
                 require(whole or excused, "never read", f"{attempt} by {step.declared.spec.name}")
 
+    def check_groups_are_whole(self) -> None:
+        for step, reading in self.steps_on():
+            if not reading.group_by or reading.campaign in self._paced:
+                continue
+            if step.phase == Phase.CANCELLED or self.books.accounts.index(step) in self._cut:
+                continue
+            width = {"input": 1, "dataset": FILES_PER_DATASET, "all": 10**9}[reading.group_by]
+            groups = defaultdict(list)
+            for key, attempt in self.standing(step.declared.spec.name).items():
+                groups[self._first_file(step, key) // width].append(attempt)
+            for attempts in groups.values():
+                self.seen["whole groups"] += len(attempts) == 1
+                makers = {part.attempt for attempt in attempts for part in self._read[attempt]}
+                fits = _fit_one_task(makers, reading)
+                require(len(attempts) == 1 or not fits, "group split", f"attempts {attempts}")
+
     def intermediates_left(self) -> bool:
         for root in [name for name, passing in self._intermediate.items() if passing]:
             steps = [step for step, _ in self.steps_on(root) if step.phase != Phase.CANCELLED]
             for key, attempt in self.standing(root).items() if steps else ():
-                done = any(set(self._readers(step, key)) == {TaskState.COMMITTED} for step in steps)
+                states = [set(self._readers(step, key)) for step in steps]
+                done = {TaskState.COMMITTED} in states and TaskState.DEFERRED not in set.union(
+                    *states
+                )
                 if done and self._may_go_whole(root, key, attempt) and self.holders(attempt):
                     return True
         return False
@@ -534,6 +582,7 @@ class ProductionTrial(Trial):
         super()._check_the_end()
         self.checker.check_what_stands()
         self.checker.check_each_is_read_once()
+        self.checker.check_groups_are_whole()
         ours = self.council.terms[-1].engine.context.catalog.campaigns
         for one, other in zip(ours, self.council.log.rebuild(True).campaigns, strict=True):
             if one.step:

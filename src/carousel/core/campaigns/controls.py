@@ -189,7 +189,8 @@ class Controls:
             records += move(Phase.QUEUED, facts.phase == Phase.SUSPENDED)
             return _Change(f"{name} may run" + f"; {stand}" * bool(accepted), records + accepted)
         phase = Phase.SUSPENDED if verb == "suspend" else Phase.CANCELLED
-        if facts.phase != phase and campaign.ended:
+        claims_outputs = verb == "cancel" and campaign.step and campaign.follows().any()
+        if facts.phase != phase and campaign.ended and not claims_outputs:
             return _Change(f"{name} has finished", [])
         withdrawn = campaign.claimed_inputs() if campaign.active else np.zeros(0, np.int32)
         what = f"{name} is {phase.name.lower()}"
@@ -208,7 +209,10 @@ class Controls:
         else:
             if not campaign.reads_tape:
                 named = named[campaign.flags[named] & np.uint8(r.TaskFlag.DISSOLVED) == 0]
-            tasks = np.unique(named[np.isin(campaign.state[named], by_name)])
+            chosen = np.isin(campaign.state[named], by_name)
+            if verb == "abandon":  # one that was abandoned with its parent's still claims outputs
+                chosen |= campaign.follows(named)
+            tasks = np.unique(named[chosen])
         if not len(tasks):
             states = " or ".join(s.name.lower() for s in (by_default if named is None else by_name))
             which = f"no task of {campaign.name}" if named is None else "none of these tasks"

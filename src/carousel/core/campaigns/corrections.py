@@ -56,7 +56,9 @@ class Corrections:
         state = TaskState.ABANDONED if batch.retired else TaskState.DEFERRED
         reason = f"an input was {'retired' if batch.retired else 'corrected'} in the inventory"
         for campaign, tasks in affected:
-            context.set_tasks(campaign.id, tasks, state, reason)
+            follows = batch.retired and campaign.step  # so it keeps the outputs that it was to read
+            cause = r.Cause.PARENT if follows else r.Cause.OTHER
+            context.set_tasks(campaign.id, tasks, state, reason, cause)
         for step in self._steps_sharing(batch):
             cascade.void_attempts(context, step, np.arange(step.versions.count), reason)
         context.catalog.attach(blob, batch)

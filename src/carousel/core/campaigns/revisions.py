@@ -36,6 +36,13 @@ def numbered_alike(campaign: Campaign) -> list[Campaign]:
     return list(filter(alike, campaign.family)) if alike(campaign) else [campaign]
 
 
+def shares_revision(member: Campaign, other: Campaign) -> bool:
+    """Say whether the member's present command is that of a revision which the other has had."""
+    since = recency(member)[0]
+    shared = any(number in other.revisions for number in member.revisions if number >= since)
+    return shared and other in numbered_alike(member)
+
+
 def running(parent: Campaign, revision: int) -> Running:
     """The members that run or ran a revision."""
     alike = numbered_alike(parent)
@@ -79,9 +86,8 @@ def superseded_of(member: Campaign, revision: int) -> Ints:
 
 
 def recency(member: Campaign) -> tuple[int, int]:
-    """Greater for the member whose present command, or whose sent files, were given later."""
+    """Greater for the member whose present command was given later."""
     commands, place = member.facts.commands, len(member.revisions) - 1
-    sent = [member.facts.sent.get(revision) for revision in member.revisions]
-    while place and (commands[place - 1], sent[place - 1]) == (commands[place], sent[place]):
+    while place and commands[place - 1] == commands[place]:
         place -= 1
     return member.revisions[place], member.id

@@ -1,12 +1,12 @@
 """`amend`, for the settings that say how a campaign's attempts are run and judged."""
 
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import Any, TypeVar
 
 from msgspec.structs import asdict, replace
 
-from carousel.core.campaigns.revisions import recipe
+from carousel.core.campaigns.revisions import recipe, shares_revision
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
@@ -86,26 +86,42 @@ def reconfigure(
         if its is None and not any(name in each for each in campaign.facts.sent.values()):
             raise BadInput(f"{campaign.name} sends no file named {name!r}")
     records: list[r.Record] = []
-    revisions: dict[object, int] = {}
-    latest = max(member.revision for member in campaign.family)
+    specs: dict[Campaign, CampaignSpec] = {}
     for member in campaign.with_its_redos:
         env, sent = merged(member.spec.env, change.env), merged(member.spec.sent, change.sent)
-        spec = replace(member.spec, env=env, sent=sent, **given)
+        spec = specs[member] = replace(member.spec, env=env, sent=sent, **given)
         check(spec, context.settings.pools)
         if change.env and encoded_bytes(spec) > encoded_bytes(member.spec):  # any may shrink
             require_small(spec, f"the settings of {member.name}")
         if spec != member.spec:
             onlookers = context.catalog.onlookers(member)
             records.append(r.Reconfigured(context.now, member.id, spec, what, onlookers))
-        if recipe([], spec) != recipe([], member.spec):
-            command = (member is campaign and amend.command) or member.facts.commands[-1]
-            number = revisions.setdefault(recipe(command, spec), latest + 1 + len(revisions))
+    if any(recipe([], spec) != recipe([], member.spec) for member, spec in specs.items()):
+        for member, command, number in _new_revisions(campaign, amend.command, specs):
             records.append(
                 r.Amended(context.now, member.id, None, command, context.next_id, number)
             )
-            if member is campaign:
-                what += f"; it runs revision {number}"
+            if member is campaign or member.unfinished:
+                what += f"; {'it' if member is campaign else member.name} runs revision {number}"
     return f"{campaign.name}: {what or 'no setting was given'}", records
+
+
+def _new_revisions(
+    campaign: Campaign, given: list[str] | None, specs: Mapping[Campaign, CampaignSpec]
+) -> Iterator[tuple[Campaign, list[str], int]]:
+    """Yield each member that gets a new revision, with its command and number.
+
+    A redo that has its command from the campaign takes the present one. Under a new number, a
+    command that was replaced would escape the redo of its revision.
+    """
+    numbers: dict[object, int] = {}
+    latest = max(member.revision for member in campaign.family)
+    for member, spec in specs.items():
+        command = old = member.facts.commands[-1]
+        if member is campaign or shares_revision(member, campaign):
+            command = given or campaign.facts.commands[-1]
+        if (new := recipe(command, spec)) != recipe(old, member.spec):
+            yield member, command, numbers.setdefault(new, latest + 1 + len(numbers))
 
 
 def merged(old: Mapping[str, T], change: Mapping[str, T | None]) -> dict[str, T]:

@@ -25,12 +25,15 @@ def claimed(root: Campaign, keys: Ints, passed: dict[int, Ints] | None = None) -
 def claimed_by(
     reader: Campaign, step: Step, keys: Ints, passed: Ints | bool, given_up: Ints | None = None
 ) -> NDArray[np.bool_]:
-    """`given_up` are rows of the step that are to count as abandoned."""
+    """A task that was abandoned only with its parent's may come back, and so keeps its claims.
+    `given_up` are rows of the step that are to count as abandoned by its owner.
+    """
     read, tasks, counts = step.readers_of(keys)
     wanted: NDArray[np.bool_] = ~read & ~np.asarray(passed) & reader.facts.growing
-    unfinished = reader.versions.states(tasks) < TaskState.ABANDONED
+    rows = step.row.values[tasks]
+    unfinished = (reader.state[rows] < TaskState.ABANDONED) | reader.follows(rows)
     if given_up is not None:
-        unfinished &= ~np.isin(step.row.values[tasks], given_up)
+        unfinished &= ~np.isin(rows, given_up)
     wanted[read] = any_in_runs(unfinished, counts)
     return wanted
 

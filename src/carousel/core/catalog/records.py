@@ -189,6 +189,7 @@ class TasksFormed(Record):
     sources: bytes
     pieces: bytes
     sizes: bytes  # eight bytes each
+    closures: bytes = b""  # one byte each
 
 
 class TasksRepeated(Record):

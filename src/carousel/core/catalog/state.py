@@ -380,7 +380,8 @@ class Catalog:
 
     def _tasks_formed(self, record: r.TasksFormed) -> None:
         (campaign, step), sizes = self._step(record.campaign), np.frombuffer(record.sizes, "<i8")
-        step.form(r.unpack(record.counts), r.unpack(record.sources), r.unpack(record.pieces), sizes)
+        counts, sources, pieces = map(r.unpack, (record.counts, record.sources, record.pieces))
+        step.form(counts, sources, pieces, sizes, np.frombuffer(record.closures, np.uint8))
         campaign.facts.input_bytes += int(sizes.sum())
         history.opened(campaign, len(sizes))
 

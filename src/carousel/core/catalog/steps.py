@@ -21,6 +21,9 @@ from carousel.core.catalog.texts import Rows, Texts
 
 Ints = NDArray[Any]
 NONE = -1
+# Why a task took no further output. Stored formats before 3 do not say; its group had no more; it
+# was full, or there was no room to wait.
+UNTOLD, COMPLETE, CUT = range(3)
 
 
 class Column:
@@ -84,6 +87,7 @@ class FormedTasks(TaskBatch):
         # By key.
         self.row, self.pieces, self.size = Column(np.int32), Column(np.int32), Column(np.int64)
         self.starts, self.sources = Column(np.int64, 1), Column(np.int32)  # the parent's keys
+        self.closure = Column(np.uint8)  # UNTOLD, COMPLETE or CUT
         self.is_dissolved, self.dissolved = Column(np.bool_), 0  # and how many are
         self._first_reader = Column(np.int32)  # by the parent's key: its key here, plus one
         self.names = _Numbers(self.key)
@@ -100,7 +104,7 @@ class FormedTasks(TaskBatch):
         self.key.values, self.row.values = keys, keys.copy()
         self.pieces.values = np.ones(count, np.int32)
         self.previous.values = np.full(count, NONE, np.int32)
-        for column in (self.size, self.is_dissolved, self.output_bytes):
+        for column in (self.size, self.closure, self.is_dissolved, self.output_bytes):
             column.reach(count)
         readers = keys if len(sources) == count else np.repeat(keys, np.diff(starts))
         self._first_reader.reach(int(sources.max()) + 1)[sources] = readers + 1
@@ -112,14 +116,16 @@ class FormedTasks(TaskBatch):
     def inputs_of(self, tasks: Ints) -> NDArray[np.int32]:
         return self.inputs  # which is empty
 
-    def form(self, counts: Ints, sources: Ints, pieces: Ints, sizes: Ints) -> None:
+    def form(self, counts: Ints, sources: Ints, pieces: Ints, sizes: Ints, closures: Ints) -> None:
         """Add tasks. Each reads `counts[i]` of the `sources`, of which it is one of `pieces[i]`."""
         keys = np.arange(self.keys, self.keys + len(counts), dtype=np.int32)
         self.starts.extend(self.starts.values[-1] + np.cumsum(counts, dtype=np.int64))
         self.sources.extend(sources)
         self.pieces.extend(pieces)
         self.size.extend(sizes)
-        self.is_dissolved.reach(len(self.size.values))
+        self.closure.extend(closures)
+        for column in (self.closure, self.is_dissolved):
+            column.reach(len(self.size.values))
         first = self._first_reader.reach(int(sources.max()) + 1)
         read, at = np.unique(sources, return_index=True)
         new = first[read] == 0  # an output's pieces may come in two pages of a checkpoint
@@ -186,6 +192,7 @@ class FormedTasks(TaskBatch):
             "output_bytes": self.output_bytes.values[rows].copy(),
             "pieces": self.pieces.values[keys],
             "size": self.size.values[keys],
+            "closure": self.closure.values[keys],
             "sources": pa.LargeListArray.from_arrays(np.cumsum(offsets), sources),
         }
 
@@ -197,13 +204,16 @@ class FormedTasks(TaskBatch):
 
     def _add_rows(self, page: pa.Table) -> None:
         keys, pieces, sizes = (page[name].to_numpy() for name in ("key", "pieces", "size"))
+        told = "closure" in page.column_names
+        closures = page["closure"].to_numpy() if told else np.full(len(keys), UNTOLD)
         counts = pc.list_value_length(page["sources"]).to_numpy()
         sources, ends = pc.list_flatten(page["sources"]).to_numpy(), np.cumsum(counts)
         edges = [0, *(np.flatnonzero(np.diff(counts > 0)) + 1).tolist(), len(keys)]
         for start, end in pairwise(edges):
             if counts[start]:
                 its = sources[ends[start] - counts[start] : ends[end - 1]]
-                self.form(counts[start:end], its, pieces[start:end], sizes[start:end])
+                part = slice(start, end)
+                self.form(counts[part], its, pieces[part], sizes[part], closures[part])
             else:
                 # The keys of one redo rise, so none comes twice in a run that rises.
                 for run in np.split(

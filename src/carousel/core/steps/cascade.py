@@ -19,7 +19,7 @@ from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.claims import gone
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
-from carousel.core.catalog.steps import NONE, Column, Ints
+from carousel.core.catalog.steps import NONE, Column, Ints, any_in_runs
 from carousel.core.catalog.ties import head_of
 from carousel.core.context import Context
 
@@ -92,11 +92,14 @@ def made_from(seeds: Seeds, marks: Marks) -> Iterator[int]:
         waiting += _readers(root, _mark(root, keys, marks))
 
 
-def supersede(context: Context, seeds: Seeds, by: str, bad: Marks) -> Iterator[int]:
+def supersede(
+    context: Context, seeds: Seeds, by: str, bad: Marks, remakes: bool = True
+) -> Iterator[int]:
     """Do to the steps what a redo of these outputs means. They must start no task meanwhile.
 
     Steps have gone on since the seeds were found, so their share is worked out again. Outputs of a
-    campaign that reads tape are the caller's, in the last turn.
+    campaign that reads tape are the caller's, in the last turn. Without `remakes` it reaches only
+    downwards, and tasks whose inputs are gone will be held.
     """
     waiting, marks = list(seeds), Marks()
     for root, keys in _slices(waiting):
@@ -104,7 +107,7 @@ def supersede(context: Context, seeds: Seeds, by: str, bad: Marks) -> Iterator[i
         if root.step:
             void_attempts(context, root, keys, f"{root.step.parent.name} redoes what they read")
         keys = _mark(root, keys, marks)
-        if root.step and root.step.parent.step:
+        if remakes and root.step and root.step.parent.step:
             waiting += missing_inputs(context, root, _distinct(keys))
         waiting += _readers(root, keys)
     for root in sorted(marks, key=lambda root: -root.id):  # a step is newer than its parent
@@ -115,6 +118,24 @@ def supersede(context: Context, seeds: Seeds, by: str, bad: Marks) -> Iterator[i
                 if root in bad:
                     _condemn(context, root, root.step, keys, bad[root])
                 _repeat(context, root, root.step, keys, by)
+
+
+def dissolve(context: Context, campaign: Campaign, step: Step, rows: Ints, why: str) -> bool:
+    """Dissolve these tasks, with all the other pieces of the same outputs, unless one of those has
+    committed. Return whether any was.
+    """
+    if not len(rows):
+        return False
+    firsts = step.sources.values[step.starts.values[step.key.values[rows]]]
+    _, keys, counts = step.readers_of(np.unique(firsts))
+    rows = step.row.values[keys]
+    made = any_in_runs(campaign.state[rows] >= TaskState.COMMITTED, counts)
+    if len(rows := np.sort(rows[~np.repeat(made, counts)])):
+        if not campaign.facts.growing:  # which is what claims outputs that no task reads
+            context.record(r.Growing(context.now, campaign.id, True))
+        context.set_tasks(campaign.id, rows, TaskState.ABANDONED, why, r.Cause.DISSOLVED)
+        context.wake(context.now)
+    return bool(len(rows))
 
 
 def _slices(waiting: list[tuple[Campaign, Ints]]) -> Iterator[tuple[Campaign, Ints]]:

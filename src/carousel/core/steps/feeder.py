@@ -19,6 +19,7 @@ from carousel.core.catalog.state import COMMITTED
 from carousel.core.catalog.steps import Ints, any_in_runs
 from carousel.core.context import Context
 from carousel.core.interface import Commit
+from carousel.core.steps import cascade
 from carousel.core.steps.listings import BATCH_OUTPUTS, Listings
 from carousel.core.steps.raw import Follower
 from carousel.core.steps.selection import Chosen, Selection
@@ -108,23 +109,7 @@ class Feeder:
             self._context.wake(self._context.now)
 
     def dissolve(self, rows: Ints, reason: str) -> bool:
-        """With all the other pieces of the same outputs, unless one of those has committed.
-        Return whether any was.
-        """
-        if not len(rows):
-            return False
-        context, campaign, step = self._context, self._campaign, self._step
-        firsts = step.sources.values[step.starts.values[step.key.values[rows]]]
-        _, keys, counts = step.readers_of(np.unique(firsts))
-        rows = step.row.values[keys]
-        rows = rows[~np.repeat(any_in_runs(campaign.state[rows] >= COMMITTED, counts), counts)]
-        if len(rows):
-            if not campaign.facts.growing:  # which is what claims outputs that no task reads
-                context.record(r.Growing(context.now, campaign.id, True))
-            rows = np.sort(rows)
-            context.set_tasks(campaign.id, rows, TaskState.ABANDONED, reason, r.Cause.DISSOLVED)
-            context.wake(context.now)
-        return bool(len(rows))
+        return cascade.dissolve(self._context, self._campaign, self._step, rows, reason)
 
     def inputs(self, row: int) -> list[Input] | None:
         """For an attempt. With None, the task is queued again when it can run."""
@@ -138,7 +123,9 @@ class Feeder:
             member = context.catalog.campaigns[commit.campaign]
             path = f"{member.root.name}/{member.tasks.names[commit.task]}/{chosen.file.name}"
             inputs.append(self._input(row, commit, chosen, path))
-        for name, commit, copy in self.shared.files if self.shared else ():
+        for file, name, commit, copy in self.shared.files if self.shared else ():
+            if file in self._campaign.inputs(row):  # it comes with the task's raw files
+                continue
             if one := self._input(row, commit, copy, name):
                 one.shared, one.copy, one.edition = True, commit.attempt, commit.attempt
             elif self.shared and self.shared.missing():

@@ -1,8 +1,12 @@
 """Forms a step's tasks from its parent's outputs, in the order in which those commit.
 
 Only tasks are durable. Each leader finds again the outputs that wait for others of their group.
+
+After a retry or a redo of the parent, a group of `group_by` can gain outputs when it has a task
+already. That task is then dissolved, so that one task reads the whole group as in a first run.
 """
 
+from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -11,11 +15,14 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign, Step
+from carousel.core.catalog.claims import passes_through
 from carousel.core.catalog.datasets import Datasets
 from carousel.core.catalog.files import parts_of
 from carousel.core.catalog.records import TaskState
-from carousel.core.catalog.steps import NONE, Column, Ints
+from carousel.core.catalog.steps import COMPLETE, CUT, NONE, UNTOLD, Column, Ints, ranges
 from carousel.core.context import Context
+from carousel.core.plan.demand import distinct
+from carousel.core.steps import cascade
 from carousel.core.steps.listings import BATCH_OUTPUTS, Listings
 from carousel.core.steps.selection import Selection, size_of
 
@@ -77,7 +84,7 @@ class Former:
         # By span and mark: a place in the index, before which all have reached that mark.
         self._awaited: dict[tuple[Span, int], int] = {}
         self._stirred: dict[Span, None] = {}  # groups that may be complete
-        self._formed: list[tuple[list[int], int, int]] = []  # keys, pieces and size of each task
+        self._formed: list[tuple[list[int], int, int, int]] = []  # keys, pieces, size and closure
         self._above: Former | None = None  # the parent's, if that is a step too
         self._below: list[Former] = []
         self.newly_passed: list[int] = []
@@ -150,7 +157,7 @@ class Former:
         """Room is short, so the fullest groups become tasks as they are."""
         groups = sorted(self._groups, key=lambda span: -self._groups[span].size_bytes)
         for span in groups[: len(groups) // 2 + 1]:
-            self._close(span)
+            self._close(span, CUT)
         self._record()
 
     def advance(self) -> None:
@@ -159,7 +166,7 @@ class Former:
             self._datasets, self._sorted = context.catalog.files.datasets, None
             self._scatter()
         more = not all(member.ended for member in parent.family)
-        if more and not (campaign.facts.growing or self._full):
+        if more and not (campaign.facts.growing or self._full or cascade.spent(campaign)):
             context.record(r.Growing(context.now, campaign.id, True))
             self._search_again = True
         if not campaign.facts.growing:
@@ -174,10 +181,9 @@ class Former:
                 context.wake(context.now)
         last = not more and self.caught_up
         if last and not any(redo.left_undone for redo in parent.family[1:]):
-            for span in list(self._groups):
-                self._close(span)
+            self._finish(list(self._groups))
         elif self._groups:
-            self._close_complete(last)
+            self._finish(self._complete(last))
         self._record()
         if self._full or (last and not self._groups):
             context.record(r.Growing(context.now, campaign.id, False))
@@ -235,7 +241,7 @@ class Former:
                 del known[key]
             elif not selection.fits(files, size_bytes):
                 parts = selection.split(chosen)
-                self._formed += [([key], len(parts), size_of(part)) for part in parts]
+                self._formed += [([key], len(parts), size_of(part), CUT) for part in parts]
                 seen[key] = GATHERED
             else:
                 seen[key] = GATHERED
@@ -246,32 +252,76 @@ class Former:
     def _add(self, span: Span, key: int, files: int, size_bytes: int) -> None:
         selection, group = self._selection, self._groups.get(span)
         if group and not selection.fits(group.files + files, group.size_bytes + size_bytes):
-            self._close(span)
+            self._close(span, CUT)
             group = None
         if group is None:
             group = self._groups[span] = _Group()
         group.keys.append(key)
         group.files, group.size_bytes = group.files + files, group.size_bytes + size_bytes
         if group.files >= selection.most_files or group.size_bytes >= selection.most_bytes:
-            self._close(span)
+            self._close(span, CUT)
 
-    def _close(self, span: Span) -> None:
+    def _close(self, span: Span, closure: int) -> None:
         group = self._groups.pop(span)
-        self._formed.append((sorted(group.keys), 1, group.size_bytes))
+        self._formed.append((sorted(group.keys), 1, group.size_bytes, closure))
 
-    def _close_complete(self, last: bool) -> None:
-        """A group's last task need not wait for the end of the parent."""
+    def _finish(self, spans: list[Span]) -> None:
+        """Give these groups their last tasks, or first take back the tasks that they have."""
+        earlier: dict[int, list[int]] = {}
+        if spans and self._selection.whole_groups and self._step.keys > self._step.dissolved:
+            if not (index := self._index()):
+                return
+            self._record()
+            earlier = self._uncut_tasks(index, spans)
+        outgrown: list[int] = []
+        for span in spans:
+            if span.start in earlier and self._may_join(earlier[span.start], self._groups[span]):
+                outgrown += earlier[span.start]
+            else:
+                self._close(span, COMPLETE)
+        if outgrown:
+            context, campaign, keys = self._context, self._campaign, np.sort(outgrown)
+            why = f"their groups have gained outputs of {self._step.parent.name}"
+            list(
+                cascade.supersede(context, [(campaign, keys)], "a larger group", {}, remakes=False)
+            )
+            cascade.dissolve(context, campaign, self._step, self._step.row.values[keys], why)
+
+    def _uncut_tasks(self, index: _Index, spans: list[Span]) -> dict[int, list[int]]:
+        """Return the spans' tasks by first label, but for spans that were rightly cut in parts."""
+        step, group_by = self._step, self._selection.group_by
+        firsts = np.array([span.start for span in spans])
+        starts, ends = index.labels.searchsorted([firsts, firsts + WIDTHS[group_by]])
+        newest = np.arange(len(index.keys), self._versions.count, dtype=np.int32)
+        tasks = step.first_readers(np.r_[index.keys[ranges(starts, ends - starts)], newest])
+        tasks = distinct(tasks[tasks != NONE])
+        labels = first_labels(self._datasets, self._campaign.versions.first_files(tasks), group_by)
+        closures = step.closure.values[tasks]
+        cut = (closures == CUT) | ((closures == UNTOLD) & passes_through(step.parent))
+        uncut, found = np.isin(labels, firsts) & ~np.isin(labels, labels[cut]), defaultdict(list)
+        for label, task in zip(labels[uncut].tolist(), tasks[uncut].tolist(), strict=True):
+            found[label].append(task)
+        return found
+
+    def _may_join(self, tasks: list[int], group: _Group) -> bool:
+        """Say whether one task may have room for all. Only a committed one's inputs are certain."""
+        step, keys = self._step, np.array(tasks)
+        made = keys[self._campaign.versions.states(keys) == TaskState.COMMITTED]
+        outputs, size_bytes = len(step.sources_of(made)[0]), int(step.size.values[made].sum())
+        return self._selection.fits(group.files + outputs, group.size_bytes + size_bytes)
+
+    def _complete(self, last: bool) -> list[Span]:
+        """Return the groups that need not wait for the end of the parent."""
         stirred, self._stirred = self._stirred, {}
         former: Former | None = self
         while former:
             former._unsorted, former = {}, former._above
-        for span in stirred:
-            if (
-                span in self._groups
-                and (last or self._parent_has_all(span))
-                and self._has_reached(span, GATHERED)
-            ):
-                self._close(span)
+        return [
+            span
+            for span in stirred
+            if span in self._groups and (last or self._parent_has_all(span))
+            if self._has_reached(span, GATHERED)
+        ]
 
     def _parent_has_all(self, span: Span) -> bool:
         """Say whether the parent will get no further task with these labels."""
@@ -330,8 +380,8 @@ class Former:
         while 0 < most < len(formed) and formed[most][0] == formed[most - 1][0]:
             most += 1  # the pieces of one output are formed together
         if formed := formed[:most]:
-            keys, pieces, sizes = zip(*formed, strict=True)
+            keys, pieces, sizes, closures = zip(*formed, strict=True)
             counts, sources = [len(its) for its in keys], [key for its in keys for key in its]
             columns = r.pack(counts), r.pack(sources), r.pack(pieces)
-            context, size_column = self._context, np.array(sizes, "<i8").tobytes()
-            context.record(r.TasksFormed(context.now, self._campaign.id, *columns, size_column))
+            context, rest = self._context, (np.array(sizes, "<i8").tobytes(), bytes(closures))
+            context.record(r.TasksFormed(context.now, self._campaign.id, *columns, *rest))

@@ -110,6 +110,11 @@ class Production:
         elif isinstance(record, r.OutputsAccepted):
             for turnover in self._turnovers.values():
                 turnover.search()
+        elif isinstance(record, r.FilesCorrected):  # a retired file may be back
+            for reader in self.readers.values():
+                if reader.follower and reader.campaign.facts.counts[TaskState.ABANDONED]:
+                    self._busy[reader.campaign.id] = reader
+                    reader.follower.consider(None)
         elif isinstance(record, r.ManifestsRead):
             if turnover := self._turnovers.get(record.campaign):
                 turnover.search()
@@ -120,7 +125,7 @@ class Production:
         context = self._context
         for reader in self.readers.values() if self._busy else ():  # parents come first
             campaign = reader.campaign
-            if campaign.id not in self._busy:
+            if campaign.id not in self._busy or self._is_halted(campaign):
                 continue
             if campaign.facts.phase == Phase.QUEUED and not campaign.reads_tape:
                 context.set_phase(campaign.id, Phase.ACTIVE)
@@ -129,7 +134,7 @@ class Production:
                 if passed := reader.former.newly_passed:
                     reader.former.newly_passed = []
                     self._consider(reader.step.parent, np.array(passed))
-            if reader.queue.live and workers_known and not self._is_halted(campaign):
+            if reader.queue.live and workers_known:
                 if reader.follower and self._entrance.is_indexed(reader.queue):
                     reader.follower.advance()
                 reader.feeder.advance()

@@ -23,7 +23,7 @@ from carousel.core.catalog.datasets import Datasets
 from carousel.core.catalog.records import Cause, Phase, TaskState
 from carousel.core.catalog.steps import Ints, any_in_runs
 from carousel.core.context import Context
-from carousel.core.plan.demand import distinct
+from carousel.core.plan.demand import Flags, distinct
 from carousel.core.recall.entrance import Entrance
 from carousel.core.steps.former import first_labels
 from carousel.core.tasks.attempts import TaskQueue
@@ -181,6 +181,7 @@ class Follower:
         theirs = prospects(step, step.key.values[rows])
         own, follows = campaign.state[rows], campaign.follows(rows)
         lost = any_in_runs(gone(step.parent, sources), counts)
+        theirs[(own == ABANDONED) & self._read_retired(rows)] = GIVEN_UP
         self._move(rows[(theirs == GIVEN_UP) & (own != ABANDONED)], ABANDONED, "was given up")
         unclaimed = (theirs == UNCLAIMED) | ((theirs == STOPPED) & (own == ABANDONED))
         self._move(rows[unclaimed & (own != DEFERRED)], DEFERRED, "has given up its claims")
@@ -189,6 +190,13 @@ class Follower:
         stays_held = (own == UNREADABLE) & (lost | among(rows, self._unsuited))
         if len(back := rows[(theirs == ABLE) & follows & ~stays_held]):
             self._entrance.follow(self._queue, back.astype(np.int32))
+
+    def _read_retired(self, rows: Ints) -> Flags:
+        tasks, retired = self._queue.campaign.tasks, self._context.catalog.files.retired
+        if not len(retired):
+            return np.zeros(len(rows), np.bool_)
+        counts = tasks.offsets[rows + 1] - tasks.offsets[rows]
+        return any_in_runs(np.isin(tasks.inputs_of(rows), retired), counts)
 
     def _move(self, rows: Ints, state: TaskState, what: str) -> None:
         if len(rows):

@@ -23,6 +23,7 @@ SUPPLIED_NAME = "copy"  # the file that the supplier's command makes
 
 
 class Supplied(NamedTuple):
+    file: int
     name: str  # in the inventory
     commit: Commit
     chosen: Chosen
@@ -96,7 +97,7 @@ class SharedFiles:
         for key, file in enumerate(supplier.tasks.inputs.tolist()):
             copies = self._copies.of(known[key])
             if [copy.file.size for copy in copies] == [files.size[file]]:
-                found.append(Supplied(files.names[file], known[key], copies[0]))
+                found.append(Supplied(file, files.names[file], known[key], copies[0]))
             else:
                 self._spoilt.append(key)
         self._files = [] if self._spoilt else found

@@ -1,0 +1,95 @@
+"""A group that fits one task has one task, whatever happens to the parent's tasks."""
+
+import pytest
+
+from carousel.core.catalog.records import TaskState
+from carousel.core.catalog.steps import UNTOLD
+from tests.support.productions import Works
+from tests.support.scheduler import FOR_GOOD, tidy
+
+ALL = {"group_by": "all"}
+
+
+def sizes(site, name="total"):
+    return sorted(map(len, site.given(name)))
+
+
+def two_were_abandoned(reading=ALL, **parent):
+    site = Works(table=tidy(6).append_column("dataset", [list("aabbbb")]))
+    site.head("reco", fails={4: FOR_GOOD, 5: FOR_GOOD}, retries=0, **parent)
+    site.step("total", "reco", reading)
+    site.step("plot", "total")
+    site.until(lambda: site.status("reco").held == 2)
+    site.tell("reco", "abandon")
+    site.settle()
+    site.restart()
+    site.nodes.farm.scripts["reco"].fails = [0] * 6
+    return site
+
+
+@pytest.mark.parametrize(("group_by", "wanted"), [("all", [6]), ("dataset", [2, 4])])
+@pytest.mark.parametrize("stored_earlier", [False, True])
+def test_retried_outputs_join_the_group_that_had_gone_on_without_them(
+    group_by, wanted, stored_earlier
+):
+    site = two_were_abandoned({"group_by": group_by})
+    if stored_earlier:
+        site.catalog.campaign("total").step.closure.values[:] = UNTOLD
+    site.tell("reco", "retry", [4, 5])
+    site.settle()
+    assert sizes(site) == wanted
+    assert site.catalog.campaign("total").facts.counts[TaskState.SUPERSEDED] == 1
+    assert set(site.read_by("plot")) == {f"total/{key}/out" for key in site.kept("total")}
+
+
+def test_a_group_whose_earlier_inputs_have_gone_is_held_and_gives_no_partial_sum():
+    site = two_were_abandoned(intermediate=True)
+    site.tell("reco", "retry", [4, 5])
+    site.finish("reco")
+    site.wait(100)
+    row = site.status("total")
+    assert (row.state, row.committed) == ("held", 0) and "--missing-inputs" in row.why.commands[0]
+
+
+def test_a_committed_task_stays_if_its_group_outgrows_the_limit():
+    site = two_were_abandoned(ALL | {"files_per_task": 5})
+    site.tell("reco", "retry", [4, 5])
+    site.settle()
+    assert sizes(site) == [2, 4]
+
+
+def test_a_group_that_was_cut_for_its_files_is_not_formed_again():
+    site = Works(3)
+    site.makes["reco"] = lambda _: ["a", "b"]
+    site.head("reco")
+    site.step("total", "reco", ALL | {"files_per_task": 5})
+    site.settle()
+    assert sizes(site) == [2, 4] and not site.catalog.campaign("total").step.dissolved
+
+
+@pytest.mark.parametrize("redone", [range(6), [4, 5]])
+def test_outputs_that_gain_a_file_in_a_redo_join_their_group(redone):
+    site = Works(6)
+    site.makes["reco"] = lambda task: ["out" if task < 4 else "log"]
+    site.head("reco")
+    site.step("total", "reco", ALL | {"files": ["out"]})
+    site.settle()
+    del site.makes["reco"]
+    site.redo("reco", redone)
+    site.settle()
+    assert sizes(site) == [6]
+
+
+def test_a_sum_that_is_suspended_during_a_redo_stays_one_task():
+    site = Works(6)
+    site.head("reco")
+    site.step("skim", "reco")
+    site.step("total", "skim", ALL)
+    site.settle()
+    site.makes["reco"] = lambda _: ["a", "b"]
+    site.redo("reco", [1])
+    site.tell("total", "suspend")
+    site.wait(1_000)
+    site.tell("total", "resume")
+    site.settle()
+    assert sizes(site) == [7]
