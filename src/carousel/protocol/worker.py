@@ -186,6 +186,7 @@ class WorkerHello(Message):
     seconds_left: float | None = None  # until the pilot's deadline
     draining: bool = False
     connection: int = 0  # rises with each of its links
+    is_new: bool = False  # no leader has answered it yet, so none has counted it
 
 
 class Cramped(Row):

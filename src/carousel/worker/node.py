@@ -114,6 +114,7 @@ class Worker:
         self._was_idle = True
         self._runner, self._storage, self._events = runner, storage, events
         self._id = f"{offer.host}-{secrets.token_hex(6)}"
+        self._is_new = True
         self._link = LeaderLink(site, "worker", self._hello, self._receive)
         self._payloads: dict[tuple[int, int], Payload] = {}
         self._waiting: OrderedDict[int, Job] = OrderedDict()
@@ -234,11 +235,12 @@ class Worker:
         place = (offer.host, offer.pool, offer.slots, offer.resources)
         state = (attempts, left_s, self.draining)
         number = self._link.connection
-        return WorkerHello(self._id, *place, *state, connection=number)
+        return WorkerHello(self._id, *place, *state, connection=number, is_new=self._is_new)
 
     def _receive(self, message: Message) -> None:
         if self._closed:
             return
+        self._is_new = False
         match message:
             case Assign(attempts=[]):
                 self._next_report()

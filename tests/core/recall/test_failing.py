@@ -186,3 +186,12 @@ def test_the_first_file_after_an_outage_brings_the_tries_forward_once(fails_over
         site.submit(name, each([file]))
         site.wait(20 * MOUNT_S)
         assert site.reads[5] == reads + tries
+
+
+def test_the_next_try_does_not_wait_for_the_last_leaders_clock():
+    site = spoiled(Site(tidy(20)), [5], each(range(20)))
+    for stored in site.catalog.site.failing.values():
+        stored.at, stored.due_at = stored.at + DAY_S, stored.due_at + DAY_S
+    site.nodes.tape.bad_files.clear()
+    site.fail_over()
+    site.until(lambda: site.status("all").committed == 20, within_s=10 * MOUNT_S)

@@ -133,3 +133,15 @@ def test_bad_files_that_come_up_together_do_not_stop_a_sound_release(bad):
         return site.now
 
     assert finish_s(dict.fromkeys(bad, FOR_GOOD)) < finish_s({}) + 2 * 600
+
+
+def test_a_failover_does_not_end_the_pause_before_a_retry():
+    site = Site(tidy(200, 200), (200, 200), pools={"grid": (1, 4)})
+    site.set_pool("grid", False)
+    site.submit("all", [[0]] * 2_000, 0.3, fails={0: 3})
+    site.set_pool("grid", True)
+    site.until(lambda: site.catalog.campaigns[0].failures[0] == 3)
+    site.fail_over(gap_s=1)
+    site.finish()
+    *_, third, fourth = (run.start_s for run in site.runs if run.attempt.task == 0)
+    assert 24 <= fourth - third < 2 * 24

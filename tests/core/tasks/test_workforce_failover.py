@@ -5,8 +5,9 @@ from dataclasses import replace
 import pytest
 
 from carousel.core.tasks import workforce
+from carousel.protocol.commands import EXTERNAL, Amend, SettingsChange
 from carousel.protocol.relay import Detour
-from carousel.protocol.worker import Assign, Resources, WorkerHello
+from carousel.protocol.worker import Assign, Resources, WorkerHello, lease_pool
 from tests.support.scheduler import Site, each, tidy
 
 
@@ -83,3 +84,59 @@ def test_a_crowd_is_polled_and_counted_no_faster_than_a_few(crowd, monkeypatch):
     crowd.wait(590)
     assert len(counts) <= 2
     assert polls.count(Assign([])) <= 2 * 30
+
+
+def test_a_pilot_that_no_leader_had_answered_does_not_pass_for_one_that_is_back():
+    site = Site(tidy(30))
+    site.submit("all", each(range(12)), seconds=5_000)
+    site.wait(400)
+    (late := site.nodes.workers[0]).alive = False
+    site.fail_over(earlier_workers=3)
+    hello = WorkerHello("new", "h", "grid", 0, Resources(), [], connection=2, is_new=True)
+    site.engine.receive(site.now, 10**6, [hello])
+    site.wait(2)
+    assert site.engine.scheduler.awaits_workers
+    late.alive = True
+    site.dial()
+    site.finish()
+    assert len(site.runs) == 12
+
+
+def lending() -> Site:
+    """Two engines have free slots, and the first holds a lease that is long overdue."""
+    site = Site(tidy(30), pools={lease_pool("lent"): (2, 8)})
+    site.submit("lent", each(range(20)), [1] * 19 + [5_000], command=[EXTERNAL])
+    site.until(lambda: len(site.runs) == 20)
+    site.wait(100)
+    return site
+
+
+@pytest.mark.parametrize("fault", ["stall", "failover", "failover with a stale count"])
+def test_a_task_is_not_lent_again_within_the_grace(fault):
+    site = lending()
+    holder, grace_s = site.runs[-1].worker, site.engine.context.durations.worker_grace_s
+    if fault == "stall":
+        holder.receive = lambda *_: None
+    else:
+        holder.alive = False
+        site.fail_over(earlier_workers=2 if fault == "failover" else 1)
+    site.wait(grace_s - 1)
+    assert len(site.runs) == 20
+    holder.disconnect()
+    site.until(lambda: len(site.runs) == 21, within_s=grace_s + 1)
+
+
+@pytest.mark.parametrize("late_s", [0, 2, 10])
+def test_max_running_counts_the_attempts_of_workers_that_are_not_back(late_s):
+    site = Site(tidy(30))
+    site.submit("few", each(range(30)), seconds=5_000, max_running=2)
+    site.until(lambda: len(site.runs) == 2)
+    (late := site.runs[0].worker).alive = False
+    site.fail_over(gap_s=9, earlier_workers=3)  # so that a file arrives meanwhile
+    site.wait(late_s)
+    late.alive = True
+    site.dial()
+    site.wait(1)
+    assert len(site.runs) == 2
+    site.command(Amend(campaign="few", settings=SettingsChange(max_running=3)))
+    site.until(lambda: len(site.runs) == 3, within_s=1)

@@ -48,8 +48,10 @@ class FailingFiles:
         self._since_success: set[int] = set()  # cartridges that got files since any file came
         for cartridge, stored in context.catalog.site.failing.items():
             files = dict.fromkeys(r.unpack(stored.files).tolist())
-            self.entries[cartridge] = Entry(stored.reason, files, stored.tries, stored.due_at)
-            context.timers.set(stored.due_at, self._fall_due, cartridge)
+            # The last leader's clock may have been ahead of this one's.
+            due_at = stored.due_at - max(stored.at - context.now, 0)
+            self.entries[cartridge] = Entry(stored.reason, files, stored.tries, due_at)
+            context.timers.set(due_at, self._fall_due, cartridge)
             if stored.none_since:
                 self._since_success.add(cartridge)
 

@@ -61,6 +61,7 @@ class TaskQueue(Backlog):
         self.comes_last = False  # at a free slot, while such attempts give theirs up
         self.tries: dict[int, int] = {}  # task: attempts that have started and are over
         self.deaths: dict[int, int] = {}  # task: workers that have died while they ran it
+        self.failed_before = False  # under an earlier leader, and it has not been mended since
         self.appeals: dict[int, None] = {}  # parked tasks that wait for a host that works
         self.overdue: set[int] = set()  # tasks that may have a second attempt beside the first
         self.held = self.count_held()  # how many wait for their owner, as last counted

@@ -20,6 +20,7 @@ from carousel.core.tasks.attempts import DEADLINE_MARGIN, NOT_STARTED, Pool, Run
 from carousel.core.tasks.nearness import Nearness
 from carousel.core.tasks.overflow import Entry
 from carousel.core.tasks.queues import TaskQueues
+from carousel.core.tasks.retries import may_owe_pauses, pauses_anew
 from carousel.core.tasks.runtimes import OVERDUE_FACTOR, RunTimes
 from carousel.core.tasks.slot_shares import (
     LINE_UP_S,
@@ -158,7 +159,7 @@ class Dispatcher:
             pool.name in queue.pools
             and queue.id in self._queues.waiting
             and queue.campaign.may_run
-            and queue.load < queue.max_running
+            and self._workforce.may_add_attempt(queue)
             and (queue.frees_room or not outputs_blocked)
             and (queue.allowance is None or queue.allowance > 0)
             and (not queue.only_probed or queue.breaker.probes > 0)
@@ -198,7 +199,7 @@ class Dispatcher:
             and (queue.breaker.probes > 0 or not queue.breaker.tripped)
             and self.outputs_allowed(queue) > 0
             and queue.campaign.may_run
-            and queue.load < queue.max_running
+            and self._workforce.may_add_attempt(queue)
         )
 
     def _place_appeals(self, queue: TaskQueue) -> None:
@@ -395,7 +396,8 @@ class Dispatcher:
         attempts, attempt, chosen = [], context.next_id, list[Entry]()
         grown: tuple[Resources | None, float | None] = None, None
         outputs: Sequence[Input] | None = ()
-        unusual = bool(least_s or queue.deaths or shortfalls or find_inputs)
+        pausing = may_owe_pauses(context, queue)
+        unusual = bool(least_s or queue.deaths or shortfalls or find_inputs or pausing)
         for entry in self._queues.take(queue, most):
             if states[task := entry[1]]:
                 continue
@@ -404,6 +406,8 @@ class Dispatcher:
                 chosen = []
                 if task in least_s and not worker.lasts(least_s[task], context.now):
                     self._queues.rest(queue, task)
+                    continue
+                if pausing and pauses_anew(context, self._queues, queue, task):
                     continue
                 if task in queue.deaths and set_aside(context, self._queues, queue, task, worker):
                     continue

@@ -36,6 +36,9 @@ class Retries:
     def __init__(self, context: Context, queues: TaskQueues) -> None:
         self._context, self._queues = context, queues
         self._setbacks: dict[int, dict[int, Setbacks]] = {}  # by campaign, then by task
+        for campaign in context.catalog.unfinished.values():
+            if campaign.facts.failures:
+                queues.all[campaign.id].failed_before = True
 
     def after_failure(self, run: Run, failures: int, seconds: float) -> None:
         """`failures` counts this one, which ran for `seconds`."""
@@ -63,6 +66,7 @@ class Retries:
         """The owner has mended something, so nothing is known of the tasks, and none waits."""
         self._setbacks.pop(queue.id, None)
         queue.least_s.clear()
+        queue.failed_before = False
         for task in list(queue.resting):
             self._queues.wake(queue, task)
 
@@ -98,20 +102,47 @@ class Retries:
             self._context.durations.first_retry_s,
             FIRST_PAUSE_RUN_FRACTION * (queue.times.typical_s or 0),
         )
-        return Backoff(first_s, MAX_PAUSE_FACTOR * first_s, PAUSE_FACTOR).after(earlier)
+        return _pauses(first_s).after(earlier)
 
     def _pause(self, run: Run, seconds: float, *, for_input: bool = False) -> None:
         queue, task, host = run.queue, run.task, run.worker.host.name
         until = self._context.now + seconds
         if self._queues.rest(queue, task, until, for_input=for_input):
             if seconds > 0:
-                self._context.timers.set(until, self._pause_over, queue, task, host)
+                self._context.timers.set(
+                    until, _pause_over, self._context, self._queues, queue, task, host
+                )
             else:
-                self._pause_over(queue, task, host)
+                _pause_over(self._context, self._queues, queue, task, host)
 
-    def _pause_over(self, queue: TaskQueue, task: int, avoid: str) -> None:
-        if (rest := queue.resting.get(task)) and rest.until <= self._context.now:
-            self._queues.wake(queue, task, avoid)
+
+def _pauses(first_s: float) -> Backoff:
+    return Backoff(first_s, MAX_PAUSE_FACTOR * first_s, PAUSE_FACTOR)
+
+
+def _pause_over(
+    context: Context, queues: TaskQueues, queue: TaskQueue, task: int, avoid: str
+) -> None:
+    if (rest := queue.resting.get(task)) and rest.until <= context.now:
+        queues.wake(queue, task, avoid)
+
+
+def may_owe_pauses(context: Context, queue: TaskQueue) -> bool:
+    longest_s = MAX_PAUSE_FACTOR * context.durations.first_retry_s
+    return queue.failed_before and context.now < context.started_at + longest_s
+
+
+def pauses_anew(context: Context, queues: TaskQueues, queue: TaskQueue, task: int) -> bool:
+    """Have a task that last failed under an earlier leader wait, and say whether it does.
+
+    Nothing tells how much of its pause was over, so it gets the shortest one again.
+    """
+    if not (failures := queue.campaign.failures_at[task]) or task in queue.tries:
+        return False
+    until = context.started_at + _pauses(context.durations.first_retry_s).after(failures - 1)
+    if waits := context.now < until and queues.rest(queue, task, until):
+        context.timers.set(until, _pause_over, context, queues, queue, task, "")
+    return waits
 
 
 def outlasting_alarm(queue: TaskQueue) -> Alarm | None:

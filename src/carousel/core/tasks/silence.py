@@ -1,7 +1,7 @@
 """Workers that have stopped answering, or cannot reach the storage nodes, long before they expire.
 
 Such a worker gets no more tasks, and its late attempts get duplicates, however many that takes.
-Nothing is taken from it: if it wakes, its results may still win.
+Nothing is taken from it: if it wakes, its results may still win. A lease gets no duplicate.
 """
 
 import math
@@ -42,7 +42,12 @@ def _duplicate_late(now: float, queues: TaskQueues, worker: Worker) -> int:
     for run in runs:
         queue, task = run.queue, run.task
         late = run.started == NOT_STARTED or now - run.started > (queue.times.typical_s or math.inf)
-        if late and task not in queue.overdue and queue.runs.get(task) == (run,):
+        if (
+            late
+            and not queue.external
+            and task not in queue.overdue
+            and queue.runs.get(task) == (run,)
+        ):
             queue.overdue.add(task)
             queues.requeue(queue, task)
             count += 1

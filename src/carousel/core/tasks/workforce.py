@@ -39,7 +39,7 @@ class Workforce:
         self.last_hello_at = -math.inf
         self.newcomers: set[str] = set()  # the hosts of the workers that have just joined
         self._quiet_since: float | None = None  # the first hello, or the last that `returned`
-        self.returned = 0  # workers that came with a link to an earlier leader behind them
+        self.returned = 0  # workers that an earlier leader had answered
         self.changed = True  # since the queues' slots were counted
         self._counted_at, self._recount_due = -math.inf, False
         self._census: Census | None = None
@@ -47,6 +47,8 @@ class Workforce:
         self._offers: list[tuple[Worker, list[Result]]] = []  # yet to be judged
         self._by_name: dict[str, Worker] = {}
         self._by_peer: dict[Peer, Worker] = {}
+        # The campaigns of which an earlier leader may have started attempts.
+        self._inherited = {it.id for it in context.catalog.unfinished.values() if it.facts.spans}
 
     @property
     def count(self) -> int:
@@ -64,10 +66,8 @@ class Workforce:
 
     def awaited_until(self) -> float:
         """Return when a new leader has all the workers that may be running its staged tasks."""
-        context, durations = self._context, self._context.durations
-        earlier = context.settings.earlier_workers
-        most_s = max(earlier, self.count) // CROWD * durations.crowd_return_s
-        until = context.started_at + durations.worker_grace_s + most_s
+        durations, earlier = self._context.durations, self._context.settings.earlier_workers
+        until = self._grace_ends_at()
         if self._quiet_since is None:
             return until
         if 0 < earlier <= self.returned:
@@ -76,6 +76,28 @@ class Workforce:
         missing = earlier - self.returned if earlier else self.count
         quiet_s = durations.workers_back_s + missing // CROWD * durations.crowd_return_s
         return min(until, self._quiet_since + quiet_s)
+
+    def _grace_ends_at(self) -> float:
+        """Return when the workers that have not come to a new leader count as lost."""
+        context, durations = self._context, self._context.durations
+        crowds = max(context.settings.earlier_workers, self.count) // CROWD
+        return context.started_at + durations.worker_grace_s + crowds * durations.crowd_return_s
+
+    def may_add_attempt(self, queue: TaskQueue) -> bool:
+        """Say whether a further attempt is sure to be within `max_running`, and no second lease.
+
+        A new leader knows that only once the grace is over. For `max_running` it will do that as
+        many workers are back as there were, though that count may have been a moment old.
+        """
+        context = self._context
+        if queue.id in self._inherited and (queue.external or queue.campaign.spec.max_running):
+            all_back = 0 < context.settings.earlier_workers <= self.returned and not queue.external
+            until = self.awaited_until() if all_back else self._grace_ends_at()
+            if context.now < until:
+                context.wake(until)
+                return False
+            self._inherited.remove(queue.id)
+        return queue.load < queue.max_running
 
     def hello(self, peer: Peer, hello: WorkerHello) -> None:
         context, worker = self._context, self._by_name.get(hello.worker)
@@ -91,8 +113,9 @@ class Workforce:
             self.last_hello_at = context.now  # one that merely changes its link brings no news
             host.workers += 1
             self.newcomers.add(host.name)
-            self.returned += hello.connection > 1
-            if hello.connection != 1 or self._quiet_since is None:  # new pilots never stop coming
+            is_new = hello.is_new or hello.connection == 1
+            self.returned += hello.connection > 1 and not is_new
+            if not is_new or self._quiet_since is None:  # new pilots never stop coming
                 self._quiet_since = context.now
         self._by_peer[peer] = worker
         worker.leaving, worker.payloads = hello.draining, {}
