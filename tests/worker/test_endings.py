@@ -102,3 +102,24 @@ async def test_may_fail_excuses_a_childs_crash_but_never_the_command(bench):
 def test_a_misspelt_excuse_is_refused(entry):
     with pytest.raises(BadInput, match="gzip:2"):
         excuses.parse([entry])
+
+
+# A `struct sigaction` of glibc with no handler, and SA_NOCLDWAIT.
+NO_ZOMBIES = "ctypes.CDLL(None).sigaction(SIGCHLD, bytes(136) + bytes([2]) + bytes(15), None)"
+
+
+@pytest.mark.parametrize("ignores", ["signal(SIGCHLD, SIG_IGN)", NO_ZOMBIES])
+async def test_a_child_that_linux_reaps_for_its_parent_is_an_orphan(bench, ignores):
+    program = f"import ctypes, subprocess, sys; from signal import *; {ignores}\n"
+    command = sys.executable, "-c", f"{program}subprocess.run(sys.argv[1:], check=True)", "cat"
+    assert await bench.run(*command, "{input}", ">", "x") == {"x": b"data"}
+    why = await bench.fail(*command, "{input}", "absent", ">", "x")
+    assert why.cause == "exit 1 in the background"
+
+
+async def test_a_failure_names_the_file_that_a_lost_reader_has_cut_off(bench):
+    command = "sh", "-c", "seq 500000 | tee {output}/all | head"
+    why = await bench.fail(*command)
+    assert "lost its reader while it was writing /" in why.log_tail and "out/all" in why.log_tail
+    assert line_to_add(why)["may_fail"][3:] == ["tee:PIPE"]
+    assert await bench.run(*command, **line_to_add(why))

@@ -95,6 +95,23 @@ BROKEN = [
     "timeout 60 sh -c 'echo half; exit 124' > o & wait",
     "bash -c 'seq 1000000 | tee >(head -n 1 >&2) | sort'",
     "bash -c 'shopt -s lastpipe; zcat $IN | while read x; do :; done; :'",
+    "sh -c 'trap \"exit 1\" TERM; echo half; (kill $$); echo rest' | sort",
+    "sh -c 'echo half; (kill $$); echo rest' | sort",
+    "sh -c 'echo half; (kill -9 $$); echo rest' > o & wait",
+    "mkfifo f; sh -c 'trap \"\" TERM; : > f; cat f; exit 3' & cat f; kill $!; : > f; wait",
+    "echo \"trap 'trap - TERM; kill 0' TERM; kill -ALRM \\$PPID; while :; do :; done\" > s;"
+    " timeout 60 sh s | sort",
+    "seq 500000 | tee $CAROUSEL_OUTPUT/all | head -n 1",
+    "{ seq 500000 | tee -a all; } | head -n 1",
+    "exec 3> all; seq 500000 | tee /dev/fd/3 | head -n 1",
+    "exec 3> all; { seq 500000 | tee /dev/stderr; } 2>&1 >&3 | head -n 1",
+    "bash -c 'seq 500000 | tee >(gzip > all) | head -n 1'",
+    "mkfifo f; gzip < f > all & seq 500000 | tee f | head -n 1; wait",
+    "\"$PYTHON\" -c \"f = open('all', 'wb+', 0)\nwhile f.write(b'.'): print(1)\" | head -n 50000",
+    "bash -c 'g() { yes; }; { g > >(head -n 1) || true; zcat $IN; } | sort'",
+    "bash -c 'g() { yes; }; { g > >(head -n 1) || exit 1; } | sort'",
+    "bash -c 'g() { yes; }; { g > >(head -n 1) || exit 1; } & wait'",
+    "mkfifo f; head -n 1 f & g() { yes; }; { g > f || true; zcat $IN; exit; } > o & wait",
 ]
 
 # The status is handed to a program, which discards it.
@@ -134,6 +151,13 @@ SOUND = [
     "x=$( (false) || /bin/false || true ); g() { /bin/false || (exit 1) || true; }; g & wait",
     "cat absent </dev/null || (exit 1) </dev/null || true",
     "cat absent <&- || true",
+    "yes 2> $CAROUSEL_OUTPUT/log | head -n 1",
+    "exec 3> list; { yes | cat; } | head -n 1 >&3",
+    "seq 500000 > n; xz -0 < n | xz -d | head -n 1; cat n | tac | head -n 1; cat <> n | head -n 1",
+    "seq 500000 | sort -S 100k | head -n 1",
+    "{ yes; cat absent > o; } | head -n 1",
+    "mkfifo f; for n in 1 2; do yes; done > f & head -n 1 f; wait",
+    "mkfifo f; sh -c 'trap \"exit 1\" TERM; : > f; while :; do :; done' & cat f; kill $!; wait",
 ]
 
 # As conda, ROOT, Lmod, Make and Snakemake have them.

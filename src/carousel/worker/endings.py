@@ -73,7 +73,8 @@ def _tell(end: End) -> str:
     if end.crashed:
         return f"{end.name} was ended by {_status(end.status)}"
     before = f" before `| {end.piped_to}`" if end.piped_to else ""
-    return f"{end.name} failed {WHERE[end.role]}{before}, with {_status(end.status)}"
+    cut = f". It lost its reader while it was writing {end.cut_file}" if end.cut_file else ""
+    return f"{end.name} failed {WHERE[end.role]}{before}, with {_status(end.status)}{cut}"
 
 
 def _advice(failed: list[End], payload: Payload) -> str:

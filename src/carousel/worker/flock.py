@@ -1,5 +1,6 @@
 """The processes of one command, as their shepherd starts, follows and ends them."""
 
+import contextlib
 import errno
 import fcntl
 import math
@@ -208,12 +209,30 @@ class Flock:
         if is_command or not status or not self._traced:
             self._peak_bytes = max(self._peak_bytes, os.wait4(pid, 0)[2].ru_maxrss << 10)
             return
-        # A tracer's wait only passes a process on to its parent, unless it has become that parent,
-        # as it may at any moment. Only then is the process's usage added to its children's.
-        before = resource.getrusage(resource.RUSAGE_CHILDREN)
-        os.waitpid(pid, 0)
-        if resource.getrusage(resource.RUSAGE_CHILDREN) != before:
+        if not _pass_on(pid):
             self._tracer.orphaned(pid)
+
+
+def _pass_on(pid: int) -> bool:
+    """Give a traced process that has ended to its parent. False if no parent gets its status.
+
+    The tracer may have become that parent, as it may at any moment. Only then is the process's
+    usage added to its children's. And for a parent that ignores CHLD, Linux reaps it at once, and
+    adds its usage to nobody's.
+    """
+    parent = faults_if_awaited = 0
+    with contextlib.suppress(OSError):  # /proc may hide a process that is not to be dumped
+        if (fields := proc.Status(pid)).process == pid:
+            faults_if_awaited = sum(proc.page_faults(pid)) + proc.page_faults(fields.parent)[1]
+            parent = fields.parent
+    before = resource.getrusage(resource.RUSAGE_CHILDREN)
+    os.waitpid(pid, 0)
+    if resource.getrusage(resource.RUSAGE_CHILDREN) != before:
+        return False
+    with contextlib.suppress(OSError):
+        if parent and not os.path.exists(f"/proc/{pid}"):
+            return proc.page_faults(parent)[1] >= faults_if_awaited
+    return True
 
 
 def _descendants() -> list[int]:

@@ -14,7 +14,7 @@ import time
 
 from carousel.worker.seccomp import CALLS
 
-AT_FDCWD, AT_STATX_DONT_SYNC, STATX_TYPE = -100, 0x4000, 1
+AT_FDCWD, AT_STATX_DONT_SYNC, STATX_TYPE, STATX_MTIME = -100, 0x4000, 1, 0x40
 CPUCLOCK_SCHED = 2
 STATX_BYTES, PATH_BYTES = 256, 4_096
 
@@ -103,15 +103,35 @@ def folder_named(thread: int, start: int, address: int) -> str:
     return os.path.dirname(os.path.join(base, path))
 
 
-def pipe_ends(pid: int) -> tuple[dict[str, int], dict[str, int]]:
-    """Give its descriptors for reading and those for writing, by pipe."""
+def links(pid: int) -> dict[int, str]:
+    """Give what each of its descriptors is open on."""
+    return {int(number): link(pid, number) for number in os.listdir(f"/proc/{pid}/fd")}
+
+
+def _access(pid: int, descriptor: int) -> int:
+    return os.lstat(f"/proc/{pid}/fd/{descriptor}").st_mode & (stat.S_IRUSR | stat.S_IWUSR)
+
+
+def pipe_ends(pid: int, opened: dict[int, str]) -> tuple[dict[str, int], dict[str, int]]:
+    """Give the descriptors for reading and those for writing among its `links`, by pipe."""
     reads: dict[str, int] = {}
     writes: dict[str, int] = {}
-    for number in os.listdir(f"/proc/{pid}/fd"):
-        if (pipe := link(pid, number)).startswith("pipe:"):
-            mode = os.lstat(f"/proc/{pid}/fd/{number}").st_mode
-            (writes if mode & stat.S_IWUSR else reads)[pipe] = int(number)
+    for number, pipe in opened.items():
+        if pipe.startswith("pipe:"):
+            (writes if _access(pid, number) & stat.S_IWUSR else reads)[pipe] = number
     return reads, writes
+
+
+def is_writing(pid: int, descriptor: int, since_ns: int) -> bool:
+    """Whether a descriptor is for writing to a file or to a pipe that has a reader.
+
+    A file that is open for reading too counts only if it has changed since then.
+    """
+    access, (mode, changed_ns) = _access(pid, descriptor), _about(f"/proc/{pid}/fd/{descriptor}")
+    if stat.S_ISFIFO(mode):
+        return access == stat.S_IWUSR and not is_unread(pid, descriptor)
+    is_written = access == stat.S_IWUSR or (access != stat.S_IRUSR and changed_ns >= since_ns)
+    return stat.S_ISREG(mode) and is_written
 
 
 def is_unread(pid: int, descriptor: int) -> bool:
@@ -130,10 +150,24 @@ def is_unread(pid: int, descriptor: int) -> bool:
 
 
 def mode_of(path: str) -> int:
-    """A plain `stat` may ask a FUSE server, which may be stopped and waiting for this tracer."""
-    about = ctypes.create_string_buffer(STATX_BYTES)
-    _libc.syscall(CALLS.statx, AT_FDCWD, path.encode(), AT_STATX_DONT_SYNC, STATX_TYPE, about)
-    return int(struct.unpack_from("28xH", about)[0])
+    return _about(path)[0]
+
+
+def _about(path: str) -> tuple[int, int]:
+    """Give a file's mode, and the time of its last change in nanoseconds.
+
+    A plain `stat` may ask a FUSE server, which may be stopped and waiting for this tracer.
+    """
+    about, wanted = ctypes.create_string_buffer(STATX_BYTES), STATX_TYPE | STATX_MTIME
+    _libc.syscall(CALLS.statx, AT_FDCWD, path.encode(), AT_STATX_DONT_SYNC, wanted, about)
+    mode, seconds, nanoseconds = struct.unpack_from("28xH82xqI", about)
+    return mode, seconds * 10**9 + nanoseconds
+
+
+def page_faults(pid: int) -> tuple[int, int]:
+    """Give its own, and those of the children that it has waited for."""
+    own, awaited = read(pid, "stat").rpartition(b")")[2].split()[7:9]
+    return int(own), int(awaited)
 
 
 def children_of(parent: int) -> list[int]:

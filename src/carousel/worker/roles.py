@@ -13,8 +13,10 @@ Each call is for a process that is stopped, and may raise OSError if that has be
 This file imports only the standard library, as the warden does.
 """
 
+import contextlib
 import os
 import re
+import time
 from collections.abc import Callable
 from signal import SIGCHLD, SIGINT, SIGQUIT
 
@@ -33,7 +35,14 @@ class Process:
     def __init__(self, pid: int, parent: "Process | None", report: Report) -> None:
         self.pid, self.parent, self._report = pid, parent, report
         self.runs = True
-        self.lost_reader = False
+        # Those that ran at its birth. It stays their descendant if it loses its parent.
+        self.ancestors: list[Process] = [*parent.ancestors, parent] if parent else []
+        self.ancestors = [ancestor for ancestor in self.ancestors if ancestor.runs]
+        self._born_ns = time.time_ns()
+        self._given: dict[int, str] = parent._given if parent else {}  # its shell's descriptors
+        self._feeds: set[str] = set()  # the pipes to each `>(...)` that it has started
+        self._lost_reader = False
+        self._cut_file = ""  # one that it was writing by then, itself or through a child
         self.program: str = parent.program if parent else ""
         self.reader: Process | None = None  # the next stage, which helps to find this one
         self._role: Role = "child"
@@ -54,11 +63,14 @@ class Process:
         if not (shell := self.parent) or not shell._is_shell:
             return
         earlier, shell._last_child = shell._last_child, self
-        reads, writes = proc.pipe_ends(self.pid)
+        self._given = proc.links(self.pid)
+        reads, writes = proc.pipe_ends(self.pid, self._given)
         self._whole_pipes = reads.keys() & writes.keys()
         self._own_pipes = {pipe: writes[pipe] for pipe in self._whole_pipes - shell._whole_pipes}
         if any(reads[pipe] > max(end, USERS_DESCRIPTORS) for pipe, end in self._own_pipes.items()):
             self.becomes("stage")
+        fed = (x for x, end in self._own_pipes.items() if end > max(reads[x], USERS_DESCRIPTORS))
+        shell._feeds = shell._feeds.intersection(self._given.values()).union(fed)
         if earlier and earlier._own_pipes.keys() & (reads.keys() - writes.keys()):
             earlier.becomes("stage")
             earlier.reader = self
@@ -66,6 +78,7 @@ class Process:
             earlier.becomes("job")
         self._may_become_job = True
         self._born_deaf = _is_deaf(status or proc.Status(self.pid))
+        shell._lost_reader = shell._lost_reader and shell._is_unread()
 
     def started_program(self) -> None:
         if self._may_become_job and _is_deaf(proc.Status(self.pid)):
@@ -77,7 +90,7 @@ class Process:
         self.program = proc.program_of(self.pid)
         self._is_shell = bool(SHELL.fullmatch(self.program))
         if self._is_shell and not is_first:  # Make hands a whole pipe to all that it starts
-            reads, writes = proc.pipe_ends(self.pid)
+            reads, writes = proc.pipe_ends(self.pid, proc.links(self.pid))
             self._whole_pipes = reads.keys() & writes.keys()
 
     def replaces_input(self, source: int | None) -> None:
@@ -97,10 +110,13 @@ class Process:
     def got_sigpipe(self) -> None:
         """It has lost its reader if its output has none, and so has each process that runs it."""
         process: Process | None = self
+        written: set[tuple[int, str]] = set()
         while process and process.runs:
-            pid, pipes = process.pid, process._own_pipes.items()
-            outputs = [1, *(end for pipe, end in pipes if proc.link(pid, end) == pipe)]
-            process.lost_reader |= any(proc.is_unread(pid, output) for output in outputs)
+            written |= process._being_written()
+            if process._is_unread():
+                its_own = (file for _, file in written - process._given.items())
+                process._lost_reader = True
+                process._cut_file = process._cut_file or min(its_own, default="")
             process = process.parent
 
     def failed(self, end: End, status: proc.Status) -> None:
@@ -112,7 +128,8 @@ class Process:
             self._doubted_id = (status.ids(b"NStgid") or [self.pid])[-1]
         elif self._has_marks:
             self.becomes("job")
-        self._end = end._replace(lost_reader=self.lost_reader)
+        cut_file = os.fsencode(self._cut_file).decode(errors="replace")
+        self._end = end._replace(lost_reader=self._lost_reader, cut_file=cut_file)
         self._report(self._end._replace(role=self._role), self)
 
     def asks_after_failed_child(self, call_begins: bool) -> bool:
@@ -130,13 +147,34 @@ class Process:
         return False
 
     def ended(self) -> None:
-        self.runs, self.parent, self._last_child = False, None, None
+        self.runs, self.parent, self._last_child, self.ancestors = False, None, None, []
 
     def becomes(self, role: Role) -> None:
         if self._role == "child" or role == "stage":
             self._role = role
             if self._end:
                 self._report(self._end._replace(role=role), self)
+
+    def _is_unread(self) -> bool:
+        """Whether its output has no reader. A shell may have redirected that for one command."""
+        opened = proc.links(self.pid)
+        own = ((n, self._own_pipes[pipe]) for n, pipe in opened.items() if pipe in self._own_pipes)
+        outputs = [n for n, at_birth in own if n == at_birth or n > USERS_DESCRIPTORS]
+        if not (self._is_shell and (outputs or opened.get(1) in self._feeds)):
+            outputs.append(1)
+        return any(proc.is_unread(self.pid, output) for output in outputs)
+
+    def _being_written(self) -> set[tuple[int, str]]:
+        """Give its descriptors that write to a file or a `>(...)`, but for those of its errors."""
+        opened, found = proc.links(self.pid), set()
+        for number, file in opened.items():
+            lasts = file in self._feeds or (file[:1] == "/" and not file.endswith(" (deleted)"))
+            is_put_aside = number > USERS_DESCRIPTORS and file in self._given.values()
+            if lasts and not is_put_aside and file != opened.get(2):
+                with contextlib.suppress(OSError):  # an ancestor runs on, and may have closed it
+                    if proc.is_writing(self.pid, number, self._born_ns):
+                        found.add((number, file))
+        return found
 
     def _is_marked(self) -> None:
         self._has_marks |= self._reads_null or not self._born_deaf

@@ -121,6 +121,7 @@ class Tracer:
         # By process: the signals that the command has sent it, and that it has not taken yet.
         self._due: dict[int, Counter[int]] = {}
         self._told: dict[int, dict[int, Stopper]] = {}  # by process: the signals that it has taken
+        self._senders: dict[int, dict[int, Stopper]] = {}  # likewise: those that it has been sent
         # A KILL for a group also reaches the children that are born while it is on its way.
         self._killed_groups: set[int] = set()
         # Threads that may read a signal from a signalfd. They stop at every system call.
@@ -235,7 +236,7 @@ class Tracer:
             resuming.expect_signal(ended.parent)
 
     def _forget(self, pid: int) -> None:
-        for table in (self._ended, self._processes, self._told, self._due):
+        for table in (self._ended, self._processes, self._told, self._senders, self._due):
             table.pop(pid, None)
 
     def _forked(self, parent: int, is_process: bool) -> None:
@@ -331,7 +332,7 @@ class Tracer:
             taken = [_sent(proc.memory(thread, address, SIGINFO_BYTES))]
         elif call == CALLS.sigtimedwait and value in REQUESTS:
             if self._was_due((fields := proc.Status(thread)).process, value):
-                self._told.setdefault(fields.process, {})[value] = "another"
+                self._is_told(fields.process, value)
             else:
                 self._from_outside(value, fields)
         elif call == CALLS.read and "[signalfd]" in proc.link(thread, first):
@@ -365,10 +366,14 @@ class Tracer:
         contained = len(ids) > 1 and sender  # in a PID namespace, a sender outside it is 0
         if number == SIGXCPU and not from_process:  # whatever it does then, it is over its limit
             self._report(End(fields.name, -number), self._process(process))
-        elif not from_process or contained or sender in self._live or ours:
-            self._told.setdefault(process, {})[number] = "another"
-        else:
+        elif from_process and not (contained or sender in self._live or ours):
             self._from_outside(number, fields)
+        elif not fields.has(b"SigIgn", number):
+            self._is_told(process, number)
+
+    def _is_told(self, process: int, number: int) -> None:
+        by = self._senders.get(process, {}).get(number, "another")
+        self._told.setdefault(process, {})[number] = by
 
     def _from_outside(self, number: int, fields: proc.Status) -> None:
         if not fields.has(b"SigIgn", number):
@@ -385,14 +390,20 @@ class Tracer:
         """Note a signal that one of the command's processes is about to send."""
         sender = self._leader_of(thread)
         to_group = call == CALLS.kill and target <= 0
+        own = {ancestor.pid for ancestor in self._process(sender).ancestors if ancestor.runs}
         for victim in {sender} if call == CALLS.tkill else self._victims(thread, call, target):
-            if victim == sender and to_group:
+            senders = self._senders.setdefault(victim, {})
+            if victim in own:
+                senders.setdefault(number, "itself")
+            elif victim != sender:
+                senders[number] = "another"
+            elif to_group:
                 self._told.setdefault(victim, {})[number] = "itself"
             if number != SIGKILL:
                 self._due.setdefault(victim, Counter())[number] += 1
                 continue
             if victim != sender:  # a KILL is never seen to arrive
-                self._told.setdefault(victim, {})[number] = "another"
+                self._is_told(victim, number)
             if to_group:
                 with contextlib.suppress(OSError):
                     self._killed_groups.update(proc.Status(victim).ids(b"NSpgid")[:1])

@@ -11,7 +11,8 @@ from typing import Literal, NamedTuple
 # shell drops that of a `stage` (before a `|`, or a `<(...)`) and that of a `job` (`&` or `>(...)`).
 # Nobody has waited for an `orphan`.
 Role = Literal["child", "stage", "job", "orphan"]
-# Which of the command's own processes told it to end. `itself` is for a signal to its whole group.
+# Which of the command's own processes told it to end. `itself` is for a signal to its whole group,
+# and for one from a process that it has started.
 Stopper = Literal["", "another", "itself"]
 
 
@@ -24,6 +25,7 @@ class End(NamedTuple):
     stopped_by: Stopper = ""
     lost_reader: bool = False
     piped_to: str = ""  # the next stage's program, which only helps its owner to find it
+    cut_file: str = ""  # one that it was writing when it lost its reader
 
     @property
     def crashed(self) -> bool:
@@ -38,7 +40,7 @@ def failures(ends: Iterable[End], may_fail: Container[tuple[str, int]]) -> list[
         for end in ends
         if (end.crashed or end.role != "child")
         and end.stopped_by != "another"
-        and not (end.lost_reader and not end.crashed)
+        and not (end.lost_reader and not end.cut_file and not end.crashed)
         and (end.name, end.status) not in may_fail
     )
     return sorted(counted, key=lambda end: not end.crashed)
