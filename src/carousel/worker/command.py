@@ -292,7 +292,7 @@ class CommandRunner:
         removal.add_done_callback(self._removals.discard)
 
     async def _remove(self, folders: list[str]) -> None:
-        for folder in await in_thread(partial(remove_all, folders)):
+        for folder in await in_thread(partial(remove_all, self._root, folders)):
             log.warning("%s stays, with a mount or a file that cannot be removed", folder)
 
 

@@ -9,7 +9,7 @@ from carousel.protocol import excuses
 from carousel.protocol.worker import Attempt, Payload
 from carousel.worker import verdict
 from carousel.worker.flock import CANNOT_TRACE
-from carousel.worker.job import NoResult
+from carousel.worker.job import Ending, NoResult
 from carousel.worker.orders import Answer
 from carousel.worker.verdict import End
 
@@ -19,7 +19,7 @@ MACHINE_ERRORS |= {errno.ENFILE, errno.EIO, errno.EROFS, CANNOT_TRACE}
 # A KILL may be for the task's use of memory or for the pilot's end, and an untraced TERM may be
 # anyone's. If the worker is told to leave within this time, the attempt is handed back instead.
 PREEMPTION_NOTICE_S = 2.0
-# A task that has started this often draws its signals itself, say from a watchdog on memory.
+# A task that has started this often fills the disk or draws its signals itself.
 MOST_HAND_BACKS = 10
 WHERE = {"stage": "in a pipeline", "job": "in the background", "orphan": "in the background"}
 NAMED_AT_MOST = 10
@@ -49,6 +49,14 @@ def judge(answer: Answer, attempt: Attempt, payload: Payload) -> None:
         raise kind("failed", cause, tail, exceeded="time")
     exit_code = answer.status if answer.status > 0 else None
     raise kind("failed", cause, tail, exit_code, "memory" if killed else "")
+
+
+def full_disk(answer: Answer, attempt: Attempt, is_still_full: bool) -> NoResult:
+    """Give the end of an attempt that would have committed, had its scratch not been full."""
+    detail = "The worker's scratch was full while the command ran, so its output may be cut off"
+    outcome: Ending = "worker" if is_still_full else "returned"
+    outcome = outcome if attempt.number < MOST_HAND_BACKS else "failed"
+    return NoResult(outcome, "scratch full", f"{answer.tail}\n{detail}".lstrip("\n"))
 
 
 def _fault(answer: Answer, failed: list[End], payload: Payload) -> tuple[str, str] | None:

@@ -10,8 +10,9 @@ import select
 import signal
 import time
 from collections.abc import Callable
+from functools import partial
 
-from carousel.worker import footprint, proc, reaping, resuming, tracer
+from carousel.worker import footprint, fullness, proc, reaping, resuming, tracer
 from carousel.worker.growth import Growth
 from carousel.worker.log import Log
 from carousel.worker.orders import Answer, LogEnd, Order, Setup
@@ -65,7 +66,8 @@ class Flock:
             raise OSError(CANNOT_TRACE, UNTRACEABLE)
         self._child.release()
         os.chdir("/")
-        self._tracer, self._printed = tracer.Tracer(self.pid), Log(keep=False)
+        self._look_at_disk = partial(fullness.look, order.scratch)
+        self._tracer, self._printed = tracer.Tracer(self.pid, self._look_at_disk), Log(keep=False)
         processes = self._tracer.processes if self._traced else _descendants
         self._growth = Growth(tether, processes, order)
         self._sources = select.poll()
@@ -99,6 +101,7 @@ class Flock:
                 due = remind()
             if now >= self._weigh_at:
                 self._weigh()
+                self._look_at_disk()
             while self._tether.wants_log():
                 self._tether.send(LogEnd(self._printed.end(LIVE_TAIL_BYTES)))
             wake_at = min(self._deadline, due, self._weigh_at, self._growth.check(now))
@@ -199,6 +202,7 @@ class Flock:
         return True
 
     def _ended(self, pid: int, status: int) -> None:
+        self._look_at_disk()
         is_command = self.status is None and pid == self.pid
         if is_command:
             self.status = status

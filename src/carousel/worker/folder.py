@@ -14,7 +14,7 @@ from carousel.protocol import attachments, counters
 from carousel.protocol.template import Values
 from carousel.protocol.worker import Input
 from carousel.storage.survey import Survey, survey
-from carousel.worker import spares, writeback
+from carousel.worker import fullness, spares, writeback
 from carousel.worker.collect import collect, empty_output, files_under
 from carousel.worker.job import NoResult
 from carousel.worker.removal import remove_tree
@@ -106,8 +106,9 @@ def read_counters(folder: str, log_tail: str) -> str:
         raise NoResult("failed", "bad counters", f"{log_tail}\n{advice}".lstrip("\n")) from None
 
 
-def remove_all(folders: list[str]) -> list[str]:
+def remove_all(scratch: str, folders: list[str]) -> list[str]:
     """Returns those that could not be removed whole."""
+    fullness.look(scratch)
     for folder in folders:
         remove_tree(folder)
     return [folder for folder in folders if os.path.lexists(folder)]

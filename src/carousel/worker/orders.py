@@ -57,6 +57,7 @@ class Order(_Message):
     has_gpus: bool = False  # which are another task's once it has ended
     memory_bytes: int = 0  # that its task declares
     may_halt: bool = True  # while it waits for `Room`
+    scratch: str = ""  # the worker's folder, whose disk is watched
 
 
 class Answer(msgspec.Struct):

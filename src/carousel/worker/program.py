@@ -99,6 +99,7 @@ class Program:
             reads_input=call.stdin in values.inputs,
             has_gpus=bool(gpus),
             memory_bytes=payload.resources.memory_bytes,
+            scratch=os.path.dirname(folder),
         )
 
 

@@ -27,7 +27,7 @@ from carousel.protocol.template import Values
 from carousel.protocol.worker import Input, Payload, log_name
 from carousel.storage.survey import Survey
 from carousel.storage.wire import SMALL_BYTES
-from carousel.worker import endings, folder, heritage, hiding, orders, reaping, writeback
+from carousel.worker import endings, folder, fullness, heritage, hiding, orders, reaping, writeback
 from carousel.worker.binding import Binding
 from carousel.worker.flock import Flock
 from carousel.worker.function import Resident
@@ -205,10 +205,13 @@ class Shepherd:
         expected = folder.Expected(required, kept, may_have_no_file=allowed, may_have_no_byte=fair)
         before_ms = 0 if order.trace else self._awaited_cpu_ms()
         work_was_used = writeback.watch_for_files(order.cwd)
+        was_full = fullness.watch(order.scratch)
         with writeback.watching(begin.folder) as since:
             answer = self._run(order, values)
             self._in_place.check()
             endings.judge(answer, begin.attempt, payload)
+            if (is_full := fullness.look(order.scratch)) or was_full():
+                raise endings.full_disk(answer, begin.attempt, is_full)
             if self._has_spoken:
                 self._tether.send(orders.Freed())
             had_files = work_was_used()

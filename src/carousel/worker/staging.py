@@ -10,6 +10,7 @@ from pathlib import Path
 
 from carousel.protocol.worker import Input
 from carousel.storage.client import SMALL_BYTES, StorageClient
+from carousel.worker import fullness
 from carousel.worker.cache import Cache
 from carousel.worker.inputs import for_each
 from carousel.worker.job import INPUT_PATIENCE_S
@@ -90,6 +91,7 @@ class Staging:
         try:
             return Source("", str(path), await storage.fetch_to(wanted, path, INPUT_PATIENCE_S))
         except BaseException:
+            fullness.look(str(path.parent))
             path.unlink(missing_ok=True)
             raise
 

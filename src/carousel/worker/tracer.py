@@ -19,6 +19,7 @@ import os
 import struct
 import time
 from collections import Counter, OrderedDict
+from collections.abc import Callable
 from signal import (
     SIGCHLD,
     SIGCONT,
@@ -109,7 +110,8 @@ def _sent(siginfo: bytes) -> tuple[int, int, int]:
 class Tracer:
     """It collects facts, and judges nothing: that is for `verdict`."""
 
-    def __init__(self, command: int) -> None:
+    def __init__(self, command: int, before_removal: Callable[[], object] = bool) -> None:
+        self._before_removal = before_removal
         self.signalled: tuple[int, str] | None = None  # the first signal from outside, and to whom
         self.removed_in: set[str] = set()  # folders
         self._ended_cpu_s = 0.0
@@ -284,6 +286,7 @@ class Tracer:
         return call
 
     def _removes(self, thread: int, start: int, address: int) -> None:
+        self._before_removal()
         if len(self.removed_in) < MOST_FOLDERS:
             self.removed_in.add(proc.folder_named(thread, start, address))
 

@@ -1,0 +1,43 @@
+"""Tells whether the worker's scratch has been full while a command ran.
+
+Many programs ignore a write that fails, and exit with 0. The disk may have room again by then,
+since tasks remove their files. So whoever finds it full touches a mark, which all shepherds see.
+
+This file imports only the standard library, as the warden does.
+"""
+
+import contextlib
+import os
+import time
+from collections.abc import Callable
+
+MARK = "last-full"
+# A file system refuses writes a little before its last byte. On a small one, the fraction counts.
+MARGIN_BYTES, MARGIN_FRACTION = 4 << 20, 0.01
+
+
+def look(scratch: str) -> bool:
+    """Say whether the disk is full now, and if so, tell the others."""
+    try:
+        disk = os.statvfs(scratch)
+    except OSError:  # say, a site's cleaner has removed it
+        return False
+    margin_blocks = min(MARGIN_BYTES / (disk.f_frsize or 1), MARGIN_FRACTION * disk.f_blocks)
+    if is_full := disk.f_bavail < margin_blocks or disk.f_favail == 0 < disk.f_files:
+        with contextlib.suppress(OSError):
+            os.utime(f"{scratch}/{MARK}", ns=(time.time_ns(),) * 2)
+    return is_full
+
+
+def watch(scratch: str) -> Callable[[], bool]:
+    """Give a check of whether anybody has found the disk full since now."""
+
+    def marked_ns() -> int:
+        mark = os.open(f"{scratch}/{MARK}", os.O_RDONLY | os.O_CREAT, 0o600)
+        try:
+            return os.fstat(mark).st_mtime_ns
+        finally:
+            os.close(mark)
+
+    before_ns = marked_ns()
+    return lambda: marked_ns() != before_ns
