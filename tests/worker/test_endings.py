@@ -1,5 +1,6 @@
 """How a command's end becomes a result, a failure or a hand-back, and what its owner is told."""
 
+import asyncio
 import gzip
 import os
 import random
@@ -13,6 +14,7 @@ from carousel.errors import BadInput
 from carousel.protocol import excuses
 from carousel.worker import endings
 from tests.support.bench import WAITS, line_to_add, signalled, state_and_parent
+from tests.support.sites import until
 
 pytestmark = pytest.mark.usefixtures("no_notice")
 
@@ -123,3 +125,17 @@ async def test_a_failure_names_the_file_that_a_lost_reader_has_cut_off(bench):
     assert "lost its reader while it was writing /" in why.log_tail and "out/all" in why.log_tail
     assert line_to_add(why)["may_fail"][3:] == ["tee:PIPE"]
     assert await bench.run(*command, **line_to_add(why))
+
+
+async def test_an_attempt_that_cannot_commit_is_ended_though_its_command_waits_on(bench):
+    doomed = "sh -c 'kill -SEGV $$'", "cat absent > /dev/null & :"
+    runs = [bench.fail("sh", "-c", f"mkfifo f; {line}; cat f", ">", "x") for line in doomed]
+    excused = bench.run("sh", "-c", f"grep absent /dev/null | cat; {WAITS}", ">", "x")
+    excused = asyncio.create_task(excused)
+    await until(bench.pids.exists)
+    assert [(why.cause, why.exceeded) for why in await asyncio.gather(*runs)] == [
+        ("a process got signal 11 (Segmentation fault)", ""),
+        ("exit 1 in the background", ""),
+    ]
+    bench.pids.with_suffix(".go").touch()
+    assert await excused == {"x": b"half\nrest\n"}

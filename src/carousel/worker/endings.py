@@ -45,7 +45,7 @@ def judge(answer: Answer, attempt: Attempt, payload: Payload) -> None:
     killed = -signal.SIGKILL in statuses
     terminated = not answer.traced and statuses & {-signal.SIGTERM, 128 + signal.SIGTERM}
     kind = Suspicious if answer.signalled or killed or terminated else NoResult
-    if answer.status is None:
+    if answer.status is None and not answer.given_up:
         raise kind("failed", cause, tail, exceeded="time")
     exit_code = answer.status if answer.status > 0 else None
     raise kind("failed", cause, tail, exit_code, "memory" if killed else "")
@@ -64,10 +64,11 @@ def _fault(answer: Answer, failed: list[End], payload: Payload) -> tuple[str, st
     if answer.signalled:
         number, name = answer.signalled
         return f"{_status(-number)} from outside", f"{name} was sent {_status(-number)}"
+    given_up = answer.given_up and failed
     told = "\n".join(dict.fromkeys(map(_tell, failed[:NAMED_AT_MOST])))
-    if answer.status != 0:
+    if answer.status != 0 and not given_up:
         return "time limit" if answer.status is None else _status(answer.status), told
-    if answer.left and not any(end.crashed for end in failed):
+    if answer.left and not (given_up or any(end.crashed for end in failed)):
         names = ", ".join(answer.left)
         return "processes left running", f"{names} had to be killed: stop it, or `wait` for it"
     if not failed:

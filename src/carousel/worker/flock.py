@@ -12,7 +12,8 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from carousel.worker import footprint, fullness, proc, reaping, resuming, tracer
+from carousel.protocol import excuses
+from carousel.worker import footprint, fullness, proc, reaping, resuming, tracer, verdict
 from carousel.worker.growth import Growth
 from carousel.worker.log import Log
 from carousel.worker.orders import Answer, LogEnd, Order, Setup
@@ -50,6 +51,7 @@ class Flock:
         self._tether, self._woken = tether, woken
         self._orphans: dict[End, None] = {}  # all that is seen with no trace
         self._signals: set[int] = set()  # that have reached the shepherd
+        self._given_up = False
         self._runs, self._dirtied_before = True, _dirtied_bytes()
         os.chdir(order.cwd)
         self._log, self._log_end = os.pipe()
@@ -102,6 +104,9 @@ class Flock:
             if now >= self._weigh_at:
                 self._weigh()
                 self._look_at_disk()
+                # Its other processes may wait for ever for the one that has failed.
+                if now + order.linger_s < self._deadline and self._cannot_commit(order):
+                    self._given_up, self._deadline = True, now + order.linger_s
             while self._tether.wants_log():
                 self._tether.send(LogEnd(self._printed.end(LIVE_TAIL_BYTES)))
             wake_at = min(self._deadline, due, self._weigh_at, self._growth.check(now))
@@ -124,6 +129,22 @@ class Flock:
         rest_s = max(WEIGH_REST_FACTOR * (time.thread_time() - began_s), WEIGH_S)
         self._weigh_at = time.monotonic() + rest_s
 
+    def _cannot_commit(self, order: Order) -> bool:
+        failed = verdict.failures(self._ends(), excuses.parse(order.may_fail))
+        return bool(failed or self._signalled())
+
+    def _ends(self) -> list[End]:
+        return self._tracer.ends() or list(self._orphans)
+
+    def _signalled(self) -> tuple[int, str] | None:
+        """What reaches a shepherd was sent to the whole job. A trace shows if a drain did harm."""
+        signals = self._signals - {signal.SIGCHLD}
+        if self._traced:
+            signals.discard(signal.SIGUSR1)
+        if self._traced and resuming.WORKS_HERE:  # otherwise a suspension may have cut a write
+            signals.discard(signal.SIGCONT)
+        return self._tracer.signalled or ((min(signals), "the job") if signals else None)
+
     def is_undisturbed(self) -> bool:
         """Whether the command's own process lives, has left no orphan, and awaits no tracer."""
         if self.status is not None or os.waitid(os.P_ALL, 0, LOOK):
@@ -138,12 +159,7 @@ class Flock:
             if self._woken in ready:
                 self._signals.update(reaping.take_signals(self._woken))
                 self._runs = self._runs and self._attend()
-        # What reaches a shepherd was sent to the whole job. A trace shows if a drain did harm.
-        signals, self._signals = self._signals - {signal.SIGCHLD}, set()
-        if self._traced:
-            signals.discard(signal.SIGUSR1)
-        if self._traced and resuming.WORKS_HERE:  # otherwise a suspension may have cut a write
-            signals.discard(signal.SIGCONT)
+        signalled, self._signals = self._signalled(), set()
         try:
             if order.keep_log and status == 0:
                 self._printed.save(order.keep_log)
@@ -155,8 +171,9 @@ class Flock:
             self._printed.end(LOG_TAIL_BYTES),
             status,
             traced=self._traced,
-            signalled=self._tracer.signalled or ((min(signals), "the job") if signals else None),
-            ends=self._tracer.ends() or list(self._orphans),
+            signalled=signalled,
+            ends=self._ends(),
+            given_up=self._given_up and status is None,
             removed_in=list(removed_in),
             peak_bytes=self._peak_bytes,
             cpu_ms=round(1_000 * self._cpu_s) - round(1_000 * before_s),

@@ -58,6 +58,7 @@ class Order(_Message):
     memory_bytes: int = 0  # that its task declares
     may_halt: bool = True  # while it waits for `Room`
     scratch: str = ""  # the worker's folder, whose disk is watched
+    may_fail: list[str] = []
 
 
 class Answer(msgspec.Struct):
@@ -67,6 +68,7 @@ class Answer(msgspec.Struct):
     traced: bool = False
     signalled: tuple[int, str] | None = None  # a signal from outside the attempt, and to whom
     ends: list[End] = []
+    given_up: bool = False  # it was stopped before its time, since it could not commit
     left: list[str] = []  # the processes that the shepherd had to kill
     removed_in: list[str] = []  # the folders in which it removed files
     written_bytes: int = 0  # of the pages that its processes dirtied on any disk

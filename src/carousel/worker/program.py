@@ -100,6 +100,7 @@ class Program:
             has_gpus=bool(gpus),
             memory_bytes=payload.resources.memory_bytes,
             scratch=os.path.dirname(folder),
+            may_fail=payload.may_fail,
         )
 
 
