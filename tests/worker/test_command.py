@@ -297,3 +297,46 @@ async def test_a_scripts_broken_stage_is_seen_even_with_no_trace(bench, trace, c
 async def test_a_script_that_bash_runs_only_in_part_does_not_commit(bench, lines):
     why = await bench.fail(SCRIPT, f"{lines}\necho done", ">", "x")
     assert why.cause in ("exit 1", "exit 2") and "script: line" in why.log_tail
+
+
+SET_UP = """
+set +o errexit
+cat absent
+activate() { set +e; cat absent; true; }
+tolerate() { set +e; "$@"; set -e; }
+"""
+
+
+async def after_set_up(run, tmp_path, lines):
+    (path := tmp_path / "set-up").write_text(SET_UP)
+    return await run(SCRIPT, f"source $SET_UP\n{lines}\necho", ">", "x", env={"SET_UP": str(path)})
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "sh -c 'exit 3'",
+        "set -e; activate; sh -c 'exit 3'",
+        "f() { sh -c 'exit 3'; echo; }; f",
+        "( sh -c 'exit 3'; echo )",
+        "IFS=,; set -u; x=$(sh -c 'exit 3'; echo)",
+    ],
+)
+async def test_a_sourced_file_cannot_make_a_script_go_on_after_a_failure(bench, tmp_path, lines):
+    why = await after_set_up(bench.fail, tmp_path, lines)
+    assert why.cause == "exit 3" and "the script stopped at line 2: " in why.log_tail
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "activate; false || true; if false; then :; fi; eval 'false; :' || true",
+        "f() { false; false; }; tolerate f",
+        "set +e; false",
+        "set -x +ue; false",
+        "set +o errexit; source $SET_UP; false",
+        "shopt -uo errexit; false",
+    ],
+)
+async def test_a_failure_that_a_script_or_its_sourced_file_expects_is_none(bench, tmp_path, lines):
+    assert await after_set_up(bench.run, tmp_path, lines)

@@ -9,10 +9,16 @@ from carousel.errors import BadInput
 # `script = LINES` is stored as the command [SCRIPT, LINES], so it is amended and redone as any is.
 SCRIPT = "{script}"
 FUNCTION = "{function}"  # likewise
-# It goes before a script's first line, since `-e` ends Bash without a word.
+# Bash runs a trap for ERR wherever `-e` would end it, even if that is off. These are for that trap.
+# A sourced file may have turned `-e` off. It is put back, unless such a file is still running.
+_BE_STRICT = """[[ ${BASH_SOURCE[@]#"$_carousel_script"} = *[![:space:]]* ]] || set -e; """
+# `-e` ends Bash without a word.
 _SAY_WHERE = (
-    """trap '(($? * (BASHPID == $$))) && [[ $- = *e* ]] &&"""
-    """ echo "the script stopped at line $LINENO: $BASH_COMMAND" >&2' ERR; """
+    """((BASHPID == $$)) && [[ $- = *e* ]] &&"""
+    """ echo "the script stopped at line $LINENO: $BASH_COMMAND" >&2; """
+)
+_LIFTS_STRICTNESS = re.compile(
+    r"\bset\s[^;\n]{0,80}\+[A-Za-z]*e|\+\w*o\s+errexit|\bshopt\s.{0,80}errexit"
 )
 SHELLS = ("sh", "bash", "dash", "ksh", "zsh", "csh", "tcsh")
 
@@ -69,7 +75,8 @@ def script_file(lines: str) -> str:
     After an error in an expansion, as in `$((08))`, even `bash -e` goes on with the next command.
     Here there is none. A here-document that is never closed becomes a syntax error, too.
     """
-    return f"{{ {_SAY_WHERE}{lines}\n\n}}\n"
+    on_error = _BE_STRICT * (not _LIFTS_STRICTNESS.search(lines)) + _SAY_WHERE
+    return f"{{ _carousel_script=$0; trap '(($?)) && {{ {on_error}}}' ERR; {lines}\n\n}}\n"
 
 
 def literal(word: str) -> str:
