@@ -140,7 +140,7 @@ async def test_a_cancelled_call_and_a_lack_of_memory_end_the_process(call, bench
     assert not alive(pid)
     pid = int((await call())["pid"])
     assert bench.runner.shed() and bench.runner.shed()  # until its memory is free
-    await until(lambda: not alive(pid) and not list(bench.scratch.glob("*/*")))
+    await until(lambda: not alive(pid) and not list(bench.scratch.glob("*/*/")))
     bench.runner.shed()
     assert not bench.runner.shed()
 

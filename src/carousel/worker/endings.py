@@ -47,7 +47,7 @@ def judge(answer: Answer, attempt: Attempt, payload: Payload) -> None:
     kind = Suspicious if answer.signalled or killed or terminated else NoResult
     if answer.status is None and not answer.given_up:
         raise kind("failed", cause, tail, exceeded="time")
-    exit_code = answer.status if answer.status > 0 else None
+    exit_code = answer.status if answer.status and answer.status > 0 else None
     raise kind("failed", cause, tail, exit_code, "memory" if killed else "")
 
 
