@@ -218,13 +218,13 @@ class Lineages(Checker):
         root = self.books.account(account.declared.root or account.declared.spec.name)
         return root.declared.inputs[key][0]
 
-    def _readers(self, step: Account, key: int) -> list[TaskState]:
-        """One that was abandoned only with its parent's task counts as deferred."""
+    def _readers(
+        self, step: Account, key: int, following: TaskState = TaskState.DEFERRED
+    ) -> list[TaskState]:
+        """`following` stands for the state of one that was abandoned only with its parent's."""
         rows = self.rows[number := self.books.accounts.index(step)]
         return [
-            TaskState.DEFERRED
-            if s == TaskState.ABANDONED and (number, row) in self.following
-            else s
+            following if s == TaskState.ABANDONED and (number, row) in self.following else s
             for row, (its, s) in enumerate(zip(rows.keys, step.states, strict=True))
             if key in rows.sources[its] and s != TaskState.SUPERSEDED
         ]
@@ -268,9 +268,8 @@ class Lineages(Checker):
             read = Counter((p.attempt, p.offset) for attempt in made for p in self._read[attempt])
             require(max(read.values(), default=1) == 1, "read twice", step.declared.spec.name)
             for key, attempt in self.standing(reading.campaign).items():
-                excused = step.phase == Phase.CANCELLED or TaskState.ABANDONED in self._readers(
-                    step, key
-                )
+                given_up = TaskState.ABANDONED in self._readers(step, key, TaskState.ABANDONED)
+                excused = step.phase == Phase.CANCELLED or given_up
                 wanted = {pair for pair in read if pair[0] == attempt}
                 whole = wanted == set(wanted_of(attempt, reading))
                 require(whole or excused, "never read", f"{attempt} by {step.declared.spec.name}")
