@@ -1,5 +1,8 @@
 """What /proc says about a process. Most calls raise OSError once that has been reaped.
 
+A process is *closed* if its user may not read its program, or if it has asked not to be dumped.
+Only root can then see its memory, descriptors and system call. Others get PermissionError.
+
 This file imports only the standard library, as the warden does.
 """
 
@@ -76,11 +79,19 @@ def name_of(pid: int) -> str:
 
 def program_of(pid: int) -> str:
     """Give the name of its executable file, which for a script is the interpreter's."""
-    name = os.path.basename(os.readlink(f"/proc/{pid}/exe")).removesuffix(" (deleted)")
-    if name != "busybox":
-        return name
+    with contextlib.suppress(PermissionError):
+        name = os.path.basename(os.readlink(f"/proc/{pid}/exe")).removesuffix(" (deleted)")
+        if name != "busybox":
+            return name
     words = map(os.path.basename, os.fsdecode(read(pid, "cmdline")).split("\0"))
-    return next((word for word in words if word != name), name)
+    return next((word for word in words if word != "busybox"), "busybox")
+
+
+def is_closed(thread: int) -> bool:
+    try:
+        return not os.readlink(f"/proc/{thread}/exe")
+    except PermissionError:
+        return True
 
 
 def memory(thread: int, address: int, size_bytes: int) -> bytes:

@@ -63,7 +63,10 @@ class Process:
         if not (shell := self.parent) or not shell._is_shell:
             return
         earlier, shell._last_child = shell._last_child, self
-        self._given = proc.links(self.pid)
+        try:
+            self._given = proc.links(self.pid)
+        except PermissionError:  # the shell is closed, so any child may be one
+            return self.becomes("stage")
         reads, writes = proc.pipe_ends(self.pid, self._given)
         self._whole_pipes = reads.keys() & writes.keys()
         self._own_pipes = {pipe: writes[pipe] for pipe in self._whole_pipes - shell._whole_pipes}

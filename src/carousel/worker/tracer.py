@@ -53,7 +53,7 @@ BIRTHS = (EVENT_FORK, EVENT_VFORK, EVENT_CLONE)
 KILL_WITH_TRACER = 1 << 20
 SI_USER, SI_QUEUE, SI_TKILL, SI_KERNEL = 0, -1, -6, 0x80
 SIGINFO_BYTES = 128
-CALL_BEGINS = 1
+CALL_INFO, CALL_BEGINS = struct.Struct("B23x4q"), 1
 # A batch system suspends and resumes a job with these, and its processes' parents get such CHLDs.
 SUSPENDING = {SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU}
 CHILD_SUSPENDED = {(SIGCHLD, os.CLD_STOPPED), (SIGCHLD, os.CLD_CONTINUED)}
@@ -96,10 +96,19 @@ def show_own_kills() -> None:
 
 
 def _call_of(thread: int) -> list[int]:
-    """Give the system call in which a thread has stopped, and its first three arguments."""
-    if len(words := proc.read(thread, "syscall").split()) < 4:  # it has been killed meanwhile
+    """Give the system call that a stopped thread is about to make, and three of its arguments."""
+    try:
+        words = proc.read(thread, "syscall").split()
+    except PermissionError:  # it is closed. This other way takes Linux 5.3
+        return _call_info(thread)[1:]
+    if len(words) < 4:  # it has been killed meanwhile
         raise ProcessLookupError
     return [int(word, 0) for word in words[:4]]
+
+
+def _call_info(thread: int) -> list[int]:
+    """Give the moment of a stop in a call, then the call and its arguments, or else its result."""
+    return [*CALL_INFO.unpack(ptrace.ask(ptrace.GET_SYSCALL_INFO, thread, CALL_INFO.size))]
 
 
 def _sent(siginfo: bytes) -> tuple[int, int, int]:
@@ -122,6 +131,7 @@ class Tracer:
         self._ended: OrderedDict[int, float] = OrderedDict()  # and when
         # By process: the signals that the command has sent it, and that it has not taken yet.
         self._due: dict[int, Counter[int]] = {}
+        self._pending: dict[int, int] = {}  # by process: its blocked signals that were last seen
         self._told: dict[int, dict[int, Stopper]] = {}  # by process: the signals that it has taken
         self._senders: dict[int, dict[int, Stopper]] = {}  # likewise: those that it has been sent
         # A KILL for a group also reaches the children that are born while it is on its way.
@@ -129,6 +139,7 @@ class Tracer:
         # Threads that may read a signal from a signalfd. They stop at every system call.
         self._stepped: set[int] = set()
         self._asked: set[int] = set()  # shells that do so until their `$!` can be trusted
+        self._calls: dict[int, list[int]] = {}  # by thread: one that may return with a signal
         self._resumer = resuming.Resumer()
 
     def stopped(self, thread: int, status: int) -> None:
@@ -223,6 +234,7 @@ class Tracer:
         self._asked.discard(thread)
         self._stepped.discard(thread)
         self._resumer.forget(thread)
+        self._calls.pop(thread, None)
         if process := self._processes.get(thread):
             process.ended()
         self._ended[thread] = time.monotonic()
@@ -238,7 +250,14 @@ class Tracer:
             resuming.expect_signal(ended.parent)
 
     def _forget(self, pid: int) -> None:
-        for table in (self._ended, self._processes, self._told, self._senders, self._due):
+        for table in (
+            self._ended,
+            self._processes,
+            self._told,
+            self._senders,
+            self._due,
+            self._pending,
+        ):
             table.pop(pid, None)
 
     def _forked(self, parent: int, is_process: bool) -> None:
@@ -280,7 +299,9 @@ class Tracer:
             self._removes(thread, ctypes.c_int(first).value, second)
         elif call == CALLS.signalfd:
             self._opens_signalfd(thread, second)
-        elif call != CALLS.sigtimedwait:
+        elif call == CALLS.sigtimedwait:
+            self._calls[thread] = [call, first, second]
+        else:
             number = ctypes.c_int(third if call == CALLS.tgkill else second).value
             self._sends(thread, call, ctypes.c_int(first).value, number)
         return call
@@ -300,17 +321,21 @@ class Tracer:
 
     def _look_for_pending(self, fields: proc.Status) -> None:
         """A program may stop at a blocked signal, and never take it."""
-        if pending := fields.signals(b"ShdPnd") & fields.signals(b"SigBlk"):
-            for number in REQUESTS:
-                if pending >> (number - 1) & 1 and not self._was_due(fields.process, number):
-                    self._from_outside(number, fields)
+        pending = fields.signals(b"ShdPnd") & fields.signals(b"SigBlk")
+        new = pending & ~self._pending.get(fields.process, 0)
+        self._pending[fields.process] = pending
+        for number in REQUESTS if new else ():
+            if new >> (number - 1) & 1 and not self._was_due(fields.process, number):
+                self._from_outside(number, fields)
 
     def _opens_signalfd(self, thread: int, mask_at: int) -> None:
-        mask = int.from_bytes(proc.memory(thread, mask_at, 8), "little")
-        if mask & ~sum(1 << (number - 1) for number in HARMLESS):
-            self._stepped.add(thread)
-            for other in os.listdir(f"/proc/{thread}/task"):
-                self._step(int(other))
+        with contextlib.suppress(PermissionError):
+            mask = int.from_bytes(proc.memory(thread, mask_at, 8), "little")
+            if not mask & ~sum(1 << (number - 1) for number in HARMLESS):
+                return
+        self._stepped.add(thread)
+        for other in os.listdir(f"/proc/{thread}/task"):
+            self._step(int(other))
 
     def _step(self, thread: int) -> None:
         if thread not in self._stepped:
@@ -323,26 +348,37 @@ class Tracer:
             self._asked.add(thread)
 
     def _at_call(self, thread: int) -> None:
-        about = ptrace.ask(ptrace.GET_SYSCALL_INFO, thread, SIGINFO_BYTES)
-        moment, value = struct.unpack_from("B23xq", about)
+        moment, value, first, second, _ = _call_info(thread)
         if thread in self._asked:
             self._ask_shell(thread, moment == CALL_BEGINS)
-        if moment == CALL_BEGINS or value <= 0:
+        if thread in self._stepped and proc.is_closed(thread):  # what it reads cannot be seen
+            self._look_for_pending(proc.Status(thread))
+        if moment == CALL_BEGINS:
+            self._calls[thread] = [value, first, second]
+        elif (call := self._calls.pop(thread, None)) and value > 0:
+            if call[0] == CALLS.sigtimedwait:
+                self._has_awaited(thread, value, call[2])
+            elif call[0] == CALLS.read:
+                self._has_read(thread, call[1], call[2], value)
+
+    def _has_awaited(self, thread: int, number: int, info_at: int) -> None:
+        """Deal with a signal that `sigwait` has taken. Its sender may not be known."""
+        if number in HARMLESS:
             return
-        call, first, address, _ = _call_of(thread)
-        taken = []
-        if call == CALLS.sigtimedwait and address:
-            taken = [_sent(proc.memory(thread, address, SIGINFO_BYTES))]
-        elif call == CALLS.sigtimedwait and value in REQUESTS:
-            if self._was_due((fields := proc.Status(thread)).process, value):
-                self._is_told(fields.process, value)
-            else:
-                self._from_outside(value, fields)
-        elif call == CALLS.read and "[signalfd]" in proc.link(thread, first):
-            taken = list(struct.iter_unpack("I4xiI112x", proc.memory(thread, address, value)))
-        for number, code, sender in taken:
-            if number not in HARMLESS:
-                self._gets(thread, number, code, sender)
+        with contextlib.suppress(PermissionError):
+            if info_at:
+                return self._gets(thread, *_sent(proc.memory(thread, info_at, SIGINFO_BYTES)))
+        if number in REQUESTS and self._was_due((fields := proc.Status(thread)).process, number):
+            self._is_told(fields.process, number)
+        elif number in REQUESTS:
+            self._from_outside(number, fields)
+
+    def _has_read(self, thread: int, descriptor: int, address: int, size_bytes: int) -> None:
+        if "[signalfd]" in proc.link(thread, descriptor):
+            taken = struct.iter_unpack("I4xiI112x", proc.memory(thread, address, size_bytes))
+            for number, code, sender in taken:
+                if number not in HARMLESS:
+                    self._gets(thread, number, code, sender)
 
     def _takes(self, thread: int, number: int, code: int, sender: int) -> None:
         """Deal with a signal for which a thread has stopped."""
