@@ -160,7 +160,8 @@ async def chaos(folder: Path, options: argparse.Namespace) -> None:
 
 async def model(_: Path, options: argparse.Namespace) -> None:
     """Explore every state of the gate's model, further than the tests have time to."""
-    bounds = Model(options.coordinators, options.witnesses, options.generations, options.entries)
+    sizes = options.coordinators, options.witnesses, options.generations, options.entries
+    bounds = Model(*sizes, rack=options.rack)
     print(f"{bounds}: {bounds.explore():,} states, no violation")
 
 
@@ -177,6 +178,7 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--witnesses", type=int, default=3)
+    parser.add_argument("--rack", type=int, default=1, help="witnesses in one, for `model`")
     parser.add_argument("--generations", type=int, default=2)
     parser.add_argument("--entries", type=int, default=1)
     arguments = parser.parse_args()

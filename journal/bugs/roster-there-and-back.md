@@ -26,6 +26,7 @@ version did not note a former witness as heard, and so could later take its own 
 **Cost.** No start needs a further node. Those named above take up to 2 s longer if a storage node that is no witness hangs.
 A start of all coordinators from the freshest log, with the same roster, asks nobody new.
 
-**Open, and nothing can tell.** If the first witnesses were down at the change, and the second are down at the change back, no node
-that is up knows of the time in between. To wait for every coordinator instead would end starts with a majority. The manual says to
-restart all coordinators together, and a sixth test is expected to fail.
+**Later.** [Handovers](../restores-and-rosters.md) replaced this fix, and its test that was expected to fail: a change now waits until the former witnesses have heard of it.
+That left one way, found by reading. If they were named in `gone_witnesses` and come back with the first file, they vouch for the old logs, and nobody asked the second witnesses, though they were up.
+A start without one of the coordinators now asks the other storage nodes again, and waits if one has a later mark. `test_old_logs_and_gone_witnesses_do_not_outvote_the_later_ones` fails without that.
+A start of all coordinators does not ask, so no former witness can bar it. If the second witnesses are down too, no node that is up knows of the time in between. The promises assume that an operator who calls witnesses gone does not do that.

@@ -3,11 +3,13 @@
 from urllib.request import Request, urlopen
 
 import pytest
+from msgspec.structs import replace
 
 from carousel.client import Client
 from carousel.errors import Unavailable
 from carousel.net import security
 from carousel.protocol.commands import Limit
+from carousel.site import init
 from carousel.site.local import CAROUSEL, LocalCluster
 from tests.support.live_machines import archive, needs_etcd, run_campaign
 from tests.support.sites import eventually
@@ -53,12 +55,17 @@ def test_without_its_witnesses_the_leader_says_so_and_wait_outlasts_it(tmp_path)
 
 def test_a_storage_node_is_added_and_another_drained(tmp_path):
     carousel = archive(tmp_path, "--coordinators", 1, "--storage", 2)
-    with carousel.cluster(), Client(carousel.site) as client:
+    with carousel.cluster() as local, Client(carousel.site) as client:
         run_campaign(carousel)
         assert "add one" in carousel("node", "drain", "s1", status=2)
         carousel("node", "add", "s3")
         carousel("up", "s3")
         carousel("node", "drain", "s1")
+        eventually(lambda: "needed as a witness" in str(client.status().alarms))
+        local.stop("c1")
+        init.save(carousel.site.folder, replace(carousel.site.cluster, witnesses=["s2", "s3"]))
+        local.start("c1")
+        local.wait_ready()
         eventually(
             lambda: [n.state for n in client.status().storage if n.name == "s1"] == ["drained"]
         )

@@ -7,7 +7,7 @@ from unittest.mock import ANY
 import pytest
 
 from carousel.consensus import backup
-from carousel.consensus.interface import BACKUP_PATH, Restored
+from carousel.consensus.interface import ANY_CAMPAIGN, BACKUP_PATH, Restored
 from carousel.errors import BadInput, Conflict, Corrupt, Forbidden, VersionMismatch
 from carousel.net import http, ports
 from tests.support.logs import Rig, carousel, needs_etcd, started
@@ -54,6 +54,7 @@ async def test_a_restore_goes_back_and_says_what_it_lost(tmp_path, size: int, wi
         for keeper in cluster.keepers.values():
             assert keeper.catalog[:-1] == [*saved, b"restored"]
             restored = Restored(len(saved) + 1, report["epoch"], keeps_shares=False, at=ANY)
+            restored.redone = [ANY_CAMPAIGN] * wiped  # nothing is left to tell of redos
             assert restored in keeper.taken
             assert keeper.log.blobs.path(blob).read_bytes() == b"a task list"
 

@@ -107,6 +107,41 @@ async def test_a_blackout_that_takes_a_coordinator_and_a_witness_loses_nothing(
         await cluster.settled()
 
 
+async def test_a_rack_on_old_disks_cannot_vouch_for_its_coordinator(tmp_path: Path) -> None:
+    a, b, c = ("c1", "s1", "s2"), ("c2", "s3"), ("c3", "s4", "s5")
+    async with started(tmp_path, storage=5, racks=[*"aabcc"]) as cluster:
+        await cluster.kill(*a, *b, *c)
+        for name in a:
+            cluster.copy_disk(name)
+        cluster.start(*a, *b, *c)
+        await cluster.settled()
+        await cluster.kill(*c)
+        await cluster.write(5)
+        await cluster.kill(*a, *b)
+        for name in a:
+            cluster.roll_back(name)
+        cluster.start(*a, *c)
+        await cluster.all_wait_for("c2, or for the witnesses s3:")
+        cluster.start(*b)
+        await cluster.settled()
+
+
+async def test_half_of_the_witnesses_do_not_let_old_disks_serve(tmp_path: Path) -> None:
+    async with started(tmp_path, storage=4, racks=[*"aabb"]) as cluster:
+        await cluster.kill(*cluster.coordinators, *cluster.witnesses)
+        for name in (old := (*cluster.coordinators, "s1", "s2")):
+            cluster.copy_disk(name)
+        cluster.start(*cluster.coordinators, *cluster.witnesses)
+        await cluster.write(5)
+        await cluster.kill(*cluster.coordinators, *cluster.witnesses)
+        for name in old:  # s1 and s2 are then as if they had been down
+            cluster.roll_back(name)
+        cluster.start(*old)
+        await cluster.all_wait_for("3 of the witnesses (s3, s4 not answering)")
+        cluster.start("s3", "s4")
+        await cluster.all_wait_for("whose log reaches entry 6")
+
+
 async def test_a_wiped_witness_counts_again(tmp_path: Path) -> None:
     async with started(tmp_path) as cluster:
         await cluster.stop("s1")

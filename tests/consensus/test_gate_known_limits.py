@@ -23,6 +23,17 @@ async def test_three_witnesses_outlast_a_blackout_with_two_losses(tmp_path: Path
 
 
 @known
+@needs_etcd
+async def test_three_racks_outlast_a_blackout_that_one_does_not_survive(tmp_path: Path) -> None:
+    async with started(tmp_path, storage=5, racks=[*"aabcc"]) as cluster:
+        await cluster.kill(*cluster.coordinators, *cluster.witnesses)
+        cluster.start("c2", "c3", "s3", "s4", "s5")
+        stuck = "nothing else can show"
+        await cluster.until(lambda: not (why := cluster.waiting()["c2"]) or stuck in why)
+        assert cluster.waiting()["c2"] is None
+
+
+@known
 async def test_a_single_coordinator_returns_at_16_mb_whatever_its_log(tmp_path, monkeypatch):
     async with started(tmp_path, 1) as cluster:
         leader = await cluster.leader()

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from carousel.consensus import room
 from carousel.consensus.witness import Ask, Witness
+from carousel.net import ports
 from carousel.site import init
 from tests.support.logs import OLD, Rig, carousel, rig, started
 
@@ -102,6 +103,25 @@ async def test_it_acknowledges_nothing_that_a_start_could_miss(tmp_path: Path) -
         cluster.roll_back("c1")
         cluster.start("c1", "s1")
         await cluster.all_wait_for(OLD)
+
+
+async def test_it_gives_a_backup_while_it_waits_for_its_witnesses(tmp_path: Path) -> None:
+    async with started(tmp_path, 1) as cluster:
+        await cluster.stop("c1", "s1", "s2")
+        cluster.start("c1")
+        await cluster.all_wait_for("2 of the witnesses")
+        assert (await carousel(cluster.site, "backup", tmp_path / "backup.tar"))["sequence"] == 1
+
+
+async def test_it_follows_witnesses_to_new_addresses(tmp_path: Path) -> None:
+    async with started(tmp_path, 1) as cluster:
+        await cluster.stop(*cluster.witnesses)
+        moved = [replace(node, port=ports.free_port()) for node in cluster.site.cluster.storage]
+        cluster.site = init.save(cluster.site.folder, replace(cluster.site.cluster, storage=moved))
+        cluster.start(*cluster.witnesses)
+        writing = asyncio.create_task(cluster.write(1))
+        await cluster.until(writing.done)
+        await writing
 
 
 async def test_it_starts_only_with_both_of_two_witnesses(tmp_path: Path) -> None:

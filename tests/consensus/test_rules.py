@@ -22,6 +22,19 @@ def test_entries_are_lost_without(part: str) -> None:
         Model(3, 3, 1, **{part: False}).explore()
 
 
+@pytest.mark.parametrize("witnesses", [4, 5])
+def test_nothing_is_lost_with_a_rack_so_long_as_it_is_doubted_whole(witnesses: int) -> None:
+    model = Model(3, witnesses, 1, rack=2)
+    assert model.explore() > 20
+    with pytest.raises(Violation, match="is lost in"):
+        replace(model, doubt_racks=False).explore()
+
+
+@pytest.mark.parametrize("witnesses", [2, 3, 4, 5, 6])
+def test_coordinators_that_are_all_on_old_disks_wait(witnesses: int) -> None:
+    assert Model(3, witnesses, 1, all_old=True).explore() > 20
+
+
 TO_OTHER_WITNESSES = Model(1, 2, 2, changes=(("0", "2"),))
 THERE_AND_ON = Model(1, 1, 3, changes=(("0", "1"), ("0", "2")))
 TO_ONE_COORDINATOR = Model(3, 2, 2, changes=(("0", "2"),))

@@ -8,11 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from carousel.consensus import backup
-from carousel.consensus.peers import Peers, poll
+from carousel.consensus.peers import Peers
 from carousel.consensus.restore import restore
-from carousel.consensus.witness import Ask
 from carousel.site import init
-from tests.support.logs import PATIENCE_S, Rig, needs_etcd, rig
+from tests.support.logs import PATIENCE_S, Rig, answering, needs_etcd, rig
 
 pytestmark = needs_etcd
 FIRST, SECOND = ["s1", "s2", "s3"], ["s4", "s5"]
@@ -88,6 +87,17 @@ async def test_old_logs_wait_for_the_one_that_went_on_alone(change: Changes) -> 
     await cluster.settled()
 
 
+async def test_old_logs_and_gone_witnesses_do_not_outvote_the_later_ones(change: Changes) -> None:
+    cluster, change.gone = change.cluster, FIRST
+    await cluster.stop(*cluster.keepers, *FIRST)
+    await change.to(1, SECOND)
+    await cluster.stop("c1")
+    await change.to(3, FIRST, *FIRST, "c2", "c3")
+    await refuse(cluster, "start c1")
+    cluster.start("c1")
+    await cluster.settled()
+
+
 async def test_witnesses_that_were_called_gone_are_told_when_they_return(change: Changes) -> None:
     cluster, change.gone = change.cluster, FIRST
     await cluster.stop(*cluster.keepers, *FIRST)
@@ -153,12 +163,6 @@ async def test_old_folders_are_refused_with_their_file(change: Changes, size) ->
         cluster.roll_back(name)
     await change.to(size, FIRST, *names)
     await refuse(cluster, CHANGED)
-
-
-async def answering(cluster: Rig, names: list[str]) -> None:
-    async with Peers(cluster.site) as peers, asyncio.timeout(PATIENCE_S):
-        while (await poll(names, lambda name: peers.ask(name, Ask())))[1]:
-            await asyncio.sleep(0.05)
 
 
 async def lose_the_current_log(change: Changes, restarts: int = 0) -> None:

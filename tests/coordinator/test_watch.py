@@ -8,7 +8,7 @@ import pytest
 
 from carousel.consensus.term import BaseTerm
 from carousel.coordinator.leader import Leader
-from carousel.coordinator.watch import Watch, _unspread_witnesses
+from carousel.coordinator.watch import Watch, _keep_needed_witnesses, _unspread_witnesses
 from carousel.protocol.status import CoordinatorStatus
 from tests.support import views
 from tests.support.leaders import playing
@@ -55,6 +55,26 @@ def test_witnesses_in_one_rack_raise_an_alarm_if_others_would_do_better(racks, w
         node.name, node.rack = str(number), rack
     alarms = _unspread_witnesses(status, list(witnesses))
     assert [alarm.message.split(": ")[-1] for alarm in alarms] == [better] * bool(better)
+
+
+@pytest.mark.parametrize(
+    ("witnesses", "state", "shown", "needed"),
+    [
+        ("01", "drained", "draining", True),
+        ("01", "destroyed", "destroyed", True),
+        ("012", "drained", "drained", False),
+        ("012", "destroyed", "destroyed", False),
+    ],
+)
+def test_a_witness_that_a_start_needs_does_not_leave_unseen(witnesses, state, shown, needed):
+    status = views.status()
+    del status.storage[3:], status.alarm_details[:]
+    for number, node in enumerate(status.storage):
+        node.name, node.state = str(number), "up" if number else state
+    _keep_needed_witnesses(status, list(witnesses))
+    assert status.storage[0].state == shown
+    alarms = [(it.kind, it.subject) for it in status.alarm_details]
+    assert alarms == [("witness_needed", "0")] * needed
 
 
 async def test_no_status_is_worked_out_while_an_append_is_late(tmp_path, monkeypatch):

@@ -5,8 +5,9 @@ entry that an earlier one acknowledges at any time, and that the gate opens when
 
 etcd is trusted within one generation: it has one log, whose tip commits once a majority has stored
 it. Nothing stops an old leader, so it may mark and acknowledge at any later time. The first
-minority of the coordinators, and the first witness, may come back any number of times with an
-empty disk or with any earlier head at all. A single coordinator may do so in place of that witness.
+minority of the coordinators, and the witnesses of the first rack, may come back any number of times
+with an empty disk or with any earlier head at all. A single coordinator, or with `all_old` each of
+several, may do so in place of that rack.
 
 A model may have other rosters. Each meeting at the gate then has any one of them in its
 cluster.toml, so a change can be made, cut short, or taken back at any time.
@@ -40,7 +41,7 @@ class Generation(NamedTuple):
     committed: tuple[Head, ...]
     proposed: Head | None  # it may be on any voter's disk
     marked: frozenset[int] | None = None  # who has the last committed; None once acknowledged
-    knows_first_witness: bool = False  # in its present incarnation
+    knows: frozenset[int] = frozenset()  # the first rack's witnesses, in their present incarnations
 
     @property
     def heads(self) -> tuple[Head, ...]:
@@ -69,25 +70,38 @@ class Model:
     generations: int = 2  # formed after the first; the last takes no steps of its own
     entries: int = 1
     changes: tuple[tuple[str, str], ...] = ()  # the coordinators and witnesses of other rosters
+    rack: int = 1  # the witnesses in the first. Each of the others has a rack to itself
+    all_old: bool = False
     # Parts to leave out, to show that each is needed and that the explorer would notice.
     gate: bool = True
     seal: bool = True
     doubt_restarts: bool = True
+    doubt_racks: bool = True
     confirm: bool = True
     hand_over: bool = True
 
     @cached_property
     def roster(self) -> Roster:
-        return Roster([*map(str, range(self.coordinators))], [*map(str, range(self.witnesses))])
+        return self._roster(map(str, range(self.coordinators)), map(str, range(self.witnesses)))
+
+    def _roster(self, coordinators: Iterable[str], witnesses: Iterable[str]) -> Roster:
+        domains = {str(who): "first" for who in range(self.rack * self.doubt_racks)}
+        return Roster([*coordinators], [*witnesses], domains=domains)
 
     @cached_property
     def rosters(self) -> dict[str, Roster]:
-        others = (Roster([*ones], [*witnesses]) for ones, witnesses in self.changes)
+        others = (self._roster(ones, witnesses) for ones, witnesses in self.changes)
         return {roster.digest: roster for roster in (self.roster, *others)}
 
     @cached_property
     def single(self) -> bool:
         return any(len(roster.coordinators) == 1 for roster in self.rosters.values())
+
+    @cached_property
+    def unsound(self) -> frozenset[int]:
+        """The witnesses that may come back with an old or empty disk."""
+        count = 0 if self.single or self.all_old else min(self.rack, self.witnesses)
+        return frozenset(range(count))
 
     def explore(self) -> int:
         """Returns the number of states, or raises Violation with a shortest way to it."""
@@ -100,7 +114,7 @@ class Model:
             (0,) * self.coordinators + (-1,) * more_disks,
             (Testimony("", True, 1, head),) * self.witnesses
             + (BLANK,) * (last + 1 - self.witnesses),
-            (Generation((head,), None, None, True),),
+            (Generation((head,), None, None, self.unsound),),
         )
         came_from: dict[State, tuple[State, str] | None] = {start: None}
         queue = [start]
@@ -125,8 +139,8 @@ class Model:
             marks = self._mark(state, place)
             for step, after in marks if last else chain(marks, self._store(state, place)):
                 yield f"generation {it.heads[0].generation} {step}", after
-        if self.witnesses and not self.single:
-            yield "w0 is wiped", _restart_first_witness(state, BLANK)
+        for who in self.unsound:
+            yield f"w{who} is wiped", _restart_witness(state, who, BLANK)
         if not last:
             self._check_liveness(state)
             yield from self._meet(state)
@@ -163,9 +177,9 @@ class Model:
             yield f"acknowledges {_show(tip)}", _update(state, place, marked=None)
             return
         if state.votes_in.count(place) >= roster.majority or not self.confirm:
-            yield "confirms itself to w0", _update(state, place, knows_first_witness=True)
+            yield "confirms itself to the first rack", _update(state, place, knows=self.unsound)
         for who in _numbers(roster.witnesses):
-            if not (who or it.knows_first_witness):
+            if who in self.unsound - it.knows:
                 continue
             said = hear(state.witnesses[who], Ask(mark=tip))
             if said.sealed == tip.generation:
@@ -202,7 +216,7 @@ class Model:
         ask, before = Ask(seal=number * self.seal), state
         for who, said in heard:
             if said != state.witnesses[who]:
-                before = state = _restart_first_witness(state, said)
+                before = state = _restart_witness(state, who, said)
             if who in former:
                 handover = rules.handover(roster, best, number)
                 said = hear(said, Ask(handover=handover))
@@ -224,16 +238,17 @@ class Model:
         return state._replace(generations=(*state.generations, opening))
 
     def _check_liveness(self, state: State) -> None:
-        """Everyone together always resumes, also without the witness that may lose its disk.
-        With three witnesses, so do the sound coordinators alone; with five, also without that one.
+        """Everyone together always resumes, also without the first rack if it has under half of
+        the witnesses. So then do the sound coordinators alone, and if that rack is under a quarter,
+        also without it.
         """
-        if self.single or self.changes:
+        if self.single or self.all_old or self.changes:
             return self._check_some_roster_opens(state)
         everyone, witnesses = tuple(range(self.coordinators)), tuple(range(self.witnesses))
-        sound = everyone[self.coordinators // 2 :]
-        cases = [(everyone, witnesses), (everyone, witnesses[1:])]
-        cases += [(sound, witnesses)] * (self.witnesses >= 3)
-        cases += [(sound, witnesses[1:])] * (self.witnesses >= 5)
+        sound, rest = everyone[self.coordinators // 2 :], witnesses[self.rack :]
+        cases = [(everyone, witnesses)]
+        cases += [(everyone, rest), (sound, witnesses)] * (self.witnesses > 2 * self.rack)
+        cases += [(sound, rest)] * (self.witnesses > 4 * self.rack)
         for present, asked in cases:
             hearings = list(self._possible_testimonies(state, asked))
             for disks, heard in product(self._possible_disks(state, present), hearings):
@@ -253,11 +268,11 @@ class Model:
 
     def _possible_testimonies(self, state: State, asked: tuple[int, ...]) -> Iterator[Heard]:
         olds = {BLANK, *(Testimony("", False, head.generation, head) for head in state.committed())}
-        choices = [{state.witnesses[who], *(() if who or self.single else olds)} for who in asked]
+        choices = [{state.witnesses[w], *(olds if w in self.unsound else ())} for w in asked]
         return (tuple(zip(asked, heard, strict=True)) for heard in product(*choices))
 
     def _possible_disks(self, state: State, present: tuple[int, ...]) -> Iterator[Disks]:
-        faulty = max(self.coordinators // 2, self.single)
+        faulty = self.coordinators if self.all_old else max(self.coordinators // 2, self.single)
         olds = {WIPED, AS_INIT_MADE_IT, *(Disk(h, 0, h.generation) for h in state.committed())}
         if self.single and self.changes:  # with new witnesses as well, that is a new cluster
             olds.remove(AS_INIT_MADE_IT)
@@ -323,9 +338,9 @@ def _testify(state: State, who: int, said: Testimony) -> State:
     return state._replace(witnesses=_put(state.witnesses, who, said))
 
 
-def _restart_first_witness(state: State, said: Testimony) -> State:
-    generations = tuple(one._replace(knows_first_witness=False) for one in state.generations)
-    return _testify(state, 0, said)._replace(generations=generations)
+def _restart_witness(state: State, who: int, said: Testimony) -> State:
+    generations = tuple(one._replace(knows=one.knows - {who}) for one in state.generations)
+    return _testify(state, who, said)._replace(generations=generations)
 
 
 def _put(items: tuple, place: int, item: object) -> tuple:

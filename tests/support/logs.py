@@ -22,6 +22,7 @@ from carousel.consensus.frames import GENESIS, Head
 from carousel.consensus.history import piece_together
 from carousel.consensus.interface import BACKUP_PATH, Checkpoint, Entry, Lost, Restored, Term
 from carousel.consensus.open import bootstrap, open_log
+from carousel.consensus.peers import Peers, poll
 from carousel.net import http
 from carousel.waits import first
 from tests.support.sites import make_site, until
@@ -250,6 +251,12 @@ async def carousel(site: Site, *words: object) -> dict:
     result = await asyncio.to_thread(CliRunner().invoke, app, arguments, catch_exceptions=False)
     assert result.exit_code == 0, result.output
     return json.loads(result.stdout)
+
+
+async def answering(cluster: Rig, names: list[str]) -> None:
+    async with Peers(cluster.site) as peers, asyncio.timeout(PATIENCE_S):
+        while (await poll(names, lambda name: peers.ask(name, witness.Ask())))[1]:
+            await asyncio.sleep(0.05)
 
 
 def cast(cluster: Rig) -> tuple[list[str], list[str], list[str]]:

@@ -122,10 +122,17 @@ def _forgotten(report: "Report") -> str:
 
     redos = report.forgotten_redos
     names = ", ".join(redos) + ", and perhaps earlier ones" * (len(redos) >= KEPT_REDOS)
-    return bool(redos) * f"\nThese redos are forgotten: {names}." + report.holds_campaigns * (
-        "\nCampaigns whose outputs were redone since are held, and `status` names them. Give the "
-        "redos again, and then `resume` each campaign."
-    )
+    text = bool(redos) * f"\nThese redos are forgotten: {names}."
+    if not report.redos_known:
+        text += (
+            "\nToo few witnesses can tell what was redone since. Unless more can at the next "
+            "start, every campaign is held."
+        )
+    elif report.holds_campaigns:
+        text += "\nCampaigns whose outputs were redone since are held, and `status` names them."
+    else:
+        return text
+    return f"{text} Give the redos again, and then `resume` each campaign."
 
 
 def replace_coordinator(

@@ -6,7 +6,8 @@ seed       the whole log, as it stood when this coordinator last started or was 
 live/      what has been written since: etcd's data, or the local log's segments
 damaged/   a seed and a live/ that could not be read to their end, until a member serves again
 unsealed   left by a restore of which too few witnesses have heard
-unheard-*  where the log ended when a single coordinator first started without that witness
+unheard-*  where the log ended when a single coordinator first started without that witness,
+           if the others could not vouch for the log
 blobs/     bulk files
 probe      written to time the disk
 """
@@ -67,12 +68,12 @@ class Folder:
             self._unsealed.unlink(missing_ok=True)
 
     def unheard_since(self, witness: str, head: Head) -> Head | None:
-        """Unless that was in another generation than `head`'s."""
+        """Unless the log with this head has been restored since."""
         try:
             since = msgspec.json.decode(self._unheard(witness).read_bytes(), type=Head)
         except (FileNotFoundError, msgspec.DecodeError):
             return None
-        return since if since.generation == head.generation else None
+        return since if since.generation >= head.origin else None
 
     def record_unheard(self, witness: str, head: Head) -> None:
         if not self.unheard_since(witness, head):

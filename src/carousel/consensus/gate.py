@@ -16,7 +16,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from carousel.consensus import marks, member, room, rules, versions
+from carousel.consensus import forgotten, marks, member, room, rules, versions
 from carousel.consensus.calls import procedure
 from carousel.consensus.folder import Folder
 from carousel.consensus.frames import GENESIS, Head
@@ -163,9 +163,13 @@ class Gate:
         roster = self._peers.roster
         disks = rules.without_overtaken({name: one.disk for name, one in present.items()})
         best = disks[rules.freshest(disks)].head
-        heard = await self._peers.testimonies(best) if len(disks) >= roster.majority else {}
-        if heard and best is None:  # no log names the former witnesses, if there are any
-            heard |= await self._peers.bystanders()
+        heard, others = await self._hear(best, len(disks))
+        # Bystanders may be the witnesses of another cluster.toml, under which the log went on.
+        heard |= {
+            name: said
+            for name, said in others.items()
+            if best is None or (said.mark and best < said.mark)
+        }
         self._await_turn(present, disks, heard)
         history = await first(self._secure(), self._unless_invited())
 
@@ -174,6 +178,7 @@ class Gate:
         # After the seal, no earlier leader can acknowledge an entry past the mark that is read.
         number = rules.next_generation(disks.values(), heard.values())
         heard = await self._seal(number, disks, heard)
+        history = forgotten.settled(history, roster, others | heard)
         generation = Generation(number, secrets.token_hex(8))
 
         async def invite(name: str) -> None:
@@ -190,6 +195,17 @@ class Gate:
         head = roster.stamp(replace(old, generation=number, epoch=epoch, origin=origin))
         log.info("forming the cluster", extra={"generation": number, "sequence": head.sequence})
         return Ticket(generation, history=History(history.base, history.links, head))
+
+    async def _hear(
+        self, best: Head | None, present: int
+    ) -> tuple[dict[str, Testimony], dict[str, Testimony]]:
+        """Ask the witnesses. Ask the bystanders too, unless all are here with a log that served."""
+        peers = self._peers
+        if present < peers.roster.majority:
+            return {}, {}
+        if best and best.generation != best.origin and present == len(peers.roster.coordinators):
+            return await peers.testimonies(best), {}
+        return await asyncio.gather(peers.testimonies(best), peers.bystanders())
 
     async def _seal(
         self, number: int, disks: dict[str, Disk], heard: dict[str, Testimony]

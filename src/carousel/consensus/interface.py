@@ -44,6 +44,8 @@ class Restored(msgspec.Struct, array_like=True):
     # For some of those, as in `Entry`. A backup that has reached the total has lost no such entry.
     redone_totals: dict[int, int] = {}
     at: float = 0  # releases up to 0.3.0 recorded no time
+    # The generation and origin of the backup's head, while `redone` awaits the witnesses' word.
+    unvouched: tuple[int, int] | None = None
 
 
 class Lost(Exception):

@@ -3,8 +3,9 @@
 import asyncio
 import logging
 import os
+import secrets
 import threading
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -14,7 +15,7 @@ from msgspec.structs import replace
 
 from carousel import files
 from carousel.config import Site
-from carousel.consensus import backup, frames, lone_marks, room, rules
+from carousel.consensus import backup, forgotten, frames, lone_marks, room, rules
 from carousel.consensus.blobs import BlobStore
 from carousel.consensus.calls import Scribe
 from carousel.consensus.folder import Folder
@@ -93,12 +94,28 @@ class LocalLog:
             self._condemn(error)
             await asyncio.Future()
 
-    async def _hear_witnesses(self, history: History, seal: int = 0) -> dict[str, Testimony]:
+    async def _seal(self, history: History) -> tuple[int, dict[str, Testimony]]:
+        """Take a new generation, so that no other copy of this folder can acknowledge an entry.
+
+        Two copies that start together may ask for the same. It goes to the one that most of the
+        witnesses heard first.
+        """
+        heard, roster = await self._hear_witnesses(history), self._peers.roster
+        while True:
+            number = rules.next_generation([rules.Disk(history.head)], heard.values())
+            heard = await self._hear_witnesses(history, number, sealer := secrets.token_hex(8))
+            own = {name for name, it in heard.items() if (it.sealed, it.sealer) == (number, sealer)}
+            if len(own & {*roster.witnesses}) >= roster.answers_needed:
+                return number, heard
+
+    async def _hear_witnesses(
+        self, history: History, seal: int = 0, sealer: str = ""
+    ) -> dict[str, Testimony]:
         """Waits until enough witnesses have answered, and have found no fault with this log."""
         roster, usual = self._peers.roster, self._obstacle
         head = None if history.head == EMPTY else history.head
         while True:
-            heard = await self._peers.testimonies(head, seal)
+            heard = await self._peers.testimonies(head, seal, sealer)
             if head is None:  # no log names the former witnesses, if there are any
                 heard |= await self._peers.bystanders()
             await self._check(history, heard)
@@ -124,12 +141,9 @@ class LocalLog:
         if self._term:
             await self._term.resign()
         found = await in_thread(self._segments.read)
-        heard = await self._hear_witnesses(found)
-        if found.head.sequence and found.head != self._peers.roster.stamp(found.head):
-            # The log passes to another roster in a new generation, as it does with etcd.
-            seal = rules.next_generation([rules.Disk(found.head)], heard.values())
-            heard = await self._hear_witnesses(found, seal)
-        history = await self._open(heard)
+        generation, heard = await self._seal(found)
+        others = await self._peers.bystanders() if forgotten.is_unsettled(found) else {}
+        history = await self._open(partial(self._begin, generation, heard, others))
         if history.base and history.base_sequence > after:
             await self.blobs.secure(history.base.checkpoint.blobs, history.base_sequence)
             yield history.base.checkpoint
@@ -141,16 +155,17 @@ class LocalLog:
         marks = lone_marks.LoneMarks(self._peers, self._folder, history.head)
         self._term = _LocalTerm(history, self.blobs, self._segments, self._folder.path, marks)
         witnesses = self._peers.roster.witnesses
-        self._terms.put_nowait((self._term, {n: None if n in heard else found for n in witnesses}))
+        unchecked = {name: None if name in heard else history for name in witnesses}
+        self._terms.put_nowait((self._term, unchecked))
         yield self._term
 
-    async def _open(self, heard: dict[str, Testimony]) -> History:
+    async def _open(self, begin: Callable[[], History]) -> History:
         usual = self._obstacle
         try:
             while True:
                 try:
                     with room.writing(self._folder.path):
-                        return await in_thread(partial(self._begin, heard))
+                        return await in_thread(begin)
                 except room.DiskFull as error:
                     if self._obstacle == usual:
                         log.error("waiting for %s", error)
@@ -160,18 +175,25 @@ class LocalLog:
         finally:
             self._obstacle = usual
 
-    def _begin(self, heard: dict[str, Testimony]) -> History:
-        history = self._segments.open(self._peers.roster, [*heard.values()])
+    def _begin(
+        self, generation: int, heard: dict[str, Testimony], others: dict[str, Testimony]
+    ) -> History:
+        roster = self._peers.roster
+        history = self._segments.open(roster, generation, others | heard)
         for name in heard:
             self._folder.record_heard(name)
-        for name in {*self._peers.roster.witnesses} - {*heard}:
-            self._folder.record_unheard(name, history.head)
+        if not rules.vouch(roster, {n: heard[n] for n in roster.witnesses if n in heard}):
+            for name in {*roster.witnesses} - {*heard}:
+                self._folder.record_unheard(name, history.head)
         return history
 
     async def _history(self) -> History:
-        if not self._term or self._term.over:
-            raise Unavailable(f"{self._name} is waiting for {self._obstacle}")
-        return await in_thread(self._segments.read)
+        """A backup needs no witness, but none is given of a log that one has found fault with."""
+        if self._running.is_set():
+            history = await in_thread(self._segments.read)
+            if history.head != EMPTY:
+                return history
+        raise Unavailable(f"{self._name} is waiting for {self._obstacle}")
 
 
 class _LocalTerm(BaseTerm):
@@ -218,20 +240,16 @@ class _Segments:
         self._path = folder.seed
         self._closed: dict[Path, int] = {}  # with the last sequence number in each
 
-    def open(self, roster: rules.Roster, heard: list[Testimony]) -> History:
+    def open(self, roster: rules.Roster, generation: int, heard: dict[str, Testimony]) -> History:
         """Begin a term, whose epoch is on the disk before anyone hears of it."""
         with self._trimming, self._writing:
             found = self._read()
-            history = found.histories[-1]
-            # A seal with no mark is that of a restore which was never started, and so is dropped.
-            generation = history.head.generation
-            sealed = max((said.sealed for said in heard), default=0)
-            changed = history.head.sequence and history.head != roster.stamp(history.head)
-            if sealed > generation or changed:
-                generation = max(sealed, generation) + 1
-            epoch = max(found.epoch, rules.last_epoch((), heard)) + 1
-            head = roster.stamp(replace(history.head, generation=generation, epoch=epoch))
-            seed = [*found.frames(), frames.encode_head(head)]
+            history = forgotten.settled(found.histories[-1], roster, heard)
+            old, epoch = history.head, max(found.epoch, rules.last_epoch((), heard.values())) + 1
+            origin = old.origin or old.generation
+            head = roster.stamp(replace(old, generation=generation, epoch=epoch, origin=origin))
+            kept = found if history is found.histories[-1] else history
+            seed = [*kept.frames(), frames.encode_head(head)]
             # The log is written anew before the old files go.
             room.require(self._folder.path, ROOM_BYTES + sum(map(len, seed)))
             self._folder.settle(seed)

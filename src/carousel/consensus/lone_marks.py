@@ -1,7 +1,7 @@
 """A single coordinator's marks on the witnesses, by which an old copy of its disk is told.
 
 As with several coordinators, an entry counts once half of the witnesses have its mark. A start
-hears so many that one of them must have it.
+hears so many that one of them must have it, and seals them against any copy that still runs.
 """
 
 import asyncio
@@ -23,15 +23,22 @@ class OldDisk(Exception):
 
 
 def check(history: History, folder: Folder, name: str, said: Testimony) -> None:
-    """A restore starts a new generation, which the marks of earlier ones do not bind. It blocks."""
+    """Raise OldDisk if this witness has a mark that the log lacks. It blocks.
+
+    A mark of an earlier generation binds only if the start that ended it could not vouch for the
+    log. Otherwise it is of an entry that was never acknowledged, or that a restore gave up.
+    """
     head, mark = history.head, said.mark
-    if mark is None or mark.generation < head.generation:
+    unheard_since = folder.unheard_since(name, head)
+    if mark is None or mark.generation < (head.origin if unheard_since else head.generation):
         return
-    if mark.generation > head.generation:
-        seen = "a log that has been restored or formed anew since"
+    if mark.origin > head.generation:
+        seen = "a log that has been restored since"
     elif mark.sequence > head.sequence:
         seen = f"entry {mark.sequence:,}"
-    elif _is_foreign(mark, history, folder.unheard_since(name, head)):
+    elif mark.generation > head.generation:
+        seen = "a later start"
+    elif _is_foreign(mark, history, unheard_since):
         seen = f"another entry {mark.sequence:,}"
     else:
         return
@@ -52,7 +59,7 @@ def _is_foreign(mark: Head, history: History, unheard_since: Head | None) -> boo
 class LoneMarks:
     def __init__(self, peers: Peers, folder: Folder, head: Head) -> None:
         self._peers, self._folder = peers, folder
-        self._marks = Marks(peers, head, lambda: asyncio.sleep(0))  # it has no rival to ask about
+        self._marks = Marks(peers, head, lambda: asyncio.sleep(0))  # it has no majority to ask
         self._moved_at = time.monotonic()
 
     def obstacle(self) -> str | None:

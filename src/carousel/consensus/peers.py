@@ -1,6 +1,7 @@
 """How a coordinator reaches the others and the witnesses, and what it tells them of itself."""
 
 import asyncio
+import dataclasses
 import errno
 from collections.abc import Awaitable, Callable, Iterable
 from enum import StrEnum
@@ -10,12 +11,13 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
-from carousel.config import Site
+from carousel.config import Cluster, Site
 from carousel.consensus import rules, witness
 from carousel.consensus.frames import Head
 from carousel.consensus.interface import ROUTES_PREFIX
 from carousel.consensus.rules import Disk, Roster
 from carousel.consensus.witness import Ask, Handover, Testimony
+from carousel.core.peers import racks
 from carousel.errors import CarouselError, Unavailable, VersionMismatch
 from carousel.files import FORMAT
 from carousel.net import fair_clock, http
@@ -66,8 +68,9 @@ class Peers:
 
     def __init__(self, site: Site) -> None:
         self.site = site
-        names = [node.name for node in site.cluster.coordinator]
-        self.roster = Roster(names, site.cluster.witnesses, site.cluster.gone_witnesses or ())
+        cluster = self._written = site.cluster
+        names, gone = [node.name for node in cluster.coordinator], cluster.gone_witnesses or ()
+        self.roster = Roster(names, cluster.witnesses, gone, _domains(cluster))
         self.marked_generation = 0  # the last in which this coordinator has had enough marks
         self.incarnations: dict[str, str] = {}  # of the witnesses, as each last answered
         self.unreached: list[str] = []  # the witnesses that it lacks for a mark, if it lacks any
@@ -91,16 +94,18 @@ class Peers:
         return self.site.url(self.site.coordinator(name))
 
     def reload(self) -> None:
-        """Take up new addresses from cluster.toml, so that a replacement needs no restart here.
+        """Take up new addresses and racks from cluster.toml, so that they need no restart here.
 
         The whole process shares the one Site, and so learns them too.
         """
         written, cluster = self.site.reread(), self.site.cluster
-        witnesses = {it.name: it for it in written.storage if it.name in self.roster.witnesses}
+        if written is self._written:
+            return
+        self._written = written
+        self.roster = dataclasses.replace(self.roster, domains=_domains(written))
+        moved = {node.name: node for node in written.storage}
         storage = [
-            replace(node, host=new.host, port=new.port)
-            if (new := witnesses.get(node.name))
-            else node
+            replace(node, host=new.host, port=new.port) if (new := moved.get(node.name)) else node
             for node in cluster.storage
         ]
         self.site.cluster = replace(cluster, storage=storage)
@@ -125,14 +130,17 @@ class Peers:
             self.unreached = silent * (len(answers) < self.roster.marks_needed)
             await asyncio.sleep(RETOUCH_S if self.unreached else TOUCH_S)
 
-    async def testimonies(self, head: Head | None = None, seal: int = 0) -> dict[str, Testimony]:
+    async def testimonies(
+        self, head: Head | None = None, seal: int = 0, sealer: str = ""
+    ) -> dict[str, Testimony]:
         """Asks the witnesses, and those that the log with this head had if they were others. With
         a seal, the latter also learn that the log is leaving them.
         """
         former = rules.former_witnesses(self.roster, head)
         handover = rules.handover(self.roster, head, seal) if head and seal else None
-        parting = Ask(seal, handover=handover)
-        asks = dict.fromkeys(self.roster.witnesses, Ask(seal)) | dict.fromkeys(former, parting)
+        ask = Ask(seal, sealer=sealer)
+        parting = replace(ask, handover=handover)
+        asks = dict.fromkeys(self.roster.witnesses, ask) | dict.fromkeys(former, parting)
         answers, _ = await poll(asks, lambda name: self.ask(name, asks[name]))
         return answers
 
@@ -154,6 +162,7 @@ class Peers:
                 told[name] = generation
 
         while True:
+            self.reload()  # also for the witnesses' sake, since both kinds of log run this
             await poll(self._bystanders(), tell)
             await asyncio.sleep(RETOUCH_S)
 
@@ -177,6 +186,11 @@ class Peers:
             raise http.explain(url, error) from None
         except msgspec.DecodeError as error:
             raise VersionMismatch(f"{url} answered in an unknown form: {error}") from None
+
+
+def _domains(cluster: Cluster) -> dict[str, str]:
+    places = [racks.Place(node.name, node.host, node.rack or "") for node in cluster.storage]
+    return {place.name: it for place, it in zip(places, racks.domains(places)[1], strict=True)}
 
 
 async def poll(

@@ -13,13 +13,14 @@ from msgspec.structs import replace
 
 from carousel import files
 from carousel.config import Site
-from carousel.consensus import backup, frames, rules
+from carousel.consensus import backup, forgotten, frames, rules
 from carousel.consensus.folder import Folder
 from carousel.consensus.frames import Head
 from carousel.consensus.history import History
-from carousel.consensus.interface import ANY_CAMPAIGN, Restored
+from carousel.consensus.interface import Restored
 from carousel.consensus.peers import Peers, poll
 from carousel.consensus.rules import Unsealed
+from carousel.consensus.witness import Testimony
 from carousel.errors import Conflict, Corrupt
 from carousel.protocol.base import EPOCH_SHIFT
 from carousel.waits import in_thread
@@ -41,6 +42,7 @@ class Report(msgspec.Struct):
     epoch: int  # of the first leader to come
     forgotten_redos: list[str] = []  # as far as they are known, and the last few only
     holds_campaigns: bool = False  # those whose outputs were redone since, by these or by others
+    redos_known: bool = True  # if not, all are held, unless the witnesses can tell at the start
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,6 +52,7 @@ class _Evidence:
     floor: int  # above every generation that is known to have begun
     epoch: int  # the greatest that is known
     knew: int  # the generation that an earlier restore, never started, was meant to replace
+    heard: dict[str, Testimony]
 
 
 async def restore(
@@ -60,7 +63,7 @@ async def restore(
     with files.locked(folder.path):
         manifest, history = await in_thread(lambda: backup.read(site, path))
         async with Peers(site) as peers:
-            known = await _evidence(peers, folder)
+            known = await _evidence(peers, folder, history.head)
             heads = [history.head, *known.heads]
             age_minutes = max(0, int(time.time() - manifest.taken_at) // 60)
             epoch = max(known.epoch, history.head.epoch)
@@ -76,28 +79,26 @@ async def restore(
             redos = (known.mark or max(heads)).redos
             names = (one[1] for one in redos if one not in history.head.redos)
             report.forgotten_redos = list(dict.fromkeys(names))
-            redone = _redone([known.mark] if known.mark else heads, history.head)
-            end = history.head.origin, manifest.sequence
-            since = [one.campaign for one in redone if (one.origin, one.sequence) > end]
-            report.holds_campaigns = bool(since)
-            # A restore under 0.2.0 numbered entries anew, so the backup's totals decide on these.
-            since += [one.campaign for one in redone if one.total and one.campaign not in since]
-            if dry_run:
-                return report
+            redone = forgotten.redone_in([known.mark] if known.mark else heads, history.head)
+            report.holds_campaigns = bool(forgotten.since(redone, history.head))
             generation = max(known.floor, history.head.generation) + 1 + skip
             # The clock puts it after the earlier restores that nobody in reach knows of.
             generation = max(generation, int(time.time() * 1_000))
             sequence, roster = manifest.sequence + 1, peers.roster
-            lossless = exact and not lost_entries
-            restored = Restored(
-                sequence, epoch + 1, keeps_shares=False, lossless=lossless, redone=since
+            report.redos_known = _shows_redos(roster, known, history.head, generation)
+            if dry_run:
+                return report
+            head = Head(
+                generation, epoch, sequence, b"", "", generation, history.head.redos, redone
             )
-            restored.redone_totals = {one.campaign: one.total for one in redone if one.total}
-            restored.at = time.time()
+            restored = Restored(sequence, epoch + 1, keeps_shares=False, at=time.time())
+            restored.lossless = exact and not lost_entries
+            if not (known.mark and report.redos_known):
+                restored.unvouched = history.head.generation, history.head.origin
+            held = redone if report.redos_known else (*redone, forgotten.unknown(head))
+            restored = forgotten.holding(restored, held, history.head)
             link = frames.encode_link(history.head.digest, restored)
-            digest = frames.digest_of(link)
-            head = Head(generation, epoch, sequence, digest, roster.digest, generation)
-            head = roster.stamp(replace(head, redos=history.head.redos, redone=redone))
+            head = roster.stamp(replace(head, digest=frames.digest_of(link)))
             seed = History(history.base, [*history.links, link], head)
             note = Unsealed(generation, max(known.knew, max(heads).generation), time.time())
             await in_thread(lambda: _plant(site, folder, path, seed, note))
@@ -107,15 +108,11 @@ async def restore(
     return report
 
 
-def _redone(heads: list[Head], saved: Head) -> tuple[frames.Redone, ...]:
-    """Gather what these heads say of redos. Entries that 0.2.0 appended after the backup say
-    nothing, so any campaign may have been redone.
-    """
-    known, last = [one for head in heads for one in head.redone or ()], max(heads)
-    if last.redone is None and last.digest != saved.digest:
-        sequence = max(last.sequence, saved.sequence) + 1
-        known.append(frames.Redone(last.origin, sequence, ANY_CAMPAIGN))
-    return frames.latest_redone(known)
+def _shows_redos(roster: rules.Roster, known: _Evidence, saved: Head, generation: int) -> bool:
+    """A cluster with no witnesses believes the log on its disk, as it does at any start."""
+    if not roster.witnesses:
+        return any(saved <= head and head.generation != head.origin for head in known.heads)
+    return forgotten.can_tell(roster, known.heard, saved, generation)
 
 
 def _descends(mark: Head, saved: Head) -> bool:
@@ -127,7 +124,7 @@ def _descends(mark: Head, saved: Head) -> bool:
     return 0 < mark.origin <= saved.generation < mark.generation and saved.sequence < mark.sequence
 
 
-async def _evidence(peers: Peers, folder: Folder) -> _Evidence:
+async def _evidence(peers: Peers, folder: Folder, saved: Head) -> _Evidence:
     standings, _ = await poll(peers.roster.coordinators, peers.standing)
     if running := sorted(name for name, one in standings.items() if one.generation):
         raise Conflict(f"{', '.join(running)} must be stopped before a restore")
@@ -150,6 +147,7 @@ async def _evidence(peers: Peers, folder: Folder) -> _Evidence:
     vouched = (
         mark is not None
         and (several or mark.witnesses is not None)  # up to 0.3.0, one alone needed a single mark
+        and not forgotten.is_behind(mark, saved)
         and mark.roster == peers.roster.digest
         and rules.vouch(peers.roster, heard)
         and all(said.sealed <= max(mark.generation, planted) for said in testimonies)
@@ -160,6 +158,7 @@ async def _evidence(peers: Peers, folder: Folder) -> _Evidence:
         floor,
         rules.last_epoch(disks, testimonies),
         max((disk.unsealed.knew for disk in disks if disk.unsealed), default=0),
+        heard | others,
     )
 
 

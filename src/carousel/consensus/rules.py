@@ -1,13 +1,15 @@
 """When coordinators that have no etcd cluster may form one, and from whose log. No I/O.
 
 An acknowledged entry is on a majority of the coordinators, and its head is on `marks_needed`
-witnesses. Any minority of the coordinators, and any one witness, may since have lost its disk
-or gone back to an old one without knowing. A log passes to other coordinators or witnesses only
-once so many of its own witnesses know of it that every later start under the old names meets one.
+witnesses. Any minority of the coordinators, and the witnesses of any one failure domain, may since
+have lost their disks or gone back to old ones without knowing. A log passes to other coordinators
+or witnesses only once so many of its own witnesses know of it that every later start under the old
+names meets one.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from hashlib import sha256
 
@@ -43,6 +45,7 @@ class Roster:
     coordinators: Sequence[str]
     witnesses: Sequence[str]
     gone: Sequence[str] = ()  # former witnesses that the operator says are not to be waited for
+    domains: Mapping[str, str] = field(default_factory=dict)  # by default, each witness is one
 
     @cached_property
     def digest(self) -> str:
@@ -60,12 +63,8 @@ class Roster:
 
     @property
     def answers_needed(self) -> int:
-        """How many witnesses a start must hear. A single coordinator has no other to show that its
-        disk is old, so it must hear one of those that have its last mark.
-        """
-        if len(self.coordinators) > 1 or not self.witnesses:
-            return self.marks_needed
-        return len(self.witnesses) - self.marks_needed + 1
+        """How many witnesses a start must hear, so that one of them has had the last mark."""
+        return len(self.witnesses) - self.marks_needed + 1 if self.witnesses else 0
 
     def stamp(self, head: Head) -> Head:
         """Returns the head as that of a log which these coordinators and witnesses keep."""
@@ -181,7 +180,7 @@ def obstacle(
         return lack
     testimonies = {name: said for name, said in testimonies.items() if name in roster.witnesses}
     if best.head is None:
-        return _first_start(roster, best, absent, silent, len(testimonies))
+        return _first_start(best, absent)
     if not absent:
         return None
     if best.head.roster != roster.digest:
@@ -222,7 +221,10 @@ def witnesses_obstacle(
             )
     silent = [name for name in roster.witnesses if name not in testimonies]
     if len(roster.witnesses) - len(silent) < roster.answers_needed:
-        return f"{roster.answers_needed} of the witnesses ({_names(silent)} not answering)"
+        return (
+            f"{roster.answers_needed} of the witnesses ({_names(silent)} not answering): start "
+            "them, or move any that are lost for good from `witnesses` to `gone_witnesses`"
+        )
     if head and (former := former_witnesses(roster, head)):
         old = Roster(roster.coordinators, former)
         # Coordinators that are left out keep their old logs, and may even be running.
@@ -237,19 +239,21 @@ def witnesses_obstacle(
 
 
 def vouch(roster: Roster, testimonies: Mapping[str, Testimony]) -> bool:
-    """Whether every acknowledged mark must be on one of these witnesses."""
+    """Whether every acknowledged mark must be on one of these witnesses. Those of one domain that
+    have restarted may all be on old disks.
+    """
     silent = len(roster.witnesses) - len(testimonies)
     blank = sum(said.mark is None for said in testimonies.values())
-    restarted = any(not said.current for said in testimonies.values())
-    return silent + max(blank, restarted) < roster.marks_needed
+    restarted = Counter(
+        roster.domains.get(name, name) for name, said in testimonies.items() if not said.current
+    )
+    return silent + max([blank, *restarted.values()]) < roster.marks_needed
 
 
-def _first_start(roster: Roster, best: Disk, absent: str, silent: str, heard: int) -> str | None:
+def _first_start(best: Disk, absent: str) -> str | None:
     """A founder's marker proves nothing alone, since it may be on an old copy of a disk."""
     if absent:
         return f"{absent}: no log is here, and a first start needs every coordinator"
-    if silent and len(roster.witnesses) - heard >= roster.marks_needed:
-        return f"the witnesses {silent}, to show that this is the cluster's first start"
     if not best.founder:
         return (
             "`carousel restore`: no coordinator has a log or a data folder made by `init`. At a "

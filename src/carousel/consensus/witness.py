@@ -41,6 +41,7 @@ class Ask(msgspec.Struct, array_like=True):
     # This keeps a late message from passing for news with a witness that has lost its disk.
     incarnation: str = ""
     handover: Handover | None = None
+    sealer: str = ""  # drawn by one who must know whether the seal is its own
 
 
 class Testimony(msgspec.Struct, array_like=True, frozen=True):
@@ -49,6 +50,7 @@ class Testimony(msgspec.Struct, array_like=True, frozen=True):
     sealed: int
     mark: Head | None
     handover: Handover | None = None
+    sealer: str = ""  # of the first to ask for `sealed`, unless it has restarted since
 
 
 class _Slot(msgspec.Struct, array_like=True):
@@ -61,6 +63,8 @@ class _Slot(msgspec.Struct, array_like=True):
 def hear(known: Testimony, ask: Ask) -> Testimony:
     """What a witness knows after a request. It answers with that, once it is on its disk."""
     sealed, mark = max(known.sealed, ask.seal), ask.mark
+    if sealed > known.sealed:
+        known = replace(known, sealer=ask.sealer)
     new, old = ask.handover, known.handover
     if new and (old is None or new.generation > old.generation):
         known = replace(known, handover=new)

@@ -299,17 +299,25 @@ def _unspread_witnesses(status: Status, witnesses: list[str]) -> list[Alarm]:
 
 
 def _keep_needed_witnesses(status: Status, witnesses: list[str]) -> None:
-    """A node is not `drained` while the cluster would stand fewer faults than its storage does."""
+    """A node is not `drained` while the cluster would stand fewer faults than its storage does.
+
+    A start needs more witnesses than a commit, so it is the start that counts.
+    """
+    needed = Roster([], witnesses).answers_needed
+    cure = "changed `witnesses` in cluster.toml, and restarted all the coordinators together"
+    lost = [x.name for x in status.storage if x.state == "destroyed" and x.name in witnesses]
+    if len(witnesses) - len(lost) < needed:
+        message = (
+            "is destroyed, but is needed as a witness. The coordinators cannot start again until "
+            f"you have put it in `gone_witnesses`, {cure}"
+        )
+        status.add_alarms(Alarm("witness_needed", name, f"{name} {message}") for name in lost)
     leaving = {x.name for x in status.storage if x.state != "up"}
-    spare_witnesses = len({*witnesses} - leaving) - Roster([], witnesses).marks_needed
     spare_nodes = len(status.storage) - len(leaving) - 2  # an output needs two
-    if spare_witnesses >= max(0, min(1, spare_nodes)):
+    if len({*witnesses} - leaving) - needed >= max(0, min(1, spare_nodes)):
         return
     for node in status.storage:
         if node.state == "drained" and node.name in witnesses:
             node.state = "draining"
-            message = (
-                f"{node.name} is empty, but is needed as a witness. Keep it running until you have "
-                "changed `witnesses` in cluster.toml, and restarted all the coordinators together"
-            )
-            status.add_alarms([Alarm("witness_needed", node.name, message)])
+            message = f"is empty, but is needed as a witness. Keep it running until you have {cure}"
+            status.add_alarms([Alarm("witness_needed", node.name, f"{node.name} {message}")])

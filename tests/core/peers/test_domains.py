@@ -35,6 +35,10 @@ def node(number: int, host: str, rack: str = "", **facts) -> Node:
         ([node(1, "a"), node(2, "b", draining=True)], "storage node", "s1 s2"),
         ([node(1, "a"), node(2, "b", takes_outputs=False)], "storage node", "s1 s2"),
         ([node(1, "a"), Node(2, "s2")], "storage node", "s1 s2"),
+        ([node(1, "a"), node(2, "b"), node(3, "a", "x")], "rack", "x b x"),
+        ([node(1, "a", "x"), node(2, "b", "y"), node(3, "a", "z")], "rack", "x y x"),
+        ([node(1, "a", "x"), node(2, "b", "y"), node(3, "a", "y")], "host", "a b a"),
+        ([node(1, "a", "x"), node(2, "a", "y")], "rack", "x y"),
     ],
 )
 def test_the_domains_are_the_largest_groups_of_which_there_are_two(nodes, level, drawn):

@@ -1,18 +1,15 @@
 """Failure domains: the groups of storage nodes that may not hold both copies of one output.
 
-The domains are the racks. If all nodes stand in one rack they are the hosts, and on one host each
-node is a domain. A node that is away or full still counts, so an outage never weakens the rule.
+`racks` draws them. A node that is away or full still counts, so an outage never weakens the rule.
 """
 
 from collections.abc import Collection, Iterable, Sequence
-from typing import Literal
 from urllib.parse import urlsplit
 
 from carousel.core.catalog.node import Node
+from carousel.core.peers import racks
 from carousel.core.peers.node import LiveNode
 from carousel.protocol.storage import OUTPUT_COPIES
-
-Level = Literal["rack", "host", "storage node"]
 
 
 def host_of(node: Node) -> str:
@@ -30,15 +27,16 @@ def is_staying(node: Node) -> bool:
     return in_service and node.takes_outputs and bool(node.url)
 
 
-def draw(nodes: Sequence[Node], leaving: Collection[int] = ()) -> tuple[Level, list[str]]:
+def draw(nodes: Sequence[Node], leaving: Collection[int] = ()) -> tuple[racks.Level, list[str]]:
     """Return what kind of thing a domain is, and each node's domain, once `leaving` are drained."""
-    staying = [node for node in nodes if is_staying(node) and node.id not in leaving]
-    racks, hosts = {rack_of(node) for node in staying}, {host_of(node) for node in staying}
-    if len(racks) >= OUTPUT_COPIES and any(node.rack for node in staying):
-        return "rack", [rack_of(node) or node.name for node in nodes]
-    if len(hosts) >= OUTPUT_COPIES:
-        return "host", [host_of(node) or node.name for node in nodes]
-    return "storage node", [node.name for node in nodes]
+    return racks.domains(_places(nodes, leaving))
+
+
+def _places(nodes: Sequence[Node], leaving: Collection[int] = ()) -> list[racks.Place]:
+    return [
+        racks.Place(it.name, host_of(it), it.rack, is_staying(it) and it.id not in leaving)
+        for it in nodes
+    ]
 
 
 def are_enough(nodes: Iterable[LiveNode]) -> bool:

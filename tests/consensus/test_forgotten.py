@@ -1,0 +1,63 @@
+"""A restore holds the campaigns whose redos it forgets, and all of them if nothing can tell."""
+
+from pathlib import Path
+
+import pytest
+
+from carousel.consensus.interface import ANY_CAMPAIGN, Entry, Restored
+from tests.support.logs import Rig, answering, carousel, needs_etcd, started
+
+REDONE = 7
+sizes = pytest.mark.parametrize("size", [1, pytest.param(3, marks=needs_etcd)])
+
+
+async def lose_a_redo(cluster: Rig) -> Path:
+    """Return the backup. It leaves everything down, and the coordinators with no disks."""
+    path, leader = cluster.site.folder / "backup.tar", await cluster.write(3)
+    await carousel(cluster.site, "backup", path)
+    await leader.term.append(Entry(len(leader.catalog) + 1, b"redo", redone=[REDONE]))
+    await cluster.stop_all()
+    for name in cluster.coordinators:
+        cluster.wipe(name)
+    return path
+
+
+async def held(cluster: Rig) -> set[int]:
+    cluster.start(*cluster.coordinators)
+    taken = (await cluster.write(1)).taken
+    return {number for item in taken if isinstance(item, Restored) for number in item.redone}
+
+
+@sizes
+async def test_witnesses_that_start_after_the_restore_tell_of_the_redo(tmp_path, size) -> None:
+    async with started(tmp_path, size) as cluster:
+        report = await carousel(cluster.site, "restore", await lose_a_redo(cluster), "--yes")
+        cluster.start(*cluster.witnesses)
+        assert await held(cluster) == {REDONE} and not report["redos_known"]
+
+
+@sizes
+async def test_all_are_held_if_nothing_can_tell_and_by_a_second_restore_too(tmp_path, size) -> None:
+    async with started(tmp_path, size) as cluster:
+        path = await lose_a_redo(cluster)
+        for name in cluster.witnesses:
+            cluster.wipe(name)
+        cluster.start(*cluster.witnesses)
+        await answering(cluster, cluster.witnesses)
+        for _ in range(2):
+            await carousel(cluster.site, "restore", path, "--yes")
+            assert await held(cluster) == {ANY_CAMPAIGN}
+            await cluster.stop(*cluster.coordinators)
+
+
+async def test_witnesses_that_are_behind_the_backup_vouch_for_nothing(tmp_path) -> None:
+    async with started(tmp_path, 1) as cluster:
+        for name in cluster.witnesses:
+            cluster.copy_disk(name)
+        path = await lose_a_redo(cluster)
+        for name in cluster.witnesses:
+            cluster.roll_back(name)
+        cluster.start(*cluster.witnesses)
+        await answering(cluster, cluster.witnesses)
+        report = await carousel(cluster.site, "restore", path, "--yes")
+        assert not report["exact"] and await held(cluster) == {ANY_CAMPAIGN}
