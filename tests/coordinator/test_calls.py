@@ -131,6 +131,36 @@ async def test_the_next_leader_knows_what_a_scan_found(tmp_path, monkeypatch, ta
     assert msgspec.structs.replace(second, message=first.message) == first
 
 
+async def test_each_command_of_one_step_answers_its_repeat_alike_and_acts_once(tmp_path):
+    commands = [
+        *(
+            c.ChangeTasks(campaign="reco", verb=it, tasks=["0"])
+            for it in ("defer", "abandon", "retry")
+        ),
+        *(c.ChangeCampaign(campaign="reco", verb=it) for it in ("pause", "suspend", "resume")),
+        c.Amend(campaign="reco", priority=3, command=["other"]),
+        c.Limit(drives=1),
+        c.HoldCartridge(cartridge="T3"),
+        c.SetGroup(name="students"),
+        c.IssueToken(name="ann", role="owner", sha256="0" * 64),
+        c.SetOwner(campaign="reco", owner="ann"),
+        c.RevokeToken(name="ann"),
+        c.RemoveGroup(name="students"),
+        c.SetHook(name="hook", program=["true"]),
+        c.RemoveHook(name="hook"),
+        c.ChangeCampaign(campaign="reco", verb="cancel"),
+    ]
+    async with small(tmp_path) as (rig, client):
+        url, before = rig.site.url(rig.site.coordinator("c1")), len(await client.decisions())
+        for number, command in enumerate(commands):
+            tries = iter([f"{number:016}.1", f"{number:016}.2"])
+            first = await client._post_to(f"{url}/v1/commands", c.Outcome, command, tries)
+            second = await client._post_to(f"{url}/v1/commands", c.Outcome, command, tries)
+            assert second.message.endswith(f"was lost: {first.message}")
+            assert msgspec.structs.replace(second, message=first.message) == first
+        assert len(await client.decisions()) == before + len(commands)
+
+
 def test_the_oldest_answers_make_room_for_the_latest():
     known, large = people.People(), bytes(people.MAX_ANSWERS_BYTES // 2)
     for call in "abc":

@@ -15,8 +15,9 @@ from pathlib import Path
 from carousel import files
 from carousel.consensus import checked, rolls, room
 from carousel.consensus.interface import Checkpoint
-from carousel.errors import BadInput, CarouselError, Corrupt
-from carousel.streams import consume, sha256_of
+from carousel.consensus.lobby import Lobby
+from carousel.errors import BadInput, CarouselError, Corrupt, TooLarge
+from carousel.streams import consume, read_files, sha256_of
 from carousel.waits import first, in_thread
 
 log = logging.getLogger(__name__)
@@ -42,9 +43,11 @@ class BlobStore:
         self._published_at: dict[str, float] = {}  # until the log names it
         self._kept = Counter[str]()
         files.make_folder(folder)
+        self._lobby = Lobby(folder / "lobby", self._kept)
 
     def clear_scratch(self) -> None:
         shutil.rmtree(self._scratch, ignore_errors=True)
+        self._lobby.trim()
 
     def scratch(self) -> Path:
         with room.writing(self._folder):
@@ -56,6 +59,23 @@ class BlobStore:
         self._published_at[name] = time.monotonic()
         await self._keep(path, name)
         return name
+
+    def require_room(self, path: Path) -> None:
+        """What the log has yet to name may never be named, and must leave as much room free."""
+        size_bytes = path.stat().st_size
+        for name in self._published_at:
+            with suppress(FileNotFoundError):
+                size_bytes += self._place(name).stat().st_size
+        if size_bytes > shutil.disk_usage(self._folder).free:
+            raise TooLarge("the leader's disk has too little room for this list of tasks")
+
+    async def offer(self, path: Path, sender: str) -> str:
+        name = (await asyncio.to_thread(sha256_of, path)).hex()
+        await self._lobby.add(path, name, sender)
+        return name
+
+    async def find(self, name: str) -> Path | None:
+        return self.path(name) if await self.has(name) else self._lobby.path(name)
 
     def path(self, name: str) -> Path:
         path = self._place(name)
@@ -80,11 +100,16 @@ class BlobStore:
 
     async def unrolled(self, names: list[str]) -> list[str]:
         """Return every blob that these names stand for."""
-        read = {roll: await self._read(roll) for roll in rolls.among(names)}
+        read = {roll: await self.read(roll) for roll in rolls.among(names)}
         return rolls.unrolled(names, read.__getitem__)
 
-    async def _read(self, name: str) -> bytes:
+    async def read(self, name: str) -> bytes:
         """A copy that has rotted since it was last checked is noted, and replaced."""
+        if waiting := self._lobby.path(name):
+            with suppress(OSError):
+                data = await asyncio.to_thread(waiting.read_bytes)
+                if (await asyncio.to_thread(hashlib.sha256, data)).hexdigest() == name:
+                    return data
         with suppress(checked.Damaged):
             await self.obtain(name)
             return await asyncio.to_thread(checked.read, self.path(name))
@@ -93,8 +118,18 @@ class BlobStore:
 
     async def obtain(self, name: str) -> None:
         """See that a good copy is on this disk."""
-        if not await self.has(name):
+        if not await self._has_or_admits(name):
             raise Corrupt(f"{self._place(name)} is missing or damaged, and the log needs it")
+
+    async def _has_or_admits(self, name: str) -> bool:
+        """Whether a good copy is here, once any that waits in the lobby has been copied."""
+        if await self.has(name):
+            return True
+        if waiting := self._lobby.path(name):
+            with suppress(Corrupt, OSError):
+                await self.receive(name, read_files([waiting]))
+                return True
+        return False
 
     def hold(self, name: str, sequence: int) -> None:
         self._holds[name] = max(sequence, self._holds.get(name, 0))
@@ -145,6 +180,8 @@ class BlobStore:
         while True:
             await asyncio.sleep(MEND_S)
             with suppress(OSError):
+                self._lobby.trim()
+            with suppress(OSError):
                 for note in list((self._folder / checked.NOTES).iterdir()):
                     if note.name in self._good:
                         self._doubt(note.name)
@@ -179,14 +216,15 @@ class BlobStore:
         with suppress(OSError):
             checked.note(self._place(name)).unlink()
 
-    async def receive(self, name: str, chunks: AsyncIterable[bytes]) -> None:
+    async def receive(self, name: str, chunks: AsyncIterable[bytes], sender: str = "") -> None:
+        """With a `sender`, the file only waits in the lobby."""
         draft, digest = self.scratch(), hashlib.sha256()
         try:
             with room.writing(self._folder), draft.open("xb") as file:
                 await consume(chunks, digest.update, file.write)
             if digest.hexdigest() != name:
                 raise Corrupt(f"the bytes offered as bulk file {name} have another checksum")
-            await self._keep(draft, name)
+            await (self._lobby.add(draft, name, sender) if sender else self._keep(draft, name))
         finally:
             draft.unlink(missing_ok=True)
 

@@ -64,6 +64,18 @@ class Blobs(Protocol):
     async def publish(self, path: Path) -> str:
         """Take the file over, and return its name once a majority has fsynced it."""
 
+    def require_room(self, path: Path) -> None:
+        """Raise TooLarge unless the disk can spare the room for a user's file to be published."""
+
+    async def offer(self, path: Path, sender: str) -> str:
+        """Like `publish`, for a sent file. It waits in the `Lobby` until an entry names it."""
+
+    async def find(self, name: str) -> Path | None:
+        """Say where on this disk a blob is, or a file that waits. Open it at once."""
+
+    async def read(self, name: str) -> bytes:
+        """Return the checked bytes of either, from any coordinator, or raise."""
+
     def path(self, name: str) -> Path:
         """Where a blob is that was published or that `follow` named. Open it within a minute,
         and through `checked`.

@@ -2,7 +2,9 @@
 
 import asyncio
 import time
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import aiohttp
@@ -24,6 +26,8 @@ RETRY_S = 0.2
 PUSH_PATIENCE_S = 5  # for a coordinator that fails a push; one that takes bytes has no limit
 FETCH_SILENCE_S = 10
 NAMES_PER_HOLD = 50_000
+
+Give = Callable[[str], Awaitable[None]]  # gives files to the coordinator at a URL
 
 
 class Hold(msgspec.Struct):
@@ -55,20 +59,36 @@ class ReplicatedBlobs(BlobStore):
 
     async def publish(self, path: Path) -> str:
         name = await super().publish(path)
+        await self._spread_once(partial(self._have_held, Hold([name], self.sequence + 1)))
+        return name
+
+    async def offer(self, path: Path, sender: str) -> str:
+        name = await super().offer(path, sender)
+
+        async def pass_on(url: str) -> None:
+            if waiting := self._lobby.path(name):
+                with suppress(FileNotFoundError):  # its sender's later files have pushed it out
+                    await self._send(f"{url}{BLOB_PATH}{name}?sender={sender}", waiting)
+
+        with self.keeping([name]):
+            await self._spread_once(pass_on)
+        return name
+
+    async def _spread_once(self, give: Give) -> None:
         try:
-            await self._spread(Hold([name], self.sequence + 1))
+            await self._spread(give)
         except Unavailable as error:
             raise Unavailable(f"gave up waiting for {error}") from None
-        return name
 
     async def secure(self, names: Iterable[str], sequence: int) -> None:
         """Others may have dropped a blob since it was published, so they are asked again."""
         blobs = await self.gather(names, sequence)
         for first in range(0, len(blobs), NAMES_PER_HOLD):
-            await self._spread(Hold(blobs[first : first + NAMES_PER_HOLD], sequence))
+            hold = Hold(blobs[first : first + NAMES_PER_HOLD], sequence)
+            await self._spread(partial(self._have_held, hold))
 
     async def obtain(self, name: str) -> None:
-        if await self.has(name):
+        if await self._has_or_admits(name):
             return
         # Asked first, so that a paused coordinator does not hold up the fetch.
         awake, _ = await poll(self._others, self._peers.standing)
@@ -88,9 +108,9 @@ class ReplicatedBlobs(BlobStore):
             await http.check(response)
             await self.receive(name, response.content.iter_any())
 
-    async def _spread(self, hold: Hold) -> None:
+    async def _spread(self, give: Give) -> None:
         """Return once a majority has them. The other pushes carry on."""
-        pushes = [asyncio.create_task(self._push(other, hold)) for other in self._others]
+        pushes = [asyncio.create_task(self._push(other, give)) for other in self._others]
         for push in pushes:
             self._pushes.add(push)
             push.add_done_callback(self._pushes.discard)
@@ -109,18 +129,20 @@ class ReplicatedBlobs(BlobStore):
             else:
                 needed -= 1
 
-    async def _push(self, other: str, hold: Hold) -> CarouselError | None:
+    async def _push(self, other: str, give: Give) -> CarouselError | None:
         deadline = time.monotonic() + PUSH_PATIENCE_S
         while True:
-            url = self._peers.url(other)
             try:
-                for name in await self._peers.call(url + HOLD_PATH, hold, list[str], None):
-                    await self._send(url + BLOB_PATH + name, self._place(name))
+                await give(self._peers.url(other))
                 return None
             except CarouselError as error:
                 if time.monotonic() > deadline:
                     return error
             await asyncio.sleep(RETRY_S)
+
+    async def _have_held(self, hold: Hold, url: str) -> None:
+        for name in await self._peers.call(url + HOLD_PATH, hold, list[str], None):
+            await self._send(url + BLOB_PATH + name, self._place(name))
 
     async def _send(self, url: str, path: Path) -> None:
         try:
@@ -135,17 +157,17 @@ class ReplicatedBlobs(BlobStore):
     async def _hold(self, hold: Hold) -> list[str]:
         for name in hold.names:
             self.hold(name, hold.sequence)
-        return [name async for name in in_turns(hold.names) if not await self.has(name)]
+        return [name async for name in in_turns(hold.names) if not await self._has_or_admits(name)]
 
     async def _put(self, request: web.Request) -> web.Response:
+        name, sender = request.match_info["name"], request.query.get("sender", "")
         try:
-            await self.receive(request.match_info["name"], request.content.iter_any())
+            await self.receive(name, request.content.iter_any(), sender)
         except (ConnectionError, aiohttp.ClientPayloadError) as error:
             raise Unavailable(f"the sender went away: {error}") from None
         return web.Response()
 
     async def _get(self, request: web.Request) -> web.FileResponse:
-        path = self.path(request.match_info["name"])
-        if not await self.has(path.name):
+        if not (path := await self.find(request.match_info["name"])):
             raise NotFound("it has none")
         return web.FileResponse(path)

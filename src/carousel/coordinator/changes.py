@@ -44,6 +44,7 @@ from carousel.protocol.commands import (
     is_external,
 )
 from carousel.protocol.forecast import Forecast
+from carousel.streams import sha256_of
 
 
 async def _check_command(command: list[str], required_outputs: list[str], scope: Scope) -> None:
@@ -151,12 +152,17 @@ async def _prepare(
         answer, patterns = await calls.proving_wanted(leading, caller, work)
         if not answer.accepted:
             return answer, None
-        blob, batch = await leading.publish_tasks(tasks)
+        if known := spec.name in leading.catalog.campaign_ids:  # the log will never name these
+            blob = (await asyncio.to_thread(sha256_of, tasks)).hex()
+            batch: TaskBatch = await asyncio.to_thread(tables.MappedTasks, tasks)
+        else:
+            settings.check(spec, leading.engine.context.settings.pools)
+            blob, batch = await leading.publish_tasks(tasks)
         if patterns:
             await asyncio.to_thread(batch.make_ready, True)
         blob = await _as_first_submitted(leading, spec.name, batch) or blob
         skipped = tables.upload_rows(left) if left.exists() else 0
-        skipped_blob = await leading.blobs.publish(left) if skipped else None
+        skipped_blob = await leading.blobs.publish(left) if skipped and not known else None
     record = Declared(0, spec, blob, skipped, skipped_blob, patterns=patterns)
     record.sample = bool(submission.sample)
     candidate = Candidate(record, batch)

@@ -68,6 +68,7 @@ class LeaderContext:
         if path.stat().st_size <= MAX_ENCLOSED_TASKS_BYTES:
             file = path.read_bytes()
             return hashlib.sha256(file).hexdigest(), EnclosedTasks(file)
+        self.blobs.require_room(path)
         blob, tasks = await self.publish(path, tables.MappedTasks)
         await asyncio.to_thread(self.catalog.files.tally, tasks)
         return blob, tasks

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+import math
 import sys
 import time
 from contextlib import suppress
@@ -49,6 +50,7 @@ RESIGN_TIMEOUT_S = 2
 MAX_WAITING_PROBES = 32
 PROBE_WAIT_S = 1
 VOUCH_EVERY_S = 0.5
+TRUST_TOKENS_S = 55  # with the age of a poll, that keeps within the promised minute
 ADDRESSES_EVERY_S = INDEX_EVERY_S = 1
 
 
@@ -62,6 +64,7 @@ class Coordinator:
         self._leading = asyncio.Event()
         self._waiting_probes = asyncio.Semaphore(MAX_WAITING_PROBES)
         self._vouching, self._vouched_at = asyncio.Lock(), 0.0
+        self._current_at = -math.inf  # the replica has all that was recorded before then
         self._uploads, self._offload = Uploads(data / "uploads"), Offload()
         self._archives = ArchiveStore(self.log.blobs, data / "index")
         medium = partial(scratch.Mapping, data)
@@ -107,17 +110,32 @@ class Coordinator:
                 self._vouched_at = began
 
     def person(self, request: web.Request, token: str) -> Identity:
-        """A follower may be behind, so it leaves to the leader a new token."""
+        """A follower may be behind, so it leaves to the leader a new token, and in the end any."""
         if request.path.removeprefix(wire.THROUGH) == BACKUP_PATH:
             raise Forbidden("a backup holds secrets, so it takes the cluster's own operator token")
         known = self._replica.catalog.site.people.tokens.get(security.digest(token))
         if known and known.revoked_at is not None:
             raise Forbidden(f"the token of {known.name} has been revoked")
-        if not self.leading and known is None:
+        is_stale = time.monotonic() > self._current_at + TRUST_TOKENS_S
+        if not self.leading and (known is None or is_stale):
             raise Unavailable(f"{self._name} does not lead, and cannot vouch for this token")
         if known is None:
             raise Forbidden("the token is not one of this cluster's")
         return Identity(known.role, known.name)
+
+    async def keep_up(self) -> NoReturn:
+        """Note how recently this coordinator has had all that a leader had, revocations too."""
+        wanted, seen_at = None, 0.0
+        while True:
+            if wanted is None:
+                wanted, seen_at = self.watch.leaders_sequence(), time.monotonic()
+            if self.leading:
+                wanted, self._current_at = None, time.monotonic()
+            elif wanted is not None and self._replica.sequence >= wanted:
+                wanted, self._current_at = None, seen_at
+            elif time.monotonic() > seen_at + TRUST_TOKENS_S:
+                wanted = None
+            await asyncio.sleep(VOUCH_EVERY_S)
 
     async def wait_to_lead(self) -> None:
         """For a short while at most."""
@@ -220,7 +238,11 @@ async def _serve(site: Site, name: str, data: Path) -> None:
             RelayProcesses(site, name, coordinator.worker_links) as relays,
             http.serve(app, site, site.coordinator(name), divert=relays.take),
         ):
-            chores = coordinator.watch.poll_others(), memory.collect_garbage()
+            chores = (
+                coordinator.watch.poll_others(),
+                coordinator.keep_up(),
+                memory.collect_garbage(),
+            )
             # The log stops last, since a leader needs it to resign.
             await first(
                 coordinator.take_part(),

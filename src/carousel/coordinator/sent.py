@@ -7,14 +7,13 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager
-from pathlib import Path
 
 from aiohttp import web
 
-from carousel.consensus import checked
 from carousel.consensus.interface import Blobs
 from carousel.coordinator.context import LeaderContext
 from carousel.errors import BadInput, CarouselError, NotFound, TooFast, TooLarge
+from carousel.net import http
 from carousel.protocol import attachments
 from carousel.protocol.commands import CampaignSpec, Sent, SettingsChange
 from carousel.protocol.sizes import MAX_SENT_BYTES, require_sendable
@@ -29,13 +28,14 @@ WAIT_S = 30  # for a turn, and for a worker to take a chunk
 
 async def receive(leading: LeaderContext, request: web.Request) -> Sent:
     """Store an attachment on a majority of coordinators, for a day if no campaign names it."""
-    if (request.content_length or 0) > MAX_SENT_BYTES:
+    if (request.content_length or len(await request.read())) > MAX_SENT_BYTES:
         raise TooLarge(f"a campaign may send {size(MAX_SENT_BYTES)} at most")
     attachment = await request.read()
     await asyncio.to_thread(attachments.check, attachment)
     with leading.scratch() as path:
         await asyncio.to_thread(path.write_bytes, attachment)
-        return Sent(sha256=await leading.blobs.publish(path), size=len(attachment))
+        sender = request[http.IDENTITY].person or "operator"
+        return Sent(sha256=await leading.blobs.offer(path, sender), size=len(attachment))
 
 
 @asynccontextmanager
@@ -51,12 +51,11 @@ async def secured(
     with blobs.keeping([its.sha256 for its in sent.values()]):
         for name, its in sent.items():
             try:
-                await blobs.obtain(its.sha256)
+                attachment = await blobs.read(its.sha256)
             except CarouselError:
                 raise NotFound(
                     f"the cluster does not have the file {name}: send it again"
                 ) from None
-            attachment = await asyncio.to_thread(checked.read, blobs.path(its.sha256))
             if len(attachment) != its.size or not attachment.startswith(attachments.MAGIC):
                 raise BadInput(f"{name} is not what was uploaded to {attachments.PATH}")
         yield
@@ -72,8 +71,7 @@ class Counter:
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
         async with self._turn():
-            path = self._blobs.path(request.match_info["sha256"])
-            return await self._stream(request, path)
+            return await self._stream(request, request.match_info["sha256"])
 
     @asynccontextmanager
     async def _turn(self) -> AsyncIterator[None]:
@@ -93,10 +91,10 @@ class Counter:
         finally:
             self._callers -= 1
 
-    async def _stream(self, request: web.Request, path: Path) -> web.StreamResponse:
+    async def _stream(self, request: web.Request, name: str) -> web.StreamResponse:
         absent = NotFound("this coordinator has no such sent file")
         await self._pace()
-        if not await self._blobs.has(path.name):
+        if not (path := await self._blobs.find(name)):
             raise absent
         with path.open("rb") as file:
             chunk = await asyncio.to_thread(file.read, CHUNK_BYTES)

@@ -194,6 +194,11 @@ class Watch:
             }
             await asyncio.sleep(POLL_S)
 
+    def leaders_sequence(self) -> int | None:
+        """Return how far the log had got at the last poll, if another coordinator led then."""
+        rows = self._others.values()
+        return max((row.sequence for row in rows if row.role == "leader"), default=None)
+
     async def record_history(self, leader: Leader) -> None:
         """Go on from the latest history that any coordinator has. It thins out as it grows."""
         others = [node for node in self._site.cluster.coordinator if node.name != self._name]
