@@ -18,7 +18,7 @@ class Scene:
 
     def __init__(self, folder: Path):
         self.folder, self.places, self.number = folder, [], 0
-        self.plain = folder / "plain/0/out"
+        self.plain, self.manifests = folder / "plain/0/out", "reco/1"
 
     def deliver(self, name: str, attempt: int, event="delivered") -> Path:
         place, self.number = self.folder / name, self.number + 1
@@ -27,15 +27,16 @@ class Scene:
         target.touch()
         files = [ListedFile("out", f"{attempt}/out", 0, "")]
         entry = Entry(event, str(attempt), "reco", "0", 0, attempt, 1, files)
-        order = WriteManifest(1, str(place), "", "reco/1", self.number, [entry])
+        order = WriteManifest(1, str(place), "", self.manifests, self.number, [entry])
         manifests.write(Folder(place), order, "s1", lambda _: None, lambda: None)
         return target
 
-    def link(self, attempt: int, delivered=True):
+    def link(self, attempt: int, delivered=True, template="{task}/{file}"):
         row = {"task": "0", "attempt": attempt, "revision": 1, "files": [{"name": "out"}]}
+        row["inputs"] = ["/raw/run 1/f.dat"]
         pl.DataFrame([row | {"delivered": delivered}]).write_parquet(books := self.folder / "books")
-        layout = Layout("reco", self.folder / "plain", "{task}/{file}")
-        return link(layout, books, self.places, "reco/1")
+        layout = Layout("reco", self.folder / "plain", template)
+        return link(layout, books, self.places, self.manifests)
 
 
 @pytest.fixture
@@ -77,3 +78,22 @@ def test_no_link_goes_while_the_share_is_away(scene):
 def test_another_link_into_a_folder_that_is_still_there_stays(scene):
     (other := scene.plain.with_name("other")).symlink_to(scene.folder / "a/another-campaigns")
     assert not scene.link(1).removed and other.is_symlink()
+
+
+@pytest.mark.parametrize("stands", [True, False])
+def test_a_users_own_link_to_a_file_of_the_campaign_stays(scene, stands):
+    (mine := scene.folder / "plain/pick").symlink_to(scene.plain.readlink())
+    scene.deliver("a", 2)
+    assert not scene.link(1 if stands else 2).removed and mine.is_symlink()
+
+
+def test_the_links_of_an_earlier_template_go(scene):
+    for template in "{campaign}-{attempt}", "{input_dir}/{input_stem}/{file}", "{task}/{file}":
+        assert scene.link(1, template=template).removed == 1
+    assert [it for it in (scene.folder / "plain").rglob("*") if it.is_symlink()] == [scene.plain]
+
+
+def test_the_links_of_a_forgotten_namesake_are_brought_up_to_date(scene):
+    scene.manifests = "reco/2"
+    target = scene.deliver("a", 2)
+    assert not scene.link(2).failed and scene.plain.readlink() == target

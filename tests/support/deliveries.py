@@ -2,9 +2,12 @@
 
 from collections import defaultdict
 
+import numpy as np
+
 from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.records import TaskState
+from carousel.core.outputs.listings import OF_THE_PLACE
 from carousel.protocol import commands as c
 from carousel.protocol import delivery as m
 from carousel.protocol.base import first_id
@@ -144,3 +147,11 @@ def destroy_holders(site) -> int:
         site.command(c.ChangeNode(node=name, verb="destroyed"))
     site.wait(200)
     return campaign.attempt_at[0]
+
+
+def as_before_manifests(site) -> None:
+    site.place.manifests.clear()
+    for campaign in site.catalog.campaigns:
+        campaign.flags[:] &= ~np.uint16(OF_THE_PLACE)
+        campaign.facts.manifests.clear()
+    site.restart(site.back_up()[0])

@@ -1,6 +1,9 @@
 """Sends one of the recorded commands, after showing its effect if that is to be agreed to."""
 
+import math
+import time
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -9,6 +12,10 @@ from carousel.errors import BadInput
 from carousel.protocol import commands
 from carousel.protocol.commands import AnyCommand
 
+if TYPE_CHECKING:
+    from carousel.client import Client
+
+COLLECT_PATIENCE_S, LOOK_EVERY_S = 30, 0.5
 STAYING = ("undrain", "tidy")
 STILL_A_WITNESS = (
     ". It is still one of the `witnesses`, half of which must be up for anything to commit. If it"
@@ -37,4 +44,18 @@ def send(cluster: Path, command: AnyCommand, as_json: bool, ask: bool = False) -
         leaving = isinstance(command, commands.ChangeNode) and command.verb not in STAYING
         if leaving and getattr(command, "node", None) in client.site.cluster.witnesses:
             outcome.message += STILL_A_WITNESS
+        if isinstance(command, commands.Collect) and not command.dry_run:
+            outcome.message += _await_collection(client, command.campaign)
     common.emit(outcome, as_json, outcome.message)
+
+
+def _await_collection(client: "Client", campaign: str) -> str:
+    """Wait for as long as the files go on leaving, and give the words for any that are left."""
+    fewest, until = math.inf, 0.0
+    while left := client.campaign(campaign).uncollected:
+        if left < fewest:
+            fewest, until = left, time.monotonic() + COLLECT_PATIENCE_S
+        elif time.monotonic() > until:
+            return f". {left:,} have NOT left yet: `carousel wait {campaign}` waits, and says why"
+        time.sleep(LOOK_EVERY_S)
+    return ""

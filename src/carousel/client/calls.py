@@ -51,6 +51,7 @@ from carousel.protocol.commands import (
     Sent,
 )
 from carousel.protocol.delivery import ManifestPage
+from carousel.protocol.paths import DEFAULT_PATH
 from carousel.protocol.people import (
     CALL_HEADER,
     Decision,
@@ -85,7 +86,6 @@ BREAKER_PATIENCE_S = 30  # a probe may yet show that the cause has passed
 SLOW_ANSWER_S = 3
 NO_CAMPAIGNS = CampaignQuery(limit=0)
 NAMES_PER_REQUEST = 100  # so that its URL stays short
-DEFAULT_PATH = "{task}/{file}"
 
 
 class AsyncClient:
@@ -567,10 +567,16 @@ class AsyncClient:
         detail = await self.detail(campaign)
         if not (places := list(filter(None, map(destination.folder_of, detail.destination_urls)))):
             raise BadInput(f"{campaign} has delivered to no folder, so there is nothing to link to")
-        async with self._downloaded(
-            _manifest_path(campaign, layout.needs_inputs, "committed")
-        ) as books:
-            return await asyncio.to_thread(links.link, layout, books, places, detail.manifests)
+        root = (await self.campaign(campaign)).redoes
+        async with (
+            self._downloaded(_manifest_path(campaign, layout.needs_inputs, "committed")) as books,
+            self._downloaded(_manifest_path(root, False, "committed"))
+            if root
+            else nullcontext() as roots,
+        ):
+            return await asyncio.to_thread(
+                links.link, layout, books, places, detail.manifests, roots
+            )
 
     async def _get(self, path: str, kind: type[T], **query: str) -> T:
         transport = self._transport

@@ -48,7 +48,7 @@ class Layout:
 
     def __init__(self, campaign: str, folder: Path, template: str) -> None:
         self.campaign = campaign
-        self.folder, self._template = folder, template
+        self.folder, self.template = folder, template
         used, known = set(re.findall(r"{([^{}]*)}", template)), PLACEHOLDERS + INPUT_PLACEHOLDERS
         if not used or used - set(known):
             choices = ", ".join(f"{{{name}}}" for name in known)
@@ -68,7 +68,7 @@ class Layout:
         values = {key: files.in_utf8(str(value)) for key, value in values.items()}
         names = (files.in_utf8(file["name"]) for file in row["files"])
         return [
-            self.folder / render(self._template, campaign=campaign, file=name, **values)
+            self.folder / render(self.template, campaign=campaign, file=name, **values)
             for name in names
         ]
 

@@ -32,6 +32,7 @@ from carousel.core.catalog.succession import states
 from carousel.core.outputs import deletion
 from carousel.errors import BadInput, CarouselError, Conflict, TooLarge
 from carousel.inputs import lookup
+from carousel.protocol.base import first_id
 from carousel.protocol.commands import DeleteOutputs, Outcome, Redo
 
 LOOK_EVERY_S, TRY_AGAIN_S = 2, 60
@@ -261,12 +262,21 @@ async def delete(leading: LeaderContext, command: DeleteOutputs, caller: Caller)
             "outputs that have committed since"
         )
     await leading.leader.confirm()
-    leader, latest = leading.leader, leading.leader.replica.sequence
+    # A restore hands the log's numbers out again, so `through` counts from the latest one's floor.
+    leader, floor = leading.leader, leading.catalog.site.restored_floor
+    latest = floor + leader.replica.sequence
     through = latest if command.through is None else command.through
+    if not floor <= through < floor + first_id(1):
+        raise Conflict(
+            "the catalog has been restored since the dry run of this delete, so nothing is "
+            "deleted: give the command again"
+        )
     command, key = replace(command, through=through), (campaign.id, command.superseded, through)
     members = deletion.scope(campaign)
     pages, ids = leading.ledger.pages(members), [member.id for member in members]
-    outputs = await caller.awaits(leading.offload.run(pages.rows, _outputs, pages, ids, through))
+    outputs = await caller.awaits(
+        leading.offload.run(pages.rows, _outputs, pages, ids, through - floor)
+    )
     async with leading.redo_lock:  # a redo counts on the inputs that it has found
         if key in leading.catalog.site.people.deletes:
             message = "nothing to change: this delete was carried out. Another needs a new dry run"

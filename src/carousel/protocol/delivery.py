@@ -10,6 +10,7 @@ from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import OutputFile
 
 MANIFESTS = ".carousel-manifests"  # the folder of all manifests at a destination
+MARKS = ".carousel-folder"  # the folder of the marks that tell one folder from another
 
 # `forgotten`: a restore has lost its commit. `collected` is the tombstone, and is final.
 Event = Literal["delivered", "superseded", "collected", "forgotten", "reinstated"]
@@ -81,6 +82,7 @@ class DeliverOutputs(Message):
     parcels: list[Parcel]
     on_tape: bool = False  # an output arrives only once the site has archived it
     routes: list[Target] = []
+    mounts: list[str] = []  # as in OpenDestination
 
 
 class Arrival(Row):
@@ -109,10 +111,14 @@ class OutputsDelivered(Message):
     failed: list[int] = []  # the attempts that met the outage
     archiving: list[int] = []  # those whose files are there, but not yet on tape
     elsewhere: list[int] = []  # those that were found at an earlier destination
+    mounts: list[str] = []  # the mount points below a folder into which paths have led
+    replaced: str = ""  # as in OrderDone
 
 
 class OpenDestination(Message):
-    """Check that it works. If the order has no mark, learn the folder's, or give it one."""
+    """Check that it works. If the order has no mark, learn the folder's, or give it one. If its
+    operator has replaced the folder that has the order's mark, learn the new one's.
+    """
 
     token: int
     url: str
@@ -121,6 +127,7 @@ class OpenDestination(Message):
     mounts: list[str] = []  # where destinations have been mounted; none is made in a bare one
     may_be_empty: bool = True  # False if others have delivered there, to an unknown mount
     folder: str = ""  # under MANIFESTS: it claims its campaign's name here
+    seen_by: str = ""  # the node that has found the mark, if this one is only to confirm that
 
 
 class WriteManifest(Message):
@@ -156,6 +163,7 @@ class RemoveFiles(Message):
     mark: str
     entries: list[Entry]
     routes: list[Target] = []
+    mounts: list[str] = []  # as in OpenDestination
 
 
 Order = DeliverOutputs | OpenDestination | WriteManifest | ReadManifests | RemoveFiles
@@ -175,3 +183,5 @@ class OrderDone(Message):
     numbers: list[int] = []  # of the manifest that each entry is from
     previous: int = 0  # what the intent names as the manifest before it
     latest: int = 0  # the number of the folder's last manifest, read or not
+    lost: list[int] = []  # the numbers of manifests that an operator has declared lost
+    replaced: str = ""  # with an outage: the URL of a folder that its operator has replaced

@@ -6,8 +6,8 @@ from urllib.parse import unquote, urlsplit
 
 from carousel.errors import BadInput
 from carousel.protocol.commands import Destination
-from carousel.protocol.location import GRID_URL, check_fit, is_folder, is_grid
-from carousel.protocol.paths import NOT_NAMES, PLACEHOLDER, PLACEHOLDERS, UNSAFE
+from carousel.protocol.location import GRID_URL, check_fit, is_folder, is_grid, place_of
+from carousel.protocol.paths import NOT_NAMES, PLACEHOLDER, PLACEHOLDERS, UNSAFE, is_reserved
 
 SCHEMES = ("s3", "gs", "az")
 NAMES = (*PLACEHOLDERS, "dataset")  # that a path may use
@@ -46,6 +46,8 @@ def check_url(url: str) -> None:
         raise BadInput("the destination has a control character in it")
     if folder and not folder.is_absolute():
         raise BadInput(f"the destination {url!r} must be an absolute path")
+    if is_reserved(place_of(url)):
+        raise BadInput("the destination is among another's manifests or marks: name another folder")
     if is_grid(url):
         _check_grid(url)
     elif not folder:

@@ -8,11 +8,12 @@ from hashlib import blake2b
 
 from carousel.errors import Conflict
 from carousel.protocol.commands import Route
-from carousel.protocol.delivery import MANIFESTS, Parcel, Target
+from carousel.protocol.delivery import MANIFESTS, MARKS, Parcel, Target
 
 PLACEHOLDERS = ("campaign", "task", "file", "attempt", "revision", "output_id")
 PLACEHOLDER = re.compile(r"\{([^{}]*)\}")
 UNSAFE = re.compile(r"[\x00-\x1f\x7f]")
+DEFAULT_PATH = "{task}/{file}"  # in a folder of fetched files, or of links
 NO_DATASET = "no-dataset"
 NOT_NAMES = ("", ".", "..")
 
@@ -83,5 +84,12 @@ def check_path(path: str) -> None:
     parts = path.split("/")
     if UNSAFE.search(path) or any(part in NOT_NAMES for part in parts):
         raise Conflict(f"{path!r} is not a path under the destination")
-    if MANIFESTS in parts:
-        raise Conflict(f"{path} is among the manifests")
+    if is_reserved(path):
+        raise Conflict(f"{path} is among the manifests or the marks")
+
+
+def is_reserved(path: str) -> bool:
+    """Tell whether a path or a place lies where the cluster believes what it finds. Some stores
+    ignore case, or take a backslash for a slash.
+    """
+    return not {MANIFESTS, MARKS}.isdisjoint(path.casefold().replace("\\", "/").split("/"))

@@ -1,12 +1,10 @@
 """A change of a destination's settings forgets nothing of what stands at that place."""
 
-import numpy as np
 import pytest
 
 from carousel.core.catalog import records as r
-from carousel.core.outputs.listings import OF_THE_PLACE
 from carousel.protocol import commands as c
-from tests.support.deliveries import OWN, URL, Restorable, destroy_holders
+from tests.support.deliveries import OWN, URL, Restorable, as_before_manifests, destroy_holders
 from tests.support.places import Place
 
 LACKING = ("outputs_lost", "outputs_not_found", "outputs_stranded")
@@ -56,14 +54,6 @@ def test_after_a_move_it_is_not_found_until_its_owner_copies_the_files(first):
     site.command(c.ChangeTasks(campaign="reco", verb="retry"))
     site.wait(200)
     assert site.status("reco").ending == "complete" and not alarms(site)
-
-
-def as_before_manifests(site) -> None:
-    site.place.manifests.clear()
-    for campaign in site.catalog.campaigns:
-        campaign.flags[:] &= ~np.uint16(OF_THE_PLACE)
-        campaign.facts.manifests.clear()
-    site.restart(site.back_up()[0])
 
 
 def replaced_by_an_old_release() -> tuple[Restorable, object]:

@@ -137,3 +137,45 @@ def test_another_spelling_of_a_destination_is_the_same_place(carousel):
     carousel("collect", "respelt", "--yes")
     carousel("wait", "respelt")
     assert list(tree(folder).values()) == [b"1\n"] * FILES
+
+
+@pytest.mark.parametrize("routed", [False, True], ids=["destination", "route"])
+def test_a_new_disk_gets_all_that_the_nodes_still_have(carousel, routed):
+    name, folder = f"disk{routed:d}", carousel.folder / f"disk{routed:d}"
+    routes = [{"files": ["*"], "url": str(folder)}] * routed
+    run(
+        carousel,
+        name,
+        "echo 1 > out",
+        f"{folder}{'-main' * routed}",
+        path="{output_id}",
+        routes=routes,
+    )
+    shutil.rmtree(folder)
+    folder.mkdir()
+    redo(carousel, name, "echo 2 > out", "--task", 0)
+    cure = re.search("`(mkdir [^`]*)`", outage(carousel, f"{name}-fix"))
+    subprocess.run(cure[1], shell=True, check=True)
+    carousel("wait", name)
+    assert sorted(tree(folder).values()) == [b"1\n", b"1\n", b"2\n"]
+    assert routed or standing(folder) == tree(folder)
+
+
+def test_linking_a_redo_leaves_the_links_of_its_roots_other_outputs(carousel):
+    folder, links = carousel.folder / "linked", carousel.folder / "links"
+    run(carousel, "linked", "echo 1 > out", folder)
+    carousel.client.link("linked", links)
+    redo(carousel, "linked", "echo 2 > out", "--task", 0)
+    carousel("wait", "linked")
+    carousel.client.link("linked-fix", links)
+    assert tree(links) == {"0/out": b"2\n", "1/out": b"1\n", "2/out": b"1\n"}
+
+
+def test_the_last_manifest_may_be_declared_lost(carousel):
+    run(carousel, "gap", "echo 1 > out", folder := carousel.folder / "gap")
+    redo(carousel, "gap", "echo 2 > out", "--task", 0)
+    carousel("wait", "gap")
+    *sound, last = sorted(folder.rglob("*.jsonl"))
+    last.rename(last.with_name(f"{last.name.partition('-')[0]}.lost")).write_text("")
+    carousel.client.save_deliveries("gap", seen := carousel.folder / "seen.jsonl", "0")
+    assert seen.read_text().count("\n") == sum(it.read_text().count("\n") for it in sound)

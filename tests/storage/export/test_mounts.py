@@ -60,3 +60,19 @@ async def test_a_folder_that_was_marked_by_hand_needs_no_share(rig, point):
 async def test_where_the_mount_was_never_recorded_an_empty_folder_is_not_taken(rig, point):
     assert "mounted" in (await opened(rig, point, may_be_empty=False)).outage
     assert (await opened(rig, point / "absent", may_be_empty=False)).mark
+
+
+@pytest.mark.parametrize("way", ["the share", "link"])
+async def test_no_path_leads_into_a_bare_mount_point_below_the_destination(rig, point, way):
+    async def deliver(attempt: int, known: list[str]) -> m.OutputsDelivered:
+        its = [await exports.parcel(rig, attempt, {"a": b"1"}, way + "/{output_id}")]
+        return await rig.ask(lambda it: m.DeliverOutputs(it, url, mark, its, mounts=known))
+
+    (point.parent / "link").symlink_to(point)
+    url, mark = str(point.parent), (await opened(rig, point.parent)).mark
+    mount(point)
+    known = (await deliver(1, [])).mounts
+    mount(None)
+    assert "nothing mounted" in (await deliver(2, known)).outage and not (point / "2-id").exists()
+    (point / MARKS / "mine").mkdir(parents=True)
+    assert exports.arrived(await deliver(3, known)) == [3]

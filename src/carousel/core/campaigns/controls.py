@@ -166,7 +166,9 @@ class Controls:
 
     def _change_campaign(self, campaign: Campaign, verb: str) -> _Change:
         now, facts, name = self._context.now, campaign.facts, campaign.name
-        accepts = verb == "resume" and facts.redo_forgotten
+        accepts = verb == "resume" and (
+            facts.redo_forgotten or (facts.spared_floor and campaign.spec.intermediate)
+        )
         stand, accepted = accept_outputs(now, campaign) if accepts else ("", [])
         if accepted and facts.phase == Phase.CANCELLED:
             return _Change(stand, accepted)

@@ -22,7 +22,7 @@ REDO_PATIENCE_S = 120  # from a redo's first step to its second, which takes sec
 _UNFINISHED = ("open", "held", "unreadable", "deferred", "abandoned")
 _SUMMED = (
     "committed", "ready", "running", "failures", "delivered", "outputs_lost", "outputs_degraded",
-    "outputs_out_of_reach", "outputs_unspread", "outputs_deleted", "undelivered",
+    "outputs_out_of_reach", "outputs_unspread", "outputs_deleted", "undelivered", "uncollected",
     "committed_input_bytes", "output_bytes", "buffer_bytes", "tasks_per_s",
 )  # fmt: skip
 
@@ -71,6 +71,8 @@ def fold(catalog: Catalog, status: Status) -> None:
             elif row.ended:
                 message = f"revision {revision} was withdrawn, and its redo is being worked out"
                 row.keep_open("queued", Why(limit="none", message=message))
+        if facts.spared_floor and campaign.spec.intermediate:
+            alarms.append(_outputs_spared(campaign.name))
         if campaign.root.supplies:
             row.supplies = campaign.root.supplies.name
         if campaign is not campaign.root:
@@ -101,6 +103,15 @@ def redo_forgotten(campaign: Campaign) -> Alarm | None:
         "forgotten redo again"
     )
     return Alarm("redo_unfinished", root.name, message, (f"carousel resume {root.name}",))
+
+
+def _outputs_spared(name: str) -> Alarm:
+    message = (
+        f"a restore may have forgotten a step of {name}, or a decision to keep its intermediate "
+        "outputs, so those from before it stay. Give any such again; `resume` then lets them go"
+    )
+    ways_out = f"carousel amend {name} --no-intermediate", f"carousel resume {name}"
+    return Alarm("outputs_spared", name, message, ways_out)
 
 
 def _withdrawn_bytes(campaign: Campaign, void: Ints, standing_bytes: int) -> int:

@@ -112,6 +112,8 @@ class Facts(msgspec.Struct, weakref=True):
     pieces: dict[str, int] = {}
     searched: tuple[int, int] | None = None  # as in the latest Searched
     yielded: Yielded | None = None  # the latest, until it has all its claims back
+    # Of a root, from a restore until OutputsAccepted: intermediate outputs of lower attempts stay.
+    spared_floor: int = 0
 
 
 class Campaign:

@@ -5,11 +5,13 @@ from typing import Any
 
 import numpy as np
 
+from carousel.core.catalog import history
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import NO_NODE, Campaign, Decision
 from carousel.core.catalog.records import TaskFlag
 from carousel.protocol.commands import Destination
 from carousel.protocol.location import place_of
+from carousel.units import count
 
 
 def change_destination(campaign: Campaign, new: Destination | None) -> None:
@@ -18,6 +20,23 @@ def change_destination(campaign: Campaign, new: Destination | None) -> None:
         _remember_place(campaign)
         facts.destination_untried, facts.folder_mark = True, facts.earlier_marks.get(place, "")
     facts.later_destinations.append(new)
+
+
+def doubt(campaign: Campaign, restore: r.RestoredFromBackup) -> None:
+    """Note that the restore may have lost deliveries, and decisions to keep outputs."""
+    if not restore.at:  # it is from a release that had no manifests, and spared nothing
+        return
+    campaign.facts.manifests_read = []
+    if campaign.root.spec.intermediate and not campaign.destination:
+        only_here = campaign.flags & np.uint16(TaskFlag.DELIVERED | TaskFlag.DROPPED) == 0
+        if (only_here & (campaign.state >= r.TaskState.COMMITTED)).any():
+            campaign.root.facts.spared_floor = restore.floor
+
+
+def _outputs_accepted(root: Campaign, record: r.OutputsAccepted) -> None:
+    forgot = " that forgot a redo" * root.facts.redo_forgotten
+    root.facts.redo_forgotten, root.facts.spared_floor = False, 0
+    history.decided(root, record, f"outputs accepted after a restore{forgot}")
 
 
 def _flagged(campaign: Campaign, record: r.OutputsFlagged) -> None:
@@ -63,6 +82,16 @@ def _route_marked(root: Campaign, record: r.RouteMarked) -> None:
     root.facts.earlier_marks[record.place] = record.mark
 
 
+def _folder_replaced(campaign: Campaign, record: r.FolderReplaced) -> None:
+    campaign.facts.earlier_marks[record.place] = record.mark
+    if any(place_of(there.url) == record.place for there in campaign.destinations[-1:]):
+        campaign.facts.folder_mark = record.mark
+    what = f"{record.place} was replaced, and gets the outputs that the nodes still have"
+    if record.dropped:
+        what += f", but not the {count(record.dropped, 'output')} delivered and dropped before"
+    history.decided(campaign, record, what)
+
+
 def _manifested(root: Campaign, record: r.Manifested) -> None:
     root.facts.manifests[record.place] = record.number
 
@@ -97,6 +126,8 @@ APPLIERS: dict[type, Callable[[Campaign, Any], None]] = {
     r.DropsUndone: _drops_undone,
     r.FolderMarked: _folder_marked,
     r.RouteMarked: _route_marked,
+    r.FolderReplaced: _folder_replaced,
+    r.OutputsAccepted: _outputs_accepted,
     r.FolderNamed: lambda *_: None,
     r.Manifested: _manifested,
     r.ManifestsRead: _manifests_read,

@@ -453,6 +453,15 @@ class RouteMarked(Record):
     mark: str
 
 
+class FolderReplaced(Record):
+    """The folder with this mark has taken the place of one that the campaign's family knew."""
+
+    campaign: int
+    place: str
+    mark: str
+    dropped: int  # outputs that went to the old one, and that the nodes no longer have
+
+
 class FolderNamed(Record):
     """Only read, from stored logs. It has no effect."""
 
@@ -713,7 +722,7 @@ AnyRecord = (
     | Committed | Failed | NodeJoined | ShareChanged | WrittenOff | NodeDraining | OutputsMoved
     | OutputsFlagged | Limited | CartridgeHeld | HostDrained | Noted | RestoredFromBackup | Blamed
     | FilesCorrected | DestinationChanged | DeliveriesUndone | FolderMarked | FolderNamed
-    | RouteMarked
+    | RouteMarked | FolderReplaced
     | TasksListed | TasksAdded | Searched | Closed | RevisionWithdrawn | OutputsDeleted
     | TasksFormed | TasksRepeated | Growing | StepRedone | Reconfigured
     | TokenIssued | TokenRevoked | OwnerChanged | Signed | HookSet | HookRemoved | NoticesQueued

@@ -121,7 +121,6 @@ class Catalog:
             **dict.fromkeys(get_args(GroupRecord), lambda record: self.site.groups.apply(record)),
             r.Noted: lambda note: self.apply(notes.typed(note)),
             r.RestoredFromBackup: self._restored,
-            r.OutputsAccepted: self._outputs_accepted,
             **dict.fromkeys(get_args(PeopleRecord), lambda record: self.site.people.apply(record)),
             **dict.fromkeys(get_args(HookRecord), lambda record: self.site.hooks.apply(record)),
         }
@@ -744,7 +743,7 @@ class Catalog:
         for campaign in self.campaigns:
             campaign.facts.floor = record.floor
             if not record.lossless:
-                campaign.facts.manifests_read = []
+                deliveries.doubt(campaign, record)
         for node in self.site.nodes:
             node.backup_copy_floor = node.copy_floor
             if not record.lossless:  # until it shows that its copies' file ids mean the same files
@@ -752,11 +751,6 @@ class Catalog:
             node.share_known = record.keeps_shares  # also if it was destroyed then
         for number in record.redone:
             self.campaigns[number].root.facts.redo_forgotten = True
-
-    def _outputs_accepted(self, record: r.OutputsAccepted) -> None:
-        campaign = self.campaigns[record.campaign]
-        campaign.facts.redo_forgotten = False
-        history.decided(campaign, record, "outputs accepted after a restore that forgot a redo")
 
 
 def _set_or_clear(table: dict[Any, T], key: Any, value: T | None) -> None:

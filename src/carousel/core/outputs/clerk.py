@@ -4,7 +4,8 @@ It takes one batch at a time: it looks the outputs up, posts their entries, and 
 tombstones are at the destination orders the removal of any files.
 
 A path with `{dataset}` may have changed since its delivery. For those, each `collect` begins with a
-pass over the manifests, which removes the files that they list at any other path.
+pass over the manifests, which removes the files that they list at any other path. A campaign that
+has come back to a place makes such a pass too, to learn which of its outputs are there.
 """
 
 from collections.abc import Callable
@@ -12,6 +13,7 @@ from functools import partial
 from itertools import compress
 
 import numpy as np
+from msgspec.structs import replace
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
@@ -25,11 +27,29 @@ from carousel.core.outputs.listings import record_listed
 from carousel.core.outputs.needs import PAGE_TASKS, pages
 from carousel.core.outputs.order_runner import Listeners, OrderRunner
 from carousel.core.outputs.outlet import MANIFEST_FILES, Outlet, Posting
-from carousel.core.outputs.owed import flagged, had_replacing_redo, untold
+from carousel.core.outputs.owed import (
+    early_templates,
+    elsewhere,
+    flagged,
+    had_replacing_redo,
+    has_returned,
+    to_collect,
+    untold,
+)
 from carousel.core.outputs.recap import is_known
-from carousel.protocol.delivery import Entry, OrderDone, Parcel, ReadManifests, RemoveFiles
+from carousel.core.outputs.senders import MAX_ORDER_BYTES, MAX_ORDER_OUTPUTS
+from carousel.protocol.delivery import (
+    DeliverOutputs,
+    Entry,
+    OrderDone,
+    OutputsDelivered,
+    Parcel,
+    ReadManifests,
+    RemoveFiles,
+)
 
 REMOVED_AT_ONCE = 200  # outputs
+SHRINKAGE = 16  # of a batch that has met an outage: its tombstones must fit a full folder's reserve
 
 
 class Clerk:
@@ -43,9 +63,13 @@ class Clerk:
     ) -> None:
         self._context, self._campaign, self._outlet = context, campaign, outlet
         self._stir = partial(stir, self)
-        self.runner = OrderRunner(context, listeners, self._stir, campaign.id)
+        self.runner = OrderRunner(context, listeners, self._stir, campaign.id, outlet.learn_mark)
         self._template = campaign.destinations[-1].path
         self._replaced = had_replacing_redo(campaign.root)
+        self._early, self._sure = early_templates(campaign)
+        self._returned = has_returned(campaign)  # until a pass has begun
+        self._batch_files = MANIFEST_FILES
+        self._sought: list[Parcel] = []  # dropped before there were manifests, at an unknown path
         self._cursor: int | None = None  # the next task to look at
         self._busy = self._closed = False
         self._tombstones: list[Entry] = []  # at the destination, while their files may still be
@@ -72,21 +96,28 @@ class Clerk:
 
     @property
     def idle(self) -> bool:
-        return self.runner.free and not (self._busy or self._tombstones) and self._pass is None
+        return (
+            self.runner.free
+            and not (self._busy or self._tombstones or self._sought)
+            and self._pass is None
+        )
 
-    def left(self) -> int:
-        """Count the outputs that it has yet to see to."""
+    def left(self, only: TaskFlag | None = None) -> int:
+        """Count the outputs that it has yet to see to, or `only` those with this flag."""
         at_work = self._cursor is not None or self._busy or self._tombstones
         if not (at_work and self._awaited and self._active):
             return 0
         campaign = self._campaign
-        return sum(int(np.count_nonzero(untold(campaign, page))) for page in pages(campaign))
+        due = (
+            untold(campaign, it) & (flagged(campaign, it, only) if only else True)
+            for it in pages(campaign)
+        )
+        return sum(int(np.count_nonzero(mask)) for mask in due)
 
     @property
     def _awaited(self) -> bool:
-        """Nobody waits for a place with no manifest: it may be long out of use."""
-        campaign = self._campaign
-        return self._outlet.place in campaign.root.facts.manifests or campaign.facts.collects
+        """Nobody waits for a family with no manifest anywhere: its place may be long out of use."""
+        return bool(self._campaign.root.facts.manifests) or self._campaign.facts.collects
 
     @property
     def _active(self) -> bool:
@@ -104,6 +135,7 @@ class Clerk:
                     outlet.mark,
                     some,
                     outlet.routes(self._campaign.destinations[-1]),
+                    self._context.catalog.site.mounts,
                 )
                 self.runner.send(
                     lambda token: RemoveFiles(token, *order), lambda _: self._removed(some)
@@ -115,6 +147,10 @@ class Clerk:
                 self.runner.send(
                     lambda token: ReadManifests(token, *where, after, True), self._page
                 )
+        elif self._sought:
+            if self.runner.free:
+                seeking = self._outlet.url, self._outlet.mark, _one_order(self._sought)
+                self.runner.send(lambda token: DeliverOutputs(token, *seeking), self._found)
         elif self._cursor is not None:
             self._search(self._cursor)
 
@@ -126,7 +162,9 @@ class Clerk:
             self._stir()
         elif self._outlet.get_ready(campaign):
             self._cursor, self._busy = int(found[0]), True
-            lookup = Lookup(campaign.id, found[:MANIFEST_FILES], self._read, MANIFEST_FILES)
+            if len(doomed := found[to_collect(campaign, found)]):  # they make room for the rest
+                found = doomed
+            lookup = Lookup(campaign.id, found[: self._batch_files], self._read, self._batch_files)
             self._context.ready.lookups.append(lookup)
 
     def _read(self, commits: list[Commit] | str) -> None:
@@ -136,25 +174,63 @@ class Clerk:
             context.timers.set(context.now + context.durations.delivery_outage.last_s, self._rested)
             return
         self.ledger_trouble = ""
-        entries = list(map(self._entry, parcels.parcels(context.catalog, self._campaign, commits)))
-        edition, collects = context.catalog.site.files_edition, map(_is_tombstone, entries)
-        if self._passed_at != edition and parcels.may_move(self._campaign) and any(collects):
-            self._passed_at, self._pass = edition, 0
+        if self._closed:
+            return
+        campaign, edition = self._campaign, context.catalog.site.files_edition
+        entries = list(
+            map(self._entry, packed := parcels.parcels(context.catalog, campaign, commits))
+        )
+        moves = self._passed_at != edition and parcels.may_move(campaign)
+        unlisted = elsewhere(campaign, np.array([it.task for it in commits], np.int64))
+        if (moves and any(map(_is_tombstone, entries))) or (self._returned and unlisted.any()):
+            self._passed_at, self._pass, self._returned = edition, 0, False
+            self._rested()
+        elif sought := list(filter(self._is_to_seek, packed)):
+            self._sought = [replace(it, templates=self._early, detour="") for it in sought]
             self._rested()
         else:
             self._outlet.post(Posting(entries, self._holds, self._posted))
 
+    def _is_to_seek(self, parcel: Parcel) -> bool:
+        flags = int(self._campaign.flags[task := parcel.key.task])
+        dropped = flags & (TaskFlag.DROPPED | TaskFlag.RETRACTED) == TaskFlag.DROPPED
+        return dropped and self._campaign.state_at[task] == COMMITTED and not self._sure
+
+    def _found(self, answer: OutputsDelivered) -> None:
+        """List the outputs that are here. The others went to another place."""
+        sought = {it.key.attempt: it for it in _one_order(self._sought)}
+        del self._sought[: len(sought)]
+        here = [
+            parcels.entry("delivered", sought.pop(it.attempt), [it.template])
+            for it in answer.arrived
+        ]
+        away = [parcels.entry("delivered", it) for it in sought.values()]
+        self._record(r.OutputsFlagged, TaskFlag.ONCE_DELIVERED, away, "delivered")
+        if here:
+            self._busy = True
+            self._outlet.post(Posting(here, self._holds, self._posted))
+
     def _page(self, answer: OrderDone) -> None:
-        """Post a tombstone for the doomed files that these manifests list at former paths."""
+        """Take in what these manifests list, and post tombstones for files at former paths."""
         campaign, self._pass = self._campaign, answer.through or None
         if self._closed:
             return
-        own = [it for it in answer.entries if it.event == "delivered" and is_known(campaign, it)]
+        known = [it for it in answer.entries if is_known(campaign, it)]
+        own = [it for it in known if it.event == "delivered"]
         rows = np.array([it.task_id for it in own], np.int64)
-        due = flagged(campaign, rows, TaskFlag.DOOMED) & untold(campaign, rows)
+        forgotten = list(compress(own, elsewhere(campaign, rows)))
+        self._record(
+            r.OutputsUnflagged, TaskFlag.DOOMED, forgotten, "delivered"
+        )  # at another place
+        record_listed(self._context, campaign, forgotten)
+        removed = [it for it in known if int(campaign.flags[it.task_id]) & TaskFlag.COLLECTED]
+        self._record(r.OutputsUnflagged, TaskFlag.LISTED, removed, "collected")
+        due = to_collect(campaign, rows) & untold(campaign, rows)
         if moved := parcels.moved(self._context.catalog, campaign, list(compress(own, due))):
             self._busy, tombstones = True, [parcels.tombstone(campaign, it) for it in moved]
-            self._outlet.post(Posting(tombstones, self._holds, self._posted_for_the_pass))
+            self._outlet.post(
+                Posting(tombstones, self._holds, self._posted_for_the_pass, perishable=False)
+            )
 
     def _posted_for_the_pass(self, tombstones: list[Entry]) -> None:
         self._rested()
@@ -170,8 +246,9 @@ class Clerk:
         if campaign.state_at[task] == COMMITTED:
             if flags & TaskFlag.RETRACTED:
                 return parcels.entry("reinstated", parcel)
-            return parcels.entry("delivered", parcel, [self._template])  # before manifests
-        if flags & TaskFlag.DOOMED:
+            templates = self._early if flags & TaskFlag.DROPPED else [self._template]
+            return parcels.entry("delivered", parcel, templates)  # before there were manifests
+        if to_collect(campaign, slice(task, task + 1))[0]:
             ways = parcels.removable(campaign, task), (), parcels.routings(campaign)
             return parcels.tombstone(campaign, parcels.entry("delivered", parcel, *ways))
         return parcels.entry("superseded", parcel)
@@ -182,6 +259,8 @@ class Clerk:
 
     def _posted(self, entries: list[Entry]) -> None:
         self._rested()
+        files = 2 * self._batch_files if entries else self._batch_files // SHRINKAGE
+        self._batch_files = min(max(files, 1), MANIFEST_FILES)
         self._record(r.OutputsUnflagged, TaskFlag.RETRACTED, entries, "reinstated")
         if not self._closed:
             record_listed(self._context, self._campaign, entries)
@@ -203,6 +282,12 @@ class Clerk:
         tasks = [entry.task_id for entry in entries if entry.event in events]
         if tasks and not self._closed:
             self._context.record(kind(self._context.now, self._campaign.id, r.pack(tasks), flags))
+
+
+def _one_order(sought: list[Parcel]) -> list[Parcel]:
+    """Give as many of the first as one order may read."""
+    sizes = np.cumsum([sum(file.size for file in it.files) for it in sought[:MAX_ORDER_OUTPUTS]])
+    return sought[: 1 + int(np.count_nonzero(sizes[:-1] < MAX_ORDER_BYTES))]
 
 
 def _is_tombstone(entry: Entry) -> bool:

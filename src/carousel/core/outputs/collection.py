@@ -11,7 +11,7 @@ from carousel.core.catalog.succession import forgotten_redo, replaced
 from carousel.core.outputs import parcels
 from carousel.core.outputs.deletion import scope
 from carousel.core.outputs.needs import Tasks
-from carousel.core.outputs.owed import Mask, elsewhere, flagged
+from carousel.core.outputs.owed import Mask, elsewhere, flagged, has_returned, untold
 from carousel.errors import Conflict
 from carousel.protocol.commands import Collect
 from carousel.protocol.location import place_of
@@ -28,8 +28,7 @@ def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r
     records: list[r.Record] = []
     total = partly = plain = away = waiting = 0
     for member in members:
-        doomed = flagged(member, slice(None), TaskFlag.DOOMED)
-        rows = np.flatnonzero((member.state == TaskState.SUPERSEDED) & ~doomed)
+        rows = _candidates(member)
         delivered = flagged(member, rows, TaskFlag.DELIVERED)
         unlisted, own = elsewhere(member, rows), flagged(member, rows, TaskFlag.AT_OWN_PATH)
         going = parcels.have_ids(member, rows) & (own | unlisted | ~delivered)
@@ -40,6 +39,8 @@ def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r
             safe = _succeeded(catalog, member, rows)
             waiting += int(np.count_nonzero(going & delivered & ~safe))
             going &= safe
+        if len(again := rows[going & flagged(member, rows, TaskFlag.COLLECTED)]):
+            records.append(r.OutputsUnflagged(now, member.id, r.pack(again), TaskFlag.COLLECTED))
         if going.any():
             records.append(r.OutputsFlagged(now, member.id, r.pack(rows[going]), TaskFlag.DOOMED))
             total += int(np.count_nonzero(going))
@@ -59,6 +60,20 @@ def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r
         "stay where they went before this destination had manifests of them": away,
     }
     return words + "".join(f"; {n:,} {why}" for why, n in kept.items() if n), records, total
+
+
+def _candidates(member: Campaign) -> Tasks:
+    """Give the superseded outputs that no `collect` has taken at the present destination. One that
+    was collected at another counts only if the manifests here list it.
+    """
+    rows = np.flatnonzero(member.state == TaskState.SUPERSEDED)
+    if has_returned(member) and (elsewhere(member, rows) & untold(member, rows)).any():
+        raise Conflict(
+            f"{member.name} has yet to read the manifests of the destination that it has come back "
+            f"to: try again once `carousel why {member.name}` has nothing left to list"
+        )
+    gone = flagged(member, rows, TaskFlag.COLLECTED) & ~flagged(member, rows, TaskFlag.LISTED)
+    return np.extract(~(gone | flagged(member, rows, TaskFlag.DOOMED)), rows)
 
 
 def _succeeded(catalog: Catalog, member: Campaign, rows: Tasks) -> Mask:

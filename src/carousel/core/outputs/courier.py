@@ -25,6 +25,7 @@ from carousel.core.outputs.needs import PAGE_TASKS, Need, Needs, Tasks, pages
 from carousel.core.outputs.order_runner import Listeners
 from carousel.core.outputs.outlet import Outlet, Posting
 from carousel.core.outputs.owed import SETTLED, flagged, owed
+from carousel.core.outputs.retention import may_go_unasked
 from carousel.core.outputs.senders import LOOKUP_FILES, Senders
 from carousel.core.peers.node import LiveNode
 from carousel.protocol.delivery import DeliverOutputs, Entry, OutputsDelivered
@@ -186,13 +187,24 @@ class Courier:
         on_tape = self.destination.until == "on_tape"
         routes = self.outlet.routes(self.destination)
         return DeliverOutputs(
-            token, self.destination.url, self.outlet.mark, packed, on_tape, routes
+            token,
+            self.destination.url,
+            self.outlet.mark,
+            packed,
+            on_tape,
+            routes,
+            self._context.catalog.site.mounts,
         )
 
     def release(self, task: int) -> None:
         self._in_hand.discard(task)
 
     def answered(self, node: LiveNode, order: DeliverOutputs, answer: OutputsDelivered) -> None:
+        self.outlet.learn_mark(answer.replaced)
+        self.outlet.note_mounts(answer.mounts)
+        if order.mark != self.outlet.mark:  # the folder has been opened anew
+            self.sweep_soon()
+            return
         sent = {parcel.key.attempt: parcel for parcel in order.parcels}
         entries = [
             parcels.entry(
@@ -226,6 +238,8 @@ class Courier:
 
     def _listed(self, tasks: list[int], entries: list[Entry]) -> None:
         self._arrived.difference_update(tasks)
+        if len(entries) < len(tasks):
+            self.sweep_soon()
         if entries and not self._closed:
             self._record(np.array([entry.task_id for entry in entries]))
             record_listed(self._context, self.campaign, entries)
@@ -236,7 +250,9 @@ class Courier:
         root = self.campaign.root
         # A step has yet to read them, and its turnover drops them.
         awaited = root.readers or root.spec.intermediate or root.supplies
-        dropped = self.campaign.only_sought(tasks) | (self.destination.drop and not awaited)
+        dropped = self.campaign.only_sought(tasks)
+        if self.destination.drop and not awaited:
+            dropped |= may_go_unasked(self._context.catalog, self.campaign, tasks, arrived=True)
         self._settle(tasks[dropped], SETTLED)
         self._settle(tasks[~dropped], TaskFlag.DELIVERED)
 

@@ -7,11 +7,10 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.claims import claimed
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
-from carousel.core.catalog.succession import unreplaced, unvouched, withdrawn
 from carousel.core.context import Context
+from carousel.core.outputs import retention
 from carousel.core.outputs.needs import count_removed
 from carousel.core.outputs.owed import owed
 from carousel.protocol.commands import DeleteOutputs, Outcome
@@ -40,18 +39,11 @@ def delete(context: Context, command: DeleteOutputs, outputs: Sequence[Outputs])
         chosen = (flags & DROPPED == 0) & ~(valid & command.superseded)
         # Deleting a lost output would free nothing, and would hide the loss.
         chosen &= ~valid | good[member.holders[tasks]].any(axis=1)
-        if member.destination:
-            due = valid if unvouched(member) else owed(member, tasks)
-            undelivered += int(np.count_nonzero(chosen & due))
-            chosen &= ~due
-        if member.root.readers or member.root.supplies:
-            wanted = chosen & valid & claimed(member.root, member.root.versions.keys(member, tasks))
-            unread += int(np.count_nonzero(wanted))
-            chosen &= ~wanted
-        if command.keep_unreplaced and ((chosen & ~valid).any() or len(withdrawn(member))):
-            wanted = chosen & unreplaced(context.catalog, member.root)[number][tasks]
-            last += int(np.count_nonzero(wanted))
-            chosen &= ~wanted
+        stay = retention.against_command(context.catalog, member, tasks, command.keep_unreplaced)
+        undelivered += int(np.count_nonzero(chosen & stay.undelivered))
+        unread += int(np.count_nonzero(chosen & stay.unread))
+        last += int(np.count_nonzero(chosen & stay.unreplaced))
+        chosen &= stay.free
         total += int(np.count_nonzero(chosen))
         total_bytes += int(sizes[chosen].sum())
         if chosen.any() and not command.dry_run:

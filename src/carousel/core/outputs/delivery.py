@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import TaskFlag
 from carousel.core.catalog.succession import unvouched
 from carousel.core.context import Context
 from carousel.core.outputs.clerk import Clerk
@@ -111,7 +112,7 @@ class Deliveries:
         elif isinstance(record, r.Declared):
             self._open(new := campaigns[-1])
             self._reopen(new.step.parent if new.step else new.root)
-        elif isinstance(record, r.DestinationChanged):
+        elif isinstance(record, r.DestinationChanged | r.FolderReplaced):
             self._open(campaigns[record.campaign])
         elif isinstance(record, r.OutputsAccepted | r.ManifestsRead | r.RedoForgotten):
             for member in _with_all_made_from(campaigns[record.campaign]):
@@ -232,6 +233,8 @@ class Deliveries:
         if courier is None:
             return
         status.undelivered, alarms = courier.owed, self._alarms(courier)
+        if courier.campaign.facts.collects:
+            status.uncollected = self._clerks[courier.campaign.id].left(TaskFlag.DOOMED)
         left, held = self._left(courier) if status.ended else ("", False)
         trouble = "; ".join(alarm.message for alarm in alarms)
         cures = list(dict.fromkeys(command for alarm in alarms for command in alarm.commands))

@@ -5,6 +5,9 @@ leaders and restores, and a manifest that lands late is overruled by the later o
 
 A manifest is ordered only once its intent is known to be there. So a restored leader, which reads
 the intents too, knows of every manifest that can still land.
+
+Files that were seen before an outage may be gone after it. So an order that fails gives back what
+waited for a manifest, and those outputs are delivered or read back again.
 """
 
 from collections.abc import Callable, Iterator
@@ -17,7 +20,7 @@ from msgspec.structs import replace
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign, Facts
 from carousel.core.context import Context
-from carousel.core.outputs import recap
+from carousel.core.outputs import recap, redirect
 from carousel.core.outputs.order_runner import Listeners, OrderRunner
 from carousel.core.outputs.parcels import is_unique
 from carousel.protocol import delivery as m
@@ -36,10 +39,18 @@ class Posting:
     entries: list[m.Entry]
     holds: Callable[[m.Entry], bool]  # whether one is still true, just before it is written
     then: Callable[[list[m.Entry]], None]  # hears which were written
+    perishable: bool = True  # an outage gives it back unwritten, for its poster to make anew
 
     @property
     def weight(self) -> int:
         return sum(len(entry.files) or 1 for entry in self.entries)
+
+    def collects(self) -> bool:
+        return any(entry.event == "collected" for entry in self.entries)
+
+
+def _lasting(entries: list[m.Entry]) -> Posting:
+    return Posting(entries, lambda _: True, lambda _: None, perishable=False)
 
 
 @dataclass(slots=True)
@@ -66,12 +77,13 @@ class Outlet:
         self._unknown_mounts = unknown_mounts
         self._context, self.root, self.url, self.place = context, root, url, place_of(url)
         self._stir = partial(stir, self)
-        self.runner = OrderRunner(context, listeners, self._stir, root.id)
+        self.runner = OrderRunner(context, listeners, self._stir, root.id, self._failed)
         self.users: list[Callable[[], None]] = []  # each is stirred when the outlet gets ready
         self._opened = self._wanted = self._lists_forgotten = False
         self._preparing: list[Campaign] = []  # the members that wait for a mark or a claim
         self._claimed: set[tuple[str, str]] = set()  # each claim, and its place
         self._seen_mark = ""  # it is recorded with the first manifest
+        self._replaced: set[str] = set()  # the places of routes whose new marks are to be learnt
         self._postings: list[Posting] = []
         self._weight = self._written = 0
         self._number = 0  # of the latest manifest that was ordered
@@ -104,7 +116,7 @@ class Outlet:
         return self.runner.free and not (waiting or (self._wanted and not self._opened))
 
     def routes(self, destination: Destination) -> list[m.Target]:
-        marks = self.root.facts.earlier_marks
+        marks = self._marks()
         return [
             m.Target(it.url, marks.get(place_of(it.url), ""), it.until == "on_tape", it.files)
             for it in destination.routes
@@ -126,6 +138,37 @@ class Outlet:
         self._opened, self._wanted, self._seen_mark = False, True, ""
         self._stir()
 
+    def learn_mark(self, replaced: str) -> None:
+        """A node has found the folder at this URL replaced, if there is one."""
+        if not replaced:
+            return
+        if (place := place_of(replaced)) == self.place:
+            self._opened, self._wanted = False, True
+        else:
+            self._replaced.add(place)
+            self._preparing = list(self._members())
+        self._stir()
+
+    def note_mounts(self, mounts: list[str]) -> None:
+        context = self._context
+        for mount in mounts:
+            if mount and mount not in context.catalog.site.mounts:
+                context.record(r.MountSeen(context.now, self.root.id, mount))
+
+    def _failed(self, replaced: str) -> None:
+        self.learn_mark(replaced)
+        self._give_back()
+
+    def _give_back(self) -> None:
+        """An intent that has their entries is left behind, as by a leader that has failed."""
+        if not (stale := [it for it in self._postings if it.perishable]):
+            return
+        self._postings = [it for it in self._postings if not it.perishable]
+        self._intents = [it for it in self._intents if it.number != self._number]
+        for posting in stale:
+            self._weight -= posting.weight
+            posting.then([])
+
     def post(self, posting: Posting) -> None:
         self._postings.append(posting)
         self._weight += posting.weight
@@ -139,6 +182,7 @@ class Outlet:
             self._read_through, self._found = self.root.facts.manifests.get(self.place, 0), []
         elif not self._opened:
             if self._wanted or self.unread:
+                self._give_back()
                 self.runner.send(self._opening, self._open)
         elif self._intents:
             intent = self._intents[0]
@@ -156,7 +200,7 @@ class Outlet:
         """Give a URL at which the member has yet to learn a route's mark, or to claim its name."""
         if member.place != self.place:
             return ""
-        routes, marks = member.destinations[-1].routes, self.root.facts.earlier_marks
+        routes, marks = member.destinations[-1].routes, self._marks().keys() - self._replaced
         unmarked = (it.url for it in routes if is_folder(it.url) and place_of(it.url) not in marks)
         urls = member.destinations[-1].urls if (claim := self._claim(member)) else ()
         unclaimed = (url for url in urls if (claim, place_of(url)) not in self._claimed)
@@ -175,8 +219,7 @@ class Outlet:
             return
         self._preparing.append(member := self._preparing.pop(0))
         url, claim = self._unprepared(member), self._claim(member)
-        here = (place := place_of(url)) == self.place
-        mark = self.mark if here else self.root.facts.earlier_marks.get(place)
+        mark = self._marks().get(place := place_of(url))
         mounts, vague = self._context.catalog.site.mounts, place in self._unknown_mounts
         opening = url, mark or "", mark is None, mounts, not vague, claim
         then = partial(self._prepared, place, claim, mark is None and is_folder(url))
@@ -186,9 +229,19 @@ class Outlet:
         context = self._context
         if marked:
             context.record(r.RouteMarked(context.now, self.root.id, place, answer.mark))
-        if answer.mount and answer.mount not in context.catalog.site.mounts:
-            context.record(r.MountSeen(context.now, self.root.id, answer.mount))
+        self._note_replacement(place, answer.mark)
+        self.note_mounts([answer.mount])
         self._note_claim(place, claim, answer.namesake)
+
+    def _note_replacement(self, place: str, mark: str) -> None:
+        self._replaced.discard(place)
+        if self._marks().get(place, "") not in ("", mark):
+            for record in redirect.replace_folder(self._context.now, self.root, place, mark):
+                self._context.record(record)
+
+    def _marks(self) -> dict[str, str]:
+        """Give the known marks by place. A route may lead to the destination's own."""
+        return self.root.facts.earlier_marks | {self.place: self.mark}
 
     def _note_claim(self, place: str, claim: str, namesake: bool) -> None:
         context = self._context
@@ -211,6 +264,7 @@ class Outlet:
 
     def _open(self, answer: m.OrderDone) -> None:
         context, site = self._context, self._context.catalog.site
+        self._note_replacement(self.place, answer.mark)
         self._opened, self._wanted, self._seen_mark = True, False, answer.mark
         self._unknown_mounts.discard(self.place)
         if answer.mount and not (answer.mount in site.mounts and self.root.facts.mount_known):
@@ -232,14 +286,14 @@ class Outlet:
         if unknown := recap.take_in(context, self.root, list(self._members()), answer.entries):
             self._lists_forgotten = True
             forgotten = [replace(entry, event="forgotten") for entry in unknown]
-            self.post(Posting(forgotten, lambda _: True, lambda _: None))
+            self.post(_lasting(forgotten))
 
     def _end_reading(self) -> None:
         """Write the manifests of the intents that were found. A reader's cursor may have passed
         their numbers, so first say again what they say.
         """
         if self._to_repeat:
-            self.post(Posting(list(self._to_repeat.values()), lambda _: True, lambda _: None))
+            self.post(_lasting(list(self._to_repeat.values())))
             self._to_repeat = {}
         elif self._found:
             self._intents, self._found = self._found, []
@@ -260,7 +314,9 @@ class Outlet:
             context.timers.set(self._gather_until, self._stir)
             return
         taken, weight = [], 0
-        for posting in self._postings:
+        if alone := bool(self.runner.outage) and any(map(Posting.collects, self._postings)):
+            self._postings.sort(key=Posting.collects, reverse=True)  # the place may be full
+        for posting in self._postings[: 1 if alone else None]:
             if weight >= MANIFEST_FILES:
                 break
             taken.append((posting, list(filter(posting.holds, posting.entries))))

@@ -1,5 +1,6 @@
 """What a campaign's destination has yet to get or to hear of. It follows from the catalog."""
 
+from itertools import takewhile
 from typing import Any
 
 import numpy as np
@@ -8,7 +9,8 @@ from numpy.typing import NDArray
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import COMMITTED
-from carousel.protocol.location import place_of
+from carousel.protocol.commands import Destination
+from carousel.protocol.location import is_grid, place_of
 
 Rows = NDArray[Any] | slice
 Mask = NDArray[np.bool_]
@@ -47,10 +49,34 @@ def not_found(campaign: Campaign) -> NDArray[np.int32]:
     return np.extract(once_delivered(campaign, lacking), lacking)
 
 
-def has_one_path(campaign: Campaign) -> bool:
-    """Tell whether all that it has delivered went to its present place, under one template."""
-    ways = {(place_of(there.url), there.path, there.routes) for there in campaign.destinations}
-    return len(ways) == 1 and None not in campaign.facts.later_destinations
+def early_templates(campaign: Campaign) -> tuple[list[str], bool]:
+    """Give the templates under which a release with no manifests may have delivered to its present
+    place, and tell whether that is sure: whether it knew of no other place or template.
+    """
+    first, *later = campaign.destinations
+    ways = dict.fromkeys(
+        (place_of(it.url), it.path) for it in (first, *takewhile(_is_early, later))
+    )
+    sure = len(ways) == 1 and None not in campaign.facts.later_destinations
+    return [path for place, path in ways if place == campaign.place], sure
+
+
+def _is_early(there: Destination) -> bool:
+    """Tell whether a release before 0.4.0 could have had it."""
+    return not (there.routes or is_grid(there.url) or "{output_id}" in there.path)
+
+
+def has_returned(campaign: Campaign) -> bool:
+    """Tell whether its place has manifests from before it was last away."""
+    places = [place_of(there.url) for there in campaign.destinations]
+    away = set(places[places.index(campaign.place) :]) != {campaign.place}
+    return away and campaign.place in campaign.root.facts.manifests
+
+
+def to_collect(campaign: Campaign, rows: Rows) -> Mask:
+    """Tell which of these outputs have yet to leave the present destination."""
+    done = elsewhere(campaign, rows) | flagged(campaign, rows, TaskFlag.COLLECTED)
+    return flagged(campaign, rows, TaskFlag.DOOMED) & ~done
 
 
 def had_replacing_redo(root: Campaign) -> bool:
@@ -67,9 +93,9 @@ def untold(campaign: Campaign, rows: Rows) -> Mask:
     """Tell which of these outputs the manifests are behind on."""
     state, retracted = campaign.state[rows], flagged(campaign, rows, TaskFlag.RETRACTED)
     doomed, unlisted = flagged(campaign, rows, TaskFlag.DOOMED), elsewhere(campaign, rows)
-    to_collect = doomed & ~unlisted & ~flagged(campaign, rows, TaskFlag.COLLECTED)
-    if not has_one_path(campaign):  # nothing says where those are
-        unlisted &= ~flagged(campaign, rows, TaskFlag.DROPPED)
+    away = flagged(campaign, rows, TaskFlag.ONCE_DELIVERED) | (not early_templates(campaign)[0])
+    unlisted &= ~(away & flagged(campaign, rows, TaskFlag.DROPPED))
     arrived = flagged(campaign, rows, TaskFlag.DELIVERED | TaskFlag.LISTED)
     standing = (state == COMMITTED) & ~doomed & (retracted & arrived | unlisted)
-    return np.asarray(standing | ((state == TaskState.SUPERSEDED) & (~retracted | to_collect)))
+    due = ~retracted | to_collect(campaign, rows)
+    return np.asarray(standing | ((state == TaskState.SUPERSEDED) & due))

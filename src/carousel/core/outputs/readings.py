@@ -14,9 +14,12 @@ from itertools import accumulate
 from operator import itemgetter
 
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import TaskFlag
+from carousel.core.catalog.state import COMMITTED
 from carousel.core.context import Context
 from carousel.core.outputs.order_runner import Listeners, OrderRunner
 from carousel.core.outputs.outlet import Outlet
+from carousel.core.outputs.owed import flagged
 from carousel.errors import CarouselError, Conflict, Unavailable
 from carousel.protocol.commands import Outcome
 from carousel.protocol.delivery import Entry, ManifestPage, OrderDone, ReadManifests
@@ -51,6 +54,13 @@ class Reading:
         self._found: list[tuple[int, Entry]] = []  # each with the number of its manifest
         if unread := next((it for it in lasts if it.unread), None):
             self._answer(Unavailable(f"after the restore, {unread.url} has yet to be read"))
+        elif behind := next(filter(_is_left_behind, root.family), None):
+            self._answer(
+                Conflict(
+                    f"no manifest says that a redo has superseded outputs of {behind.name}, since "
+                    "it has no destination now: give it one, or go by `outputs --manifest` alone"
+                )
+            )
         elif since and seal not in seals:
             self._answer(
                 Conflict(
@@ -82,9 +92,9 @@ class Reading:
     def _read(self, answer: OrderDone) -> None:
         self._tries, last = 0, self._lasts[outlet := self._to_read.pop()]
         found = [it for it in zip(answer.numbers, answer.entries, strict=True) if it[0] <= last]
-        if not found:
+        if not found and last not in answer.lost:
             self._fail(outlet, f"number {last} is missing")
-        elif answer.through < last:
+        elif found and answer.through < last:
             self._through = min(self._through, answer.through)
         self._found += found
 
@@ -99,6 +109,18 @@ class Reading:
     def _answer(self, answer: Outcome | CarouselError) -> None:
         self.ended = True
         self._context.ready.replies.append((self._request, answer))
+
+
+def _is_left_behind(member: Campaign) -> bool:
+    """Tell whether manifests call superseded outputs standing, with no place to correct that."""
+    if member.destination or not (member.destinations and member.root.facts.manifests):
+        return False
+    listed = flagged(member, slice(None), TaskFlag.LISTED | TaskFlag.ONCE_DELIVERED)
+    return bool(
+        (
+            listed & (member.state != COMMITTED) & ~flagged(member, slice(None), TaskFlag.RETRACTED)
+        ).any()
+    )
 
 
 def _seals(root: Campaign) -> list[str]:

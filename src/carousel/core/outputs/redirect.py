@@ -10,7 +10,7 @@ from carousel.core.catalog.state import COMMITTED
 from carousel.core.catalog.succession import forgotten_redo
 from carousel.core.outputs.listings import OF_THE_PLACE
 from carousel.core.outputs.needs import Tasks
-from carousel.core.outputs.owed import SETTLED, elsewhere, flagged, owed
+from carousel.core.outputs.owed import SETTLED, elsewhere, flagged, owed, to_collect
 from carousel.errors import BadInput, Conflict
 from carousel.protocol.commands import Destination, DestinationChange
 from carousel.protocol.location import check_fit, place_of
@@ -42,7 +42,7 @@ def change_destination(
 ) -> tuple[str, list[r.Record]]:
     """Give the words and the records that the change comes to."""
     records: list[r.Record] = []
-    anew = left_behind = waiting = 0
+    anew = left_behind = waiting = removed = spared = 0
     for member, new in (after := destinations_after(campaign, change)):
         if new == member.destination:
             continue
@@ -56,6 +56,11 @@ def change_destination(
             records += _owe_anew(now, member, kept := np.flatnonzero(flags == DELIVERED), new)
             anew += len(kept)
             left_behind += int(np.count_nonzero(flags == SETTLED))
+            if not _places(new) <= _places(member.destinations[-1]):
+                spared += int(np.count_nonzero(to_collect(member, slice(None))))
+                records += _end_collection(now, member)
+        if new and _asks_more(member.destination, new):
+            removed += int(np.count_nonzero(_settled(member) == r.TaskFlag.DROPPED))
         records.append(r.DestinationChanged(now, member.id, new))
     if change.remove:
         stay = f"; what it has not delivered stays on the nodes ({count(waiting, 'output')})"
@@ -67,17 +72,57 @@ def change_destination(
         parts.append(
             f"it does not apply to the {count(left_behind, 'output')} delivered and dropped before"
         )
+    if removed:
+        parts.append(
+            f"it will never get the {count(removed, 'output')} already removed from the nodes: "
+            "only a `redo` makes those again"
+        )
+    if spared:
+        parts.append(f"`collect` stops, with {count(spared, 'output')} left to remove")
     return "; ".join(parts), records
+
+
+def replace_folder(now: float, root: Campaign, place: str, mark: str) -> list[r.Record]:
+    """Give the records for a new folder at a family's place. It is a move to an empty one."""
+    records: list[r.Record] = []
+    for member in root.family:
+        dropped = 0
+        if member.destinations and place in _places(latest := member.destinations[-1]):
+            flags = _settled(member)
+            dropped = int(np.count_nonzero(flags == SETTLED))
+            records += _taken_back(now, member, np.flatnonzero(flags == DELIVERED))
+            if place == place_of(latest.url):
+                records += _leave(now, member, r.TaskFlag.LISTED | r.TaskFlag.DELIVERED)
+        records.append(r.FolderReplaced(now, member.id, place, mark, dropped))
+    return records
+
+
+def _places(destination: Destination) -> set[str]:
+    return set(map(place_of, destination.urls))
+
+
+def _end_collection(now: float, member: Campaign) -> list[r.Record]:
+    """A `collect` holds only for the places that it named."""
+    doomed = flagged(member, slice(None), r.TaskFlag.DOOMED) & (member.state != COMMITTED)
+    tasks = r.pack(np.flatnonzero(doomed))
+    return [r.OutputsUnflagged(now, member.id, tasks, r.TaskFlag.DOOMED)] if tasks else []
+
+
+def _leave(now: float, member: Campaign, arrived: r.TaskFlag) -> list[r.Record]:
+    """Forget what the manifests of its place say. Outputs that have `arrived` went there."""
+    records: list[r.Record] = []
+    if len(rows := np.flatnonzero(flagged(member, slice(None), arrived))):
+        records.append(r.OutputsFlagged(now, member.id, r.pack(rows), ONCE_DELIVERED))
+    if len(rows := np.flatnonzero(flagged(member, slice(None), OF_THE_PLACE))):
+        records.append(r.OutputsUnflagged(now, member.id, r.pack(rows), OF_THE_PLACE))
+    return records
 
 
 def _owe_anew(now: float, member: Campaign, tasks: Tasks, new: Destination) -> list[r.Record]:
     """Take these deliveries back. What the manifests say holds until it moves to another place."""
     records = _taken_back(now, member, tasks)
     if place_of(new.url) != place_of(member.destinations[-1].url):
-        if len(rows := np.flatnonzero(flagged(member, slice(None), r.TaskFlag.LISTED))):
-            records.append(r.OutputsFlagged(now, member.id, r.pack(rows), ONCE_DELIVERED))
-        if len(rows := np.flatnonzero(flagged(member, slice(None), OF_THE_PLACE))):
-            records.append(r.OutputsUnflagged(now, member.id, r.pack(rows), OF_THE_PLACE))
+        records += _leave(now, member, r.TaskFlag.LISTED)
     elif len(listed := tasks[flagged(member, tasks, r.TaskFlag.LISTED)]):
         records.append(r.OutputsFlagged(now, member.id, r.pack(listed), r.TaskFlag.LISTED))
     return records
@@ -95,6 +140,9 @@ def accept_outputs(now: float, root: Campaign) -> tuple[str, list[r.Record]]:
     """Tombstones say which files are gone. Only outputs in no manifest are looked for again, since
     a forgotten redo of a release before 0.4.0 may have replaced their files.
     """
+    going = f"intermediate outputs of {root.name} from before the restore go once they are read"
+    if not root.facts.redo_forgotten:
+        return going, [r.OutputsAccepted(now, root.id)]
     if unread := next((it for it in root.family if it.manifests_unread), None):
         raise Conflict(
             f"the manifests of {unread.name} at its destination have yet to be read since the "
@@ -132,6 +180,7 @@ def accept_outputs(now: float, root: Campaign) -> tuple[str, list[r.Record]]:
             f"; {count(dropped, 'output')} went to an earlier destination, where they are not "
             "looked for"
         )
+    words += f"; {going}" * bool(root.facts.spared_floor and root.spec.intermediate)
     return words, [*records, r.OutputsAccepted(now, root.id)]
 
 

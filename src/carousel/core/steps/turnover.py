@@ -14,12 +14,12 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.claims import claimed, claimed_by, consumed_by, consumers, live_readers
+from carousel.core.catalog.claims import claimed_by, consumed_by, consumers, live_readers
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.steps import Column, Ints
-from carousel.core.catalog.succession import unreplaced, unvouched
 from carousel.core.context import Context
 from carousel.core.interface import Commit
+from carousel.core.outputs.retention import may_go_unasked
 from carousel.core.outputs.room import capacity_bytes
 from carousel.core.peers import domains
 from carousel.core.steps.listings import BATCH_OUTPUTS, Listings
@@ -37,7 +37,7 @@ SCAN_KEYS = 1 << 17
 LOOK_AGAIN_S = 5.0
 SETTLE_S = EXCUSE_EVERY_S = 5.0  # a waiting attempt tries the nodes again several times meanwhile
 DROPPED, DELIVERED = np.uint8(TaskFlag.DROPPED), np.uint8(TaskFlag.DELIVERED)
-KEPT, CONDEMNED = np.uint8(TaskFlag.KEPT), np.uint8(TaskFlag.CONDEMNED)
+KEPT = np.uint8(TaskFlag.KEPT)
 
 
 def is_intermediate(member: Campaign) -> bool:
@@ -125,12 +125,11 @@ class Turnover:
         if self._doubtful and not self._reading:
             self._remove_if_all_read()
 
-    def _claimed(self, keys: Ints) -> NDArray[np.bool_]:
-        passed = {
+    def _passed(self, keys: Ints) -> dict[int, Ints]:
+        return {
             reader.id: self._readers[reader.id].former.passed_among(keys)
             for reader, _ in live_readers(self.root)
         }
-        return np.asarray(claimed(self.root, keys, passed))
 
     def _consumed(self, keys: Ints) -> list[tuple[Reader, NDArray[np.bool_]]]:
         steps = consumers(self.root, self.root.facts.onlookers)
@@ -139,7 +138,6 @@ class Turnover:
     def _remove_unclaimed(self, keys: Ints, all_read: bool = False) -> None:
         """`all_read`: none of these has a file that the steps which read it have left out."""
         context, root = self._context, self.root
-        keys = keys[~self._claimed(keys)]
         read, whole = np.zeros(len(keys), np.bool_), np.full(len(keys), all_read)
         for reader, its in self._consumed(keys):
             read |= its
@@ -151,9 +149,7 @@ class Turnover:
                 continue
             going = (member.state[rows] == TaskState.COMMITTED) & (flags & DROPPED == 0)
             going &= read[at] | (not intermediate)
-            going &= delivered | ((flags & KEPT == 0) & (destination is None))
-            if unvouched(member):
-                going &= ~delivered
+            going &= may_go_unasked(context.catalog, member, rows, passed=self._passed(keys[at]))
             doubtful = going & ~(delivered | whole[at] | member.spec.discard_unread)
             if doubtful.any():
                 self._doubtful.append(keys[at][doubtful])
@@ -195,16 +191,14 @@ class Turnover:
         self._reading = False
 
     def _remove_superseded(self) -> None:
-        """A step's output that is not known to be bad stays until another has taken its place."""
+        """Remove those whose places other outputs have taken."""
         context, self._superseded, self._last_traces = self._context, False, False
         for member in self.root.family:
             if member.facts.counts[TaskState.SUPERSEDED] and member.spec.intermediate:
                 left = (member.state == TaskState.SUPERSEDED) & (member.flags & DROPPED == 0)
-                if member.step and (sound := left & (member.flags & CONDEMNED == 0)).any():
-                    sound &= unreplaced(context.catalog, member)[member.id]
-                    left, self._last_traces = left & ~sound, bool(sound.any())
-                rows = np.flatnonzero(left)
-                if len(rows):
+                going = may_go_unasked(context.catalog, member, rows := np.flatnonzero(left))
+                self._last_traces |= not going.all()
+                if len(rows := rows[going]):
                     tasks, self._superseded = r.pack(rows[: 8 * SCAN_KEYS]), True
                     context.record(
                         r.OutputsDeleted(context.now, member.id, tasks, intermediate=True)

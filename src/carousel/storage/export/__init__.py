@@ -5,7 +5,7 @@ import contextlib
 import logging
 import os
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from io import FileIO
@@ -27,10 +27,10 @@ from carousel.storage.export.archive import NotOnTapeYet
 from carousel.storage.export.bucket import Bucket
 from carousel.storage.export.drafts import Drafts
 from carousel.storage.export.endpoints import Endpoints
-from carousel.storage.export.folder import Folder
+from carousel.storage.export.folder import FULL, Folder
 from carousel.storage.export.grid import GridFolder
 from carousel.storage.export.job import Job, has_all
-from carousel.storage.export.place import Draft, PathClosed, Place, Unguarded, Write
+from carousel.storage.export.place import Draft, PathClosed, Place, Replaced, Unguarded, Write
 from carousel.storage.export.store import Store
 from carousel.storage.output_index import Output
 from carousel.storage.outputs import Outputs
@@ -55,6 +55,7 @@ class _Work:
         self.targets = {"": m.Target(order.url, order.mark, on_tape)}
         self.targets |= {route.url: route for route in self.routes}
         self.jobs: dict[str, Job] = {}  # by route
+        self.replaced = ""  # the URL of a folder that was found to be
         self.threads = Threads(PARCELS_AT_ONCE, "export").started()
         self._opener, self._wanted = opener, wanted
 
@@ -70,9 +71,15 @@ class _Work:
         try:
             return await asyncio.get_running_loop().run_in_executor(self.threads, opening)
         except Exception as error:
+            if isinstance(error, Replaced):
+                self.replaced = self.targets[route].url
             if route:
                 error.add_note(f"at the route {route}, ")
             raise
+
+    def other_mounts(self) -> list[str]:
+        folders = [job.place for job in self.jobs.values() if isinstance(job.place, Folder)]
+        return sorted(str(point) for folder in folders for point in folder.other_mounts)
 
 
 class Exporter:
@@ -96,13 +103,16 @@ class Exporter:
 
         It stops once `wanted` is false, since a later leader gives the work anew.
         """
-        work = _Work(order, self._open, lambda: wanted() and not self._stopping.is_set())
+        known = () if isinstance(order, m.WriteManifest | m.ReadManifests) else order.mounts
+        opener = partial(self._open, known_mounts=known)
+        work = _Work(order, opener, lambda: wanted() and not self._stopping.is_set())
         delivery = m.OutputsDelivered(order.token, [])
         answer = delivery if isinstance(order, m.DeliverOutputs) else m.OrderDone(order.token)
         try:
             if isinstance(order, m.DeliverOutputs):
-                await work.at("", Job.check)
+                await work.at("", Job.begin_deliveries)
                 await self._deliver_all(work, order.parcels[::-1], delivery)
+                delivery.mounts = work.other_mounts()
             elif isinstance(order, m.RemoveFiles):
                 for route in {file.route for entry in order.entries for file in entry.files}:
                     await work.at(route, partial(Job.remove, tombstones=order.entries, route=route))
@@ -113,6 +123,7 @@ class Exporter:
             answer.outage, delivery.refused = _cause(error), []
         finally:
             work.threads.shutdown(wait=False)
+        answer.replaced = work.replaced
         for target in work.targets.values() if answer.outage else ():
             self._probed.pop(target.url, None)  # the next probe says what is wrong
         return answer
@@ -121,7 +132,12 @@ class Exporter:
         place = job.place
         answer = m.OrderDone(order.token, mark=order.mark)
         if isinstance(order, m.OpenDestination) and isinstance(place, Folder):
-            answer.mark = order.mark or place.mark(order.first, order.mounts, order.may_be_empty)
+            if order.seen_by:
+                place.confirm(order.mark, order.seen_by)
+            elif order.mark:
+                answer.mark = place.present_mark(order.mark)
+            else:
+                answer.mark = place.mark(order.first, order.may_be_empty)
             answer.mount = str(mounts.mount_of(place.root))
         place.check(answer.mark)
         writer = self._node, partial(self._drafts.note, order.url), job.check_wanted
@@ -131,7 +147,7 @@ class Exporter:
                     place.require_manifests()
                 answer.namesake = bool(order.folder) and not manifests.claim(place, order, *writer)
             case m.WriteManifest():
-                manifests.write(place, order, *writer)
+                _write_manifest(place, order, partial(manifests.write, place, order, *writer))
             case m.ReadManifests():
                 manifests.read_page(place, order, answer)
                 place.prove(order.mark)
@@ -262,9 +278,9 @@ class Exporter:
                 await self._outputs.verify(parcel.key)  # which removes a bad copy, and raises
                 raise Unavailable(str(error)) from None
 
-    def _open(self, url: str) -> Place:
+    def _open(self, url: str, known_mounts: Sequence[str] = ()) -> Place:
         if folder := destination.folder_of(url):
-            return Folder(folder, self._own)
+            return Folder(folder, self._own, known_mounts)
         with (probing := self._opening.setdefault(url, threading.Lock())):
             place = self._probed.get(url) or (
                 self._endpoints.open(url)
@@ -335,6 +351,18 @@ class Exporter:
                     yield os.pread(file.fileno(), min(piece_bytes, end - offset), offset)
         except OSError as error:  # this disk's fault, and not the destination's
             raise Corrupt(f"the output of attempt {output.attempt}: {error.strerror}") from None
+
+
+def _write_manifest(place: Place, order: m.WriteManifest, write: Callable[[], None]) -> None:
+    """Tombstones may take a full folder's reserve, since no file is removed before them."""
+    try:
+        write()
+    except OSError as error:
+        collects = any(entry.event == "collected" for entry in order.entries)
+        if not (collects and error.errno in FULL and isinstance(place, Folder)):
+            raise
+        place.give_up_reserve()
+        write()
 
 
 def _refuse_twins(files: list[tuple[str, OutputFile]]) -> None:

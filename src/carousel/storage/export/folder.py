@@ -9,16 +9,20 @@ import os
 import secrets
 import shlex
 from collections.abc import Iterator, Sequence
+from functools import cached_property
 from io import FileIO
 from pathlib import Path
 
 from carousel import files, streams
 from carousel.errors import Conflict, Corrupt, Unavailable
 from carousel.lane import Lane
+from carousel.protocol.delivery import MANIFESTS, MARKS
+from carousel.protocol.paths import is_reserved
 from carousel.storage.export import mounts
-from carousel.storage.export.place import Draft, Write
+from carousel.storage.export.place import Draft, Replaced, Write
 
-MARKS = ".carousel-folder"
+RESERVE, RESERVE_BYTES = f"{MANIFESTS}/.reserve", 1 << 18  # room for tombstones on a full disk
+FULL = (errno.ENOSPC, errno.EDQUOT)
 STRETCH_BYTES = 4 * streams.CHUNK_BYTES
 READ_BYTES = 1 << 20
 # About one path, not about the destination as a whole.
@@ -36,14 +40,18 @@ _UNWRITABLE = (errno.EACCES, errno.EPERM, errno.EROFS)
 class Folder:
     """Its mark tells it from a bare mount point, and from a folder that was made in its absence."""
 
-    def __init__(self, root: Path, own: Sequence[Path] = ()) -> None:
+    def __init__(
+        self, root: Path, own: Sequence[Path] = (), known_mounts: Sequence[str] = ()
+    ) -> None:
         """Nothing is written or removed within `own`: the cluster's folders, resolved."""
         self.root, self._own, self._marks = root, own, root / MARKS
         self._made = {""}  # the paths of folders that are known to be durable
+        self._known_mounts = known_mounts
+        self.other_mounts: set[Path] = set()  # those that paths have led into, beside the root's
         if self._is_own(root):
             raise Unavailable(f"{root} is among the cluster's own files: name another destination")
 
-    def mark(self, first: bool, known_mounts: Sequence[str], may_be_empty: bool) -> str:
+    def mark(self, first: bool, may_be_empty: bool) -> str:
         """Give its mark, which it gets if it has none. If this is the `first` use, it may be made.
 
         A mark is a folder, so moving all files away leaves it. A folder that takes no mark, but has
@@ -52,7 +60,7 @@ class Folder:
         with contextlib.suppress(FileNotFoundError, NotADirectoryError, ValueError):
             return min(mark.name for mark in self._marks.iterdir() if mark.is_dir())
         mark = secrets.token_hex(8)
-        if bare := mounts.bare_mount(self.root, known_mounts):
+        if bare := mounts.bare_mount(self.root, self._known_mounts):
             raise self._strange(f"is under {bare}, on which nothing is mounted", mark)
         if first and not self.root.is_dir():
             files.make_folder(self.root)
@@ -70,7 +78,39 @@ class Folder:
         if not (mark and self.root.is_dir()) and self._is_empty():
             raise Unavailable(f"{self.root} is empty: is its share mounted?")
         if mark and not (self._marks / mark).is_dir():
-            raise self._strange("is not the folder that earlier outputs went to", mark)
+            if self.present_mark(mark) != mark:
+                raise Replaced(f"{self.root} has been replaced")
+            new = secrets.token_hex(8) + _replacing(mark)
+            raise self._strange("is not the folder that earlier outputs went to", new)
+        for point in list(self.other_mounts):
+            self._require_mounted(point)
+
+    def present_mark(self, mark: str) -> str:
+        """Give this mark, unless it is gone, and an operator has made one that replaces it."""
+        with _absence():
+            if mark not in (names := os.listdir(self._marks)):
+                return min((it for it in names if it.endswith(_replacing(mark))), default=mark)
+        return mark
+
+    def confirm(self, mark: str, seen_by: str) -> None:
+        """Raise unless this is the folder in which another node has found the mark."""
+        if not (self._marks / mark).is_dir():
+            raise Unavailable(
+                f"this node does not share {self.root} with {seen_by}: a destination must be on a "
+                "file system that all storage nodes have mounted at one path"
+            )
+
+    def keep_reserve(self) -> None:
+        """Raise if the disk is full and the reserve is not whole, so no file takes its room."""
+        try:
+            with (self.root / RESERVE).open("ab") as file:
+                file.write(os.urandom(max(0, RESERVE_BYTES - file.tell())))
+        except OSError as error:
+            if error.errno in FULL:
+                raise
+
+    def give_up_reserve(self) -> None:
+        (self.root / RESERVE).unlink(missing_ok=True)
 
     def prove(self, mark: str) -> None:
         self.check(mark)
@@ -87,12 +127,32 @@ class Folder:
     def _target(self, path: str) -> Path:
         if self._is_own(target := self.root / path):
             raise Conflict(f"{target} is among the cluster's own files")
+        if is_reserved(os.path.realpath(target.parent)) and not is_reserved(path):
+            raise Conflict(f"{target} is among the manifests or the marks")
+        point = mounts.deepest(target.parent, self._mount_points)
+        if point not in self.other_mounts and point != self._mount_point:
+            self._require_mounted(point)
+            self.other_mounts.add(point)
         return target
 
-    def _strange(self, what: str, mark: str) -> Unavailable:
+    @cached_property
+    def _mount_points(self) -> set[Path]:
+        return mounts.points(self._known_mounts)
+
+    @cached_property
+    def _mount_point(self) -> Path:
+        return mounts.deepest(self.root, self._mount_points)
+
+    def _require_mounted(self, point: Path) -> None:
+        """A mark in a bare mount point is an operator's word that its share was given up."""
+        if mounts.mount_of(point) != point and not (point / MARKS).is_dir():
+            raise self._strange("has nothing mounted on it", secrets.token_hex(8), point)
+
+    def _strange(self, what: str, mark: str, folder: Path | None = None) -> Unavailable:
+        folder = folder or self.root
         return Unavailable(
-            f"{self.root} {what}: is its share mounted? If the folder was replaced on purpose, "
-            f"run `mkdir -p {shlex.quote(str(self._marks / mark))}`"
+            f"{folder} {what}: is its share mounted? If the folder was replaced on purpose, "
+            f"run `mkdir -p {shlex.quote(str(folder / MARKS / mark))}`"
         )
 
     def add(self, write: Write) -> bool:
@@ -171,6 +231,11 @@ class Folder:
 
     def _part(self, draft: Draft) -> Path:
         return (self.root / draft.path).with_name(f".carousel-{draft.attempt}-{draft.node}.part")
+
+
+def _replacing(mark: str) -> str:
+    """Give the end of any mark that replaces this one."""
+    return f"-replaces-{mark.partition('-')[0]}"
 
 
 @contextlib.contextmanager

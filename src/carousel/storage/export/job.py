@@ -9,6 +9,7 @@ from carousel import streams
 from carousel.errors import CarouselError, Conflict, NotFound, Unavailable
 from carousel.protocol import delivery as m
 from carousel.protocol import paths
+from carousel.storage.export.folder import Folder
 from carousel.storage.export.grid import GridFolder
 from carousel.storage.export.place import Place, Unguarded, Write
 
@@ -32,6 +33,11 @@ class Job:
 
     def check(self) -> None:
         self.place.check(self.target.mark)
+
+    def begin_deliveries(self) -> None:
+        self.check()
+        if isinstance(self.place, Folder):
+            self.place.keep_reserve()
 
     def check_wanted(self) -> None:
         if not self.wanted():

@@ -98,6 +98,7 @@ def read_page(place: Place, order: ReadManifests, answer: OrderDone) -> None:
     """Put the next few manifests in the answer, or else one intent. No page passes a gap."""
     names = _names(place, order.folder, order.after, not order.whole)
     numbers, weight = {name.number for name in names}, 0
+    answer.lost = [name.number for name in names if name.kind == "lost"]
     answer.latest = max((name.number for name in names if name.kind == "jsonl"), default=0)
     for name in [name for name in names if name.kind != "lost"][:READ_MANIFESTS]:
         gap = name.previous > order.after and name.previous not in numbers

@@ -11,16 +11,24 @@ _ESCAPE = re.compile(rb"\\([0-7]{3})")
 
 def mount_of(folder: Path) -> Path:
     """Find the mount point of the file system that has the folder, or would have it."""
-    lines = MOUNTED.read_bytes().splitlines()
-    return _deepest(folder, (_path(line.split()[4]) for line in lines))
+    return deepest(folder, _mounted())
 
 
 def bare_mount(folder: Path, known: Iterable[str]) -> Path | None:
     """Find a mount point above the folder on which nothing is mounted now. Mount points are
     those that are `known`, and those of /etc/fstab.
     """
-    expected = _deepest(folder, [*map(Path, known), *_configured()])
+    expected = deepest(folder, points(known))
     return None if mount_of(folder).is_relative_to(expected) else expected
+
+
+def points(known: Iterable[str]) -> set[Path]:
+    """Give all mount points, whether or not anything is mounted on them."""
+    return {*map(Path, known), *_configured(), *_mounted()}
+
+
+def _mounted() -> set[Path]:
+    return {_path(line.split()[4]) for line in MOUNTED.read_bytes().splitlines()}
 
 
 def _configured() -> Iterator[Path]:
@@ -30,9 +38,10 @@ def _configured() -> Iterator[Path]:
             yield _path(fields[1])
 
 
-def _deepest(folder: Path, points: Iterable[Path]) -> Path:
-    above = filter(Path(os.path.realpath(folder)).is_relative_to, points)
-    return max(above, key=lambda point: len(point.parts), default=Path("/"))
+def deepest(folder: Path, among: set[Path]) -> Path:
+    """Pick the mount point that is nearest above the folder."""
+    real = Path(os.path.realpath(folder))
+    return next(filter(among.__contains__, (real, *real.parents)), Path("/"))
 
 
 def _path(field: bytes) -> Path:

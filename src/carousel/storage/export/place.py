@@ -19,6 +19,10 @@ class Unguarded(Unavailable):
     """The write is contested, and the destination would let another replace its file."""
 
 
+class Replaced(Unavailable):
+    """An operator has put another folder in the place of the one that has the order's mark."""
+
+
 class Draft(msgspec.Struct):
     """A file on its way to a destination: enough to clear away what an interruption left."""
 

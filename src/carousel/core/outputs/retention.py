@@ -1,0 +1,77 @@
+"""Says which outputs must stay on the storage nodes. Every removal of a committed output asks here.
+
+An output leaves by its owner's command, or by a standing order: `drop`, or being intermediate.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.claims import claimed
+from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.catalog.state import Catalog
+from carousel.core.catalog.steps import Ints
+from carousel.core.catalog.succession import unreplaced, unvouched, withdrawn
+from carousel.core.outputs.owed import Mask, flagged
+
+
+class Retained(NamedTuple):
+    """The outputs that must stay, each under the first reason that it has."""
+
+    undelivered: Mask
+    unread: Mask
+    unreplaced: Mask
+
+    @property
+    def free(self) -> Mask:
+        return ~(self.undelivered | self.unread | self.unreplaced)
+
+
+def against_command(
+    catalog: Catalog, member: Campaign, rows: Ints, keep_unreplaced: bool
+) -> Retained:
+    """Say which of these outputs stay though their owner deletes them."""
+    last = np.zeros(len(rows), np.bool_)
+    superseded = (member.state[rows] != TaskState.COMMITTED) & ~flagged(
+        member, rows, TaskFlag.DROPPED
+    )
+    if keep_unreplaced and (superseded.any() or len(withdrawn(member))):
+        last = unreplaced(catalog, member.root)[member.id][rows]
+    return _retained(member, rows, flagged(member, rows, TaskFlag.DELIVERED), last, None)
+
+
+def may_go_unasked(
+    catalog: Catalog,
+    member: Campaign,
+    rows: Ints,
+    arrived: bool = False,
+    passed: dict[int, Ints] | None = None,
+) -> Mask:
+    """Tell which of these outputs a standing order may remove. They have `arrived` if they are
+    about to be recorded as delivered. `passed` is as for `claimed`.
+    """
+    delivered = flagged(member, rows, TaskFlag.DELIVERED) | arrived
+    valid = member.state[rows] == TaskState.COMMITTED
+    last = ~valid
+    if last.any() and member.step:
+        last &= unreplaced(catalog, member)[member.id][rows]
+    elif last.any():  # the same, but with no pass over a campaign that may be large
+        versions = member.root.versions
+        last &= versions.states(versions.keys(member, rows)) != TaskState.COMMITTED
+    # A restore may have forgotten that the order was taken back, or that another step came.
+    doubted = member.attempt[rows] < member.root.facts.spared_floor
+    kept = ~delivered & (doubted | (valid & flagged(member, rows, TaskFlag.KEPT)))
+    kept |= valid & delivered & unvouched(member)
+    return np.asarray(_retained(member, rows, delivered, last, passed).free & ~kept)
+
+
+def _retained(
+    member: Campaign, rows: Ints, delivered: Mask, last: Mask, passed: dict[int, Ints] | None
+) -> Retained:
+    root, valid = member.root, member.state[rows] == TaskState.COMMITTED
+    undelivered = valid & bool(member.destination) & (~delivered | unvouched(member))
+    unread = valid & ~undelivered & bool(root.readers or root.supplies)
+    if unread.any():
+        unread &= claimed(root, root.versions.keys(member, rows), passed)
+    return Retained(undelivered, unread, last & ~undelivered & ~unread)

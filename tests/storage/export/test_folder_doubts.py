@@ -1,0 +1,53 @@
+"""A node writes no file where it would be hidden, or be taken for the cluster's own."""
+
+import errno
+
+import pytest
+
+from carousel.errors import BadInput
+from carousel.protocol import delivery as m
+from carousel.protocol import destination
+from carousel.storage.export import folder
+from tests.support.exports import SMALL, arrived, deliver, parcel
+from tests.support.exports import rig as rig
+
+
+@pytest.mark.parametrize(
+    "url",
+    [
+        "/out/.carousel-manifests/reco/1",
+        "s3://results/%2ECarousel-manifests",
+        "davs://se/out/.carousel-manifests/reco",
+        "file:///out/.carousel-folder",
+    ],
+)
+def test_no_destination_lies_among_manifests_or_marks(url):
+    with pytest.raises(BadInput, match="manifests or marks"):
+        destination.check_url(url)
+
+
+async def test_nor_does_a_link_lead_a_delivery_there(rig, tmp_path):
+    (theirs := tmp_path / "theirs" / m.MANIFESTS / "reco/1").mkdir(parents=True)
+    (ours := tmp_path / "ours").mkdir()
+    (ours / "link").symlink_to(theirs)
+    for n, (url, path) in enumerate([(ours, "link/{file}"), (ours / "link", "{file}")], 1):
+        assert not arrived(await deliver(rig, url, await parcel(rig, n, {"a": SMALL}, path)))
+    assert not (theirs / "a").exists()
+
+
+async def test_only_tombstones_take_the_reserve_of_a_full_folder(rig, tmp_path, monkeypatch):
+    def write(*given, then=folder._write_and_read_back):
+        if any(it.is_file() and it.stat().st_size > 100_000 for it in out.rglob("*")) or not kept:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return then(*given)
+
+    async def outage(event: m.Event) -> str:
+        entries = [m.Entry(event, "1-id", "reco", "task", 1, 1, 1)]
+        answer = await rig.ask(lambda it: m.WriteManifest(it, str(out), "", "reco/1", 1, entries))
+        return answer.outage
+
+    ((out := tmp_path / "out") / m.MANIFESTS).mkdir(parents=True)
+    await deliver(rig, out, await parcel(rig, 1, {"a": SMALL}))
+    kept = list((out / m.MANIFESTS).iterdir())
+    monkeypatch.setattr(folder, "_write_and_read_back", write)
+    assert await outage("delivered") and not await outage("collected")
