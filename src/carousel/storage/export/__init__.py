@@ -7,7 +7,7 @@ import os
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from functools import cached_property, partial
 from io import FileIO
 from itertools import accumulate
 from pathlib import Path
@@ -84,7 +84,8 @@ class _Work:
 
 class Exporter:
     def __init__(self, site: Site, node: str, outputs: Outputs, data: Path) -> None:
-        self._own = [path.resolve() for path in (data, *site.own_paths)]
+        self._own = [data.resolve(), *site.own_paths]
+        self._archives = site.cluster.archives
         self._node, self._outputs, self._drafts = node, outputs, Drafts(data / "deliveries")
         self._endpoints = Endpoints(site.folder, node)
         self._probed: dict[str, Place] = {}  # by URL
@@ -278,9 +279,14 @@ class Exporter:
                 await self._outputs.verify(parcel.key)  # which removes a bad copy, and raises
                 raise Unavailable(str(error)) from None
 
+    @cached_property
+    def _barred(self) -> list[Path]:
+        """Only an order's thread may ask, since an archive's mount can hang."""
+        return self._own + [Path(os.path.realpath(root)) for root in self._archives]
+
     def _open(self, url: str, known_mounts: Sequence[str] = ()) -> Place:
         if folder := destination.folder_of(url):
-            return Folder(folder, self._own, known_mounts)
+            return Folder(folder, self._barred, known_mounts)
         with (probing := self._opening.setdefault(url, threading.Lock())):
             place = self._probed.get(url) or (
                 self._endpoints.open(url)
@@ -308,6 +314,8 @@ class Exporter:
         self._tidy(name, job.place)
         files = list(zip(paths.paths_of(parcel, template), parcel.files, strict=True))
         _refuse_twins(files)
+        if is_grid(job.target.url):
+            self._endpoints.check_paths(job.target.url, [path for path, _ in files])
         contested = paths.may_clash(parcel, template) or bool(parcel.detour)
         writes = []
         for (path, file), start in zip(files, starts, strict=True):

@@ -3,7 +3,8 @@
 import threading
 from pathlib import Path
 
-from carousel.config import Endpoint, endpoint_of
+from carousel.config import Endpoint, closed_endpoint, endpoint_of
+from carousel.errors import Conflict
 from carousel.protocol.location import is_xrootd
 from carousel.storage.export.dav import Dav
 from carousel.storage.export.dav_client import DavClient
@@ -27,6 +28,12 @@ class Endpoints:
                 server = Xrootd(*given) if is_xrootd(url) else Dav(DavClient(*given))
                 self._servers.append((endpoint, server))
         return GridFolder(server, under, self._node, endpoint.one_namespace)
+
+    def check_paths(self, url: str, paths: list[str]) -> None:
+        """Raise Conflict if one leads where the right to this destination does not reach."""
+        for folder in dict.fromkeys(path.rpartition("/")[0] for path in paths):
+            if inner := closed_endpoint(self._folder, url, folder):
+                raise Conflict(f"{folder} is under the endpoint {inner.url}: put that in `url`")
 
     def close(self) -> None:
         for _, server in self._servers:

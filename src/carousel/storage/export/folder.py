@@ -13,7 +13,7 @@ from functools import cached_property
 from io import FileIO
 from pathlib import Path
 
-from carousel import files, streams
+from carousel import files, own_files, streams
 from carousel.errors import Conflict, Corrupt, Unavailable
 from carousel.lane import Lane
 from carousel.protocol.delivery import MANIFESTS, MARKS
@@ -34,6 +34,7 @@ _PATH_ERRORS = (
     errno.EILSEQ,
     errno.EFBIG,
 )
+_OWN = "in the archive, or among the cluster's own files"
 _UNWRITABLE = (errno.EACCES, errno.EPERM, errno.EROFS)
 
 
@@ -49,7 +50,7 @@ class Folder:
         self._known_mounts = known_mounts
         self.other_mounts: set[Path] = set()  # those that paths have led into, beside the root's
         if self._is_own(root):
-            raise Unavailable(f"{root} is among the cluster's own files: name another destination")
+            raise Unavailable(f"{root} is {_OWN}: name another destination")
 
     def mark(self, first: bool, may_be_empty: bool) -> str:
         """Give its mark, which it gets if it has none. If this is the `first` use, it may be made.
@@ -122,11 +123,11 @@ class Folder:
             return not any(entries)
 
     def _is_own(self, path: Path) -> bool:
-        return any(map(Path(os.path.realpath(path)).is_relative_to, self._own))
+        return own_files.include(Path(os.path.realpath(path)), self._own)
 
     def _target(self, path: str) -> Path:
         if self._is_own(target := self.root / path):
-            raise Conflict(f"{target} is among the cluster's own files")
+            raise Conflict(f"{target} is {_OWN}")
         if is_reserved(os.path.realpath(target.parent)) and not is_reserved(path):
             raise Conflict(f"{target} is among the manifests or the marks")
         point = mounts.deepest(target.parent, self._mount_points)
