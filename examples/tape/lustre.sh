@@ -22,10 +22,13 @@ state_of() {
     fi
 }
 
+# Lustre refuses a request of over 52 files.
+in_parts() { printf '%s\0' "${@:2}" | xargs -0 -n 50 lfs "$1"; }
+
 case $verb in
-stage) exec lfs hsm_restore "$@" ;;
-cancel) exec lfs hsm_cancel "$@" ;;
-release) exec lfs hsm_release "$@" ;;
+stage) in_parts hsm_restore "$@" ;;
+cancel) in_parts hsm_cancel "$@" ;;
+release) in_parts hsm_release "$@" ;;
 poll)
     lfs getname "$CAROUSEL_ROOT" >/dev/null # fails while Lustre is not mounted
     for path; do state_of "$path"; done

@@ -141,3 +141,49 @@ async def test_a_store_in_trouble_fails_no_file(tmp_path, status, code, cause):
 async def test_bad_settings_are_explained(tmp_path, keys, cause):
     with pytest.raises(BadInput, match=cause):
         S3Adapter(config_for(1, **keys), tmp_path)
+
+
+@contextlib.asynccontextmanager
+async def stand_in(folder, error_for):
+    """Give an adapter for a store in eu-west-1, whose objects are restored but for their errors."""
+
+    async def answer(request):
+        key = request.path.rpartition("/")[2]
+        headers = {"x-amz-bucket-region": "eu-west-1", "x-amz-restore": 'ongoing-request="false"'}
+        status, code = (404, "NoSuchKey") if len(key) > 30 else error_for(key) or (200, "")
+        text = code and f"<Error><Code>{code}</Code></Error>"
+        return web.Response(status=status, text=text, headers=headers)
+
+    async with (
+        RawTestServer(answer, host="127.0.0.1") as server,
+        contextlib.aclosing(S3Adapter(config_for(server.port), folder)) as site,
+    ):
+        yield site
+
+
+async def test_a_broken_object_fails_alone(tmp_path):
+    async with stand_in(tmp_path, {"bad": (500, "InternalError")}.get) as site:
+        with pytest.raises(Refused, match="InternalError"):
+            await site.stage(["a", "bad"])
+        news = await site.poll("", ["a", "bad"])
+    assert [it.state for it in news.values()] == ["on_disk", "failed"]
+
+
+async def test_a_stage_that_is_slowed_down_goes_on_where_it_was(tmp_path):
+    taken, most = [], 3
+
+    def error_for(key):
+        return (503, "SlowDown") if len(taken) >= most else taken.append(key)
+
+    async with stand_in(tmp_path, error_for) as site:
+        with pytest.raises(NotDone):
+            await site.stage(list("abcd"))
+        most = 6
+        await site.stage(list("abcd"))
+    assert set(taken) == set("abcd")
+
+
+async def test_downloads_are_signed_for_the_buckets_own_region(tmp_path):
+    async with stand_in(tmp_path, {}.get) as site:
+        await site.connect()
+        assert "eu-west-1" in (await site.source("a")).url

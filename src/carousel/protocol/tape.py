@@ -13,8 +13,9 @@ MAX_LIBRARIES = 10
 MAX_NAMED = 5  # files, in an alarm
 FAILURES_IN_A_ROW = 10  # with no file between them, after which all reads are slowed
 ObstacleKind = Literal[
-    "unreachable", "credentials", "busy", "failing", "expiring", "overdue", "download"
+    "unreachable", "credentials", "busy", "failing", "expiring", "overdue", "download", "unreleased"
 ]
+WARNINGS = "expiring", "unreleased"  # the kinds that stop no read as yet
 FailureCause = Literal["taken_back", "node", "drive", "media", "cartridge", "missing"]
 # Files with no known cartridge are grouped in tranches, which are named so in a cartridge's place.
 TRANCHE = "unknown#"
@@ -126,7 +127,7 @@ class Obstacle(Row):
     `unreachable`, `credentials`, `busy` and `failing` concern the whole site: the last says that it
     answers, but serves no file. `overdue`: these files have long been queued there, and their
     visits have given up their drives. `download`: these are staged there, but cannot be fetched.
-    `expiring` is only a warning about our credentials.
+    `WARNINGS` are not trouble yet.
     """
 
     kind: ObstacleKind

@@ -7,6 +7,7 @@ No error names the address of a redirect, which can carry a secret.
 
 import asyncio
 import contextlib
+import email.utils
 import logging
 import re
 import threading
@@ -76,7 +77,13 @@ class SourceBroke(Exception):
 
 def retry_after_s(header: str | None) -> float:
     """The seconds that an answer's `Retry-After` asks for."""
-    return min(int(header), LONGEST_RETRY_AFTER_S) if header and header.isdecimal() else 0
+    if header and header.isdecimal():
+        return min(int(header), LONGEST_RETRY_AFTER_S)
+    try:
+        left_s = email.utils.parsedate_to_datetime(header or "").timestamp() - time.time()
+    except (ValueError, OverflowError):
+        return 0
+    return min(max(left_s, 0), LONGEST_RETRY_AFTER_S)
 
 
 def adler32_in(digests: list[str]) -> int:

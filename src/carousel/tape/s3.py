@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import math
 import uuid
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Hashable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -64,6 +64,10 @@ class _Answered(Refused):
         self.code = code
 
 
+class _Broke(NotDone):
+    """The store answered with an error of its own."""
+
+
 class S3Adapter(Door):
     open_requests: int | None = None
     stages_empty_files = True
@@ -81,11 +85,14 @@ class S3Adapter(Door):
             self._restore["GlacierJobParameters"] = {"Tier": config.restore_tier}
         trusted = config.authorities and str(folder / Path(config.authorities).expanduser())
         try:
-            self._client = botocore.session.Session(profile=config.profile).create_client(
-                "s3", config.region, endpoint_url=self.endpoint, verify=trusted, config=_CONFIG
+            create = botocore.session.Session(profile=config.profile).create_client
+            self._client_in = partial(
+                create, "s3", endpoint_url=self.endpoint, verify=trusted, config=_CONFIG
             )
+            self._client = self._client_in(config.region)
         except (BotoCoreError, ValueError) as error:
             raise BadInput(f"the AWS settings for [tape] are wrong: {error}") from None
+        self._cut_short: dict[Hashable, dict[str, Any]] = {}  # by call: what is done, by path
         self._threads = ThreadPoolExecutor(CALLS_AT_ONCE, "s3")
         super().__init__(DoorConfig(url=self.endpoint, authorities=trusted, staged_bytes=1), folder)
 
@@ -99,11 +106,28 @@ class S3Adapter(Door):
 
     async def connect(self) -> None:
         await self.ping()
+        await asyncio.to_thread(self._move_to_its_region)
+
+    def _move_to_its_region(self) -> None:
+        """botocore finds the bucket's region for a call, but not for an address that it signs."""
+        with self._translated(""):
+            try:
+                answer = self._client.head_bucket(Bucket=self._bucket)
+            except ClientError as error:  # even a refusal names it
+                answer = error.response
+        region = answer["ResponseMetadata"]["HTTPHeaders"].get("x-amz-bucket-region")
+        if region and region != self._client.meta.region_name:
+            self._client.close()
+            self._client = self._client_in(region)
 
     async def ping(self) -> None:
+        await asyncio.wrap_future(self._threads.submit(self._ping))
+
+    def _ping(self) -> None:
         """Read a key that never was. Without the right to list the bucket, that is denied."""
         try:
-            await self._each(self._read_a_byte, [self.path_of(str(uuid.uuid4()))])
+            with self._translated(path := self.path_of(str(uuid.uuid4()))):
+                self._client.get_object(Bucket=self._bucket, Key=path)["Body"].close()
         except _Answered as refusal:
             if refusal.code not in ("NoSuchKey", "AccessDenied"):
                 raise
@@ -166,10 +190,22 @@ class S3Adapter(Door):
         return URL(signed, encoded=True)
 
     async def _each(self, work: Callable[[str], T], paths: Sequence[str]) -> list[T]:
-        async def one(path: str) -> T:
-            return await asyncio.wrap_future(self._threads.submit(work, path))
+        """A call that the store slows down goes on where it was, when the gateway repeats it."""
+        done = self._cut_short.pop(call := (work, *paths), {})
 
-        return await waits.together(map(one, paths))
+        def note(path: str) -> None:
+            done[path] = work(path)
+
+        async def one(path: str) -> None:
+            await asyncio.wrap_future(self._threads.submit(note, path))
+
+        try:
+            await waits.together(one(path) for path in paths if path not in done)
+        except NotDone as failure:
+            if isinstance(failure.cause, TooFast):
+                self._cut_short[call] = done
+            raise
+        return [done[path] for path in paths]
 
     def _restore_one(self, path: str) -> None:
         """A key that is missing is left for the poll to report, so its neighbours go ahead."""
@@ -199,8 +235,13 @@ class S3Adapter(Door):
         self._call("get_object", path, Range="bytes=0-0")["Body"].close()
 
     def _call(self, name: str, path: str, **more: Any) -> Any:
-        with self._translated(path):
-            return getattr(self._client, name)(Bucket=self._bucket, Key=path, **more)
+        """An error of the store's own is put down to the object, if a ping works."""
+        try:
+            with self._translated(path):
+                return getattr(self._client, name)(Bucket=self._bucket, Key=path, **more)
+        except _Broke as failure:
+            self._ping()
+            raise _Answered("", str(failure)) from None
 
     @contextlib.contextmanager
     def _translated(self, path: str) -> Iterator[None]:
@@ -225,4 +266,4 @@ def _failure(error: ClientError, address: str) -> Exception:
         return NotDone(Forbidden(f"{detail}; check the tape service's AWS keys"))
     if status == 429 or code == "SlowDown":
         return NotDone(TooFast(detail))
-    return NotDone(Unavailable(detail)) if status >= 500 else _Answered(code, detail)
+    return _Broke(Unavailable(detail)) if status >= 500 else _Answered(code, detail)

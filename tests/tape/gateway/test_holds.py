@@ -6,9 +6,12 @@ import shutil
 import pytest
 
 from carousel.errors import Forbidden
+from carousel.net.ports import free_port
 from carousel.protocol.tape import TakeBack, TapeReport
 from carousel.tape import conditions
+from carousel.tape.gateway.adapter import Refused, ReplyLost
 from carousel.tape.rest import rehearsal
+from carousel.tape.rest.adapter import RestAdapter
 from tests.support.expected_failures import known, need
 from tests.support.gateways import (
     POLL_S,
@@ -262,3 +265,71 @@ async def test_the_pins_of_a_wiped_gateway_are_released_or_listed(tmp_path):
         async with rig.tape():
             await rig.check_bytes(rig.recall(2, "T1"))
         assert recorded(rig) or not rig.remote.pinned()
+
+
+async def test_a_refused_release_still_counts_and_is_made_again(tmp_path, monkeypatch):
+    front = Front(monkeypatch, lambda request: 409 * ("/release/" in request.path))
+    async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+        reads = rig.recall(2, "T1")
+        await until(lambda: len(front.refused) >= 3 and obstacles(rig) == ["unreleased"])
+        assert len(recorded(rig)) == 1
+        front.refuse = lambda request: None
+        await rig.check_bytes(reads)
+        await until(lambda: not (recorded(rig) or rig.remote.pinned() or obstacles(rig)))
+
+
+async def test_one_file_that_may_not_be_released_keeps_no_other(tmp_path, monkeypatch):
+    release, closed = RestAdapter.release, []
+
+    async def guarded(site, request, paths):
+        closed[:] = closed or paths[1:2]
+        if set(closed) & set(paths) or not closed:
+            raise Refused("not this one")
+        await release(site, request, paths)
+
+    monkeypatch.setattr(RestAdapter, "release", guarded)
+    async with connected(tmp_path, "dcache", [SMALL] * 4) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+        await until(lambda: len(recorded(rig)) == 1)
+
+
+async def test_a_fronts_404_is_no_word_of_the_site(tmp_path, monkeypatch):
+    front = Front(monkeypatch, lambda request: None)
+    async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
+        reads = rig.reads("T0")
+        relent = never_serve(rig.remote, [reads[0].path])
+        rig.recall(1, "T0", reads)
+        await until(lambda: recorded(rig) == ["held"])
+        front.refuse = lambda request: 404
+        await until(lambda: len(front.refused) >= 60 or recorded(rig) != ["held"])
+        assert recorded(rig) == ["held"]
+        front.refuse = lambda request: None
+        relent()
+        await rig.check_bytes(reads)
+    assert_clean(rig)
+
+
+async def test_one_file_for_which_a_stage_breaks_fails_alone(tmp_path, monkeypatch):
+    stage = RestAdapter.stage
+
+    async def breaking(site, paths):
+        if rig.files["file"][1] in paths:
+            raise ReplyLost("500")
+        return await stage(site, paths)
+
+    monkeypatch.setattr(RestAdapter, "stage", breaking)
+    async with connected(tmp_path, "dcache", [SMALL] * 4) as rig, rig.tape():
+        assert await rig.outcomes(rig.recall(1, "T0")) == ["staged", "media", "staged", "staged"]
+
+
+async def test_an_api_that_has_moved_is_found_again(tmp_path, monkeypatch):
+    connect, ports = RestAdapter.connect, [free_port()]
+
+    async def first_at_a_dead_port(site):
+        await connect(site)
+        site._base = site._base.with_port(ports.pop()) if ports else site._base
+
+    monkeypatch.setattr(RestAdapter, "connect", first_at_a_dead_port)
+    async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))

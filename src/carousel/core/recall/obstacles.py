@@ -12,7 +12,14 @@ from typing import NamedTuple
 from carousel.backoff import Backoff
 from carousel.core.context import Context
 from carousel.protocol.alarms import Alarm
-from carousel.protocol.tape import FAILURES_IN_A_ROW, MAIN, MAX_NAMED, Obstacle, ReadFailure
+from carousel.protocol.tape import (
+    FAILURES_IN_A_ROW,
+    MAIN,
+    MAX_NAMED,
+    WARNINGS,
+    Obstacle,
+    ReadFailure,
+)
 from carousel.units import count
 
 FREE_SETBACKS = 4  # drives and nodes fail now and then; a file that fails more often is no accident
@@ -27,6 +34,7 @@ _WORDING = {
     "expiring": "our credentials for the tape site are about to expire",
     "overdue": "the tape site is long overdue with {files}, while the drives go on with others",
     "download": "the tape site has staged {files}, which cannot be downloaded",
+    "unreleased": "the tape site refuses to release files; reads stop if they fill staged_bytes",
 }
 
 
@@ -64,7 +72,7 @@ class Obstacles:
 
     @property
     def troubled(self) -> bool:
-        return self.slowed or any(it.kind != "expiring" for it in self.reported)
+        return self.slowed or any(it.kind not in WARNINGS for it in self.reported)
 
     @property
     def may_visit(self) -> bool:
@@ -122,7 +130,7 @@ class Obstacles:
     @property
     def outage(self) -> Alarm | None:
         """Trouble with the whole site."""
-        site_wide = (it for it in self.reported if not it.copies and it.kind != "expiring")
+        site_wide = (it for it in self.reported if not it.copies and it.kind not in WARNINGS)
         return next(map(self._reported, site_wide), None)
 
     def alarms(self) -> Iterator[Alarm]:

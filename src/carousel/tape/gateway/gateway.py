@@ -177,6 +177,8 @@ class Gateway:
             found.append(Obstacle("failing", self._last_error, names))
         if warning := self._site.warning():
             found.append(Obstacle("expiring", warning, []))
+        for hold, why in itertools.islice(self._holds.unreleased.items(), 1):
+            found.append(Obstacle("unreleased", f"{hold.path}: {why}", []))
         if overdue := {h: j for visit in self._turns.overdue for h, j in visit.requested.items()}:
             hold, job = next(iter(overdue.items()))
             detail = f"ask it about request {hold.request}, for cartridge {job.visit.cartridge}"
@@ -285,7 +287,7 @@ class Gateway:
                 del self._inherited[job.path]
 
     async def _stage(self, visit: Visit, batch: list[Job]) -> None:
-        """A request that is refused is halved, since one of its files may be the reason."""
+        """No file fails with others: such a request is halved, since one may be the reason."""
         self._busy += 1
         try:
             holds = await self._holds.stage([(job.path, job.read.size) for job in batch])
@@ -294,8 +296,7 @@ class Gateway:
                 self._failed(batch[0], "media", str(refusal))
                 self._turns.requested(visit, 1)
             else:
-                visit.request_files = len(batch) // 2
-                visit.waiting.extendleft(reversed(batch))
+                _halve(visit, batch)
                 if isinstance(refusal, TooLarge):
                     self._request_files = min(self._request_files, visit.request_files)
         except ReplyLost as lost:
@@ -303,8 +304,11 @@ class Gateway:
             self._count(str(lost))
             await self._pause(self._poll_s)
             self._turns.requested(visit, len(batch))
-            for job in reversed(batch):
-                self._stage_again(job, str(lost))
+            if len(batch) > 1 and any(job.stages + 1 >= MAX_TRIES for job in batch):
+                _halve(visit, batch)
+            else:
+                for job in reversed(batch):
+                    self._stage_again(job, str(lost))
         else:
             if not visit.requested:
                 visit.patient_from_s = time.monotonic()
@@ -499,3 +503,9 @@ async def _set_before(event: asyncio.Event, due_s: float) -> bool:
         async with asyncio.timeout(None if wait_s == math.inf else wait_s):
             await event.wait()
     return event.is_set()
+
+
+def _halve(visit: Visit, batch: list[Job]) -> None:
+    """Put these jobs back, to be requested in halves."""
+    visit.request_files = len(batch) // 2
+    visit.waiting.extendleft(reversed(batch))

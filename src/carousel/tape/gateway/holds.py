@@ -37,6 +37,7 @@ class Hold(msgspec.Struct, eq=False):
     request: str = ""
     counted: bool = True  # against `staged_bytes`
     perhaps_released: bool = False
+    releases: int = 0  # how often it has been due for one
     expires_s: float = 0  # by the wall clock, once it is parked
 
 
@@ -55,6 +56,7 @@ class Holds:
         self._lifetime_s = config.disk_lifetime_s / config.time_scale
         self.inherited: list[Hold] = []  # from before a restart
         self.free_bytes = config.staged_bytes
+        self.unreleased: dict[Hold, str] = {}  # the site has refused that, for this reason
         self._open = Counter[str]()  # holds, by request
         self._parked: dict[str, list[Hold]] = {}  # by request
         self._silent = Counter[str]()  # by request: polls in a row that gave no news
@@ -162,6 +164,7 @@ class Holds:
             self.drop([hold])
 
     def release(self, hold: Hold) -> None:
+        hold.releases += 1
         self._releasing.add(hold)
         self._due.append(hold)
         self._work.set()
@@ -184,6 +187,8 @@ class Holds:
             self._undoing += 1
 
     async def _release(self, request: str, holds: list[Hold]) -> None:
+        """A refused release is halved, ever less often: one file, or their number, may be why."""
+
         async def hopeless() -> bool:
             return not await self._calls.works(partial(self._site.poll, request, _paths(holds)))
 
@@ -195,10 +200,14 @@ class Holds:
             for hold in holds:
                 hold.perhaps_released = True
             self._park(holds, "release_reply_lost", lost)
-        except GaveWay as refusal:
-            self._park(holds, "release_refused", refusal)
         except Refused as refusal:
-            self._doubt(holds, "release_refused", refusal)
+            is_time = any(hold.releases.bit_count() == 1 for hold in holds)
+            if is_time and (half := len(holds) // 2) and not isinstance(refusal, GaveWay):
+                await self._release(request, holds[:half])
+                await self._release(request, holds[half:])
+                return
+            self.unreleased |= {hold: str(refusal) for hold in holds if hold.counted}
+            self._park(holds, "release_refused", refusal)
         self._releasing.difference_update(holds)
 
     async def _forget(self, request: str) -> None:
@@ -272,6 +281,7 @@ class Holds:
         for hold in holds:
             self.free_bytes += hold.size * hold.counted
             hold.counted = False
+            self.unreleased.pop(hold, None)
         self._freed()
 
 

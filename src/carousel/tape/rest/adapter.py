@@ -26,6 +26,7 @@ CALL_TIMEOUT = aiohttp.ClientTimeout(total=300, sock_connect=30)
 # dCache runs 100 requests at once for all its users, oldest first, and releases are among them.
 DCACHE_BASE, DCACHE_OPEN_REQUESTS = "/api/v1/tape", 50
 _DENIED = (401, 403)
+_NO_REASON = "with no reason"
 
 
 class _Answered(Refused):
@@ -40,12 +41,12 @@ class RestAdapter(Door):
     def __init__(self, config: RestConfig, folder: Path) -> None:
         super().__init__(config, folder)
         self._config = config
-        self._base = URL()
+        self._discovery, self._base = self._root.with_path(schema.DISCOVERY_PATH), URL()
         self.name = self.endpoint = ""
         self.open_requests: int | None = None
 
     async def connect(self) -> None:
-        url = self._root.with_path(schema.DISCOVERY_PATH)
+        url = self._discovery
         try:
             found = _decode(await self._try("GET", url), schema.Discovery, url)
         except Refused as refusal:
@@ -202,6 +203,8 @@ class RestAdapter(Door):
             ) as response:
                 data = await response.read()
         except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
+            if url != self._discovery:
+                await self._is_offered(url)  # it may have moved
             raise NotDone(http.explain(str(url.origin()), error)) from None
         except http.UNREACHABLE as error:
             raise ReplyLost(f"{method} {url} got no answer: {type(error).__name__}") from None
@@ -210,7 +213,18 @@ class RestAdapter(Door):
         if response.status == 401:
             self._credentials.refused()
         detail = f"{method} {url} answered {response.status} {_why(data)}"
+        may_be_a_fronts = response.status == 404 and _why(data) == _NO_REASON
+        if may_be_a_fronts and url != self._discovery and not await self._is_offered(url):
+            raise NotDone(Unavailable(detail))
         raise _Answered(final, detail) if response.status == final else _failure(response, detail)
+
+    async def _is_offered(self, url: URL) -> bool:
+        """Look the API up again, and say whether the site offers it at this address."""
+        try:
+            await self.connect()
+        except (NotDone, Refused, ReplyLost, BadInput):
+            return False
+        return str(url).startswith(str(self._base))
 
 
 def _failure(response: aiohttp.ClientResponse, detail: str) -> Exception:
@@ -225,7 +239,7 @@ def _why(data: bytes) -> str:
     try:
         problem = msgspec.json.decode(data, type=schema.Problem)
     except (msgspec.DecodeError, UnicodeDecodeError):
-        return "with no reason"
+        return _NO_REASON
     return f"{problem.title}: {problem.detail}" if problem.detail else problem.title
 
 

@@ -1,0 +1,11 @@
+# A Tape REST API that moved was never found again
+
+Found by a model tester, on real processes.
+
+**How it showed.** The gateway called the old port for ever, while `library check` passed.
+
+**Cause.** The address was looked up once in a process's life.
+
+**Fix.** It is looked up again whenever it cannot be reached, or gives a bare 404.
+
+**Test.** `test_an_api_that_has_moved_is_found_again` in tests/tape/gateway/test_holds.py.
