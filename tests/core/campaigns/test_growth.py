@@ -9,7 +9,7 @@ from carousel.core.catalog import snapshot
 from carousel.core.catalog.bulk import FileBatch
 from carousel.core.catalog.records import TaskState
 from carousel.errors import TooLarge
-from carousel.protocol.commands import ChangeCampaign
+from carousel.protocol.commands import ChangeCampaign, Limit
 from tests.support.changing_sites import Growing
 from tests.support.scheduler import FILE_BYTES, Site, each, groups, inventory, tidy
 
@@ -102,3 +102,37 @@ def test_a_checkpoint_holds_the_list_as_it_was_and_the_tasks_that_wait():
         (restored,) = snapshot.restore(facts, pages.items(), load).campaigns
         assert (restored.state.tolist(), restored.waiting_tasks) == (before, 2)
         assert restored.facts.growing
+
+
+def test_a_plan_that_is_overtaken_starts_none_of_the_tasks_that_it_was_to_let_in():
+    site = Site(tidy(400, 200), (60,), planning_s=700)
+    merges = [[398, 399], *(list(range(stream, 195, 5)) for stream in range(5))]
+    growing = Growing(site, merges, 1)
+    site.wait(3_000)
+    site.command(Limit(drives=0))
+    site.submit("quick", each(range(195)), seconds=200)
+    site.wait(3_000)
+    growing.extend(len(merges))
+    site.until(lambda: growing.campaign.waiting)
+    site.command(Limit(lift=True))
+    for _ in range(20):
+        site.wait(100)
+        for want in site.engine.scheduler.admission.progress.plan.demand.wants:
+            assert want.tasks.count <= site.catalog.campaigns[want.campaign].tasks.count
+    growing.finish()
+
+
+@pytest.mark.parametrize("width", [1, 2])
+def test_a_campaign_that_is_cancelled_as_it_takes_in_tasks_keeps_its_books(width):
+    site = Site(tidy(40), planning_s=40)
+    growing = Growing(site, groups(range(40), width), 4)
+    site.wait(1_000)
+    growing.extend(10)
+    site.until(lambda: growing.campaign.waiting)
+    site.tell("open", "cancel")
+    for _ in range(2):
+        while site.catalog.sealing.advance():
+            pass
+        site.wait(200)
+    campaign = growing.campaign
+    assert len(campaign.state) == campaign.tasks.count == sum(campaign.facts.counts)

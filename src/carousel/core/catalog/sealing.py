@@ -351,6 +351,8 @@ class Sealing:
 
 
 def _may_be_shelved(campaign: Campaign) -> bool:
-    """A step may grow again, and so stays. Any other goes once all who read it have ended too."""
+    """Say whether it has ended, as have all who read it, and cannot grow. A step can, and so can
+    one that was cancelled while further tasks were being let in.
+    """
     kin = (*campaign.family, *campaign.root.readers, campaign.root.supplies or campaign)
-    return not campaign.step and all(it.ended for it in kin)
+    return not (campaign.step or campaign.waiting) and all(it.ended for it in kin)

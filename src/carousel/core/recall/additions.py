@@ -37,6 +37,10 @@ class Additions:
         self._runs: list[readers.Run] = []
         self._distinct: dict[int, float] = {}
 
+    @property
+    def add_tasks(self) -> bool:
+        return bool(self._longer)
+
     def index(self, only: list[int] | None = None) -> None:
         """Do the slow part, which may be beside the loop. With `only`, no others are to grow."""
         self._longer = {c: its for c, its in self._longer.items() if only is None or c in only}

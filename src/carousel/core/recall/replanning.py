@@ -437,6 +437,9 @@ class Replanner:
         elif admission.guard:
             admission.guard.confine(None)
         overtaken |= joined and not (self._still_fits(plan) and self._covers(plan))
+        if overtaken and additions.add_tasks:  # so the plan names tasks that the catalog lacks
+            admission.frozen = self._stale = True
+            return
         admission.follow(proposal.progress)
         complete = plan.certified and sharing.settled and not self._blind
         if not overtaken:
