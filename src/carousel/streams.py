@@ -187,6 +187,7 @@ def read_back(path: Path) -> tuple[bytes | None, str]:
     if not stat.S_ISREG(path.lstat().st_mode):
         return None, ""
     with open(os.open(path, os.O_RDONLY | os.O_NOFOLLOW), "rb") as file:
+        os.fsync(file)
         drop_cache(file.fileno())
         return hashlib.file_digest(file, "sha256").digest(), stamp(file.fileno())
 

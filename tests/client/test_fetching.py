@@ -137,3 +137,20 @@ def test_a_link_is_no_copy(carousel, made, tmp_path):
 def test_nothing_is_fetched_into_a_nodes_data(carousel, made):
     with pytest.raises(BadInput, match="the cluster's own files"):
         carousel.client.fetch(made, carousel.site.data("s1") / "outputs/pending")
+
+
+def test_each_file_and_folder_is_flushed_and_the_files_read_back(
+    carousel, made, tmp_path, monkeypatch
+):
+    """Here the disk has lost one write, and tells nobody."""
+
+    def fsync(file):
+        descriptor = file if isinstance(file, int) else file.fileno()
+        flushed.add(path := Path(f"/proc/self/fd/{descriptor}").resolve())
+        if path == tmp_path / "0/out":
+            path.write_bytes(bytes(2))
+
+    flushed = set()
+    monkeypatch.setattr(os, "fsync", fsync)
+    assert carousel.client.fetch(made, tmp_path).failed == 1
+    assert flushed >= {tmp_path, tmp_path / "1", tmp_path / "1/out"}

@@ -6,7 +6,9 @@ import os
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from itertools import takewhile
 from pathlib import Path, PurePosixPath
 from typing import Any
 
@@ -35,7 +37,7 @@ MAX_PROBLEMS = 20
 class _File:
     path: str
     sha256: str
-    stamp: str = ""  # of the file at the path, when it was seen to be this one
+    stamp: str = ""  # of the file at the path, when the disk showed it to be this one
 
     def is_there(self) -> bool:
         sha256, its = read_back(Path(self.path))
@@ -151,20 +153,24 @@ class Fetch:
             self._result.problems.append(f"task {task}: {error}")
 
     def _settle(self) -> None:
-        """A delete may follow. Two paths may be one file, and a link may lead to another disk."""
-        disks = {self._folder.stat().st_dev: self._folder}
-        for task, its in self._verified:
-            try:
-                for file in its:
-                    path = Path(file.path)
-                    if stamp(path) != file.stamp and not file.is_there():
-                        raise Conflict(f"{path} was written again, with other content")
-                    disks.setdefault(path.stat().st_dev, path.parent)
-            except (Conflict, OSError) as error:
-                self._fail(task, error)
-                self._result.files -= len(its)
-        for folder in disks.values():
-            files.sync_all(folder)
+        """Flush each file and folder, and read the files back, since a delete may follow.
+
+        Flushing the whole file system first only saves time: that does not reach a FUSE server,
+        and does not tell of a lost write that another program has heard of.
+        """
+        files.sync_all(self._folder)
+        with ThreadPoolExecutor(AT_ONCE) as threads:
+            for first in range(0, len(self._verified), BATCH_ROWS):
+                batch = self._verified[first : first + BATCH_ROWS]
+                folders = {self._folder}
+                flaws = threads.map(_flaw, (its for _, its in batch))
+                for (task, its), flaw in zip(batch, flaws, strict=True):
+                    if flaw:
+                        self._fail(task, flaw)
+                        self._result.files -= len(its)
+                    for file in () if flaw else its:
+                        folders.update(takewhile(self._folder.__ne__, Path(file.path).parents))
+                list(threads.map(files.sync, folders))
 
     def _deal_with_superseded(self, valid: Path, root: str, superseded: Path) -> None:
         """Only a file that still has a superseded output's content is ever taken for one."""
@@ -224,14 +230,22 @@ class Fetch:
     def _place(self, draft: Path, file: _File) -> None:
         if file.stamp:
             return
-        its = stamp(draft)
         try:
             (os.replace if self._overwrite else _move_to_free_name)(draft, Path(file.path))
         except FileExistsError:
             if not file.is_there():
                 raise _in_the_way(Path(file.path)) from None
-        else:
-            file.stamp = its
+
+
+def _flaw(its: list[_File]) -> Exception | None:
+    """Say why the disk lacks one of these files, if it does. Two paths may be one file."""
+    try:
+        for file in its:
+            if stamp(Path(file.path)) != file.stamp and not file.is_there():
+                return Conflict(f"{file.path} does not read back as it was fetched")
+    except OSError as error:
+        return error
+    return None
 
 
 def _move_to_free_name(draft: Path, path: Path) -> None:

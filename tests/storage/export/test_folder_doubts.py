@@ -51,3 +51,15 @@ async def test_only_tombstones_take_the_reserve_of_a_full_folder(rig, tmp_path, 
     kept = list((out / m.MANIFESTS).iterdir())
     monkeypatch.setattr(folder, "_write_and_read_back", write)
     assert await outage("delivered") and not await outage("collected")
+
+
+async def test_a_draft_whose_name_another_order_has_taken_is_not_linked(rig, tmp_path, monkeypatch):
+    def write(file, write, then=folder._write_and_read_back):
+        (draft,) = out.glob("*.part")
+        draft.unlink()
+        draft.write_bytes(b"of another file")
+        return then(file, write)
+
+    monkeypatch.setattr(folder, "_write_and_read_back", write)
+    answer = await deliver(rig, out := tmp_path / "out", await parcel(rig, 1, {"a": SMALL}))
+    assert not (arrived(answer) or answer.absent or (out / "a").exists())

@@ -86,3 +86,14 @@ async def test_a_lost_one_is_passed_only_on_purpose(rig, tmp_path, whole):
     assert f"{2:019}.lost" in (await read(rig, url, 1, whole)).outage
     lost.with_name(f"{2:019}.lost").touch()
     assert (await read(rig, url, 0, whole)).numbers == [1, 3]
+
+
+async def test_each_of_several_lost_in_a_row_is_named(rig, tmp_path):
+    for number in range(1, 6):
+        await write(rig, url := str(tmp_path / "out"), number, previous=number - 1)
+    for lost in sorted(tmp_path.glob("out/*/r/1/*"))[1:4]:
+        lost.unlink()
+    for number in 4, 3, 2:
+        assert f"{number:019}.lost" in (await read(rig, url, 1)).outage
+        lost.with_name(f"{number:019}.lost").touch()
+    assert (await read(rig, url, 0)).numbers == [1, 5]

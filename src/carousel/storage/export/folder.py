@@ -23,6 +23,7 @@ from carousel.storage.export.place import Draft, Replaced, Write
 
 RESERVE, RESERVE_BYTES = f"{MANIFESTS}/.reserve", 1 << 18  # room for tombstones on a full disk
 FULL = (errno.ENOSPC, errno.EDQUOT)
+OPEN = "/proc/self/fd"
 STRETCH_BYTES = 4 * streams.CHUNK_BYTES
 READ_BYTES = 1 << 20
 # About one path, not about the destination as a whole.
@@ -185,18 +186,27 @@ class Folder:
             self._made.add(path)
 
     def _write(self, write: Write) -> bool:
-        """The answer is False if another file was in its way."""
+        """The answer is False if another file was in its way.
+
+        An order for another URL of this folder may take the draft's name meanwhile. So what is
+        linked is the file that was checked, and not whatever has that name.
+        """
         part, target = self._part(write.draft), self.root / write.draft.path
         write.note(write.draft)
         part.unlink(missing_ok=True)
         try:
-            # Reading the draft back checks the node's copy too, so each byte is hashed once.
-            with FileIO(part, "x+") as file:
-                sha256 = _write_and_read_back(file, write)
-            if sha256 != write.sha256:
-                raise Corrupt(f"{write.draft.path} did not read back as it was committed")
-            write.check_wanted()
-            os.link(part, target)  # a link never replaces
+            with contextlib.ExitStack() as closing:
+                # Reading the draft back checks the node's copy too, so each byte is hashed once.
+                with FileIO(part, "x+") as file:
+                    closing.callback(
+                        os.close, held := os.open(f"{OPEN}/{file.fileno()}", os.O_PATH)
+                    )
+                    sha256 = _write_and_read_back(file, write)
+                if sha256 != write.sha256:
+                    raise Corrupt(f"{write.draft.path} did not read back as it was committed")
+                write.check_wanted()
+                # A link never replaces. Only with a `src_dir_fd` does Python follow the source.
+                os.link(f"{OPEN}/{held}", target, src_dir_fd=held)
         except FileExistsError:
             return False
         finally:

@@ -4,6 +4,7 @@ An intent is a copy of a manifest that is written before it, and removed after i
 restored leader of a manifest that may still be on its way. See journal/bugs/late-manifest.md.
 
 Each name has the number of the manifest before it, so a reading notices one that the site has lost.
+An empty *stub* of the same name lies in another folder. It tells what came before a lost one.
 """
 
 import hashlib
@@ -28,7 +29,7 @@ from carousel.protocol.delivery import (
 from carousel.protocol.location import is_xrootd
 from carousel.storage.export.place import Draft, Place, Write
 
-_NAME = re.compile(r"(\d{19})(?:-([0-9a-f]{16})-after-(\d+)\.(jsonl|intent)|\.lost)")
+_NAME = re.compile(r"(\d{19})(?:-([0-9a-f]{16})-after-(\d+)\.(jsonl|intent|stub)|\.lost)")
 READ_FILES, READ_MANIFESTS = 10_000, 100  # an answer ends with the manifest that reaches either
 _encoder, _decoder = msgspec.json.Encoder(), msgspec.json.Decoder(Entry)
 
@@ -38,7 +39,9 @@ class _Name(NamedTuple):
     number: int
     checksum: str
     previous: int
-    kind: str  # "jsonl", "intent", or "lost" for an operator's word that the manifest is gone
+    kind: (
+        str  # "jsonl", "intent", "stub", or "lost" for an operator's word that the manifest is gone
+    )
 
 
 def write(
@@ -57,6 +60,9 @@ def write(
     name = f"{order.number:019}-{sha256.hex()[:16]}-after-{order.previous}"
     stem = f"{MANIFESTS}/{order.folder}/{name}"
     path = f"{stem}.intent" if order.intent else f"{stem}.jsonl"
+    if not order.intent:
+        stub = f"{MANIFESTS}/{_stubs(order.folder)}/{name}.stub"
+        place.add(_small_write(Draft(stub, order.token, node), b"", note, check_wanted))
     new = _small_write(Draft(path, order.token, node), data, note, check_wanted)
     if not (place.add(new) or place.sha256(path) == sha256):
         raise Unavailable(f"{path} is there already, with other content")
@@ -99,17 +105,16 @@ def read_page(place: Place, order: ReadManifests, answer: OrderDone) -> None:
     names = _names(place, order.folder, order.after, not order.whole)
     numbers, weight = {name.number for name in names}, 0
     answer.lost = [name.number for name in names if name.kind == "lost"]
+    for stub in _names(place, _stubs(order.folder), order.after, False) if answer.lost else ():
+        if stub.number in answer.lost and order.after < stub.previous not in numbers:
+            raise _missing(order.folder, stub.previous)
     answer.latest = max((name.number for name in names if name.kind == "jsonl"), default=0)
     for name in [name for name in names if name.kind != "lost"][:READ_MANIFESTS]:
         gap = name.previous > order.after and name.previous not in numbers
         if ((intent := name.kind == "intent") or gap) and answer.through:
             break
         if gap:
-            stem = f"{MANIFESTS}/{order.folder}/{name.previous:019}"
-            raise Corrupt(
-                f"the manifest {stem}-*.jsonl is missing: put it back, or, to do without what it "
-                f"said, create the empty file {stem}.lost"
-            )
+            raise _missing(order.folder, name.previous)
         entries = _entries(place, order.folder, name)
         if not (order.whole or intent):
             entries = [replace(entry, files=entry.files[:1]) for entry in entries]
@@ -119,6 +124,19 @@ def read_page(place: Place, order: ReadManifests, answer: OrderDone) -> None:
         weight += sum(len(entry.files) or 1 for entry in entries)
         if intent or weight >= READ_FILES:
             break
+
+
+def _stubs(folder: str) -> str:
+    return folder.replace("/", "/.stubs-")
+
+
+def _missing(folder: str, number: int) -> Corrupt:
+    stem = f"{MANIFESTS}/{folder}/{number:019}"
+    return Corrupt(
+        f"the manifest {stem}-*.jsonl is missing: put it back, or, to do without what it said, "
+        f"create the empty file {stem}.lost (unless it has a stub in {MANIFESTS}/{_stubs(folder)}, "
+        "that also passes over any that are missing just before it)"
+    )
 
 
 def _names(place: Place, folder: str, after: int, intents: bool) -> list[_Name]:
