@@ -288,7 +288,7 @@ def streaming(lab: Lab) -> None:
         return reading == config["drives"] and any(visit.files for visit in tape.queue)
 
     until(busy, "every drive to read")
-    rate = config["drive_bytes_per_s"] * config["time_scale"]
+    rate = config["drive_bytes_per_s"] * config["simulated_time_scale"]
     lab.recorder.add("drives", count=config["drives"], bytes_per_s=rate)
 
 

@@ -7,7 +7,7 @@ from collections import Counter
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
-from typing import Annotated, Literal, get_args
+from typing import Annotated, Any, Literal, get_args
 
 import msgspec
 from msgspec import Meta
@@ -35,6 +35,9 @@ Role = Literal["operator", "worker", "node", "viewer"]
 ROLES: tuple[Role, ...] = get_args(Role)
 SITE_MOUNT_AGE_S = 3_600.0
 SHELF = "tape"
+# The key under which a simulated library's `time_scale` is written. No other kind takes it, so it
+# cannot be left in force when the table is edited for a real site.
+SIMULATED_SCALE = "simulated_time_scale"
 RETIRED_TAPE_KEYS = ("movers", "mover_hosts")  # a stored cluster.toml may have them
 
 
@@ -328,6 +331,7 @@ class Site:
         self._stamp = files.stamp(folder / FILE_NAME)
         self.cluster = self._written = _load(folder / FILE_NAME)
         self.proxy: str | None = None  # see `net.proxy`
+        self.adds_coordinators = True  # a coordinator keeps to those that it started with
 
     @property
     def secrets(self) -> Path:
@@ -352,7 +356,7 @@ class Site:
         return f"{'https' if self.cluster.tls else 'http'}://{host}:{node.port}"
 
     def reread(self) -> Cluster:
-        """Return what cluster.toml last said in good order, and take up moved coordinators."""
+        """Return what cluster.toml last said in good order, and take up its new coordinators."""
         stamp, before = files.stamp(self.folder / FILE_NAME), self._written.coordinator
         if stamp != self._stamp:
             self._stamp = stamp
@@ -360,10 +364,17 @@ class Site:
                 self._written = _load(self.folder / FILE_NAME)
             except (CarouselError, OSError) as error:
                 log.warning("keeping the addresses that were read before", extra={"cause": error})
-            moved = {node.name: node for node in self._written.coordinator if node not in before}
-            members = [moved.get(node.name, node) for node in self.cluster.coordinator]
-            self.cluster = msgspec.structs.replace(self.cluster, coordinator=members)
+            self.learn([node for node in self._written.coordinator if node not in before])
         return self._written
+
+    def learn(self, coordinators: list[CoordinatorConfig]) -> None:
+        """Take up coordinators that have moved, or have been added."""
+        members = {node.name: node for node in self.cluster.coordinator}
+        for node in coordinators:
+            if self.adds_coordinators or node.name in members:
+                members[node.name] = node
+                log.info("a coordinator has a new address", extra={"url": self.url(node)})
+        self.cluster = msgspec.structs.replace(self.cluster, coordinator=[*members.values()])
 
     def coordinator_urls(self) -> dict[str, str]:
         """Return where each coordinator is now, by its name. Ask again for each search."""
@@ -445,7 +456,17 @@ def _parsed(path: Path, text: str) -> Cluster:
     for name, table in keys["library"].items() if isinstance(keys.get("library"), dict) else ():
         if isinstance(table, dict) and table.get("kind") == "library":
             table.setdefault("path", shelf_of(name))
+    for table in simulated_tables(keys):
+        if SIMULATED_SCALE in table:
+            table.setdefault("time_scale", table.pop(SIMULATED_SCALE))
     return msgspec.convert(keys, Cluster)
+
+
+def simulated_tables(keys: dict[str, Any]) -> list[dict[str, Any]]:
+    """Return the simulated libraries' tables, among keys that may not have been checked."""
+    further = keys.get("library")
+    tables = [keys.get("tape"), *(further.values() if isinstance(further, dict) else ())]
+    return [it for it in tables if isinstance(it, dict) and it.get("kind") == "library"]
 
 
 def _load(path: Path) -> Cluster:

@@ -156,16 +156,14 @@ def is_claimed(folder: Path) -> bool:
     return True
 
 
-def claim_folder(folder: Path, kind: str, owner: str) -> None:
-    """Mark a folder with this release's format, so that earlier releases refuse it from now on.
+def check_folder(folder: Path, kind: str, owner: str) -> int | None:
+    """Return a folder's format, if it has been claimed.
 
     Raises if it has a later format, or another kind or owner (cluster and node).
     """
-    path, marker = folder / MARKER_FILE, msgspec.json.encode(_Marker(kind, FORMAT, owner))
+    path = folder / MARKER_FILE
     if not path.exists():
-        make_folder(folder)
-        write_atomic(path, marker)
-        return
+        return None
     try:
         found = msgspec.json.decode(path.read_bytes(), type=_Marker)
     except msgspec.DecodeError as error:
@@ -176,7 +174,16 @@ def claim_folder(folder: Path, kind: str, owner: str) -> None:
             "give this node a folder of its own"
         )
     require_format(found.version, folder)
-    if found.version < FORMAT:
+    return found.version
+
+
+def claim_folder(folder: Path, kind: str, owner: str) -> None:
+    """Check a folder, and mark it with this release's format, so that earlier ones refuse it."""
+    path, marker = folder / MARKER_FILE, msgspec.json.encode(_Marker(kind, FORMAT, owner))
+    if (found := check_folder(folder, kind, owner)) is None:
+        make_folder(folder)
+        write_atomic(path, marker)
+    elif found < FORMAT:
         with path.open("r+b", buffering=0) as file:  # in place, since the disk may be full
             file.write(marker)
             file.truncate()

@@ -1,11 +1,13 @@
 """`carousel backup`, `restore` and `replace-coordinator`."""
 
+import json
 import tarfile
 from pathlib import Path
 from unittest.mock import ANY
 
 import pytest
 
+from carousel import files
 from carousel.consensus import backup
 from carousel.consensus.interface import ANY_CAMPAIGN, BACKUP_PATH, Restored
 from carousel.errors import BadInput, Conflict, Corrupt, Forbidden, VersionMismatch
@@ -129,3 +131,16 @@ async def test_a_coordinator_is_replaced_at_a_new_address(tmp_path: Path) -> Non
         members = await cluster.keepers["c3"].log.membership.store.gateway.members()
         assert len(members) == 3
         assert [f"https://127.0.0.3:{port + 2}"] in (one.peer_urls for one in members)
+
+
+async def test_commands_that_only_read_leave_a_folder_to_its_release(tmp_path: Path) -> None:
+    path = tmp_path / "backup.tar"
+    async with started(tmp_path, 1) as cluster:
+        await cluster.stop("c1")
+        marker = cluster.site.data("c1") / "consensus" / files.MARKER_FILE
+        marker.write_text(old := json.dumps(json.loads(marker.read_text()) | {"version": 1}))
+        await carousel(cluster.site, "backup", path, "--from-disk", "c1")
+        await carousel(cluster.site, "restore", path, "--dry-run")
+        assert marker.read_text() == old
+        await carousel(cluster.site, "restore", path, "--yes")
+        assert json.loads(marker.read_text())["version"] == files.FORMAT

@@ -10,10 +10,12 @@ from contextlib import nullcontext
 import pytest
 
 from carousel.config import Site
+from carousel.consensus import backup
 from carousel.errors import BadInput, Conflict, Forbidden
 from carousel.net import http, renewal, security, wire
 from carousel.net.search import Search
 from carousel.site import credentials
+from carousel.site.bundle import bundle
 from carousel.storage.readers import Readers
 from tests.support.sites import fake_leader, make_site
 
@@ -41,6 +43,40 @@ def test_a_running_client_changes_to_the_new_token_for_fetching_too(site, monkey
     for later_s in (0, 200):
         monkeypatch.setattr(time, "time", lambda later_s=later_s: began + later_s)
         assert readers.identify(token()).role == "operator"
+
+
+def test_a_second_renewal_gives_its_whole_overlap_to_servers_with_the_first(site, monkeypatch):
+    credentials.renew(site, "node", 100)
+    bundle(site, ["c1"], site.folder / "c1")
+    credentials.renew(site, "all", 100_000)
+    servers, began = [renewal.Roles(Site(site.folder / "c1")), renewal.Roles(site)], time.time()
+    for later_s in (0, 70, 200, 90_000):
+        monkeypatch.setattr(time, "time", lambda later_s=later_s: began + later_s)
+        assert [it.of(security.token(site, "node")) for it in servers] == ["node"] * 2
+
+
+def test_a_token_that_is_copied_alone_is_not_shown_before_its_time(site, monkeypatch):
+    bundle(site, ["worker"], site.folder / "w1")
+    machine, began = Site(site.folder / "w1"), time.time()
+    old = (token := renewal.token(machine, "worker"))()
+    credentials.renew(site, "worker", 1_000)
+    shutil.copy(security.token_path(site, "worker"), machine.secrets)
+    assert token() == old
+    monkeypatch.setattr(time, "time", lambda: began + 900)
+    assert token() == security.tokens(site, "worker").newest
+
+
+def test_a_bundle_renews_nothing(site):
+    bundle(site, ["viewer"], site.folder / "viewer")
+    with pytest.raises(Forbidden, match="is a bundle"):
+        credentials.renew(Site(site.folder / "viewer"), "viewer")
+    assert security.token(Site(site.folder / "viewer"), "viewer") == security.token(site, "viewer")
+
+
+async def test_a_named_token_is_forbidden_a_backup(site):
+    security.token_path(site, "operator").rename(security.token_path(site, "personal"))
+    with pytest.raises(Forbidden, match="own operator token"):
+        await backup.download(site, site.folder / "backup.tar")
 
 
 def test_with_no_overlap_every_earlier_token_ends_at_once(site):

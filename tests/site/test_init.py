@@ -1,10 +1,11 @@
 """A cluster's folder: making it, reading it, and splitting it among machines."""
 
+import msgspec
 import pytest
 from cryptography import x509
 
 from carousel import files
-from carousel.config import ROLES, Site
+from carousel.config import ROLES, LibraryConfig, Site
 from carousel.consensus.folder import Folder
 from carousel.errors import BadInput, Conflict, NotFound, VersionMismatch
 from carousel.net import renewal, security
@@ -190,3 +191,14 @@ def test_an_added_node_is_in_the_rack_of_its_host_or_must_name_one(tmp_path):
     with pytest.raises(BadInput, match="--rack"):
         init.add_storage(site, "s3", "127.0.0.4")
     assert site.cluster.named_rack(init.add_storage(site, "s3", "127.0.0.2")) == "a"
+
+
+def test_a_real_site_does_not_inherit_the_simulated_librarys_clock(tmp_path):
+    site = init.create(tmp_path, cap_bytes=10**9, tape=LibraryConfig(time_scale=100))
+    assert site.cluster.tape.time_scale == 100
+    keys = msgspec.toml.decode((path := tmp_path / "cluster.toml").read_text())
+    keys["tape"] |= {"kind": "commands", "root": "/hsm", "staged_bytes": 10**12}
+    del keys["tape"]["path"], keys["tape"]["others_mount_s"]
+    path.write_bytes(msgspec.toml.encode(keys))
+    with pytest.raises(BadInput, match="simulated_time_scale"):
+        Site(tmp_path)

@@ -74,9 +74,9 @@ async def test_a_node_that_cannot_make_a_file_follows_a_new_leader(site, monkeyp
             async with fake_leader(site, epoch=12) as rig.leader:
                 await until(lambda: rig.peer("s1") or rig.tasks["s1"].done())
                 await rig.barrier()
-                assert path.read_text() == ("12\n" if number == errno.ENOSPC else "1\n")
+                assert epoch.read(path) == (12 if number == errno.ENOSPC else 1)
                 spell.undo()
-                await until(lambda: path.read_text() == "12\n")
+                await until(lambda: epoch.read(path) == 12)
     finally:
         await rig.close()
 

@@ -22,8 +22,8 @@ from carousel.consensus.folder import Folder
 from carousel.consensus.frames import decode_link
 from carousel.consensus.history import History, piece_together
 from carousel.consensus.interface import BACKUP_PATH
-from carousel.errors import BadInput, Conflict, Corrupt, NotFound, Unavailable
-from carousel.net import http
+from carousel.errors import BadInput, Conflict, Corrupt, Forbidden, NotFound, Unavailable
+from carousel.net import http, security
 from carousel.streams import consume
 from carousel.waits import in_thread
 
@@ -31,6 +31,7 @@ MANIFEST = "manifest.json"
 LOG = "log"
 BLOBS = "blobs/"
 CHUNK_BYTES = 1 << 20
+OWN_TOKEN_ONLY = "a backup holds secrets, so it takes the cluster's own operator token"
 
 
 class _Versioned(msgspec.Struct):
@@ -59,6 +60,9 @@ def route(cluster: str, read: Callable[[], Awaitable[History]], blobs: BlobStore
 
 async def download(site: Site, target: Path) -> Manifest:
     """From the first coordinator that can serve it, whether it leads or not."""
+    named, own = (security.token_path(site, "personal"), security.token_path(site, "operator"))
+    if named.exists() and not own.exists():
+        raise Forbidden(OWN_TOKEN_ONLY)
     failures = []
     async with http.session(site, "operator") as session:
         for node in site.cluster.coordinator:

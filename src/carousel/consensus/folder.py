@@ -38,13 +38,19 @@ class Folder:
         self._unsealed = self.path / "unsealed"
         self._founder = self.path / "founder"
         self._generation = self.path / "generation"
-        files.claim_folder(self.path, "consensus", f"{name} of {site.cluster.id}")
+        self._owner = f"{name} of {site.cluster.id}"
+        files.check_folder(self.path, "consensus", self._owner)
+
+    def claim(self) -> None:
+        """Do this before a write of the log. Earlier releases then refuse the folder."""
+        files.claim_folder(self.path, "consensus", self._owner)
 
     @property
     def is_founder(self) -> bool:
         return self._founder.exists()
 
     def mark_founder(self) -> None:
+        self.claim()
         files.write_atomic(self._founder, b"")
 
     def unmark_founder(self) -> None:

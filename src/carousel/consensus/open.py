@@ -16,6 +16,7 @@ SIZES = (1, 3, 5, 7)
 def open_log(site: Site, name: str, data: Path) -> Log:
     site.coordinator(name)
     folder = Folder(site, name, data)
+    folder.claim()
     # Also where the file says "etcd": early releases of it answer before the fsync when alone.
     if len(site.cluster.coordinator) == 1:
         return LocalLog(site, name, folder)
@@ -34,7 +35,7 @@ def move_founder(site: Site, name: str, data: Path) -> None:
     if not (site.data(name) / "consensus").is_dir():
         return
     usual, given = Folder(site, name, site.data(name)), Folder(site, name, data)
-    if usual.is_founder and not usual.path.samefile(given.path):
+    if usual.is_founder and not (given.path.exists() and usual.path.samefile(given.path)):
         if not (given.seed.exists() or given.generation()):
             given.mark_founder()
         usual.unmark_founder()

@@ -67,7 +67,7 @@ class Peers:
     """Use it inside `async with`."""
 
     def __init__(self, site: Site) -> None:
-        self.site = site
+        self.site, site.adds_coordinators = site, False
         cluster = self._written = site.cluster
         names, gone = [node.name for node in cluster.coordinator], cluster.gone_witnesses or ()
         self.roster = Roster(names, cluster.witnesses, gone, _domains(cluster))

@@ -169,6 +169,7 @@ def _plant(site: Site, folder: Folder, path: Path, seed: History, note: Unsealed
         with files.replacing(folder.blobs / name) as file:
             shutil.copyfileobj(blob, file)
 
+    folder.claim()
     files.make_folder(folder.blobs)
     backup.read(site, path, keep)
     folder.record_unsealed(note)

@@ -5,7 +5,6 @@ import math
 import ssl
 import time
 from collections.abc import Callable, Iterable
-from functools import partial
 from pathlib import Path
 from typing import Any, Generic, Self, TypeVar, cast
 
@@ -50,10 +49,17 @@ class Current(Generic[T]):
 
 
 def token(site: Site, role: security.Credential) -> Callable[[], str]:
-    held = cast(security.Credential, role.removeprefix("fetch:"))
-    paths = security.token_path(site, held), security.earlier_path(site, held)
-    current = Current(paths, partial(security.tokens, site, role))
-    return lambda: current().shown()
+    held = security.held_for(role)
+    last: security.Tokens | None = None
+
+    def load() -> security.Tokens:
+        nonlocal last
+        found = security.tokens(site, held)
+        last = found.after(last) if last else found
+        return last
+
+    current = Current((security.token_path(site, held), security.earlier_path(site, held)), load)
+    return lambda: security.shown_as(role, current())
 
 
 def certificate(site: Site, name: str, load: Callable[[], T]) -> Current[T]:

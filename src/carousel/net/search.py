@@ -61,14 +61,14 @@ def addresses(site: Site) -> Coordinators:
 
 def take_up_addresses(site: Site, news: Coordinators) -> None:
     """The whole process shares the one Site, and so learns them."""
-    members = list(site.cluster.coordinator)
-    for place, node in enumerate(members):
-        host, port = address = news.addresses.get(node.name, (node.host, node.port))
-        if address != (node.host, node.port):
-            members[place] = replace(node, host=host, port=port)
-            log.info("a coordinator has moved", extra={"url": site.url(members[place])})
-    if members != site.cluster.coordinator:
-        site.cluster = replace(site.cluster, coordinator=members)
+    known = {node.name: node for node in site.cluster.coordinator}
+    like = site.cluster.coordinator[0]  # for etcd's ports, which only coordinators use
+    told = [
+        replace(known.get(name, like), name=name, host=host, port=port)
+        for name, (host, port) in news.addresses.items()
+    ]
+    if changed := [node for node in told if node != known.get(node.name)]:
+        site.learn(changed)
 
 
 class _Answer(NamedTuple):
@@ -128,7 +128,8 @@ class Search:
                     self.note(url, error)
                 except CarouselError:
                     return found.set_exception(error)
-                ask(hint)  # a coordinator may have moved since cluster.toml was copied here
+                for other in (hint, *self.urls):  # coordinators may have moved, or been added
+                    ask(other)
                 probes += 1
                 pause_s = jittered(QUICK_PAUSE_S if probes < QUICK_PROBES else SLOW_PAUSE_S)
                 await asyncio.sleep(max(0, began + pause_s - time.monotonic()))

@@ -22,6 +22,9 @@ ETCD_AUTHORITY = "etcd-ca"
 PERSONAL_PREFIX = "person"
 _DIGEST_ROW = re.compile("[0-9a-f]{64}( [0-9]+)?")
 _EARLIER_ROW = re.compile(rb"([0-9a-f]{64}) ([0-9A-Za-z]+) ([0-9]+)\n")
+# A token that was made with an overlap ends with the time from which it is to be shown.
+DUE = "from"
+_DUE = re.compile(f"[0-9a-f]+{DUE}([0-9]+)")
 # Callers change to a renewed secret by their own clocks, this long before the old one ends.
 SKEW_S = 600
 
@@ -48,7 +51,7 @@ def token_path(site: Site, role: Credential) -> Path:
 
 
 def earlier_path(site: Site, role: Credential) -> Path:
-    """It has a token's digest, the token to show in its place, and the Unix time until which."""
+    """A line has a token's digest, a token to show in its place, and the Unix time until which."""
     return site.secrets / f"{role}.earlier"
 
 
@@ -88,33 +91,43 @@ def fetch_token(token_digest: str) -> str:
 
 @dataclass(frozen=True, slots=True, repr=False)
 class Tokens:
-    """A role's token, and the one that it has replaced, which all servers already know."""
+    """A role's token, and those that it has replaced, which all servers already know."""
 
     newest: str
-    earlier: str = ""
-    until: int = 0
+    earlier: tuple[tuple[str, int], ...] = ()  # in turn, each with the time until which it is shown
 
     def shown(self) -> str:
-        return self.earlier if time.time() < self.until else self.newest
+        return next((it for it, until in self.earlier if time.time() < until), self.newest)
+
+    def after(self, before: "Tokens") -> "Tokens":
+        """Stand in for the file of earlier tokens, if a copy has yet to bring it."""
+        if self.earlier or not (due := _DUE.fullmatch(self.newest)):
+            return self
+        return Tokens(self.newest, (*before.earlier, (before.newest, int(due[1]))))
+
+
+def held_for(role: Credential) -> Credential:
+    """Return the token that this one is, or is derived from."""
+    return cast(Credential, role.removeprefix("fetch:"))
+
+
+def shown_as(role: Credential, held: Tokens) -> str:
+    return held.shown() if role == held_for(role) else fetch_token(digest(held.shown()))
 
 
 def tokens(site: Site, role: Credential) -> Tokens:
-    if role.startswith("fetch:"):
-        own = tokens(site, cast(Credential, role.removeprefix("fetch:")))
-        return Tokens(fetch_token(digest(own.newest)), fetch_token(digest(own.earlier)), own.until)
     path = private(token_path(site, role))
     text = path.read_bytes().strip()
     if not text.isalnum():
         raise BadInput(f"{path} does not hold a token: copy it again from the cluster's folder")
     newest, note = text.decode(), earlier_path(site, role)
-    row = note.exists() and _EARLIER_ROW.fullmatch(private(note).read_bytes())
-    if row and row[1].decode() == digest(newest):
-        return Tokens(newest, row[2].decode(), int(row[3]))
-    return Tokens(newest)
+    rows = _EARLIER_ROW.findall(private(note).read_bytes()) if note.exists() else []
+    own = ((it.decode(), int(until)) for of, it, until in rows if of.decode() == digest(newest))
+    return Tokens(newest, tuple(own))
 
 
 def token(site: Site, role: Credential) -> str:
-    return tokens(site, role).shown()
+    return shown_as(role, tokens(site, held_for(role)))
 
 
 def digest(token: str) -> str:

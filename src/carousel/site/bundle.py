@@ -1,7 +1,6 @@
 """The part of a cluster's folder that one machine needs, and no more."""
 
 import shutil
-import time
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -49,8 +48,8 @@ def _is_founder(site: Site, node: CoordinatorConfig) -> bool:
 
 def _tokens(site: Site, role: Role) -> list[Path]:
     path, earlier = security.token_path(site, role), security.earlier_path(site, role)
-    overlaps = earlier.exists() and time.time() < security.tokens(site, role).until
-    return [path, earlier] if overlaps else [path]
+    held = security.tokens(site, role) if earlier.exists() else None
+    return [path, earlier] if held and held.shown() != held.newest else [path]
 
 
 def _needs(site: Site, name: str) -> list[Path]:

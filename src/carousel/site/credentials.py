@@ -9,7 +9,7 @@ from pathlib import Path
 
 from carousel import files, units
 from carousel.config import ROLES, CoordinatorConfig, Listener, Role, Site
-from carousel.errors import BadInput, Conflict, NotFound
+from carousel.errors import BadInput, Conflict, Forbidden, NotFound
 from carousel.net import authorities, security
 from carousel.net.security import AUTHORITY, ETCD_AUTHORITY
 from carousel.site.authority import Authority
@@ -35,6 +35,7 @@ def renew(site: Site, name: str, overlap_s: float = 0) -> list[Path]:
 
     Earlier tokens and authorities are accepted for `overlap_s` more, at most.
     """
+    _require_own_folder(site)
     for role in ROLES:
         if role == name:
             return new_token(site, role, overlap_s)
@@ -46,6 +47,15 @@ def renew(site: Site, name: str, overlap_s: float = 0) -> list[Path]:
     if name == EVERYTHING:
         return _renew_everything(site, overlap_s)
     raise NotFound(f"no role, coordinator or storage node is named {name!r}")
+
+
+def _require_own_folder(site: Site) -> None:
+    """No bundle has an authority's key. A site that makes its own certificates may have none."""
+    keys = [security.authority_files(site, name).key for name in (AUTHORITY, ETCD_AUTHORITY)]
+    kinds = security.token_path, security.digest_path
+    has_all_roles = all(path(site, role).exists() for path in kinds for role in ROLES)
+    if not (has_all_roles or any(key.exists() for key in keys)):
+        raise Forbidden(f"{site.folder} is a bundle: renew where `carousel init` was run")
 
 
 def _renew_everything(site: Site, overlap_s: float) -> list[Path]:
@@ -64,15 +74,20 @@ def _renew_everything(site: Site, overlap_s: float) -> list[Path]:
 
 def new_token(site: Site, role: Role, overlap_s: float = 0) -> list[Path]:
     token, now = secrets.token_hex(TOKEN_BYTES), time.time()
-    digests, made = [security.digest(token)], {}
-    made[security.digest_path(site, role)] = digests
+    ends: dict[str, float] = {}
+    turns: list[tuple[str, int]] = []
     if overlap_s:
         ends = {it: min(end, now + overlap_s) for it, end in security.accepted(site, role).items()}
-        digests += [f"{it} {end:.0f}" for it, end in ends.items() if end > now]
-        shown = security.token(site, role)
-        left_s = ends.get(security.digest(shown), now) - now
-        until = now + max(left_s - security.SKEW_S, left_s / 2)
-        made[security.earlier_path(site, role)] = [f"{digests[0]} {shown} {until:.0f}"]
+        due = round(now + max(overlap_s - security.SKEW_S, overlap_s / 2))
+        old = security.tokens(site, role)  # whose own overlap may not be over
+        turns = [(it, min(until, due)) for it, until in old.earlier if until > now]
+        turns.append((old.newest, due))
+        token += f"{security.DUE}{due}"
+    digest = security.digest(token)
+    accepted = [f"{it} {end:.0f}" for it, end in ends.items() if end > now]
+    made = {security.digest_path(site, role): [digest, *accepted]}
+    if turns:
+        made[security.earlier_path(site, role)] = [f"{digest} {it} {until}" for it, until in turns]
     made[security.token_path(site, role)] = [token]  # last, as a running node may show it
     for path, lines in made.items():
         files.write_atomic(path, "".join(f"{it}\n" for it in lines).encode(), files.OWNER_ONLY)

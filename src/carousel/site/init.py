@@ -5,6 +5,7 @@ import secrets
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -138,10 +139,12 @@ def _as_toml(cluster: Cluster) -> bytes:
         msgspec.convert(keys, Cluster).check()
     except msgspec.ValidationError as error:
         raise BadInput(f"not a valid cluster: {error}") from None
+    for table in config.simulated_tables(keys):
+        table[config.SIMULATED_SCALE] = table.pop("time_scale")
     return msgspec.toml.encode(keys)
 
 
-def _without_none(value: object) -> object:
+def _without_none(value: object) -> Any:
     """TOML has no null."""
     if isinstance(value, dict):
         return {key: _without_none(item) for key, item in value.items() if item is not None}

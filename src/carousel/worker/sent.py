@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 import random
 import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import AsyncExitStack
 from functools import partial
@@ -33,8 +34,7 @@ class SentFiles:
     def __init__(self, site: Site, folder: Path) -> None:
         self._site, self._folder = site, folder
         self._cache = Cache[Path](CACHE_BYTES, lambda old: old.unlink(missing_ok=True))
-        self._coordinators = [node.name for node in site.cluster.coordinator]
-        random.shuffle(self._coordinators)
+        self._turns = defaultdict[str, float](random.random)  # coordinators are tried by these
 
     async def lay_out(self, sent: Mapping[str, Sent], target: Path) -> None:
         """Make the folder `target`, with a checked copy of each file. Raises NoResult."""
@@ -75,14 +75,14 @@ class SentFiles:
         """Fetch an attachment from any coordinator, and wait for as long as they are only busy."""
         pause_s, give_up_at = 0.0, time.monotonic() + PATIENCE_S
         while True:
-            for name in list(self._coordinators):
+            for name in sorted(self._site.coordinator_urls(), key=self._turns.__getitem__):
                 try:
                     return await _get(session, self._site.coordinator_urls()[name], its)
                 except TooFast:
                     give_up_at = time.monotonic() + PATIENCE_S
                     break  # the others are as busy, since workers choose at random
                 except CarouselError as error:
-                    self._coordinators.sort(key=name.__eq__)  # it goes last
+                    self._turns[name] = max(self._turns.values()) + 1  # it goes last
                     if time.monotonic() > give_up_at:
                         raise NoResult("returned", f"no sent file: {error}") from error
             pause_s = PAUSES.following(pause_s)
