@@ -134,3 +134,10 @@ def test_pilots_that_idle_out_while_a_later_sweep_waits_have_not_died(caplog):
         farm.run(IDLE_S, wanted=0)
         farm.run(EVERY_S, wanted=1)
     assert farm.submitted == 11 and "died young" not in caplog.text
+
+
+def test_the_log_names_once_each_reason_for_which_pilots_wait(caplog):
+    farm, reasons = Farm(most=3), ["PartitionTimeLimit", "PartitionTimeLimit", "Priority"]
+    farm.pilots = lambda: [Pilot(str(n), "queued", CORES, why) for n, why in enumerate(reasons)]
+    farm.run(600, wanted=100)
+    assert caplog.messages == ["the batch system keeps 2 pilots waiting: PartitionTimeLimit"]

@@ -12,8 +12,9 @@ from carousel.errors import BadInput, Unavailable
 
 COMMAND_TIMEOUT_S = 120
 LOG = "carousel.{}.err"  # as worker.sub names it
-# SQUEUE_PARTITION and the like would hide pilots. This host's GPUs are not those of a job.
-_NOT_PASSED_ON = "SQUEUE_", "SCANCEL_", "CUDA_VISIBLE_DEVICES"
+# SQUEUE_PARTITION and the like would hide pilots. This process's GPUs and memory are not a pilot's.
+_NOT_PASSED_ON = "SQUEUE_", "SCANCEL_", "CUDA_VISIBLE_DEVICES", "SLURM_MEM_PER_"
+_CLUSTERS = re.compile(r"""(?:^|\s)(?:-M\s*|--clusters?[=\s]\s*)["']?([^\s"']+)""")
 _MEMORY_LINE = re.compile(rb"^#SBATCH\s+--mem(-per-[cg]pu)?[= ]\S+\s*?$", re.MULTILINE)
 
 
@@ -72,16 +73,38 @@ class Recipe:
         return done.stdout
 
 
+def _rows(listing: str, form: str) -> list[tuple[str, ...]]:
+    """Give the fields of each line that begins with a job's id. A site may print others too."""
+    rows = []
+    for line in listing.splitlines():
+        if row := re.fullmatch(rf"(\d[\d_.+]*) {form} ?(.*)", line.strip()):
+            rows.append(row.groups())
+        elif re.match(r"\s*\d+[_.]\d+\b", line):  # to miss a pilot would be to submit another
+            raise Unavailable(f"the batch system's queue has a line that cannot be read: {line}")
+    return rows
+
+
 @dataclass(frozen=True, slots=True)
 class Slurm:
     recipe: Recipe
 
+    @property
+    def _where(self) -> list[str]:
+        """Give the option that names the Slurm cluster to which `sbatch` is told to submit."""
+        lines = re.findall(r"(?m)^#SBATCH([^#\n]*)", self.recipe.script.read_text(errors="replace"))
+        names = _CLUSTERS.findall(" ".join(lines)) + os.environ.get("SBATCH_CLUSTERS", "").split()
+        names = (names + _CLUSTERS.findall(" ".join(self.recipe.submit_options)))[-1:]
+        if names == ["all"] or "," in "".join(names):
+            raise BadInput(
+                f"jobs' ids are not unique across the Slurm clusters {names[0]!r}: name only one"
+            )
+        return [f"--clusters={name}" for name in names]
+
     def pilots(self) -> list[Pilot]:
-        ours = f"--name={self.recipe.name}", f"--user={os.getuid()}"
+        ours = f"--name={self.recipe.name}", f"--user={os.getuid()}", *self._where
         form = "--noheader", "--array", "--format=%i %T %C %r"
-        found = []
-        for line in self.recipe.run("squeue", "--all", *ours, *form).splitlines():
-            job, state, cores, reason = line.split(" ", 3)
+        listing, found = self.recipe.run("squeue", "--all", *ours, *form), []
+        for job, state, cores, reason in _rows(listing, r"([A-Z_]+) (\d+)"):
             pilot = Pilot(job, "queued" if state == "PENDING" else "running", int(cores), reason)
             found.append(pilot._replace(state="broken") if "requeued held" in reason else pilot)
         return found
@@ -102,7 +125,7 @@ class Slurm:
         return [f"{array}_{number}" for number in range(1, count + 1)]
 
     def withdraw(self, ids: Sequence[str]) -> None:
-        self.recipe.run("scancel", "--state=PENDING", *ids)
+        self.recipe.run("scancel", "--state=PENDING", *self._where, *ids)
 
 
 @dataclass(frozen=True, slots=True)
@@ -118,8 +141,7 @@ class HTCondor:
         live = f"{self._ours} && JobStatus != 3 && JobStatus != 4"
         columns = "JobStatus", "RequestCpus", "HoldReasonCode", "HoldReason"
         listing, found = self.recipe.run("condor_q", "-constraint", live, "-af:j", *columns), []
-        for line in listing.splitlines():
-            job, status, cores, code, reason = line.split(" ", 4)
+        for job, status, cores, code, reason in _rows(listing, r"(\d) (\S+) (\S+)"):
             pilot = Pilot(job, "running", int(cores) if cores.isdigit() else 1)
             if status == "5":
                 pilot = pilot._replace(state="queued" if code == "1" else "broken", reason=reason)

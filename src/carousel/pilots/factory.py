@@ -7,6 +7,7 @@ Running pilots are never removed: they leave by themselves when they have no wor
 import logging
 import math
 import re
+from collections import Counter
 from collections.abc import Callable
 
 from carousel.backoff import Backoff
@@ -19,6 +20,7 @@ YOUNG_S = 300  # a pilot that has run for so long, in a pool that has run tasks,
 FIRST_WINDOW = 100  # pilots that may be unproven at a time
 MAX_PER_CALL = 500  # Slurm's arrays have 1,000 jobs at most by default
 PAUSES = Backoff(60, 1_800)
+IN_TURN = {"", "None", "Priority", "Resources"}  # the reasons of a job that only waits its turn
 
 log = logging.getLogger(__name__)
 
@@ -41,6 +43,7 @@ class Factory:
         self._busy_at = -math.inf  # when the pool last ran a task
         self._starved_at = -math.inf  # when it last had slots with nothing to do
         self._surplus_since = math.inf
+        self._reasons: set[str] = set()  # for which pilots were queued at the last look
 
     def step(self, now: float, pool: PoolStatus) -> None:
         """Look at the batch system's queue, and bring it in step with the pool."""
@@ -64,6 +67,7 @@ class Factory:
         listed = sorted(self._batch.pilots(), key=_age)
         broken = {pilot.id: pilot.reason for pilot in listed if pilot.state == "broken"}
         sound = {pilot.id: pilot for pilot in listed if pilot.id not in broken}
+        self._tell_reasons(listed)
         self._cores = listed[-1].cores if listed else self._cores
         self._busy_at = now if pool.busy else self._busy_at
         if pool.busy < pool.slots and not pool.quarantined + pool.drained:
@@ -92,6 +96,15 @@ class Factory:
         if broken:
             self._withdraw(list(broken)[:MAX_PER_CALL])
         return list(sound.values())
+
+    def _tell_reasons(self, pilots: list[Pilot]) -> None:
+        """Log each new reason for which pilots wait. Some never pass, such as a limit on time."""
+        reasons = Counter(pilot.reason for pilot in pilots if pilot.state == "queued")
+        for reason in sorted(reasons.keys() - self._reasons - IN_TURN):
+            log.warning(
+                "the batch system keeps %s waiting: %s", count(reasons[reason], "pilot"), reason
+            )
+        self._reasons = set(reasons)
 
     def _lacking(self, pilots: list[Pilot], pool: PoolStatus) -> int:
         """Count the pilots that the pool lacks. A negative number is a surplus."""
