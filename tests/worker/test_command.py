@@ -13,10 +13,11 @@ from unittest.mock import AsyncMock
 import pytest
 
 from carousel.errors import BadInput
-from carousel.protocol.shell import SCRIPT
+from carousel.protocol.shell import FUNCTION, SCRIPT
 from carousel.protocol.worker import Resources
 from carousel.worker import processes, spares
 from carousel.worker.command import payload_environment
+from tests.support.bench import Bench
 from tests.support.payloads import alive
 from tests.support.sites import until
 
@@ -340,3 +341,25 @@ async def test_a_sourced_file_cannot_make_a_script_go_on_after_a_failure(bench, 
 )
 async def test_a_failure_that_a_script_or_its_sourced_file_expects_is_none(bench, tmp_path, lines):
     assert await after_set_up(bench.run, tmp_path, lines)
+
+
+BINDS = """
+import os, socket, tempfile
+def run(task=None):
+    with tempfile.TemporaryDirectory(prefix="pymp-") as folder:
+        socket.socket(socket.AF_UNIX).bind(f"{folder}/listener-12345678")
+        assert "long" * 25 in os.path.realpath(folder)
+    print(os.environ["TMPDIR"], file=task and open(task.output / "x", "w"), flush=True)
+run()
+"""
+
+
+@pytest.mark.parametrize("command", [["python3", "-m", "binds", ">", "x"], [FUNCTION, "binds:run"]])
+async def test_a_socket_fits_in_tmpdir_however_long_the_scratchs_path_is(tmp_path, command):
+    (tmp_path / "binds.py").write_text(BINDS)
+    bench = Bench(tmp_path / ("long" * 25))
+    try:
+        told = await bench.run(*command, env={"PYTHONPATH": str(tmp_path)})
+    finally:
+        await bench.runner.close()
+    assert not os.path.lexists(told["x"].rsplit(b"/", 2)[0])

@@ -13,7 +13,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from carousel.protocol.template import Values
-from carousel.worker import function_host
+from carousel.worker import function_host, shortcut
 from carousel.worker.flock import Flock, Reminder
 from carousel.worker.job import NoResult
 from carousel.worker.orders import GPUS, Answer, Order
@@ -88,6 +88,8 @@ class Resident:
             kept = ("PATH", "CAROUSEL_CAMPAIGN", "CAROUSEL_REVISION", "CAROUSEL_SENT", GPUS)
             env = {name: value for name, value in order.env.items() if name in kept}
             env |= {name: self._home for name, value in order.env.items() if value == order.cwd}
+            if env.get("TMPDIR") is None and order.env.get("TMPDIR"):  # it was too long
+                env["TMPDIR"] = shortcut.to(self._home, order.scratch)
             return self._start(replace(order, argv=argv, cwd=self._home, env=env)), ours
 
     def _end(self, flock: Flock, line: socket.socket, order: Order) -> Answer:

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from carousel.errors import BadInput
 from carousel.waits import finish
-from carousel.worker import orders, strays
+from carousel.worker import orders, shortcut, strays
 from carousel.worker.flock import UNTRACEABLE
 from carousel.worker.orders import Answer, Order, Setup
 from carousel.worker.removal import remove_tree
@@ -251,6 +251,7 @@ class Processes:
         self._let_go()
         with contextlib.suppress(subprocess.TimeoutExpired):  # it outlasts any flush by itself
             if await asyncio.to_thread(self._warden.wait, CLOSE_S):  # it was killed
+                shortcut.remove(self._arguments[0])
                 await asyncio.to_thread(remove_tree, self._arguments[0])
 
     def _start_warden(self) -> None:

@@ -9,6 +9,7 @@ from carousel.errors import BadInput
 from carousel.protocol import shell
 from carousel.protocol.template import Invocation, Template, Values, check_depth
 from carousel.protocol.worker import Attempt, Payload, log_name
+from carousel.worker import shortcut
 from carousel.worker.container import Container, outside
 from carousel.worker.folder import COUNTERS_FILE, SCRIPT_FILE
 from carousel.worker.orders import GPUS, Order, Setup
@@ -65,7 +66,10 @@ class Program:
             with open(path := f"{folder}/{SCRIPT_FILE}", "wb") as file:
                 file.write(shell.script_file(call.script).encode())
             argv = shell.strict_bash(path, payload.trace_processes)
-        env = dict.fromkeys(self._folder_names, work := f"{folder}/work") | {
+        env = dict.fromkeys(self._folder_names, work := f"{folder}/work")
+        if "TMPDIR" in env and not self.container:  # that may have a /tmp of its own
+            env["TMPDIR"] = shortcut.to(work, os.path.dirname(folder))
+        env |= {
             "CAROUSEL_CAMPAIGN": values.campaign,
             "CAROUSEL_REVISION": str(payload.revision),
             "CAROUSEL_TASK": values.task,

@@ -16,7 +16,7 @@ import socket
 import sys
 import traceback
 
-from carousel.worker import proc, reaping, shepherd
+from carousel.worker import proc, reaping, shepherd, shortcut
 from carousel.worker.removal import remove_tree
 
 
@@ -83,6 +83,7 @@ def main(scratch: str, *modules: str) -> None:
                 shepherds[_fork_shepherd(control, channel)] = channel
                 events.register(channel, select.EPOLLRDHUP | select.EPOLLONESHOT)
     reaping.kill_descendants()
+    shortcut.remove(scratch)
     remove_tree(scratch)
 
 
