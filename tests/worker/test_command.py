@@ -37,6 +37,13 @@ async def test_inputs_with_one_name_stay_apart_and_in_order(bench):
     assert files == {"all": b"".join(b"%d," % n for n in range(40))}
 
 
+async def test_inputs_of_one_folder_in_the_archive_lie_side_by_side(bench):
+    names = "/a/x.db", "/b/y", "/a/x.db-wal", "/a/" + "1" * 300, "/a/" + "2" * 300
+    inputs = [bench.storage.stage(b"%d" % n, name) for n, name in enumerate(names)]
+    files = await bench.run(SCRIPT, "ls $(dirname {input}); cat {inputs}", ">", "x", inputs=inputs)
+    assert files["x"].split() == [b"input", b"x.db", b"x.db-wal", b"01234"]
+
+
 async def test_the_command_starts_in_an_empty_folder_and_is_told_its_task(bench):
     program = "import json, os; print(json.dumps([os.listdir(), dict(os.environ)]))"
     files = await bench.run(sys.executable, "-c", program, ">", "x", name="a/b", env={"K": "v"})

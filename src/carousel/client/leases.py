@@ -43,7 +43,7 @@ RECEIPT = "receipt.json"
 CAUSE_CHARACTERS, LOG_CHARACTERS = 200, 4_096
 
 Run = Callable[[Coroutine[Any, Any, Any]], Any]  # runs a call on the client's loop, and waits
-_file_name = Template([EXTERNAL], []).file_name
+_input_paths = Template([EXTERNAL], []).input_paths
 
 
 class Lease:
@@ -53,7 +53,7 @@ class Lease:
         attempt, loop = job.attempt, asyncio.get_running_loop()
         self.campaign, self.name, self.attempt = job.payload.name, attempt.name, attempt.attempt
         self.names = [wanted.path for wanted in attempt.inputs]  # as the inventory has them
-        self.inputs = [folder / f"in/{n}" / _file_name(x) for n, x in enumerate(self.names)]
+        self.inputs = list(map(Path, _input_paths(str(folder), self.names)))
         self.input, self.output = self.inputs[0], folder / "out"
         self.columns = dict(attempt.fields or {})
         self.dataset = self.columns.pop("dataset", "")
@@ -190,7 +190,7 @@ class _Lender:
 
     async def _fetch(self, job: Job, lease: Lease, storage: StorageClient) -> None:
         async def fetch(place: int) -> None:
-            lease.inputs[place].parent.mkdir(parents=True)
+            lease.inputs[place].parent.mkdir(parents=True, exist_ok=True)
             await storage.fetch_to(job.attempt.inputs[place], lease.inputs[place], INPUT_PATIENCE_S)
 
         self.fetching += 1

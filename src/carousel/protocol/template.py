@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import PurePosixPath
 from posixpath import dirname
+from unicodedata import normalize
 from urllib.parse import quote
 
 from msgspec.structs import replace
@@ -108,6 +109,20 @@ class Template:
         last = path.rpartition("/")[2]
         name = self._plain(PurePosixPath(path).name if last in ("", ".") else last)
         return name if len(name.encode()) <= NAME_LIMIT_BYTES else "input"
+
+    def input_paths(self, folder: str, names: Sequence[str]) -> list[str]:
+        """Give each input's path in an attempt's folder.
+
+        Those of one folder in the archive stay together, since programs look for an index or a
+        header beside its file. One whose name is taken there gets a folder of its own.
+        """
+        firsts, taken, paths = dict[str, int](), set[tuple[int, str]](), []
+        for place, name in enumerate(names):
+            first, file = firsts.setdefault(dirname(name), place), self.file_name(name)
+            key = first, normalize("NFD", file).casefold()  # as some file systems compare names
+            paths.append(f"{folder}/in/{place if key in taken else first}/{file}")
+            taken.add(key)
+        return paths
 
     def fill(self, values: Values) -> Invocation:
         """Raises UnfitFolder rather than put a path where a script would take it apart."""

@@ -29,8 +29,10 @@ def lay_out(folder: str, inputs: list[Input], values: Values, spare: str) -> Non
     except FileNotFoundError:  # a site's cleaner has removed an idle worker's empty folders
         os.makedirs(os.path.dirname(folder), mode=0o700, exist_ok=True)
         os.mkdir(folder)
-    for name in ("in", "work", "out", *[f"in/{place}" for place in range(len(inputs))]):
+    for name in ("in", "work", "out"):
         os.mkdir(f"{folder}/{name}")
+    for path in set(map(os.path.dirname, values.inputs)):
+        os.mkdir(path)
     if spare:
         with contextlib.suppress(OSError):
             os.rename(f"{spare}/{spares.NAME}", values.inputs[0])

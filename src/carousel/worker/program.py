@@ -46,13 +46,12 @@ class Program:
         self._common_env: tuple[bytes, ...] | None = None
 
     def values(self, attempt: Attempt, folder: str) -> Values:
-        name_of = self.template.file_name
         return Values(
             campaign=self.payload.name,
             task=attempt.name,
             attempt=attempt.attempt,
             input_name=attempt.inputs[0].path,
-            inputs=[f"{folder}/in/{n}/{name_of(x.path)}" for n, x in enumerate(attempt.inputs)],
+            inputs=self.template.input_paths(folder, [wanted.path for wanted in attempt.inputs]),
             inputs_file=f"{folder}/inputs.json",
             output=f"{folder}/out",
             fields=attempt.fields or {},
