@@ -355,7 +355,7 @@ import os, socket, tempfile
 def run(task=None):
     with tempfile.TemporaryDirectory(prefix="pymp-") as folder:
         socket.socket(socket.AF_UNIX).bind(f"{folder}/listener-12345678")
-        assert "long" * 25 in os.path.realpath(folder)
+        assert os.path.samefile(f"{folder}/..", ".")
     print(os.environ["TMPDIR"], file=task and open(task.output / "x", "w"), flush=True)
 run()
 """

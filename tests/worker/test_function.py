@@ -50,7 +50,7 @@ def call(bench, tmp_path, request):
 async def test_one_process_gives_each_task_its_own_folders_names_and_log(call):
     code = """
         libc.printf(b"log of %s\\n", task.name.encode())
-        assert os.listdir() == [] and tempfile.gettempdir() == os.getcwd()
+        assert os.listdir() == [] and os.path.realpath(tempfile.gettempdir()) == os.getcwd()
         subprocess.run('echo $CAROUSEL_TASK > "$CAROUSEL_OUTPUT/x"; touch t', shell=True)"""
     first, second = [await call(code, name=name, keep_logs=True) for name in "ab"]
     assert second == {"carousel-2.log": b"log of b\n", "pid": first["pid"], "x": b"b\n"}

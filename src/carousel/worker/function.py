@@ -13,7 +13,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from carousel.protocol.template import Values
-from carousel.worker import function_host, shortcut
+from carousel.worker import function_host
 from carousel.worker.flock import Flock, Reminder
 from carousel.worker.job import NoResult
 from carousel.worker.orders import GPUS, Answer, Order
@@ -83,13 +83,13 @@ class Resident:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             theirs.set_inheritable(True)
-            argv = ["python3", "-c", HOST, self._home, self._function, str(theirs.fileno())]
+            temporary = order.env.get("TMPDIR", order.cwd)  # it may lead through a `shortcut`
+            home = home_of(str(Path(temporary).parents[1]), os.getpid())
+            argv = ["python3", "-c", HOST, home, self._function, str(theirs.fileno())]
             # What it reads as it is imported must hold for all its tasks.
             kept = ("PATH", "CAROUSEL_CAMPAIGN", "CAROUSEL_REVISION", "CAROUSEL_SENT", GPUS)
             env = {name: value for name, value in order.env.items() if name in kept}
-            env |= {name: self._home for name, value in order.env.items() if value == order.cwd}
-            if env.get("TMPDIR") is None and order.env.get("TMPDIR"):  # it was too long
-                env["TMPDIR"] = shortcut.to(self._home, order.scratch)
+            env |= {name: home for name, x in order.env.items() if x in (order.cwd, temporary)}
             return self._start(replace(order, argv=argv, cwd=self._home, env=env)), ours
 
     def _end(self, flock: Flock, line: socket.socket, order: Order) -> Answer:
