@@ -112,10 +112,10 @@ def write_in_place(path: Path, data: bytes) -> None:
         write_atomic(path, data)
 
 
-def take_lock(descriptor: int, folder: Path, wait: bool) -> None:
+def take_lock(descriptor: int, folder: Path, wait: bool, kind: int = fcntl.LOCK_EX) -> None:
     """Take the lock that guards `folder`. Raises BlockingIOError if it would have to wait."""
     try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if wait else fcntl.LOCK_NB))
+        fcntl.flock(descriptor, kind | (0 if wait else fcntl.LOCK_NB))
     except BlockingIOError:
         raise
     except OSError as error:
@@ -130,11 +130,26 @@ def locked(folder: Path) -> Iterator[None]:
     """Make the folder if need be, and keep other processes out. The lock dies with its holder."""
     make_folder(folder)
     with open(folder / LOCK_FILE, "ab") as file:
-        try:
-            take_lock(file.fileno(), folder, wait=False)
-        except BlockingIOError:
-            raise Conflict(f"{folder} is in use by another process: stop that one first") from None
+        _lock_at_once(file.fileno(), folder, fcntl.LOCK_EX)
         yield
+
+
+@contextmanager
+def locked_to_read(folder: Path) -> Iterator[None]:
+    """Keep writers out, and write nothing, so that the disk may be mounted read-only."""
+    if not (path := folder / LOCK_FILE).exists():  # no process has ever used the folder
+        yield
+        return
+    with path.open("rb") as file:
+        _lock_at_once(file.fileno(), folder, fcntl.LOCK_SH)
+        yield
+
+
+def _lock_at_once(descriptor: int, folder: Path, kind: int) -> None:
+    try:
+        take_lock(descriptor, folder, wait=False, kind=kind)
+    except BlockingIOError:
+        raise Conflict(f"{folder} is in use by another process: stop that one first") from None
 
 
 def require_format(found: int, what: object) -> None:

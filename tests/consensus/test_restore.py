@@ -98,6 +98,27 @@ async def test_a_restored_coordinator_that_is_slow_is_not_passed_over(tmp_path, 
 
 
 @needs_etcd
+@pytest.mark.parametrize("dropped", [False, True])
+async def test_the_others_wait_for_a_restore_that_the_witnesses_know_of(tmp_path, dropped) -> None:
+    path = tmp_path / "backup.tar"
+    async with started(tmp_path) as cluster:
+        await carousel(cluster.site, "backup", path)
+        await cluster.kill(*cluster.coordinators)
+        await carousel(cluster.site, "restore", path, "--name", "c1", "--yes")
+        await cluster.stop(*cluster.witnesses)
+        cluster.start("c2", "c3", *cluster.witnesses)
+        await cluster.all_wait_for("c1: the witnesses know of a restore")
+        if dropped:
+            cluster.wipe("c1")
+        cluster.start("c1")
+        await cluster.settled()
+        assert (b"restored" in (await cluster.leader()).catalog) != dropped
+        await cluster.kill(*cluster.coordinators)
+        cluster.start("c2", "c3")
+        await cluster.settled()
+
+
+@needs_etcd
 async def test_the_count_is_exact_only_for_a_backup_of_the_same_log(tmp_path: Path) -> None:
     early, late, since = (tmp_path / f"{name}.tar" for name in ("early", "late", "since"))
 

@@ -8,6 +8,7 @@ import pytest
 from carousel import files
 from carousel.consensus import local, witness
 from carousel.consensus.folder import Folder
+from carousel.consensus.segments import Segments
 from tests.support.sites import make_site
 
 
@@ -36,7 +37,7 @@ async def test_so_does_that_of_a_witness(tmp_path, monkeypatch):
 def test_and_that_of_a_single_coordinators_log(tmp_path, monkeypatch):
     folder = Folder(make_site(tmp_path / "cluster"), "c1", tmp_path)
     folder.live.mkdir(parents=True, exist_ok=True)
-    segments = local._Segments(folder)
+    segments = Segments(folder)
     segments._roll(0)
     monkeypatch.setattr(os, "fdatasync", fail)
     with pytest.raises(OSError, match="Input/output") as raised:

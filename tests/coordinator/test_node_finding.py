@@ -21,14 +21,14 @@ from tests.support.sites import PATIENCE_S, make_site, running, until, without_w
 
 async def test_a_few_probes_are_held_until_this_coordinator_leads(tmp_path, monkeypatch):
     site = without_witnesses(make_site(tmp_path / "cluster"))
-    standing, elected, real = [], asyncio.Event(), LocalLog._open
+    standing, elected, real = [], asyncio.Event(), LocalLog._with_room
 
     async def open_late(log, heard):
         standing.append(log)
         await elected.wait()
         return await real(log, heard)
 
-    monkeypatch.setattr(LocalLog, "_open", open_late)
+    monkeypatch.setattr(LocalLog, "_with_room", open_late)
     monkeypatch.setattr(node, "MAX_WAITING_PROBES", 2)
     monkeypatch.setattr(node, "PROBE_WAIT_S", PATIENCE_S)
     monkeypatch.setattr(node.Relay, "run", lambda _: asyncio.Event().wait())  # it would take one

@@ -60,7 +60,7 @@ def backup(
     if left_out:
         text += (
             f"\nThe log goes on to entry {manifest.sequence + left_out:,}, but this disk has no "
-            "good copy of a bulk file that the next entry names. Another disk may have it."
+            "good copy of the next entry, or of a bulk file that it names. Another disk may have."
         )
     common.emit(manifest, as_json, text)
 

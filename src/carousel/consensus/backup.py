@@ -80,19 +80,20 @@ async def download(site: Site, target: Path) -> Manifest:
 async def copy_from_disk(site: Site, name: str, data: Path, target: Path) -> tuple[Manifest, int]:
     """From a stopped coordinator's folder. It may lack what the others acknowledged.
 
-    Also returns how many of its last entries had to be left out, for want of a blob.
+    Also returns how many of its last entries had to be left out, for damage or want of a blob.
     """
     if not data.is_dir():
         raise NotFound(f"{data} does not exist")
     folder = Folder(site, name, data)
-    with files.locked(folder.path):
-        found, blobs = await in_thread(folder.salvage), BlobStore(folder.blobs)
-        if found.history is None:
+    with files.locked_to_read(folder.path):
+        found = await in_thread(folder.salvage)
+        if not (logs := [*found.histories, *filter(None, [found.remnant])]):
             raise NotFound(f"{folder.path} holds no log")
-        parts = [part for one in found.histories if (part := await _with_blobs(one, blobs))]
-        history = max(parts, key=lambda part: part.head.sequence, default=found.history)
+        blobs = BlobStore(folder.blobs)
+        parts = [part for one in logs if (part := await _with_blobs(one, blobs))]
+        history = max(parts, key=lambda part: part.head.sequence, default=logs[0])
         manifest = await _save(site, _stream(site.cluster.id, history, blobs), target)
-        return manifest, found.history.head.sequence - manifest.sequence
+        return manifest, max((found.greatest or logs[0].head).sequence - manifest.sequence, 0)
 
 
 async def _with_blobs(history: History, blobs: BlobStore) -> History | None:

@@ -43,6 +43,8 @@ POLL_S = 0.1
 # Without it, two that each see a different majority arrive form rival generations. That is safe,
 # but each undoes the other.
 SETTLE_S = 0.5
+# If everything has been down, the one that is late may have a restore that no witness has heard of.
+COLD_SETTLE_S = 5
 TURN_S = 5  # that each who may form the cluster is given, before the next tries too
 # etcd's database ends in a hole of up to 16 MiB. On a full tmpfs, to map that is to die of SIGBUS.
 READING_ROOM_BYTES = 20 * 10**6
@@ -241,7 +243,9 @@ class Gate:
             raise Unavailable(f"{queue[0]}, whose log is fresher, to form the cluster")
         if now - self._turns_at < TURN_S * queue.index(self._name):
             raise Unavailable(f"{queue[0]} to form the cluster")
-        if len(disks) < len(roster.coordinators) and now - self._company_at < SETTLE_S:
+        is_cold = heard and not any(said.current for said in heard.values())
+        settle_s = COLD_SETTLE_S if is_cold else SETTLE_S
+        if len(disks) < len(roster.coordinators) and now - self._company_at < settle_s:
             raise Unavailable("any others that are starting")
 
     async def _secure(self) -> History:

@@ -1,5 +1,6 @@
 """A whole log, and how to piece one together from files that hold its frames."""
 
+import dataclasses
 import logging
 import mmap
 import os
@@ -14,7 +15,9 @@ from msgspec.structs import replace
 
 from carousel.consensus import frames, room
 from carousel.consensus.frames import GENESIS, Base, Head, Kind, Sighting
+from carousel.consensus.interface import Restored
 from carousel.errors import Corrupt
+from carousel.streams import drop_cache
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -56,7 +59,10 @@ class History:
             raise ValueError(f"this log does not pass through {sequence}")
         redos = tuple(redo for redo in self.head.redos if redo[0] <= sequence)
         head = replace(self.head, sequence=sequence, digest=digest, redos=redos)
-        return History(self.base, self.links[: sequence - self.base_sequence], head)
+        count = sequence - self.base_sequence
+        if any(isinstance(frames.decode_link(link).item, Restored) for link in self.links[count:]):
+            head = replace(head, generation=0, origin=0)  # those are of the time after that restore
+        return History(self.base, self.links[:count], head)
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,6 +73,8 @@ class Salvage:
     greatest: Head | None  # whole or not
     epoch: int  # the greatest of any head
     unreadable: tuple[Path, ...] = ()  # in part
+    # If the end is lost: the longest run of entries from a base, though no head names it.
+    remnant: History | None = None
 
     @property
     def history(self) -> History | None:
@@ -95,6 +103,7 @@ def salvage(paths: Iterable[Path], at_hand: Callable[[Base], bool]) -> Salvage:
         for path in paths:
             if size_bytes := path.stat().st_size:
                 with path.open("rb") as file:
+                    drop_cache(file.fileno())
                     # To touch a bad sector through a map is to die of SIGBUS.
                     if all(
                         _read(file, at, CHUNK_BYTES) for at in range(0, size_bytes, CHUNK_BYTES)
@@ -105,8 +114,7 @@ def salvage(paths: Iterable[Path], at_hand: Callable[[Base], bool]) -> Salvage:
                     log.error("a file of the log cannot be read in full", extra={"path": path})
                     unreadable.append(path)
                     views.append(b"".join(_sectors(file, size_bytes)))
-        found = piece_together(views, at_hand)
-        return Salvage(found.histories, found.greatest, found.epoch, tuple(unreadable))
+        return dataclasses.replace(piece_together(views, at_hand), unreadable=tuple(unreadable))
 
 
 def _sectors(file: BinaryIO, size_bytes: int) -> Iterator[bytes]:
@@ -145,7 +153,9 @@ def piece_together(
         del bases[history.base.digest]
         history = pile.trace(history.head, bases, broken)
     epoch = max((head.epoch for head in heads), default=0)
-    return Salvage(histories, heads[0] if heads else None, epoch)
+    is_whole = histories and histories[0].head == heads[0]
+    remnant = None if is_whole else pile.remnant(epoch, heads[0].redos if heads else (), bases)
+    return Salvage(histories, heads[0] if heads else None, epoch, remnant=remnant)
 
 
 class _Pile:
@@ -176,6 +186,18 @@ class _Pile:
             links.append(found[0])
             digest = found[1].previous
         return History(bases.get(digest), links[::-1], head)
+
+    def remnant(
+        self, epoch: int, redos: tuple[tuple[int, str], ...], bases: dict[bytes, Base]
+    ) -> History | None:
+        """Its head claims no generation, so a restore takes nothing about it for granted."""
+        ends = [(base.checkpoint.sequence, base.digest) for base in bases.values()]
+        for kind in Kind.ENTRY, Kind.RESTORED:
+            ends += [(it.item.sequence, it.digest) for it in self.each(kind, frames.decode_link)]
+        heads = (Head(0, epoch, *end, "", redos=redos) for end in sorted(ends, reverse=True))
+        broken: set[bytes] = set()
+        found = next(filter(None, (self.trace(head, bases, broken) for head in heads)), None)
+        return found and found.through(found.head.sequence)
 
     def _read(self, digest: bytes, decode: Callable[[bytes], T]) -> tuple[bytes, T] | None:
         for view, sighting in self._seen.get(digest, ()):

@@ -2,16 +2,13 @@
 
 import asyncio
 import logging
-import os
 import secrets
-import threading
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
 from aiohttp import web
-from msgspec.structs import replace
 
 from carousel import files
 from carousel.config import Site
@@ -19,20 +16,20 @@ from carousel.consensus import backup, forgotten, frames, lone_marks, room, rule
 from carousel.consensus.blobs import BlobStore
 from carousel.consensus.calls import Scribe
 from carousel.consensus.folder import Folder
-from carousel.consensus.frames import GENESIS, Base, Head
-from carousel.consensus.history import History, Salvage
+from carousel.consensus.frames import Base, Head
+from carousel.consensus.history import History
 from carousel.consensus.interface import Checkpoint, Entry, Restored, Term
 from carousel.consensus.marks import RETRY_S, Sealed
 from carousel.consensus.peers import Peers
+from carousel.consensus.segments import EMPTY, Segments
 from carousel.consensus.term import BaseTerm
 from carousel.consensus.witness import Testimony
-from carousel.errors import Corrupt, NotFound, Unavailable
+from carousel.errors import CarouselError, Unavailable
 from carousel.waits import first, in_thread
 
 log = logging.getLogger(__name__)
 
-EMPTY = Head(1, 0, 0, GENESIS, "")
-ROOM_BYTES = 16 * 10**6  # to begin a term, so that it does not end with its first entry
+SCRUB_S = 600  # between two readings of the log, so that damage is mended before a start meets it
 
 
 class LocalLog:
@@ -41,7 +38,7 @@ class LocalLog:
         self._cluster, self._name, self._folder = site.cluster.id, name, folder
         self._peers = Peers(site)
         self._terms: asyncio.Queue[tuple[_LocalTerm, dict[str, History | None]]] = asyncio.Queue()
-        self._segments = _Segments(folder)
+        self._segments = Segments(folder)
         self._running = asyncio.Event()
         self._term: _LocalTerm | None = None
         self._obstacle = "its log to be read"
@@ -59,12 +56,33 @@ class LocalLog:
                         self._mark_terms(),
                         self._peers.keep_bystanders_told(),
                         self.blobs.maintain(),
+                        self._keep_scrubbing(),
                     )
             finally:
                 self._running.clear()
                 if self._term:
                     await self._term.resign()
+                    await self._scrub()
                 await in_thread(self._segments.close)
+
+    async def _keep_scrubbing(self) -> None:
+        while True:
+            await asyncio.sleep(SCRUB_S)
+            await self._scrub()
+
+    async def _scrub(self) -> None:
+        try:
+            await self._read()
+        except (CarouselError, OSError) as error:
+            log.error("the log cannot be mended", extra={"cause": error})
+
+    async def _read(self) -> History:
+        try:
+            return await in_thread(self._segments.read)
+        except (CarouselError, OSError) as error:
+            if self._term:
+                self._term.end(f"its log cannot be read: {error}")
+            raise
 
     async def _mark_terms(self) -> None:
         try:
@@ -140,10 +158,10 @@ class LocalLog:
         await self._running.wait()
         if self._term:
             await self._term.resign()
-        found = await in_thread(self._segments.read)
+        found = await self._with_room(self._segments.read)
         generation, heard = await self._seal(found)
         others = await self._peers.bystanders() if forgotten.is_unsettled(found) else {}
-        history = await self._open(partial(self._begin, generation, heard, others))
+        history = await self._with_room(partial(self._begin, generation, heard, others))
         if history.base and history.base_sequence > after:
             await self.blobs.secure(history.base.checkpoint.blobs, history.base_sequence)
             yield history.base.checkpoint
@@ -159,13 +177,13 @@ class LocalLog:
         self._terms.put_nowait((self._term, unchecked))
         yield self._term
 
-    async def _open(self, begin: Callable[[], History]) -> History:
+    async def _with_room(self, work: Callable[[], History]) -> History:
         usual = self._obstacle
         try:
             while True:
                 try:
                     with room.writing(self._folder.path):
-                        return await in_thread(begin)
+                        return await in_thread(work)
                 except room.DiskFull as error:
                     if self._obstacle == usual:
                         log.error("waiting for %s", error)
@@ -190,7 +208,7 @@ class LocalLog:
     async def _history(self) -> History:
         """A backup needs no witness, but none is given of a log that one has found fault with."""
         if self._running.is_set():
-            history = await in_thread(self._segments.read)
+            history = await self._read()
             if history.head != EMPTY:
                 return history
         raise Unavailable(f"{self._name} is waiting for {self._obstacle}")
@@ -201,7 +219,7 @@ class _LocalTerm(BaseTerm):
         self,
         history: History,
         blobs: BlobStore,
-        segments: "_Segments",
+        segments: Segments,
         folder: Path,
         marks: lone_marks.LoneMarks,
     ) -> None:
@@ -226,101 +244,3 @@ class _LocalTerm(BaseTerm):
                 yield
         except room.DiskFull as error:
             raise self.end(f"it has no {error}") from error
-
-
-class _Segments:
-    """The log's files. Each checkpoint starts a new one. Every method blocks."""
-
-    def __init__(self, folder: Folder) -> None:
-        self._folder = folder
-        self._writing = threading.Lock()
-        self._trimming = threading.Lock()
-        self._descriptor = -1
-        self._head = EMPTY
-        self._path = folder.seed
-        self._closed: dict[Path, int] = {}  # with the last sequence number in each
-
-    def open(self, roster: rules.Roster, generation: int, heard: dict[str, Testimony]) -> History:
-        """Begin a term, whose epoch is on the disk before anyone hears of it."""
-        with self._trimming, self._writing:
-            found = self._read()
-            history = forgotten.settled(found.histories[-1], roster, heard)
-            old, epoch = history.head, max(found.epoch, rules.last_epoch((), heard.values())) + 1
-            origin = old.origin or old.generation
-            head = roster.stamp(replace(old, generation=generation, epoch=epoch, origin=origin))
-            kept = found if history is found.histories[-1] else history
-            seed = [*kept.frames(), frames.encode_head(head)]
-            # The log is written anew before the old files go.
-            room.require(self._folder.path, ROOM_BYTES + sum(map(len, seed)))
-            self._folder.settle(seed)
-            self._head, history = head, History(history.base, history.links, head)
-            self._folder.unmark_founder()
-            self._folder.record_unsealed(None)
-            self._path, self._closed = self._folder.seed, {}
-            self._roll(history.base_sequence)
-            return history
-
-    def read(self) -> History:
-        with self._trimming:
-            return self._read().histories[-1]
-
-    def append(self, link: bytes, head: Head) -> None:
-        with self._writing:
-            self._write(link + frames.encode_head(head))
-            self._head = head
-
-    def trim(self, base: Base) -> None:
-        sequence = base.checkpoint.sequence
-        with self._trimming:
-            with self._writing:
-                self._roll(sequence)
-                self._write(frames.encode_base(base) + frames.encode_head(self._head))
-            for path in [path for path, last in self._closed.items() if last <= sequence]:
-                path.unlink()
-                del self._closed[path]
-
-    def close(self) -> None:
-        with self._writing:
-            self._close()
-
-    def _read(self) -> Salvage:
-        found, path = self._folder.salvage(), self._folder.path
-        if found.unreadable:
-            raise Corrupt(
-                f"the disk cannot read all of {found.unreadable[0]}: save the rest with "
-                "`carousel backup --from-disk`, and bring the catalog back with `carousel restore`"
-            )
-        if found.greatest is None:
-            if self._folder.is_founder:
-                return Salvage([History(None, [], self._head)], self._head, self._head.epoch)
-            raise NotFound(
-                f"{path} holds no log, and `carousel init` did not make it: "
-                "bring the catalog back with `carousel restore`"
-            )
-        # A power cut can tear the last append, which nobody was told of, but no earlier one.
-        if not found.history or found.greatest.sequence > found.history.head.sequence + 1:
-            raise Corrupt(
-                f"the log in {path} is damaged before entry {found.greatest.sequence}: "
-                "bring the catalog back with `carousel restore`"
-            )
-        return found
-
-    def _roll(self, base_sequence: int) -> None:
-        path = self._folder.live / f"{base_sequence:020}"
-        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o666)
-        self._close()
-        self._closed[self._path] = self._head.sequence
-        self._path, self._descriptor = path, descriptor
-        files.sync(self._folder.live)
-
-    def _write(self, data: bytes) -> None:
-        rest = memoryview(data)
-        with files.naming(self._path):
-            while rest:
-                rest = rest[os.write(self._descriptor, rest) :]
-            os.fdatasync(self._descriptor)
-
-    def _close(self) -> None:
-        if self._descriptor >= 0:
-            os.close(self._descriptor)
-            self._descriptor = -1

@@ -350,7 +350,10 @@ class Membership:
             self._folder.unmark_founder()
             self._folder.drop_damaged()
             self.gate.failures = 0
-            if (seed := self.gate.standing.disk.head) and seed > view.head:
+            seed = self.gate.standing.disk.head
+            if seed and seed.generation == seed.origin > view.head.origin:
+                log.error("a restore is dropped, since the others formed a cluster without it")
+            if seed and seed > view.head:
                 # A restore that the running cluster has overtaken must not come to life later.
                 self._folder.seed.unlink(missing_ok=True)
         self.store, self.leader = local, view.tenure.name or None

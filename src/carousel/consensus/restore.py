@@ -20,7 +20,7 @@ from carousel.consensus.history import History
 from carousel.consensus.interface import Restored
 from carousel.consensus.peers import Peers, poll
 from carousel.consensus.rules import Unsealed
-from carousel.consensus.witness import Testimony
+from carousel.consensus.witness import Ask, Testimony
 from carousel.errors import Conflict, Corrupt
 from carousel.protocol.base import EPOCH_SHIFT
 from carousel.waits import in_thread
@@ -102,7 +102,8 @@ async def restore(
             seed = History(history.base, [*history.links, link], head)
             note = Unsealed(generation, max(known.knew, max(heads).generation), time.time())
             await in_thread(lambda: _plant(site, folder, path, seed, note))
-            sealed = await peers.testimonies(seal=generation)
+            seal = Ask(generation, restores=True)
+            sealed, _ = await poll(roster.witnesses, lambda witness: peers.ask(witness, seal))
             if len(roster.witnesses) - len(sealed) < roster.marks_needed:
                 folder.record_unsealed(None)  # whoever forms a generation will hear of this one
     return report

@@ -185,6 +185,11 @@ def obstacle(
         return None
     if best.head.roster != roster.digest:
         return f"{absent}: after a change of coordinators or witnesses, all must start together"
+    if any(said.restored > best.head.generation for said in testimonies.values()):
+        return (
+            f"{absent}: the witnesses know of a restore that no log here has. Start the restored "
+            "coordinator. To drop the restore, start it on an empty disk"
+        )
     if not vouch(roster, testimonies):
         others = f", or for the witnesses {silent}" if silent else ""
         return (

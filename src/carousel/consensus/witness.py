@@ -42,6 +42,7 @@ class Ask(msgspec.Struct, array_like=True):
     incarnation: str = ""
     handover: Handover | None = None
     sealer: str = ""  # drawn by one who must know whether the seal is its own
+    restores: bool = False  # the seal is a restore's
 
 
 class Testimony(msgspec.Struct, array_like=True, frozen=True):
@@ -51,6 +52,7 @@ class Testimony(msgspec.Struct, array_like=True, frozen=True):
     mark: Head | None
     handover: Handover | None = None
     sealer: str = ""  # of the first to ask for `sealed`, unless it has restarted since
+    restored: int = 0  # the last seal that was a restore's
 
 
 class _Slot(msgspec.Struct, array_like=True):
@@ -58,6 +60,7 @@ class _Slot(msgspec.Struct, array_like=True):
     sealed: int = 0
     mark: Head | None = None
     handover: Handover | None = None
+    restored: int = 0
 
 
 def hear(known: Testimony, ask: Ask) -> Testimony:
@@ -65,6 +68,8 @@ def hear(known: Testimony, ask: Ask) -> Testimony:
     sealed, mark = max(known.sealed, ask.seal), ask.mark
     if sealed > known.sealed:
         known = replace(known, sealer=ask.sealer)
+    if ask.restores:
+        known = replace(known, restored=max(known.restored, ask.seal))
     new, old = ask.handover, known.handover
     if new and (old is None or new.generation > old.generation):
         known = replace(known, handover=new)
@@ -83,7 +88,14 @@ class Witness:
         files.sync(self._path)  # its last process may have died between a write and the fsync
         slot = _read(self._path.read_bytes())
         self._writes = slot.writes
-        self._known = Testimony(secrets.token_hex(8), False, slot.sealed, slot.mark, slot.handover)
+        self._known = Testimony(
+            secrets.token_hex(8),
+            False,
+            slot.sealed,
+            slot.mark,
+            slot.handover,
+            restored=slot.restored,
+        )
         self._lock = asyncio.Lock()
         self._scribe = Scribe()
 
@@ -105,8 +117,8 @@ class Witness:
         self._writes = writes
 
 
-def _stored(known: Testimony) -> tuple[int, Head | None, Handover | None]:
-    return known.sealed, known.mark, known.handover
+def _stored(known: Testimony) -> tuple[int, Head | None, Handover | None, int]:
+    return known.sealed, known.mark, known.handover, known.restored
 
 
 def _read(data: bytes) -> _Slot:
