@@ -7,11 +7,12 @@ from msgspec.structs import replace
 from carousel.core.catalog import records as r
 from carousel.core.outputs import group_room
 from carousel.core.outputs.deletion import ways_to_room
-from carousel.protocol.commands import IssueToken, RevokeToken, SetGroup
+from carousel.protocol.commands import Destination, IssueToken, RevokeToken, SetGroup
 from carousel.protocol.storage import ROW_BYTES
 from carousel.protocol.worker import Result
 from carousel.sim import workers
 from tests.support.expected_failures import known
+from tests.support.productions import Works
 from tests.support.scheduler import Site, each, tidy
 
 OUTPUT_BYTES = 1 + ROW_BYTES
@@ -119,3 +120,33 @@ def test_lost_outputs_leave_their_groups_room_until_they_are_found():
     assert not site.engine.scheduler.group_room.kept_by_group()["students"]
     site.wait(1_000)  # the nodes still have them
     assert site.engine.scheduler.group_room.kept_by_group()["students"] == 20 * OUTPUT_BYTES
+
+
+@pytest.mark.parametrize("step", [None, "cancelled"])
+@pytest.mark.parametrize(
+    "passing", [{"intermediate": True}, {"destination": Destination(url="/dead", drop=True)}]
+)
+def test_outputs_that_no_step_will_remove_count_towards_the_limit(passing, step):
+    site = Works(40)
+    site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))
+    site.head("reco", group="students", **passing)
+    if step:
+        site.step("merge", "reco")
+        site.tell("merge", "cancel")
+    site.wait(5_000)
+    assert site.status("reco").committed == 5
+
+
+def test_those_that_a_cancelled_step_leaves_stop_the_group_until_another_reads_them():
+    site = Works(40)
+    site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))
+    site.head("reco", group="students", intermediate=True)
+    site.step("merge", "reco")
+    site.tell("merge", "pause")
+    site.until(lambda: site.status("reco").committed >= 10)
+    site.tell("merge", "cancel")
+    made = site.status("reco").committed
+    site.wait(5_000)
+    assert site.status("reco").committed == made
+    site.step("again", "reco")
+    site.finish("reco", "again")

@@ -14,7 +14,7 @@ import numpy as np
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.claims import passes_through
+from carousel.core.catalog.claims import will_pass
 from carousel.core.catalog.groups import RoomLeft
 from carousel.core.catalog.state import COMMITTED
 from carousel.core.context import Context
@@ -99,7 +99,7 @@ class GroupRoom:
             if root.sealed:
                 continue
             self._uncount(root)
-            group, passes = catalog.group_of(root), passes_through(root)
+            group, passes = catalog.group_of(root), will_pass(root)
             size_bytes = sum(map(self.kept_bytes, root.family))
             (self.passing if passes else self._by_group)[group] += size_bytes
             self._counted[root.id] = group, passes, size_bytes
@@ -150,7 +150,7 @@ class GroupRoom:
         """Return how many more bytes of its outputs its group's own limit allows."""
         groups = self._catalog.site.groups.by_name
         group = groups.get(self._catalog.group_of(campaign)) if groups else None
-        if not group or group.output_bytes is None or passes_through(campaign.root):
+        if not group or group.output_bytes is None or will_pass(campaign.root):
             return math.inf
         return group.output_bytes - self.kept_by_group()[group.name]
 

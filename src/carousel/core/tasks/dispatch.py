@@ -11,7 +11,7 @@ from itertools import islice
 import numpy as np
 
 from carousel.core.buffer.copies import SHARED_CLAIMS, Buffer
-from carousel.core.catalog.claims import passes_through
+from carousel.core.catalog.claims import will_pass
 from carousel.core.catalog.groups import RoomLeft
 from carousel.core.context import Context
 from carousel.core.interface import Peer
@@ -69,7 +69,7 @@ class Dispatcher:
         if (name := str(group[0])) not in self._rooms:
             self._rooms[name] = self._room_of(name)
         root, left = queue.campaign.root, self._rooms[name]
-        if not left or passes_through(root):
+        if not left or will_pass(root):
             queue.output_bytes = 0
             # One that has begun has its own pace, and its step may wait for further outputs.
             may_run = not left or left.passing > 0 or queue.frees_room or root.facts.output_bytes

@@ -49,6 +49,8 @@ class Workforce:
         self._by_peer: dict[Peer, Worker] = {}
         # The campaigns of which an earlier leader may have started attempts.
         self._inherited = {it.id for it in context.catalog.unfinished.values() if it.facts.spans}
+        campaigns = context.catalog.campaigns
+        self._inherited_a_limit = any(campaigns[it].spec.max_running for it in self._inherited)
 
     @property
     def count(self) -> int:
@@ -82,6 +84,11 @@ class Workforce:
         context, durations = self._context, self._context.durations
         crowds = max(context.settings.earlier_workers, self.count) // CROWD
         return context.started_at + durations.worker_grace_s + crowds * durations.crowd_return_s
+
+    @property
+    def counts_the_absent(self) -> bool:
+        """Say whether some `max_running` still depends on the workers that are not back."""
+        return self._inherited_a_limit and self._context.now < self._grace_ends_at()
 
     def may_add_attempt(self, queue: TaskQueue) -> bool:
         """Say whether a further attempt is sure to be within `max_running`, and no second lease.
