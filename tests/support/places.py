@@ -4,6 +4,7 @@ An output is one file, whose content is the number of its attempt.
 """
 
 from collections import defaultdict
+from itertools import product
 from random import Random
 
 from msgspec.structs import replace
@@ -39,8 +40,9 @@ class Place:
         attempt, parcel = parcel.key.attempt, replace(parcel, files=ONE_FILE)
         tapes = {route.url: route.on_tape for route in order.routes} | {"": order.on_tape}
         written = filter(None, (parcel.templates[0], parcel.detour))
-        for template in written if parcel.holders else parcel.templates:
-            (path,) = paths.paths_of(parcel, template)
+        templates = written if parcel.holders else parcel.templates
+        for named, template in product(parcel.namings(), templates):
+            (path,) = paths.paths_of(named, template)
             copies = {_at(url, path): tapes[url] for url in paths.shares(["out"], order.routes)}
             for copy in copies if parcel.holders else ():
                 self.files.setdefault(copy, attempt)
@@ -49,7 +51,7 @@ class Place:
                     self.waiting |= waiting
                     answer.archiving.append(attempt)
                 else:
-                    answer.arrived.append(m.Arrival(attempt, template))
+                    answer.arrived.append(m.Arrival(attempt, template, [], named.dataset))
                 return
         if parcel.holders:
             answer.refused.append(m.Refusal(attempt, "in the way"))

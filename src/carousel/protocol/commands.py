@@ -73,9 +73,9 @@ class Destination(Strict, frozen=True, kw_only=True):
         return [it.url for it in places if it.until == "on_tape"]
 
     def __str__(self) -> str:
-        stages = ", until on tape" * (self.until == "on_tape") + ", then dropped" * self.drop
+        until = ", until on tape" * (self.until == "on_tape")
         routes = f" ({'; '.join(map(str, self.routes))})" * bool(self.routes)
-        return f"{self.url.rstrip('/')}/{self.path}{routes}{stages}"
+        return f"{self.url.rstrip('/')}/{self.path}{until}{routes}" + ", then dropped" * self.drop
 
 
 class DestinationChange(Strict, frozen=True, kw_only=True):

@@ -62,6 +62,11 @@ class Parcel(Row):
     dataset: str = ""  # if a template needs it
     elsewhere: dict[str, list[str]] = {}  # templates by earlier URL, where it is looked for too
     detour: str = ""  # the template to use if a forgotten output has its paths, or could take them
+    former_datasets: list[str] = []  # under which it is looked for too
+
+    def namings(self) -> list["Parcel"]:
+        """Give the parcel under each name that its dataset has had, the present one first."""
+        return [self, *(msgspec.structs.replace(self, dataset=it) for it in self.former_datasets)]
 
 
 class Target(Row):
@@ -91,6 +96,7 @@ class Arrival(Row):
     attempt: int
     template: str
     adler32s: list[int] = []  # of its files; with no copy, they may be NO_CHECKSUM or absent
+    dataset: str | None = None  # in its paths, if it was only looked for
 
 
 class Refusal(Row):
@@ -164,6 +170,7 @@ class RemoveFiles(Message):
     entries: list[Entry]
     routes: list[Target] = []
     mounts: list[str] = []  # as in OpenDestination
+    on_tape: bool = False  # the site can say what it has archived
 
 
 Order = DeliverOutputs | OpenDestination | WriteManifest | ReadManifests | RemoveFiles

@@ -2,17 +2,19 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
+from carousel.core.catalog.bulk import Ranges
 from carousel.core.catalog.records import TaskFlag
 from carousel.core.outputs.owed import flagged
 from carousel.errors import BadInput
 from carousel.protocol import commands as c
 from tests.support import deliveries
-from tests.support.deliveries import OWN, Delivering, destroy_holders
+from tests.support.deliveries import OWN, Restorable, destroy_holders
 
 
-class Archiving(Delivering):
+class Archiving(Restorable):
     def archive(self, spared: int = 0) -> None:
         self.place.taped.update(list(self.place.files)[spared:])
         self.wait(1_400)
@@ -72,3 +74,54 @@ def test_one_file_that_the_site_never_archives_raises_an_alarm():
     assert [it.kind for it in site.engine.outputs.deliveries.alarms()] == ["delivery_not_archived"]
     site.archive()
     assert not site.engine.outputs.deliveries.alarms()
+
+
+def test_each_output_has_its_own_clock_for_the_alarm():
+    site = Archiving(settle=False, path=OWN, until="on_tape")
+    context = site.engine.context
+    context.durations = replace(context.durations, unarchived_s=8_000)
+    site.wait(6_000)
+    site.place.taped.update(sorted(site.place.files)[:-1])
+    site.wait(1_400)
+    assert not site.engine.outputs.deliveries.alarms()
+    site.wait(2_600)
+    assert [it.kind for it in site.engine.outputs.deliveries.alarms()] == ["delivery_not_archived"]
+
+
+def test_waiting_for_tape_is_not_promised_for_routes_that_would_not_wait():
+    route = c.Route(files=("*",), url="davs://site/tape")
+    site = Archiving(path=OWN, routes=(route,))
+    refusal = site.amend(until="on_tape", drop=True)
+    assert isinstance(refusal, BadInput) and "--routes" in str(refusal) and not site.dropped()
+    waiting = c.Route(files=route.files, url=route.url, until="on_tape")
+    site.amend(until="on_tape", drop=True, routes=(waiting,))
+    assert not site.dropped()
+    site.archive()
+    assert site.dropped() == 4
+
+
+def test_after_a_restore_a_manifest_does_not_show_that_an_output_is_on_tape():
+    site = Archiving(settle=False, path=OWN, drop=True, until="on_tape")
+    site.wait(2_000)
+    saved = site.back_up()
+    site.amend(until="written")
+    assert site.dropped() == 4
+    site.restore(saved)
+    site.wait(2_000)
+    assert site.status("reco").delivered == 0 and not site.engine.outputs.lost(0)
+    site.archive()
+    assert site.status("reco").ending == "complete" and site.dropped() == 4
+
+
+def test_an_output_with_no_copy_is_awaited_where_it_went_before_its_dataset_was_renamed():
+    site = Archiving(settle=False, path="{dataset}/" + OWN, drop=True, until="on_tape")
+    site.wait(2_000)
+    destroy_holders(site)
+    files, zero = site.catalog.files, np.zeros(1, np.int32)
+    new = Ranges(names=["new"], starts=zero, labels=zero, count=len(files))
+    files.datasets = files.datasets.renamed(np.arange(len(files)), new)
+    site.wait(1_400)
+    site.archive()
+    assert site.place.standing() == site.winners() and not site.engine.outputs.lost(0)
+    (manifests,) = site.place.manifests.values()
+    assert {it.files[0].path for its in manifests.values() for it in its} <= site.place.taped

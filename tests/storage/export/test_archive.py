@@ -1,11 +1,15 @@
 """Deliveries that wait for tape, at a real XRootD server with a stand-in for `archiveinfo`."""
 
+import json
 import zlib
 
 import pytest
+from msgspec.structs import replace
 
 from carousel.client import Client
+from carousel.core.outputs import parcels
 from carousel.protocol import delivery as m
+from carousel.storage.export.dav import Dav
 from tests.support.clusters import Shell, write_files
 from tests.support.exports import SMALL, packed, parcel, standing, tree
 from tests.support.exports import rig as rig
@@ -19,8 +23,24 @@ BOTH = {"locality": "DISK_AND_TAPE"}
 
 
 @pytest.fixture
-def deliver(rig, grid):
-    url = grid.add_endpoint(rig.site.folder, grid.enter_context(grid.server(CHECKSUMS)))
+def checksums():
+    return True
+
+
+@pytest.fixture
+def url(rig, grid, checksums):
+    port = grid.enter_context(grid.server(*[CHECKSUMS] * checksums))
+    return grid.add_endpoint(rig.site.folder, port)
+
+
+def overwrite(file, content):
+    """XRootD keeps a file's checksum with the file."""
+    file.unlink()
+    file.write_bytes(content)
+
+
+@pytest.fixture
+def deliver(rig, url):
     return lambda *its: rig.ask(lambda token: m.DeliverOutputs(token, url, "", [*its], True))
 
 
@@ -50,10 +70,105 @@ async def test_an_output_arrives_once_all_its_files_are_on_tape(rig, grid, deliv
 async def test_trouble_at_the_site_is_named(rig, grid, deliver, answer, cause):
     said, its = grid.with_tape(), await parcel(rig, 1, {"a": SMALL}, OWN)
     await deliver(its)
-    (grid.out / "1-id/a").unlink()
-    (grid.out / "1-id/a").write_bytes(SMALL[::-1])
+    overwrite(grid.out / "1-id/a", SMALL[::-1])
     said["a"] = answer
     assert cause in (await deliver(its)).refused[0].cause
+
+
+@pytest.mark.parametrize("damage", [SMALL[:-1], SMALL[::-1]], ids=["cut", "changed"])
+async def test_damage_is_remembered_once_the_file_is_offline(rig, grid, deliver, damage):
+    said, its = grid.with_tape(), await parcel(rig, 1, {"a": SMALL}, OWN)
+    await deliver(its)
+    overwrite(file := grid.out / "1-id/a", damage)
+    await deliver(its)
+    file.unlink()
+    said["a"] = {"locality": "TAPE"}
+    assert "other content" in (await deliver(its)).refused[0].cause
+    assert (await deliver(packed(1, {"a": SMALL}, OWN))).absent == [1]
+    del said["a"]  # its owner has removed it
+    assert (await deliver(its)).archiving == [1]
+    assert list(file.parent.iterdir()) == [file] and file.read_bytes() == SMALL
+    file.unlink()
+    said["a"] = {"locality": "TAPE"}
+    assert (await deliver(its)).arrived
+
+
+@pytest.mark.parametrize(("checksums", "held"), [(False, True), (False, False), (True, False)])
+async def test_with_no_checksums_to_compare_a_file_is_read_back(rig, grid, deliver, held):
+    said, its = grid.with_tape(), await parcel(rig, 1, {"a": SMALL}, OWN)
+    await deliver(its)
+    said["a"], its = BOTH, its if held else packed(1, {"a": SMALL}, OWN)
+    overwrite(grid.out / "1-id/a", SMALL[::-1])
+    answer = await deliver(its)
+    assert answer.refused if held else answer.absent
+    overwrite(grid.out / "1-id/a", SMALL)
+    assert (await deliver(its)).arrived
+
+
+async def test_a_file_that_the_site_has_emptied_is_written_again(rig, grid, deliver):
+    said, its = grid.with_tape(), await parcel(rig, 1, {"a": SMALL}, OWN)
+    await deliver(its)
+    overwrite(grid.out / "1-id/a", b"")
+    said["a"] = {"locality": "NONE"}
+    assert (await deliver(its)).archiving == [1] and tree(grid.out) == {"1-id/a": SMALL}
+
+
+@pytest.mark.parametrize("offline", [False, True])
+async def test_an_error_that_may_pass_is_not_the_lack_of_a_file(rig, grid, deliver, offline):
+    said, sought = grid.with_tape(), packed(1, {"a": SMALL}, OWN)
+    await deliver(await parcel(rig, 1, {"a": SMALL}, OWN))
+    if offline:
+        (grid.out / "1-id/a").unlink()
+    said["a"] = {"error": "the name space timed out"}
+    assert (await deliver(sought)).archiving == [1]
+    (grid.out / "1-id/a").unlink(missing_ok=True)
+    del said["a"]
+    assert (await deliver(sought)).absent == [1]
+
+
+async def test_an_output_is_found_under_its_datasets_former_name(rig, grid, deliver):
+    said, its = grid.with_tape(), await parcel(rig, 1, {"a": SMALL}, "{dataset}/" + OWN)
+    await deliver(replace(its, dataset="old"))
+    sought = replace(its, holders=[], dataset="new", former_datasets=["old", "older"])
+    assert (await deliver(sought)).archiving == [1]
+    said["a"] = BOTH
+    assert [it.dataset for it in (await deliver(sought)).arrived] == ["old"]
+
+
+async def test_an_offline_file_is_removed_only_once_the_site_says_so(rig, grid, url, monkeypatch):
+    said, asked, remove = grid.with_tape(), [], Dav.remove
+    monkeypatch.setattr(Dav, "remove", lambda it, path: asked.append(path) or remove(it, path))
+    (grid.out / "1-id").mkdir()
+    tombstones = [parcels.entry("collected", packed(1, {"a": SMALL}, OWN), [OWN])]
+
+    def order(token):
+        return m.RemoveFiles(token, url, "", tombstones, on_tape=True)
+
+    said["a"] = {"locality": "TAPE"}
+    for _ in range(2):
+        assert "still has it on tape" in (await rig.ask(order)).outage
+    assert asked.count("1-id/a") == 2
+    del said["a"]
+    assert not (await rig.ask(order)).outage and not (grid.out / "1-id").exists()
+
+
+async def test_an_api_that_has_moved_is_found_again(rig, grid, deliver):
+    grid.with_tape()
+    announced = grid.folder / "disk/.well-known/wlcg-tape-rest-api"
+    new, its = announced.read_text(), await parcel(rig, 1, FILES, OWN)
+    old = {"uri": grid.serve_json(lambda _: "closed"), "version": "v1"}
+    announced.write_text(json.dumps({"endpoints": [old]}))
+    assert (await deliver(its)).outage
+    announced.write_text(new)
+    assert (await deliver(its)).archiving == [1]
+
+
+async def test_missing_settings_are_an_outage_and_no_lack_of_a_copy(rig, grid, deliver):
+    grid.with_tape()
+    await deliver(its := await parcel(rig, 1, FILES, OWN))
+    (rig.site.folder / "cluster.toml").unlink()
+    answer = await deliver(its)
+    assert "cluster.toml does not exist" in answer.outage and not answer.absent
 
 
 async def test_a_site_that_cannot_tell_gets_nothing(rig, grid, deliver):

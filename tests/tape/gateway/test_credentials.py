@@ -184,10 +184,25 @@ async def test_a_grid_client_is_given_the_same_credentials(tmp_path):
     (tmp_path / "token").write_text("opaque\n")
     keys = {"certificate_file": str(files.certificate), "key_file": str(files.key)}
     ours = with_keys(tmp_path, token_file="token", authorities=str(files.authority), **keys)
-    assert await ours.environment() == {
+    shutil.rmtree((await ours.environment())["X509_CERT_DIR"])  # as a cleaner of /tmp would
+    found, store = await ours.environment(), crypto.X509Store()
+    store.load_locations(None, found.pop("X509_CERT_DIR"))
+    signed = crypto.load_certificate(crypto.FILETYPE_PEM, files.certificate.read_bytes())
+    crypto.X509StoreContext(store, signed).verify_certificate()
+    assert found == {
         "BEARER_TOKEN": "opaque",
-        "X509_CERT_FILE": str(files.authority),
         "X509_USER_CERT": str(files.certificate),
         "X509_USER_KEY": str(files.key),
         "XrdSecGSICREATEPROXY": "0",
     }
+
+
+def test_nodes_trust_both_the_systems_file_and_its_folder(tmp_path, monkeypatch):
+    one, other = (site_tls(make_site(tmp_path / it))[1].authority for it in "ab")
+    (hashed := tmp_path / "hashed").mkdir()
+    shutil.copy(one, hashed / "00000000.0")
+    shutil.copy(other, hashed / "11111111.0")
+    monkeypatch.setenv("SSL_CERT_FILE", str(one))
+    monkeypatch.setenv("SSL_CERT_DIR", str(hashed))
+    trusted = with_keys(tmp_path).trust().authorities
+    assert [trusted.count(it.read_bytes()) for it in (one, other)] == [1, 1]

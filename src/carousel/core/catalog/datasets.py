@@ -17,6 +17,7 @@ class Datasets:
         self.names, self._number = [""], {"": 0}
         self._starts, self._numbers = np.zeros(0, np.int32), np.zeros(0, np.int32)
         self._files = 0
+        self._earlier: tuple[Datasets, ...] = ()  # before each renaming, the latest first
 
     def numbers(self, files: Rows) -> NDArray[np.int32]:
         """Return the number of each file's dataset, which is its place in `names`."""
@@ -25,6 +26,11 @@ class Datasets:
 
     def take(self, files: Rows) -> list[str]:
         return [self.names[number] for number in self.numbers(files).tolist()]
+
+    def former(self, file: int) -> list[str]:
+        """Give the other datasets that the file has been in, the latest first."""
+        had = (it.take([file])[0] for it in (self, *self._earlier) if file < it._files)
+        return list(dict.fromkeys(had))[1:]
 
     def extend(self, more: Ranges) -> None:
         """Take in the datasets of new files. A thread may read those of the others meanwhile."""
@@ -48,6 +54,7 @@ class Datasets:
         numbers[starts.searchsorted(files)] = new[changes]
         needed = np.diff(numbers, prepend=-1) != 0
         other._starts, other._numbers = starts[needed], numbers[needed]
+        other._earlier = self, *self._earlier
         return other
 
     def _numbered(self, ranges: Ranges) -> NDArray[np.int32]:

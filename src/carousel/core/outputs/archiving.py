@@ -3,7 +3,7 @@
 They are still owed, so nothing of this is durable. It only keeps sweeps from asking too often.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,7 +24,9 @@ class Archiving:
         self._states: NDArray[np.uint8] = np.zeros(0, np.uint8)  # by task, once any has waited
         self._resting = self._rounds = 0
         self._since = 0.0  # when the first of those that rest was heard of
-        self._watched: tuple[int, float] | None = None  # one task that waits, and since when
+        self._heard_at: NDArray[np.float64] = np.zeros(0)  # by task: when it first had to wait
+        self._oldest: int | None = None  # the task that had waited longest, when last looked for
+        self._oldest_at = context.now  # none has waited since before this
 
     def add(self, task: int) -> None:
         """Note that the site has just said that this output is not on tape."""
@@ -33,15 +35,29 @@ class Archiving:
             self._since = context.now
             pause_s = context.durations.delivery_archive.after(self._rounds)
             context.timers.set(context.now + pause_s, self._end_rest)
-        self._all()[task] = _RESTING
+        if not self._all()[task]:
+            self._heard_at = extended(self._heard_at, len(self._states))
+            self._heard_at[task] = context.now
+        self._states[task] = _RESTING
         self._resting += 1
 
     def overdue(self) -> tuple[int, float] | None:
-        """Give a task that has waited too long, if there is one, and for how long at least."""
-        if not (self._watched and self._waits(task := self._watched[0])):
+        """Give the task that has waited longest, and for how long, if that is too long."""
+        now, limit_s = self._context.now, self._context.durations.unarchived_s
+        if now - self._oldest_at < limit_s or not len(self._states):
             return None
-        waited_s = self._context.now - self._watched[1]
-        return (task, waited_s) if waited_s >= self._context.durations.unarchived_s else None
+        if self._oldest is None or not self._waits(self._oldest):
+            self._oldest_at, self._oldest = min(self._oldest_by_page(), default=(now, None))
+        if self._oldest is None or now - self._oldest_at < limit_s:
+            return None
+        return self._oldest, now - self._oldest_at
+
+    def _oldest_by_page(self) -> Iterator[tuple[float, int]]:
+        for page in pages(self._campaign):
+            waiting = (self._all()[page] > 0) & owed(self._campaign, page)
+            if len(tasks := np.flatnonzero(waiting) + page.start):
+                task = int(tasks[self._heard_at[tasks].argmin()])
+                yield float(self._heard_at[task]), task
 
     def _waits(self, task: int) -> bool:
         return bool(owed(self._campaign, slice(task, task + 1))[0])
@@ -64,12 +80,6 @@ class Archiving:
         if (until := self._since + self._resting / ASKED_PER_S) > self._context.now:
             self._context.timers.set(until, self._end_rest)
             return
-        resting = self._states == _RESTING
-        if not (self._watched and self._waits(self._watched[0])):
-            self._watched = (
-                int(resting.argmax()),
-                self._since,
-            )  # one that is stuck becomes the first
-        self._states[resting] = _DUE
+        self._states[self._states == _RESTING] = _DUE
         self._resting, self._rounds = 0, self._rounds + 1
         self._sweep()

@@ -136,6 +136,7 @@ class Clerk:
                     some,
                     outlet.routes(self._campaign.destinations[-1]),
                     self._context.catalog.site.mounts,
+                    self._campaign.destinations[-1].until == "on_tape",
                 )
                 self.runner.send(
                     lambda token: RemoveFiles(token, *order), lambda _: self._removed(some)

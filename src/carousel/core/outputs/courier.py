@@ -183,7 +183,7 @@ class Courier:
             if (task := parcel.key.task) not in self._lost:
                 parcel.holders = parcels.holders(self._context.catalog, self.campaign, task)
             else:
-                parcels.seek_everywhere(self.campaign, parcel)
+                parcels.seek_everywhere(self._context.catalog, self.campaign, parcel)
         on_tape = self.destination.until == "on_tape"
         routes = self.outlet.routes(self.destination)
         return DeliverOutputs(
@@ -207,9 +207,7 @@ class Courier:
             return
         sent = {parcel.key.attempt: parcel for parcel in order.parcels}
         entries = [
-            parcels.entry(
-                "delivered", sent[it.attempt], [it.template], it.adler32s, [self.destination.routes]
-            )
+            parcels.delivered(sent[it.attempt], it, self.destination.routes)
             for it in answer.arrived
             if sent[it.attempt].key.task not in self._arrived
         ]
@@ -328,9 +326,8 @@ class Courier:
         campaign, nodes = self.campaign, range(len(self._context.nodes))
         lost = self._to_seek(page)
         restored = self._restored(lost)
-        listed = flagged(campaign, lost, TaskFlag.LISTED)
-        if self.destination.tape_urls:  # it may have been listed before tape was asked for
-            listed &= restored
+        # No manifest says whether tape was asked for when it was written.
+        listed = flagged(campaign, lost, TaskFlag.LISTED) & (not self.destination.tape_urls)
         if listed.any():
             self._record(lost[listed & restored])  # a manifest has said so since the backup
             self._settle(lost[listed & ~restored], TaskFlag.DELIVERED)  # not read back: no drop

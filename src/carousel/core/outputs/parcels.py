@@ -15,7 +15,7 @@ from carousel.core.outputs.needs import Tasks
 from carousel.protocol import paths
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.commands import Routes
-from carousel.protocol.delivery import Entry, Event, ListedFile, Parcel
+from carousel.protocol.delivery import Arrival, Entry, Event, ListedFile, Parcel
 from carousel.protocol.location import place_of
 from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import OutputFile
@@ -112,11 +112,14 @@ def parcels(catalog: Catalog, campaign: Campaign, commits: Sequence[Commit]) -> 
     ]
 
 
-def seek_everywhere(campaign: Campaign, parcel: Parcel) -> None:
-    """Have the output looked for under each template that the campaign has had. An earlier place
+def seek_everywhere(catalog: Catalog, campaign: Campaign, parcel: Parcel) -> None:
+    """Have the output looked for under each template and dataset that it has had. An earlier place
     will do only for one that was dropped, and so is not owed to the present one.
     """
-    task = np.array([parcel.key.task])
+    task, root = np.array([parcel.key.task]), campaign.root
+    if may_move(campaign) and "dataset" not in root.tasks.columns:
+        (first,) = root.versions.first_files(root.versions.keys(campaign, task)).tolist()
+        parcel.former_datasets = catalog.files.datasets.former(first)
     for there in campaign.destinations:
         if place_of(there.url) == campaign.place:
             known = parcel.templates
@@ -156,6 +159,13 @@ def tombstone(campaign: Campaign, listed: Entry) -> Entry:
     found = ((routes.get(place_of(it.route)) if it.route else "", it) for it in listed.files)
     files = {(url, it.path): replace(it, route=url) for url, it in found if url is not None}
     return replace(listed, event="collected", files=list(files.values()))
+
+
+def delivered(parcel: Parcel, arrival: Arrival, routes: Routes) -> Entry:
+    """Make the line that lists an output where it has arrived."""
+    if arrival.dataset is not None:
+        parcel = replace(parcel, dataset=arrival.dataset)
+    return entry("delivered", parcel, [arrival.template], arrival.adler32s, [routes])
 
 
 def entry(

@@ -31,10 +31,21 @@ def destinations_after(
         base = [Destination(url=change.url), *campaign.destinations][-1]
     if settings and base is None:
         raise BadInput(f"{campaign.name} has no destination: give its URL")
+    if base and change.until == "on_tape" and change.routes is None:
+        _refuse_written_routes(base)
     return [
         (member, replace(member.destination or base, **settings) if base and settings else None)
         for member in campaign.with_its_redos
     ]
+
+
+def _refuse_written_routes(destination: Destination) -> None:
+    """Only the owner knows which routes lead to tape."""
+    if written := [route.url for route in destination.routes if route.until != "on_tape"]:
+        raise BadInput(
+            f"each route has its own `until`, so files for {', '.join(written)} would not wait "
+            "for tape: give --routes too, with the `until` that each is to have"
+        )
 
 
 def change_destination(

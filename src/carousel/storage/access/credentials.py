@@ -4,13 +4,20 @@ import asyncio
 import base64
 import logging
 import math
+import shutil
 import ssl
+import tempfile
 import time
+import weakref
+from collections import Counter
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
+from OpenSSL import crypto
 
 from carousel.config import DoorConfig
 from carousel.errors import BadInput
@@ -75,12 +82,17 @@ def _token_warning(path: Path) -> str | None:
     return None
 
 
-def _authorities_in(path: Path) -> bytes:
+def _authorities_in(paths: Iterable[Path]) -> bytes:
     """A hashed folder has each under two hashes, beside revocation lists and policies. OpenSSL
     passes over a damaged one there, but would refuse a whole file for it.
     """
-    hashed = filter(_loads, sorted(path.glob("????????.[0-9]"))) if path.is_dir() else [path]
-    return b"\n".join(dict.fromkeys(file.read_bytes() for file in hashed if file.is_file()))
+    found: list[bytes] = []
+    for path in paths:
+        hashed = filter(_loads, sorted(path.glob("????????.[0-9]"))) if path.is_dir() else [path]
+        for pem in (file.read_bytes() for file in hashed if file.is_file()):
+            if not any(pem in earlier for earlier in found):
+                found.append(pem)
+    return b"\n".join(found)
 
 
 def _loads(authority: Path) -> bool:
@@ -89,6 +101,33 @@ def _loads(authority: Path) -> bool:
     except OSError:
         return False
     return True
+
+
+class _HashedFolder:
+    """A PEM file's authorities as a hashed folder, which is all that XRootD's GSI reads."""
+
+    def __init__(self) -> None:
+        self._pem, self._files = b"", list[Path]()
+
+    def of(self, file: Path) -> Path:
+        """It is made again if the file has changed, or if old temporary files were cleared away."""
+        try:
+            pem = file.read_bytes()
+            if not (self._files and pem == self._pem and all(map(Path.exists, self._files))):
+                self._pem, self._files = pem, self._write(x509.load_pem_x509_certificates(pem))
+        except (OSError, ValueError) as error:
+            raise BadInput(f"cannot make a hashed folder of {file}: {error}") from None
+        return self._files[0].parent
+
+    def _write(self, authorities: list[x509.Certificate]) -> list[Path]:
+        folder, files, seen = Path(tempfile.mkdtemp(prefix="carousel-")), [], Counter[int]()
+        weakref.finalize(self, shutil.rmtree, folder, ignore_errors=True)
+        for authority in authorities:
+            subject = crypto.X509.from_cryptography(authority).subject_name_hash()
+            files.append(folder / f"{subject:08x}.{seen[subject]}")
+            files[-1].write_bytes(authority.public_bytes(Encoding.PEM))
+            seen[subject] += 1
+        return files
 
 
 class _TokenCommand:
@@ -157,6 +196,7 @@ class Credentials:
         self._stamp: list[int] = []
         self._context: ssl.SSLContext | None = None
         self._trust: wire.Trust | None = None
+        self._hashed = _HashedFolder()
         if self._token:
             read_token(self._token)
         self._refresh()
@@ -191,7 +231,7 @@ class Credentials:
             found |= {"X509_USER_CERT": shown, "X509_USER_KEY": self._key or shown}
             found["XrdSecGSICREATEPROXY"] = 0
         if trusted := self._authorities:
-            found["X509_CERT_DIR" if trusted.is_dir() else "X509_CERT_FILE"] = trusted
+            found["X509_CERT_DIR"] = trusted if trusted.is_dir() else self._hashed.of(trusted)
         return {name: str(value) for name, value in found.items()}
 
     def refused(self) -> None:
@@ -236,9 +276,9 @@ class Credentials:
         self.context()
         if self._trust is None:
             usual = ssl.get_default_verify_paths()
-            found = self._authorities or usual.cafile or usual.capath
+            system = map(Path, filter(None, (usual.cafile, usual.capath)))
             try:
-                authorities = _authorities_in(Path(found)) if found else b""
+                authorities = _authorities_in([self._authorities] if self._authorities else system)
                 identity = [path.read_bytes() for path in (self._certificate, self._key) if path]
             except OSError as error:
                 raise BadInput(f"{error.filename}: {error.strerror}") from None

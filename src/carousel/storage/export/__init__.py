@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property, partial
 from io import FileIO
-from itertools import accumulate
+from itertools import accumulate, product
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
@@ -47,26 +47,26 @@ TIDY_EVERY_S = 10
 class _Work:
     """One order, with its threads, and its job at each place. The route "" is the destination."""
 
-    def __init__(
-        self, order: m.Order, opener: Callable[[str], Place], wanted: Callable[[], bool]
-    ) -> None:
-        on_tape = isinstance(order, m.DeliverOutputs) and order.on_tape
+    def __init__(self, order: m.Order, opener: Callable[[m.Target], Job]) -> None:
+        on_tape = isinstance(order, m.DeliverOutputs | m.RemoveFiles) and order.on_tape
         self.routes = order.routes if isinstance(order, m.DeliverOutputs | m.RemoveFiles) else []
         self.targets = {"": m.Target(order.url, order.mark, on_tape)}
         self.targets |= {route.url: route for route in self.routes}
         self.jobs: dict[str, Job] = {}  # by route
         self.replaced = ""  # the URL of a folder that was found to be
         self.threads = Threads(PARCELS_AT_ONCE, "export").started()
-        self._opener, self._wanted = opener, wanted
+        self._opener = opener
 
     async def at(self, route: str, call: Callable[[Job], T]) -> T:
         """Make the call in a thread. An error gets a note of its route."""
 
         def opening() -> T:
-            if route not in self.jobs:
-                target = self.targets[route]
-                self.jobs[route] = Job(target, self._opener(target.url), self._wanted)
-            return call(self.jobs[route])
+            try:
+                if route not in self.jobs:
+                    self.jobs[route] = self._opener(self.targets[route])
+                return call(self.jobs[route])
+            except NotFound as error:  # of settings, say: it must not pass for the lack of a copy
+                raise Unavailable(str(error)) from None
 
         try:
             return await asyncio.get_running_loop().run_in_executor(self.threads, opening)
@@ -91,6 +91,7 @@ class Exporter:
         self._probed: dict[str, Place] = {}  # by URL
         self._opening: dict[str, threading.Lock] = {}  # by URL: probes of one node share a name
         self._under_way: dict[str, asyncio.Event] = {}  # by the name of the note
+        self._sums: dict[bytes, int] = {}  # of the files that wait for tape
         self._stopping = threading.Event()
 
     def close(self) -> None:
@@ -105,8 +106,11 @@ class Exporter:
         It stops once `wanted` is false, since a later leader gives the work anew.
         """
         known = () if isinstance(order, m.WriteManifest | m.ReadManifests) else order.mounts
-        opener = partial(self._open, known_mounts=known)
-        work = _Work(order, opener, lambda: wanted() and not self._stopping.is_set())
+
+        def goes_on() -> bool:
+            return wanted() and not self._stopping.is_set()
+
+        work = _Work(order, lambda it: Job(it, self._open(it.url, known), goes_on, self._sums))
         delivery = m.OutputsDelivered(order.token, [])
         answer = delivery if isinstance(order, m.DeliverOutputs) else m.OrderDone(order.token)
         try:
@@ -199,7 +203,7 @@ class Exporter:
         for url, templates in parcel.elsewhere.items():
             try:
                 if url not in closed and any(
-                    map(partial(has_all, self._open(url), parcel), templates)
+                    has_all(self._open(url), *it) for it in product(parcel.namings(), templates)
                 ):
                     return True
             except Exception as error:
@@ -236,11 +240,25 @@ class Exporter:
 
     async def _deliver(self, work: _Work, parcel: m.Parcel) -> m.Arrival:
         """Send the output to its usual paths, or else by its detour."""
-        if parcel.detour and parcel.holders:
+        if not parcel.holders:
+            return await self._seek(work, parcel)
+        if parcel.detour:
             with contextlib.suppress(Conflict, Unguarded):
                 return await self._deliver_shares(work, parcel)
             parcel = replace(parcel, templates=[parcel.detour], detour="")
         return await self._deliver_shares(work, parcel)
+
+    async def _seek(self, work: _Work, parcel: m.Parcel) -> m.Arrival:
+        """Look for the output under each name that its dataset has had."""
+        failure: CarouselError = NotFound("the destination lacks the output")
+        for named in parcel.namings():
+            try:
+                return replace(await self._deliver_shares(work, named), dataset=named.dataset)
+            except NotOnTapeYet as waiting:
+                failure = waiting
+            except NotFound:
+                continue
+        raise failure
 
     async def _deliver_shares(self, work: _Work, parcel: m.Parcel) -> m.Arrival:
         """Have each place's share of the files there, under one template."""
@@ -270,7 +288,9 @@ class Exporter:
         parcel = replace(parcel, files=[parcel.files[file] for file in share])
         with self._working_on(name):
             if not parcel.holders:
-                return await work.at(route, partial(Job.seek, parcel=parcel))
+                if arrival := await work.at(route, partial(Job.seek, parcel=parcel)):
+                    return arrival
+                raise NotFound(f"{work.targets[route].url} lacks its files")
             output = await self._outputs.get(parcel.key)
             send = partial(self._send, parcel, output, [starts[file] for file in share], final)
             try:

@@ -37,15 +37,20 @@ class Archive:
         self._url: URL | None = None
 
     def locate(self, paths: list[str]) -> list[Whereabouts]:
-        """The paths are under the client's endpoint."""
+        """The paths are under the client's endpoint. After a failure the API may have moved."""
+        try:
+            self._url = url = self._url or self._discover()
+            return self._ask(url, paths)
+        except Exception:
+            self._url = None
+            raise
+
+    def _ask(self, url: URL, paths: list[str]) -> list[Whereabouts]:
         whole = [_canonical(f"{self._client.root.path}/{path}") for path in paths]
-        self._url = self._url or self._discover()
         found: dict[str, Whereabouts] = {}
         for at in range(0, len(whole), PATHS_AT_ONCE):
             body = Body.of(msgspec.json.encode({"paths": whole[at : at + PATHS_AT_ONCE]}))
-            answer = self._client.request(
-                "POST", self._url, {"Content-Type": "application/json"}, body
-            )
+            answer = self._client.request("POST", url, {"Content-Type": "application/json"}, body)
             found |= {_canonical(it.path): it for it in _decode(answer, list[Whereabouts])}
         return [found.get(path) or Whereabouts(path) for path in whole]
 
@@ -57,7 +62,7 @@ class Archive:
                 return URL(api.uri) / "archiveinfo"
         raise Unavailable(
             "the site offers no Tape REST API over HTTPS, so it cannot say what is on tape: "
-            "amend with --until written"
+            "amend with --until written, or for a route with --routes"
         )
 
 

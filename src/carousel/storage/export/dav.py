@@ -71,8 +71,8 @@ class Dav:
     def make_folder(self, path: str) -> None:
         self._ask("MKCOL", path).require(405)
 
-    def move(self, old: str, new: str) -> bool:
-        return self._move(old, new, self._literal).require(412).status != 412
+    def move(self, old: str, new: str, overwrite: bool = False) -> bool:
+        return self._move(old, new, self._literal, overwrite).require(412).status != 412
 
     def remove(self, path: str) -> None:
         self._ask("DELETE", path).require(404)
@@ -85,9 +85,10 @@ class Dav:
     def locate(self, paths: list[str]) -> list[Whereabouts]:
         return self._archive.locate(paths)
 
-    def _move(self, old: str, new: str, literal: bool) -> Answer:
+    def _move(self, old: str, new: str, literal: bool, overwrite: bool = False) -> Answer:
         target = self.url_of("") + new if literal else self.url_of(new)
-        return self._ask("MOVE", old, {"Destination": target, "Overwrite": "F"})
+        headers = {"Destination": target, "Overwrite": "T" if overwrite else "F"}
+        return self._ask("MOVE", old, headers)
 
     def _ask(
         self,

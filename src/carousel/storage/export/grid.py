@@ -20,8 +20,7 @@ from msgspec.structs import replace
 from carousel import streams
 from carousel.errors import Conflict, Corrupt, Unavailable
 from carousel.protocol.base import NO_CHECKSUM
-from carousel.storage.export.archive import NotOnTapeYet
-from carousel.storage.export.grid_server import Body, GridServer, Whereabouts, parent
+from carousel.storage.export.grid_server import Body, Facts, GridServer, Whereabouts, parent
 from carousel.storage.export.identity import SECTION
 from carousel.storage.export.place import Draft, Write
 
@@ -80,7 +79,8 @@ class GridFolder:
         with self._test_file():
             pass
 
-    def add(self, write: Write) -> bool:
+    def add(self, write: Write, over_empty: bool = False) -> bool:
+        """With `over_empty`, the file takes the place of an empty one."""
         if write.plain and not self._spares_files:
             self.require_one_namespace("a plain path", _OWN_PATHS)
             if not self._spares_folders:
@@ -88,7 +88,7 @@ class GridFolder:
         locking = not (self._spares_files or self._split) and self._spares_folders
         path = self._whole(write.draft.path)
         self._make_folder(parent(path))
-        if self._is_taken(path):
+        if self._is_taken(path, over_empty):
             return False
         write.note(draft := replace(write.draft, upload_id=secrets.token_hex(8)))
         try:
@@ -101,7 +101,8 @@ class GridFolder:
             else:
                 self._upload(write, part)
             write.check_wanted()
-            added = not self._is_taken(path) and self._server.move(part, path)
+            free = not self._is_taken(path, over_empty)
+            added = free and self._server.move(part, path, over_empty)
         except Exception:
             with contextlib.suppress(Exception):  # the note has it cleared away later
                 self.discard(draft)
@@ -164,47 +165,28 @@ class GridFolder:
             return facts == (size, adler32)
         return self._sha256(path) == sha256
 
-    def add_to_tape(self, writes: list[Write]) -> list[int]:
-        """Create the files that the site lacks. Once all are on tape, give their Adler-32s.
-
-        Each path has its output's id, so a file that is there is not read, which could recall it.
-        """
-        paths = [write.draft.path for write in writes]
-        found = self._locate(paths)
-        if new := [write for write, it in zip(writes, found, strict=True) if not it.locality]:
-            for write in new:
-                self.add(write)
-            found = self._locate(paths)
-        _require_tape(found, [write.size for write in writes])
-        return list(map(self._confirm, writes))
-
-    def find_on_tape(self, paths: list[str], sizes: list[int]) -> list[int] | None:
-        """Give the site's Adler-32s once all these files are on tape, or None if it lacks one."""
-        found = self._locate(paths)
-        if any(it.locality in (None, "LOST") for it in found):
-            return None
-        _require_tape(found, sizes)
-        shown = [self._server.facts(self._whole(path), True) for path in paths]
-        if any(facts and facts.size != size for facts, size in zip(shown, sizes, strict=True)):
-            return None
-        return [facts.adler32 if facts else NO_CHECKSUM for facts in shown]
-
-    def _locate(self, paths: list[str]) -> list[Whereabouts]:
+    def locate(self, paths: list[str]) -> list[Whereabouts]:
         return self._server.locate(list(map(self._whole, paths)))
 
-    def _confirm(self, write: Write) -> int:
-        """Compare what the site tells of an archived file. XRootD hides one that is offline."""
-        adler32, path = write.adler32(), self._whole(write.draft.path)
-        facts = self._server.facts(path, True)
-        if facts not in (None, (write.size, adler32), (write.size, NO_CHECKSUM)):
-            raise Conflict(f"{write.draft.path} is on tape, with other content")
-        return adler32
+    def facts(self, path: str) -> Facts | None:
+        return self._server.facts(self._whole(path), True)
+
+    def has_folder_of(self, path: str) -> bool:
+        return bool(self._server.is_folder(parent(self._whole(path))))
+
+    def is_marked_damaged(self, path: str) -> bool:
+        return bool(self._server.is_folder(self._beside(path, "damaged")))
+
+    def mark_damaged(self, path: str, damaged: bool) -> None:
+        """The mark is an empty folder, which no site takes off its disk."""
+        change = self._server.make_folder if damaged else self._server.remove_empty
+        change(self._beside(path, "damaged"))
 
     def sha256(self, path: str) -> bytes | None:
-        return self._sha256(self._whole(path)) if self._is_file(path) else None
+        return self._sha256(self._whole(path)) if self.is_file(path) else None
 
     def read(self, path: str) -> bytes | None:
-        return self._content(self._whole(path)) if self._is_file(path) else None
+        return self._content(self._whole(path)) if self.is_file(path) else None
 
     def _sha256(self, path: str) -> bytes:
         self._server.get(path, (digest := hashlib.sha256()).update)
@@ -223,8 +205,16 @@ class GridFolder:
         return iter(sorted(it for it in self._server.names(self._whole(folder)) if it > after))
 
     def remove(self, path: str, output_id: str) -> None:
-        if self._is_file(path):
+        self.remove_file(path)
+        self.remove_folders(path, output_id)
+
+    def remove_file(self, path: str) -> None:
+        """A file that the server does not show may be offline, and so is removed all the same."""
+        folder = self._server.is_folder(self._whole(path))
+        if folder is False or (folder is None and self.has_folder_of(path)):
             self._server.remove(self._whole(path))
+
+    def remove_folders(self, path: str, output_id: str) -> None:
         with contextlib.suppress(Unavailable, Conflict):
             for folder in map(str, PurePosixPath(path).parents):
                 if output_id in folder:
@@ -237,8 +227,11 @@ class GridFolder:
             self._clear(part if folder else self._lock(draft), draft.upload_id)
 
     def _lock(self, draft: Draft) -> str:
-        folder, slash, name = self._whole(draft.path).rpartition("/")
-        return f"{folder}{slash}.carousel-{hashlib.sha256(name.encode()).hexdigest()[:16]}.lock"
+        return self._beside(draft.path, "lock")
+
+    def _beside(self, path: str, kind: str) -> str:
+        folder, slash, name = self._whole(path).rpartition("/")
+        return f"{folder}{slash}.carousel-{hashlib.sha256(name.encode()).hexdigest()[:16]}.{kind}"
 
     def _part(self, draft: Draft) -> str:
         folder, slash, _ = self._whole(draft.path).rpartition("/")
@@ -260,17 +253,14 @@ class GridFolder:
         elif not found:
             raise Conflict(f"{self._server.url_of(path)} is a file")
 
-    def _is_taken(self, path: str) -> bool:
+    def _is_taken(self, path: str, over_empty: bool) -> bool:
         if found := self._server.is_folder(path):
             raise Conflict(f"{self._server.url_of(path)} is a folder")
+        if over_empty and (facts := self._server.facts(path, False)):
+            return facts.size != 0
         return found is not None
 
-    def _is_file(self, path: str) -> bool:
+    def is_file(self, path: str) -> bool:
         with contextlib.suppress(Conflict):
             return self._server.is_folder(self._whole(path)) is False
         return False
-
-
-def _require_tape(found: list[Whereabouts], sizes: list[int]) -> None:
-    if not all(list(map(Whereabouts.is_safe, found, sizes))):
-        raise NotOnTapeYet("the site has yet to archive it")

@@ -1,5 +1,6 @@
 """What delivery needs of a grid server, whichever protocol it speaks."""
 
+import re
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
@@ -7,6 +8,8 @@ from typing import NamedTuple, Protocol
 import msgspec
 
 from carousel.errors import Conflict
+
+_NO_SUCH_FILE = re.compile("no such file|(not|n't) exist|(file|path).* not found", re.IGNORECASE)
 
 
 @dataclass(frozen=True, slots=True)
@@ -28,14 +31,32 @@ class Whereabouts(msgspec.Struct):
     locality: str | None = None
     error: str | None = None
 
+    @property
+    def on_tape(self) -> bool:
+        return self.locality in ("TAPE", "DISK_AND_TAPE")
+
+    @property
+    def on_disk(self) -> bool:
+        return self.locality in ("DISK", "DISK_AND_TAPE")
+
+    @property
+    def is_there(self) -> bool:
+        return bool(self.locality) and self.locality != "LOST"
+
+    @property
+    def no_such_file(self) -> bool:
+        """The API has no code for that, only each site's words."""
+        return bool(_NO_SUCH_FILE.search(self.error or ""))
+
     def is_safe(self, size: int) -> bool:
-        """Raise Conflict if waiting will not do. No site writes an empty file to tape."""
-        if self.locality in ("TAPE", "DISK_AND_TAPE") or (self.locality and not size):
-            return True
-        if self.error or self.locality in (None, "LOST"):
+        """No site writes an empty file to tape."""
+        return self.on_tape or bool(self.locality and not size)
+
+    def refuse_trouble(self, size: int) -> None:
+        """Raise Conflict if waiting will not do."""
+        if not self.is_safe(size) and (self.error or not self.is_there):
             said = self.error or self.locality or "nothing"
             raise Conflict(f"the site has not archived {self.path}, and says of it: {said}")
-        return False
 
 
 class Facts(NamedTuple):
@@ -75,8 +96,10 @@ class GridServer(Protocol):
     def make_folder(self, path: str) -> None:
         """Make it, unless another node just has."""
 
-    def move(self, old: str, new: str) -> bool:
-        """The answer is False if the server refuses because something is there. It may not."""
+    def move(self, old: str, new: str, overwrite: bool = False) -> bool:
+        """The answer is False if the server refuses because something is there. It may overwrite
+        that unasked.
+        """
 
     def remove(self, path: str) -> None:
         """Remove a file, if it is there."""

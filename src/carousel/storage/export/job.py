@@ -6,12 +6,13 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from carousel import streams
-from carousel.errors import CarouselError, Conflict, NotFound, Unavailable
+from carousel.errors import CarouselError, Conflict, Unavailable
 from carousel.protocol import delivery as m
 from carousel.protocol import paths
 from carousel.storage.export.folder import Folder
 from carousel.storage.export.grid import GridFolder
 from carousel.storage.export.place import Place, Unguarded, Write
+from carousel.storage.export.tape_folder import TapeFolder
 
 
 @dataclass(frozen=True, slots=True)
@@ -21,15 +22,16 @@ class Job:
     target: m.Target
     place: Place
     wanted: Callable[[], bool]
+    sums: dict[bytes, int]  # the node's, for a TapeFolder
 
     @property
-    def _tape(self) -> GridFolder | None:
+    def _tape(self) -> TapeFolder | None:
         """Give the place, if outputs arrive only once it has them on tape."""
         if not self.target.on_tape:
             return None
         if not isinstance(self.place, GridFolder):
             raise Unavailable("only a WebDAV destination can say what is on tape")
-        return self.place
+        return TapeFolder(self.place, self.sums)
 
     def check(self) -> None:
         self.place.check(self.target.mark)
@@ -48,7 +50,7 @@ class Job:
         place has yet to archive the output, and files that are there are not read each time.
         """
         if tape := self._tape:
-            return tape.add_to_tape(writes)
+            return tape.add(writes)
         if final:
             return list(map(self._send_file, writes))
         for write in writes:
@@ -76,20 +78,19 @@ class Job:
             raise refusal
         return write.adler32()
 
-    def seek(self, parcel: m.Parcel) -> m.Arrival:
+    def seek(self, parcel: m.Parcel) -> m.Arrival | None:
         """No node has this output, but it may have been delivered without the catalog knowing."""
-        attempt, sizes = parcel.key.attempt, [file.size for file in parcel.files]
         for _ in range(2):  # the second time, the destination has just shown that it works
             for template in parcel.templates:
                 if (tape := self._tape) and "{output_id}" in template:
-                    sums = tape.find_on_tape(paths.paths_of(parcel, template), sizes)
+                    sums = tape.find(paths.paths_of(parcel, template), parcel.files)
                 else:
                     sums = [] if not tape and has_all(self.place, parcel, template) else None
                 if sums is not None:
                     self.check()
-                    return m.Arrival(attempt, template, sums)
+                    return m.Arrival(parcel.key.attempt, template, sums)
             self.place.prove(self.target.mark)
-        raise NotFound(f"the destination lacks the output of attempt {attempt}")
+        return None
 
     def remove(self, tombstones: list[m.Entry], route: str) -> None:
         self.check()
@@ -100,7 +101,7 @@ class Job:
                 self.check_wanted()
                 with contextlib.suppress(Conflict, UnicodeEncodeError):  # it was never written
                     paths.check_path(path)
-                    self.place.remove(path, entry.output_id)
+                    (self._tape or self.place).remove(path, entry.output_id)
         self.place.prove(self.target.mark)
         self.check()
 

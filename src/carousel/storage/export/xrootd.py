@@ -130,7 +130,7 @@ class Xrootd:
     def make_folder(self, path: str) -> None:
         self._unless_there("mkdir", path)
 
-    def move(self, old: str, new: str) -> bool:
+    def move(self, old: str, new: str, overwrite: bool = False) -> bool:
         return self._unless_there("mv", old, new)
 
     def remove(self, path: str) -> None:
