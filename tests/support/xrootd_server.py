@@ -182,12 +182,12 @@ class GridSite(contextlib.ExitStack):
                 server.kill()
 
     def with_tape(self) -> dict[str, dict]:
-        """Offer `archiveinfo`. It says DISK, unless the result has an answer for that name."""
+        """Offer `archiveinfo`. It says DISK, unless the result answers for that name or path."""
 
         def describe(path: str) -> dict:
             there = (self.folder / f"disk{path}").is_file()
             usual = {"locality": "DISK"} if there else {"error": "no such file"}
-            return {"path": path} | said.get(path.rpartition("/")[2], usual)
+            return {"path": path} | said.get(path.rpartition("/")[2], said.get(path, usual))
 
         said: dict[str, dict] = {}
         api = {"uri": self.serve_json(lambda sent: list(map(describe, sent["paths"])))}

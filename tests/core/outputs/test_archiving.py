@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from carousel.core.catalog.bulk import Ranges
@@ -117,8 +118,8 @@ def test_an_output_with_no_copy_is_awaited_where_it_went_before_its_dataset_was_
     site = Archiving(settle=False, path="{dataset}/" + OWN, drop=True, until="on_tape")
     site.wait(2_000)
     destroy_holders(site)
-    files, zero = site.catalog.files, np.zeros(1, np.int32)
-    new = Ranges(names=["new"], starts=zero, labels=zero, count=len(files))
+    files = site.catalog.files
+    new = Ranges(pa.chunked_array([["new"] * len(files)]))
     files.datasets = files.datasets.renamed(np.arange(len(files)), new)
     site.wait(1_400)
     site.archive()

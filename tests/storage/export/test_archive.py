@@ -131,7 +131,7 @@ async def test_an_output_is_found_under_its_datasets_former_name(rig, grid, deli
     await deliver(replace(its, dataset="old"))
     sought = replace(its, holders=[], dataset="new", former_datasets=["old", "older"])
     assert (await deliver(sought)).archiving == [1]
-    said["a"] = BOTH
+    said["/out/old/1-id/a"] = BOTH
     assert [it.dataset for it in (await deliver(sought)).arrived] == ["old"]
 
 

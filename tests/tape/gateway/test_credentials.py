@@ -198,7 +198,7 @@ async def test_a_grid_client_is_given_the_same_credentials(tmp_path):
 
 
 def test_nodes_trust_both_the_systems_file_and_its_folder(tmp_path, monkeypatch):
-    one, other = (site_tls(make_site(tmp_path / it))[1].authority for it in "ab")
+    one, other = (site_tls(make_site(tmp_path / it), False)[1].authority for it in "ab")
     (hashed := tmp_path / "hashed").mkdir()
     shutil.copy(one, hashed / "00000000.0")
     shutil.copy(other, hashed / "11111111.0")
