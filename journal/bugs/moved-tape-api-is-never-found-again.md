@@ -9,3 +9,5 @@ Found by a model tester, on real processes.
 **Fix.** It is looked up again whenever it cannot be reached, or gives a bare 404.
 
 **Test.** `test_an_api_that_has_moved_is_found_again` in tests/tape/gateway/test_holds.py.
+
+**At the storage nodes.** `Archive` likewise kept its address through failures, and now forgets it after each. `test_an_api_that_has_moved_is_found_again` in tests/storage/export/test_archive.py shows it.

@@ -80,11 +80,11 @@ async def test_nothing_that_is_there_is_touched(rig, grid, name):
 async def test_a_late_move_replaces_nothing(rig, grid, monkeypatch, folder):
     server, held, go = SERVERS[grid.scheme], threading.Event(), threading.Event()
 
-    def late(self, old, new, move=server.move):
+    def late(self, old, new, *how, move=server.move):
         if new.endswith("/a") and not held.is_set():
             held.set()
             go.wait(30)
-        return move(self, old, new)
+        return move(self, old, new, *how)
 
     monkeypatch.setattr(server, "move", late)
     monkeypatch.setattr("carousel.storage.export.grid.LOCK_PAUSES_S", [0])
