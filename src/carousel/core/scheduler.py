@@ -398,6 +398,7 @@ class Scheduler(Observed):
             case r.Limited() | r.CartridgeHeld():
                 self.admission.enforce_limits()
                 if isinstance(record, r.CartridgeHeld):
+                    self.media.review_holds()
                     self.replanner.replan()
             case r.GroupSet() | r.GroupRemoved() | r.TokenIssued() | r.OwnerChanged():
                 self._party_changed(record)
@@ -416,7 +417,7 @@ class Scheduler(Observed):
             self.entrance.consider(queue)
 
     def _inventory_changed(self) -> None:
-        self.media.forget()
+        self.media.forget(self._context.catalog.files.replaced[-1].ids)
         self.admission.requests.relist(self.queues.requests.values())
         self.replanner.replan()
 

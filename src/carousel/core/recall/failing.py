@@ -140,15 +140,20 @@ class FailingFiles:
 
     def remove(self, files: Iterable[int]) -> None:
         for file in filter(self.__contains__, files):
-            entry = self.entries[cartridge := self._files.cartridge.item(file)]
-            del entry.files[file]
-            self._changed.add(cartridge)
-            self.shrunk = True
-            if not entry.files:
-                self._close(cartridge)
+            self._remove(file, self._files.cartridge.item(file))
 
-    def clear(self) -> None:
-        for cartridge in list(self.entries):
+    def forget(self, files: Ints) -> None:
+        """Remove any number of files, even if they have moved since they failed."""
+        gone = set(np.intersect1d(files, self.files()).tolist()) if self.entries else set()
+        for cartridge, entry in list(self.entries.items()):
+            for file in gone & entry.files.keys():
+                self._remove(file, cartridge)
+
+    def _remove(self, file: int, cartridge: int) -> None:
+        del self.entries[cartridge].files[file]
+        self._changed.add(cartridge)
+        self.shrunk = True
+        if not self.entries[cartridge].files:
             self._close(cartridge)
 
     def record_changes(self) -> None:

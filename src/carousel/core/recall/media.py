@@ -38,12 +38,14 @@ class Media:
         self.rerouted = False  # since the planner last looked
         self.faults: dict[int, int] = {}  # by file: its failed reads, short of `MAX_MOUNTS`
         self._recheck = True  # campaigns have started, or files have changed
-        self._unchecked: set[int] = set()  # unreadable cartridges that open tasks may need
+        self._unchecked: set[int] = set()  # closed cartridges that open tasks may need
         self._notes: OrderedDict[int, tuple[int, int, int]] = OrderedDict()  # by copy
         self._cartridge_faults: dict[int, set[int]] = {}  # the visits that failed in a row
         self._spent: list[tuple[list[int], str]] = []  # files with no copy left to try, and why
         self._let_through: set[int] = set()  # failing files whose tasks are open nonetheless
         self._awaiting: tuple[int, set[int]] = -1, set()  # campaigns, as of a version of `failing`
+        self._held: frozenset[int] = frozenset()  # cartridges
+        self.review_holds()
 
     def cartridge(self, file: int) -> int:
         """Return a cartridge from which the file may be read, in a library that is not out if it
@@ -194,18 +196,39 @@ class Media:
         cartridges.update(map(self.cartridge, files[diverted].tolist()))
         return self.unreadable.keys() & cartridges
 
-    def forget(self, files: Ints | None = None) -> None:
-        """Something may have been mended, so these files, or else all, begin anew."""
-        self.rerouted |= bool(self.detours or self.unreadable)
-        for known in (self.detours, self.unreadable, self.faults, self._cartridge_faults):
-            known.clear()
-        self._unchecked.clear()
-        self._spent.clear()
+    def forget(self, files: Ints) -> None:
+        """These files may have been mended, so they and their cartridges begin anew."""
+        known = np.array([*self.detours, *self.faults, *(f for its, _ in self._spent for f in its)])
+        gone = set(known[np.isin(known, files)].tolist()) if len(known) else set()
+        for file in gone:
+            self.rerouted |= self.detours.pop(file, None) is not None
+            self.faults.pop(file, None)
+        self._spent = [([f for f in its if f not in gone], why) for its, why in self._spent]
+        if self.unreadable or self._cartridge_faults:
+            places = np.r_[self._files.cartridge[files], self._files.seconds(files)[0]]
+            for cartridge in np.unique(places).tolist():
+                self.worked(cartridge)
         self._recheck = True
-        if files is None:
-            self.failing.clear()
-        elif self.failing.entries:
-            self.failing.remove(np.intersect1d(files, self.failing.files()).tolist())
+        self.failing.forget(files)
+        self._avoid_holds(files)
+
+    def review_holds(self) -> None:
+        """Turn files from cartridges that are now held, and back to those that no longer are."""
+        held = self._context.catalog.site.held_cartridges
+        released, self._held = self._held.difference(held), frozenset(held)
+        for file, (cartridge, _) in list(self.detours.items()):
+            if cartridge in held or self._files.cartridge.item(file) in released:
+                del self.detours[file]
+                self.rerouted = True
+        if self._files.has_seconds:
+            self._unchecked.update(held, self.unreadable)
+
+    def _avoid_holds(self, files: Ints) -> None:
+        """Turn those on a held cartridge to a second copy in its library. Plans find any other."""
+        if self._held and self._files.has_seconds:
+            for file in files[among(self._files.cartridge[files], self._held)].tolist():
+                if not self._twin(file):
+                    self._reroute([file], self._files.cartridge.item(file))
 
     def may_clear_soon(self, queue: TaskQueue) -> bool:
         """Whether some of its tasks are held for files that have been failing only briefly."""
@@ -280,7 +303,11 @@ class Media:
     def _check_some(self) -> None:
         for cartridge in sorted(self._unchecked)[:MAX_CARTRIDGES_CHECKED]:
             self._unchecked.remove(cartridge)
-            here = np.flatnonzero(self._files.cartridge == cartridge).tolist()
+            firsts = np.flatnonzero(self._files.cartridge == cartridge)
+            if cartridge not in self.unreadable:
+                self._avoid_holds(firsts)
+                continue
+            here = firsts.tolist()
             if self.libraries.several:
                 here += filter(self._twin, self._files.with_second_on(cartridge).tolist())
             files = [file for file in here if file not in self.detours]
@@ -313,7 +340,8 @@ class Media:
             other = None if file in self.detours else self._files.second_copy(file)
             if other and other[0] == failed:
                 other = self._first_copy(file)
-            if other and other[0] not in self.unreadable and other[0] != failed:
+            closed = self.unreadable, self._held, self.libraries.out, (failed,)
+            if other and not any(other[0] in cartridges for cartridges in closed):
                 self.detours[file], self.rerouted = other, True
             else:
                 spent.append(file)
