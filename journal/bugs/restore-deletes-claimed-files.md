@@ -1,6 +1,14 @@
 # A restore deletes the staged files, though they are claimed
 
-**Fixed**, but for very scattered corrections and backups of another branch, which are a known issue. Nodes remember which files each correction and restore has changed, and keep their copies of the others. [The design](../restores-and-rosters.md) has the options. What follows is the earlier state.
+**Fixed**, but for very scattered corrections, which are a known issue. Nodes remember which files each correction and restore has changed, and keep their copies of the others. [The design](../restores-and-rosters.md) has the options.
+
+**Backups of another branch** were fixed last. The catalog and the node each list the changes that led to their edition. The last edition in both lists is where they parted, and only the files
+that either has changed since are void. `test_unchanged_files_outlast_the_restore_of_a_correction_that_was_undone` failed before, and the random histories beside it still find no copy that passes for other bytes.
+
+**Corrections in over 64 places** stay open, with a test that is expected to fail. The lists go to every node with each share, so they must be bounded, and any bound has a correction that passes it.
+Nothing else was built. A node that kept the edition of each copy, and deleted void ones before it acknowledged an edition, might need no list.
+
+What follows is the earlier state.
 
 **Was open.** It is fixed only for a restore that loses nothing.
 

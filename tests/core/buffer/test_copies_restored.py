@@ -146,7 +146,6 @@ def test_no_history_of_corrections_and_restores_makes_a_copy_pass_for_other_byte
         backups.append((site.back_up(), meant.copy()))
 
 
-@known("journal/bugs/restore-deletes-claimed-files.md")
 def test_unchanged_files_outlast_the_restore_of_a_correction_that_was_undone():
     site, earlier = staging()
     correct(site, tidy(20), [3])

@@ -118,6 +118,24 @@ def test_one_node_is_not_believed_that_it_had_all_of_the_cap(away):
     assert sum(shares(site)[: 4 - len(away)]) <= 40 - 10 * len(away)
 
 
+def test_a_rack_on_old_disks_is_not_believed_that_it_had_all_of_the_cap():
+    site = roomy_site()
+    orders = last_orders(site)
+    old = remembered_during_a_drain(site, orders, "s3", "s4")
+    for name in "s1", "s2":
+        site.command(ChangeNode(node=name, verb="drain"))
+    site.wait(100)
+    assert orders["s3"].share_bytes + orders["s4"].share_bytes == site.cap_bytes
+    away_and_drained(site, "s3", "s4")
+    for name in "s1", "s2":
+        site.command(ChangeNode(node=name, verb="undrain"))
+        (node := site.nodes.storage[name]).kill(site.now)
+        node.rack = "north"
+        node.restart(site.now)
+    restore(site, old)
+    assert shares(site)[:2] == [0, 0]
+
+
 def test_the_disk_of_a_node_that_was_declared_destroyed_does_not_bring_its_share_back():
     site = roomy_site()
     orders, nodes = last_orders(site), site.nodes.storage

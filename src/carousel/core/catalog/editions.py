@@ -5,7 +5,7 @@ Each begins a new *edition* of the files. Nodes remember which ids the latest on
 catalog that has forgotten them can void just those copies.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -39,18 +39,24 @@ def with_change(changes: list[FilesChange], change: FilesChange) -> list[FilesCh
     return [FilesChange(first.since + second.since, spans), *rest, change]
 
 
-def voids_since(edition: int, remembered: Sharing, restored_floor: int) -> list[Void] | None:
-    """Return those of a node's copies that may not have the bytes which this edition means. Return
-    None if the edition that the node remembers does not stem from it.
+def voids_since(
+    own: Sequence[FilesChange], remembered: Sharing, restored_floor: int
+) -> list[Void] | None:
+    """Return those of a node's copies that may not have the bytes which the catalog means. `own`
+    ends with the restore. Return None if no edition is known from which both stem.
     """
-    spans: list[Span] | None = None
-    for change in remembered.changes:
-        if spans is not None or edition in change.since:
-            spans = [*(spans or ()), *change.spans]
-    if spans is None:
+    shared = _editions(own) & _editions(remembered.changes)
+    if not shared:
         return None
+    fork = max(shared)
+    later = [change for change in (*own[:-1], *remembered.changes) if max(change.since) >= fork]
+    spans = [span for change in later for span in change.spans]
     joined = spans_of([first for first, _ in spans], [last for _, last in spans])
     return [*remembered.voids, *(Void(restored_floor, *span) for span in joined)]
+
+
+def _editions(changes: Iterable[FilesChange]) -> set[int]:
+    return {edition for change in changes for edition in change.since}
 
 
 def above(floor: int, voids: Iterable[Void]) -> list[Void]:

@@ -40,6 +40,7 @@ class SiteFacts(msgspec.Struct):
     sharing_edition: int = 0  # as in `Sharing`
     mounts: list[str] = []  # the mount points under which destinations have been found
     learned_doubt_bytes: int = 0  # the largest of the shares that count, among restarted nodes'
+    learned_doubts: dict[int, int] = {}  # each of those, by node. Releases up to 0.4.0 kept none
     corrected_floor: int = 0  # of the latest FilesCorrected
     backup_files_edition: int = 0  # `files_edition` just before the latest restore
     reliefs: dict[str, r.TapeRelieved] = {}  # the latest, by library

@@ -625,10 +625,12 @@ class Catalog:
         else:
             if edition > site.learned_edition:
                 site.learned_bytes, site.learned_doubt_bytes, site.learned_edition = 0, 0, edition
+                site.learned_doubts = {}
             counted_bytes = record.share_bytes * (edition == site.learned_edition)
             site.learned_bytes += counted_bytes
             if record.restarted:
                 site.learned_doubt_bytes = max(site.learned_doubt_bytes, counted_bytes)
+                site.learned_doubts[node.id] = counted_bytes
             site.learned_total_bytes = max(site.learned_total_bytes, record.total_bytes)
             known = record.files_edition
             if known is not None and known <= site.backup_files_edition:
@@ -737,7 +739,7 @@ class Catalog:
         self.site.backup_files_edition = self.site.files_edition
         self.site.end_edition([len(self.files)], [editions.NO_LAST_FILE])
         self.site.restored_floor, self.site.learned_doubt_bytes = record.floor, 0
-        self.site.learned_bytes = None if record.keeps_shares else 0
+        self.site.learned_bytes, self.site.learned_doubts = None if record.keeps_shares else 0, {}
         self.site.learned_edition, self.site.sharing_edition = 0, record.floor
         self.site.people.restored(record.at)
         for campaign in self.campaigns:

@@ -17,8 +17,8 @@ def host_of(node: Node) -> str:
     return urlsplit(node.url).hostname or ""
 
 
-def rack_of(node: Node) -> str:
-    return node.rack or host_of(node)
+def racks_of(nodes: Sequence[Node]) -> list[str]:
+    return racks.of(_places(nodes))
 
 
 def is_staying(node: Node) -> bool:
@@ -30,6 +30,11 @@ def is_staying(node: Node) -> bool:
 def draw(nodes: Sequence[Node], leaving: Collection[int] = ()) -> tuple[racks.Level, list[str]]:
     """Return what kind of thing a domain is, and each node's domain, once `leaving` are drained."""
     return racks.domains(_places(nodes, leaving))
+
+
+def of_disks(nodes: Sequence[Node]) -> list[str]:
+    """Return each node's domain, where every disk counts, whether or not outputs belong on it."""
+    return racks.domains([it._replace(counts=bool(it.host or it.rack)) for it in _places(nodes)])[1]
 
 
 def _places(nodes: Sequence[Node], leaving: Collection[int] = ()) -> list[racks.Place]:

@@ -35,6 +35,7 @@ class LiveNode:
     facts: Node
     presence: Presence
     domain: str = ""  # its failure domain, as `domains.draw` has it now
+    rack: str = ""  # likewise, which may be that of another node on its host
     granted_bytes: int = 0  # the share that it has confirmed, or a lower one sent since
     read_floor: int = 0  # likewise
     spared: list[int] = field(default_factory=list)  # as in SetShare

@@ -98,7 +98,7 @@ class Roster:
         share_bytes = max(hello.last_share_bytes or 0, held_bytes)
         told = sharing.total_bytes, sharing.edition, sharing.files_edition
         restarted, site = not hello.share_bytes, context.catalog.site
-        voids = editions.voids_since(site.backup_files_edition, sharing, site.restored_floor)
+        voids = editions.voids_since(site.files_changes, sharing, site.restored_floor)
         context.record(r.ShareChanged(context.now, facts.id, share_bytes, *told, restarted, voids))
 
     def _enrol(self, names: Iterable[str]) -> None:
@@ -212,9 +212,12 @@ class Roster:
             _set_usable(node)
 
     def _set_domains(self) -> None:
-        _, drawn = domains.draw(self._context.catalog.site.nodes)
-        for node, domain in zip(self._context.nodes, drawn, strict=True):
-            node.domain = domain
+        facts = self._context.catalog.site.nodes
+        drawn = zip(
+            self._context.nodes, domains.racks_of(facts), domains.draw(facts)[1], strict=True
+        )
+        for node, rack, domain in drawn:
+            node.rack, node.domain = rack, domain
 
     def _review_idleness(self) -> None:
         context = self._context

@@ -1,5 +1,6 @@
 """How the cap is split among the storage nodes."""
 
+from collections import Counter
 from typing import NamedTuple
 
 import numpy as np
@@ -7,6 +8,7 @@ import numpy as np
 from carousel.core.catalog import records as r
 from carousel.core.catalog.state import COMMITTED, Catalog
 from carousel.core.interface import Settings
+from carousel.core.peers import domains
 from carousel.core.peers.node import LiveNode
 from carousel.core.plan.demand import Ints
 from carousel.protocol.storage import Sharing
@@ -48,15 +50,19 @@ def sharing(settings: Settings, catalog: Catalog) -> Sharing:
 def unheard_bytes(settings: Settings, catalog: Catalog) -> int:
     """After a restore: the most that the nodes which have yet to tell their shares may hold.
 
-    One node's word is not enough. Of those that have restarted, any one may be on an old disk that
-    agrees with nodes which were away for the last change. So their largest share does not count.
+    One node's word is not enough. Those of one domain that have restarted may be on old disks that
+    agree with nodes which were away for the last change. So the largest such sum does not count.
     """
     site = catalog.site
     if site.learned_bytes is None:
         return 0
     told = sum([node.share_known and node.standing != "destroyed" for node in site.nodes])
     total_bytes = max(settings.cap_bytes, site.learned_total_bytes)
-    return max(total_bytes - (site.learned_bytes - site.learned_doubt_bytes) * (told > 1), 0)
+    doubts, drawn = Counter[str](), domains.of_disks(site.nodes)
+    for node, share_bytes in site.learned_doubts.items():
+        doubts[drawn[node]] += share_bytes
+    doubt_bytes = max([site.learned_doubt_bytes, *doubts.values()])
+    return max(total_bytes - (site.learned_bytes - doubt_bytes) * (told > 1), 0)
 
 
 def outage(settings: Settings, catalog: Catalog, nodes: list[LiveNode]) -> Outage | None:

@@ -19,7 +19,6 @@ from carousel.core.context import Context
 from carousel.core.forecast.forecaster import Forecaster
 from carousel.core.interface import Job
 from carousel.core.outputs.deletion import scope
-from carousel.core.peers import domains
 from carousel.core.peers.node import LiveNode
 from carousel.core.plan.demand import Flags, Ints, sums
 from carousel.core.plan.lots import parts
@@ -597,7 +596,7 @@ class Figures:
         return s.NodeStatus(
             name=facts.name,
             url=facts.url,
-            rack=domains.rack_of(facts),
+            rack=node.rack,
             state=state,
             share_bytes=facts.share_bytes,
             buffer_bytes=used_bytes,
