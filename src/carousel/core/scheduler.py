@@ -253,6 +253,7 @@ class Scheduler(Observed):
         if self.workforce.changed:
             self.workforce.count_slots()
             self.admission.requests.review_workers()
+            self.entrance.review_lines()
             self._preemption_due = True
 
     def _recall(self) -> None:
@@ -271,7 +272,8 @@ class Scheduler(Observed):
             self.yielding.review()  # after admission, which finds who keeps the drives idle
             self.preemption.review()
         if self.errands.are_stuck() or self.entrance.is_stuck():
-            self.entrance.seat_the_stuck(self.errands.stuck())
+            served = {errand.line.lane[:2] for errand in self.errands.by_visit.values()}
+            self.entrance.seat_the_stuck(self.errands.stuck(), served)
         self.replanner.advance()
         if self.buffer.unwanted:  # a campaign has just stood aside, and its reads are taken back
             self._order_reads()
@@ -501,6 +503,7 @@ class Scheduler(Observed):
     def _amended(self, record: r.Paused | r.Amended) -> None:
         queue = self.queues.all[record.campaign]
         self.queues.upset(queue)
+        self.entrance.regroup([queue])
         if isinstance(record, r.Paused):
             self.admission.requests.relist([queue])
             if record.paused:

@@ -42,6 +42,7 @@ class Holdups:
             *self._keeping_files_from(hungry),
             *self._barring_requests(),
             *self._errands.shut_by,
+            *self._keeping_their_owners_out(),
             *self._replanner.keeping_out(),
         }
         return found, set(self._keeping_room_from(hungry))
@@ -122,6 +123,13 @@ class Holdups:
         }
         harmful = sum(idle_bytes.values()) > HARMLESS_FRACTION * self._buffer.room_bytes
         return list(idle_bytes) if harmful or admission.quiet else []
+
+    def _keeping_their_owners_out(self) -> Iterator[int]:
+        """Yield the stalled and held requests for whose sake a healthy one gets no room."""
+        requests = self._admission.requests
+        for line in self._errands.cramped | self._replanner.entrance.at_limit:
+            if not line.stalled and requests.is_laden(line.lane):
+                yield from requests.stalled_of(line.lane)
 
     def _barring_requests(self) -> Iterator[int]:
         """Yield the requests whose files nobody may read, if a healthy campaign needs one."""

@@ -10,14 +10,20 @@ node, takes a seat in the sweep instead, and is proven with the rest.
 import numpy as np
 
 from carousel.core.buffer.copies import Buffer
-from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
 from carousel.core.catalog.files import Files
 from carousel.core.plan.demand import Ints, distinct
 from carousel.core.tasks.queues import TaskQueues
 
 
+def has_claims(campaign: Campaign) -> bool:
+    return campaign.active and any(campaign.facts.counts[: LAST_CLAIMING + 1])
+
+
 def booked_inputs(request: Campaign) -> Ints:
     """Return the files, with repeats, that need its booking. Those of riders have another's."""
+    if not has_claims(request):
+        return np.zeros(0, np.int32)
     own = np.flatnonzero(~request.rides()) if request.root.readers else None
     return request.claimed_inputs(own)
 

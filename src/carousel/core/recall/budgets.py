@@ -321,11 +321,14 @@ class Budgets:
             # What the sick hold is not part of the rest, even if this campaign claims it too.
             both_bytes = max(account.charge + others_bytes - all_bytes, 0)
             proof_bytes = _committed_bytes(account.queue) + CREDIT_FRACTION * rest_bytes + 1
-            doubt_bytes = min(CAUTION * (others_bytes + DOUBT_FRACTION * room_bytes), rest_bytes)
+            # The last room is earned ever more slowly, so that no row of sick ones can use it up.
+            scarcity = max((1 - SICK_FRACTION) * room_bytes / max(rest_bytes, 1), 1)
+            doubt_bytes = CAUTION * (others_bytes + DOUBT_FRACTION * room_bytes)
+            doubt_bytes = min(doubt_bytes, rest_bytes * scarcity**2)
             least_bytes = STREAMING_FILES * self._outlook.drives * account.queue.task_bytes
             account.window = both_bytes + max(
                 rest_bytes * proof_bytes / (proof_bytes + doubt_bytes),
-                min(LEAST_WINDOW_FRACTION * rest_bytes, least_bytes),
+                min(LEAST_WINDOW_FRACTION * rest_bytes / scarcity, least_bytes),
             )
             fits = account.queue.task_bytes <= rest_bytes  # or else a reserve would lie unused
             if fits and not is_sick and account.queue.id in self._outlook.loads:

@@ -4,7 +4,6 @@ A campaign with one input a task cannot gridlock the buffer, and gets its claims
 with several gets them once its room is booked. Only one with several and a seat waits for a plan.
 """
 
-from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import partial
 
@@ -19,8 +18,10 @@ from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints, Want, distinct
 from carousel.core.recall.additions import Additions
 from carousel.core.recall.admission import Admission
+from carousel.core.recall.booking import has_claims
 from carousel.core.recall.stops import Line
 from carousel.core.recall.turnstile import Turnstile
+from carousel.core.recall.unbooked import Unbooked
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import HELD_STATES, TaskQueues
 
@@ -51,9 +52,10 @@ class Entrance:
         self._news = dict(self._queues.on_tape)  # to be looked at in this step
         self._unindexed: dict[int, TaskQueue] = {}
         self._unseated: dict[int, TaskQueue] = {}  # they are large, and no seat was free
-        self._unbooked: dict[Line, dict[int, TaskQueue]] = {}  # requests that wait for room
+        self._idle: set[int] = set()  # active, but they needed no seat when last looked at
+        self._unbooked = Unbooked(self._requests, self._waiting_files)
         self._unreachable: dict[int, TaskQueue] = {}  # those that wait for a library instead
-        self._at_limit: set[Line] = set()  # of those lines: their requests hold all that they may
+        self.at_limit: set[Line] = set()  # of those lines: their requests hold all that they may
         self._seen: object = None  # how things stood when those were last tried
         self._seats = len(self._queues.seats)
         self.turnstile = Turnstile(self._catalog, self._queues)
@@ -83,15 +85,28 @@ class Entrance:
         return queue.id in self._unreachable and self.waits(queue)
 
     def regroup(self, queues: Iterable[TaskQueue]) -> None:
-        """These campaigns may count otherwise towards a group's limit, or that has changed."""
+        """These campaigns may count otherwise towards a group's limits, or those have changed."""
         for queue in queues:
             self._consider_steps(queue)
-            if self.turnstile.holds(queue):
+            turned = queue.live and self._needs_room(queue) == (queue.id in self._idle)
+            turned &= queue.id in self._queues.on_tape
+            if turned or self.turnstile.holds(queue) or self._unbooked.line_of(queue):
                 self.consider(queue)
             elif queue.id in self._queues.on_tape:
                 self.turnstile.review(queue)
                 if self.turnstile.holds(queue):
                     self.consider(queue)
+
+    def _needs_room(self, queue: TaskQueue) -> bool:
+        """Say whether the campaign has claims, waits for some, or will get more unasked."""
+        campaign = queue.campaign
+        grows = campaign.active and campaign.facts.growing
+        return has_claims(campaign) or grows or self.waits(queue)
+
+    def review_lines(self) -> None:
+        """Requests that wait for room may have fallen sick, recovered or changed their priority."""
+        if self._unbooked.refile():
+            self._seen = None
 
     def waits(self, queue: TaskQueue) -> bool:
         """Whether it, or some of its tasks, have yet to be let in."""
@@ -115,12 +130,12 @@ class Entrance:
         """Whether it waits for a booking or for a seat, or for its group, which no plan changes."""
         if self._awaits_its_turn(queue) or self.lacks_a_library(queue):
             return True
-        unbooked = queue.id in self._unbooked.get(self._requests.line_of(queue), ())
+        unbooked = bool(self._unbooked.line_of(queue))
         return self.waits(queue) and (unbooked or queue.id in self._unseated)
 
     def is_crowded_out(self, queue: TaskQueue) -> bool:
         """Whether it waits for other campaigns to end. Any other wait may be over in a moment."""
-        at_limit = self._awaits_its_turn(queue) or self._requests.line_of(queue) in self._at_limit
+        at_limit = self._awaits_its_turn(queue) or self._unbooked.line_of(queue) in self.at_limit
         lasting = at_limit or self.lacks_a_seat(queue) or self.lacks_a_library(queue)
         return self.lacks_room(queue) and lasting
 
@@ -162,6 +177,7 @@ class Entrance:
         if is_sick != queue.parent_is_sick:
             self._queues.note_parent(queue, is_sick=is_sick)
             self._requests.relist([queue])
+            self.review_lines()
 
     def is_indexed(self, queue: TaskQueue) -> bool:
         indexed = self._queues.readers.indexed if self._queues.readers else {}
@@ -184,31 +200,43 @@ class Entrance:
     def stopped(self, queue: TaskQueue) -> None:
         self.second_sweep.discard(queue.id)
         self.retried.pop(queue.id, None)
+        if self._unbooked.remove(queue):
+            self._seen = None
         if queue.id not in self._queues.on_tape:
             self.in_part.discard(queue.id)
+            self._idle.discard(queue.id)
         self.consider(queue)
 
     def seat(self, queues: Iterable[TaskQueue]) -> None:
         """Have these requests planned with the sweep, since their own way has failed."""
         for queue in queues:
-            if queue.id not in self._queues.seats and len(self._queues.seats) < self._limits.most:
+            if queue.id not in self._queues.seats and self._group_has_a_seat(queue):
                 self._queues.seat(queue)
                 self._unseated.pop(queue.id, None)
                 self._replan()
 
     def is_stuck(self) -> bool:
-        return bool(self._unbooked)
+        return bool(self._unbooked.lines)
 
-    def seat_the_stuck(self, stuck: list[TaskQueue]) -> None:
-        """Seat these requests, and the first that wait for a booking, if nothing at all moves."""
-        firsts = [next(iter(waiting.values())) for waiting in self._unbooked.values()]
+    def seat_the_stuck(self, stuck: list[TaskQueue], served: set[tuple[str, str]]) -> None:
+        """Seat these requests, and the first that wait for a booking, if nothing at all moves.
+
+        A seat is no way round an owner's limit, so not while a drive reads for them: `served`.
+        """
+        requests = self._requests
+        firsts = [
+            next(iter(waiting.values()))
+            for line, waiting in self._unbooked.lines.items()
+            if not (line.stalled or (line in self.at_limit and line.lane[:2] in served))
+        ]
         moving = (
             q.runs or (q.ready and not q.stalled)
             for q in self._queues.running.values()
             if not q.stuck
         )
         if self._admission.knows_the_buffer and self._admission.quiet and not any(moving):
-            self.seat(stuck + [queue for queue in firsts if not queue.stalled])
+            able = (queue for queue in stuck + firsts if not queue.stalled)
+            self.seat([queue for queue in able if not requests.is_laden(requests.lane_of(queue))])
 
     def advance(self) -> None:
         queues = self._queues
@@ -225,7 +253,7 @@ class Entrance:
         self._seats = len(queues.seats)
         if not self.indexing and (self._unindexed or queues.readers is None):
             self._index()
-        if self._unbooked:
+        if self._unbooked.lines or self.at_limit:
             self._book_some()
 
     def want(self, queue: TaskQueue, *, joining: bool = False) -> Want:
@@ -284,7 +312,9 @@ class Entrance:
     def _find_seat(self, queue: TaskQueue) -> None:
         queues, campaign = self._queues, queue.campaign
         self._unseated.pop(queue.id, None)
-        if not (campaign.active or self.waits(queue)):
+        self._idle.discard(queue.id)
+        if not self._needs_room(queue):
+            self._idle.update([queue.id] * campaign.active)
             if queue.id in queues.seats and self._unseated:
                 self._news |= self._unseated
                 self._context.wake(self._context.now)
@@ -296,9 +326,7 @@ class Entrance:
         if _stays_single(queue):
             free = len(queues.seats) < self._limits.singles
         else:
-            party_of = self._catalog.party_of
-            taken = Counter(party_of(queues.all[other].campaign)[0] for other in queues.seats)
-            free = taken[party_of(campaign)[0]] < self._limits.most - len(queues.seats)
+            free = self._group_has_a_seat(queue)
             # One that has a seat may be unable to end, and so to free it, without this one.
             tied = campaign.root.readers + (campaign.step.parent.family if campaign.step else [])
             free |= any(other.id in queues.seats for other in tied)
@@ -307,6 +335,11 @@ class Entrance:
             self._replan()
         else:
             self._unseated[queue.id] = queue
+
+    def _group_has_a_seat(self, queue: TaskQueue) -> bool:
+        seats, group = self._queues.seats, queue.parties[0]
+        taken = sum([self._queues.all[other].parties[0] == group for other in seats])
+        return taken < self._limits.most - len(seats)
 
     def _is_small(self, queue: TaskQueue) -> bool:
         campaign = queue.campaign
@@ -335,7 +368,7 @@ class Entrance:
         if _stays_single(queue):
             self.let_in(queue)
         elif not (seated or queue.id in self._unseated):
-            self._unbooked.setdefault(self._requests.line_of(queue), {})[queue.id] = queue
+            self._unbooked.add(queue)
             self._seen = None
         if seated:
             self._replan()
@@ -365,19 +398,23 @@ class Entrance:
     def _book_some(self) -> None:
         """Each line's requests are booked in their order, and the lines take turns."""
         admission, requests = self._admission, self._requests
+        if self._unbooked.follow(admission.barred):
+            self._seen = None
         seen = requests.counts, self._buffer.room_bytes, admission.proof
         if seen == self._seen or not admission.knows_the_buffer:
             return
         self._seen = seen
-        self._at_limit.clear()
-        for line in sorted(self._unbooked, key=lambda line: admission.standing(line.lane)):
-            waiting = self._unbooked[line]
+        self.at_limit.clear()
+        for line in sorted(self._unbooked.lines, key=lambda line: admission.standing(line.lane)):
+            waiting = self._unbooked.lines[line]
             while waiting and self._is_settled(queue := next(iter(waiting.values())), line):
-                del waiting[queue.id]
+                self._unbooked.remove(queue)
             if waiting:
                 requests.refuse()
-            else:
-                del self._unbooked[line]
+
+    def _waiting_files(self, queue: TaskQueue, want: Want | None = None) -> Ints:
+        want = want or self.want(queue, joining=True)
+        return distinct(want.tasks.inputs_of(np.flatnonzero(want.open)))
 
     def _is_settled(self, queue: TaskQueue, line: Line) -> bool:
         """Book the request's room and let it in, or seat it. False if it must go on waiting."""
@@ -385,16 +422,16 @@ class Entrance:
         if not self.waits(queue) or queue.id in self._queues.seats:
             return True
         want = self.want(queue, joining=True)
-        files = distinct(want.tasks.inputs_of(np.flatnonzero(want.open)))
-        if requests.needs_a_library_that_is_out(lambda: files):
+        files = self._waiting_files(queue, want)
+        if requests.needs_a_library_that_is_out(files):
             self._unreachable[queue.id] = queue
             return True
         size_bytes, cost_bytes = (
             self._catalog.files.bytes_of(files),
             requests.booking.cost_bytes(files),
         )
-        if size_bytes > requests.room_bytes(line) and not requests.holds_nothing(line):
-            self._at_limit.add(line)
+        if not requests.allow(line, size_bytes):
+            self.at_limit.add(line)
             return False
         if cost_bytes > admission.spare_bytes:
             requests.ask_for_room(line, cost_bytes)

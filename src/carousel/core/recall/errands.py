@@ -339,7 +339,7 @@ class Errands:
         size, line, requests = self._files.size.item(file), errand.line, self._requests
         if file in errand.booked:
             fits = size <= self._buffer.free_bytes
-        elif size > requests.room_bytes(line) and not requests.holds_nothing(line):
+        elif not requests.allow(line, size):
             fits = False
         elif not (fits := size <= self._sweep.spare_bytes) and not line.stalled:
             requests.ask_for_room(line, max(errand.left_bytes, size))

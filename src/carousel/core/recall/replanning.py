@@ -187,17 +187,18 @@ class Replanner:
 
     def _yielding(self) -> frozenset[int]:
         """The campaigns that may have to yield and are sick, if any other is queued."""
-        queues = self._queues
-        found = frozenset(
+        found = self.may_yield()
+        if found and any(map(self._could_start, self.entrance.waits_for_a_plan())):
+            return found
+        return frozenset()
+
+    def may_yield(self) -> frozenset[int]:
+        """Return the sick campaigns of the sweep that may be made to give up claims."""
+        return frozenset(
             queue.id
-            for queue in queues.swept.values()
+            for queue in self._queues.swept.values()
             if ((queue.stalled or queue.stuck) and queue.open_tasks) or queue.held_bytes
             if self._catalog.patience_s(queue.campaign) is not None
-        )
-        return (
-            found
-            if found and any(map(self._could_start, self.entrance.waits_for_a_plan()))
-            else frozenset()
         )
 
     def tasks_withdrawn(self) -> None:

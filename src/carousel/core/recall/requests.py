@@ -4,7 +4,7 @@ A *request* has claims and a queue like any campaign, and its tasks run whoever 
 is in no plan, so its coming and going cost only what it asks for.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +15,7 @@ from carousel.core.context import Context
 from carousel.core.plan.demand import Ints, distinct
 from carousel.core.plan.fairness import Lane
 from carousel.core.plan.sources import Sources, choose
-from carousel.core.recall.booking import Booking, booked_inputs
+from carousel.core.recall.booking import Booking, booked_inputs, has_claims
 from carousel.core.recall.media import Media
 from carousel.core.recall.stops import Due, Line, Stops
 from carousel.core.tasks.attempts import TaskQueue
@@ -26,6 +26,9 @@ from carousel.protocol.tape import Timing
 
 POOL_FRACTION = 1 / 2  # of the buffer: for all requests, while the sweep has a campaign
 BARRING_FACTOR = 2  # times its limit: past this, nobody reads the files of an account's requests
+# Times the pool that stalled requests leave. An owner whose own take more gets no further room.
+LADEN_FACTOR = 2
+LAST_FRACTION = 1 / 16  # of the buffer that stalled requests leave: the most to start past the pool
 RECOUNT_FRACTION = 1 / 128  # of the buffer: the accounts are counted again after so much is ordered
 ASKED_FRACTION = (
     1 / 64
@@ -58,6 +61,7 @@ class Requests:
         self._charges: dict[Account, float] = {}
         self._total_bytes, self._counted_at = 0.0, (0, 0)
         self._barred: set[Account] = set()
+        self._stalled: dict[Account, list[int]] = {}
         self._timing: Timing | None = None
 
     def lane_of(self, queue: TaskQueue) -> Lane:
@@ -116,6 +120,8 @@ class Requests:
 
     def unread(self, queue: TaskQueue, cartridge: int | None = None) -> Ints:
         """Return the files, with repeats, that its open tasks lack: anywhere, or on a cartridge."""
+        if not queue.open_tasks:
+            return np.zeros(0, np.int32)
         tasks = queue.campaign.tasks
         lacking = ~self._buffer.counted[tasks.inputs]
         if cartridge is not None:
@@ -200,12 +206,20 @@ class Requests:
             rows.append((timing.drive_bytes_per_s, toll_s(timing), drives, delay_s))
         return Sources(libraries.numbers[cartridges], closed, *np.array(rows, np.float64).T)
 
-    def needs_a_library_that_is_out(self, inputs: Callable[[], Ints]) -> bool:
-        if not (out := self._media.libraries.out):
+    def needs_a_library_that_is_out(self, files: Ints) -> bool:
+        return self._needs_any(self._media.libraries.out, files)
+
+    def needs_a_closed_cartridge(self, files: Ints) -> bool:
+        """Say whether one of these files is yet to be read, and its cartridge cannot be mounted."""
+        media, held = self._media, self._context.catalog.site.held_cartridges
+        closed = held, media.unreadable, media.libraries.out
+        return any(self._needs_any(cartridges, files) for cartridges in closed)
+
+    def _needs_any(self, cartridges: Collection[int], files: Ints) -> bool:
+        if not cartridges:
             return False
-        files = inputs()
-        cartridges = self._media.cartridges(files[~self._buffer.counted[files]])
-        return not out.isdisjoint(distinct(cartridges).tolist())
+        needed = self._media.cartridges(files[~self._buffer.counted[files]])
+        return any(cartridge in cartridges for cartridge in distinct(needed).tolist())
 
     def _add_stop(self, line: Line, queue: TaskQueue, cartridge: int, due_at: float) -> None:
         self.stops.add(line, cartridge, {queue.id: due_at})
@@ -221,8 +235,24 @@ class Requests:
         """
         return min(self._limit(a) - self._charges.get(a, 0) for a in _accounts(*line))
 
-    def holds_nothing(self, line: Line) -> bool:
-        return not self._charges.get(_accounts(*line)[1])
+    def allow(self, line: Line, size: int) -> bool:
+        """Say whether a line may take so much more room. One that holds none may pass its limits,
+        but not so often that what falls sick would fill the buffer.
+        """
+        if self.is_laden(line.lane):
+            return False
+        if size <= self.room_bytes(line):
+            return True
+        left_bytes = self._buffer.room_bytes - self.stalled_bytes
+        may_pass = left_bytes >= self.stalled_bytes or size <= LAST_FRACTION * left_bytes
+        return may_pass and not self._charges.get(_accounts(*line)[1])
+
+    def is_laden(self, lane: Lane) -> bool:
+        """Say whether its owner's stalled and held requests pin all that one owner's may."""
+        left_bytes = max(self._pool_bytes - self.stalled_bytes, 0)
+        least_bytes = LAST_FRACTION * (self._buffer.room_bytes - self.stalled_bytes)
+        most_bytes = max(LADEN_FACTOR * left_bytes, least_bytes)
+        return self._charges.get(_accounts(lane, True)[1], 0) > most_bytes
 
     def charge(self, line: Line, size: int) -> None:
         """Count a read that has been ordered for a line."""
@@ -267,22 +297,38 @@ class Requests:
         self.booking.recount()
         for line, size in on_order:
             self.charge(line, size)
-        self.stalled_bytes = 0
+        self.stalled_bytes, self._stalled, stalled = 0, {}, []
         for queue in (self._queues.running | self._queues.booked).values():
             if queue.id not in self._queues.requests:
                 continue
-            line, facts = self.line_of(queue), queue.campaign.facts
-            held_bytes = queue.pinned_bytes + queue.running_bytes
-            if not queue.single:
-                held_bytes = (facts.input_bytes - facts.committed_input_bytes) * queue.distinct
-            stalled = line.stalled or (
-                not queue.single and self.needs_a_library_that_is_out(queue.campaign.claimed_inputs)
-            )
-            stalled_bytes = held_bytes if stalled else min(queue.held_bytes, held_bytes)
+            line, (held_bytes, stalled_bytes) = self.line_of(queue), self._holdings(queue)
             self.charge(line._replace(stalled=True), int(stalled_bytes))
             self.charge(line._replace(stalled=False), int(held_bytes - stalled_bytes))
             self.stalled_bytes += stalled_bytes
+            if stalled_bytes:
+                stalled.append((-stalled_bytes, queue.id, line.lane))
+        for _, campaign, lane in sorted(stalled):
+            self._stalled.setdefault(_accounts(lane, True)[1], []).append(campaign)
         self.barring = self._find_barring()
+
+    def _holdings(self, queue: TaskQueue) -> tuple[float, float]:
+        """Return the room that a request's claims take, and how much stays until somebody acts."""
+        held_bytes, stalled = queue.pinned_bytes + queue.running_bytes, queue.stalled
+        if queue.single:
+            return held_bytes, held_bytes if stalled else queue.held_bytes
+        if not has_claims(campaign := queue.campaign):
+            return 0, 0
+        held_bytes = self.bytes_of(going := distinct(campaign.claimed_inputs()))
+        if queue.held:
+            tasks = np.flatnonzero(campaign.state == TaskState.OPEN)
+            going = distinct(campaign.tasks.inputs_of(tasks))
+        if stalled or self.needs_a_closed_cartridge(going):
+            return held_bytes, held_bytes
+        return held_bytes, held_bytes - self.bytes_of(going) if queue.held else 0
+
+    def stalled_of(self, lane: Lane) -> list[int]:
+        """Return its owner's requests that pin room until somebody acts, the largest first."""
+        return self._stalled.get(_accounts(lane, True)[1], [])
 
     def _find_barring(self) -> frozenset[int]:
         """Others' reads leave files on disk for a request, so past a point those must wait."""
@@ -308,10 +354,13 @@ class Requests:
         queues = filter(None, map(self._queues.requests.get, sorted(self.barring)))
         return distinct(np.concatenate([np.zeros(0, np.int32), *map(self.unread, queues)]))
 
+    @property
+    def _pool_bytes(self) -> float:
+        return self._buffer.room_bytes * (POOL_FRACTION if self._queues.swept else 1)
+
     def _limit(self, account: Account) -> float:
-        pool_bytes = self._buffer.room_bytes * (POOL_FRACTION if self._queues.swept else 1)
         factor = (2 if account.owner is None else 1) / (2 if account.stalled else 1)
-        return factor * (pool_bytes - self._total_bytes)
+        return factor * (self._pool_bytes - self._total_bytes)
 
 
 def toll_s(timing: Timing) -> float:

@@ -154,8 +154,9 @@ class TaskQueues:
             self.start(queue)
 
     def unseat(self, queue: TaskQueue) -> None:
-        """Free the seat of a campaign that is not live."""
+        """Free the seat of a campaign that has no claims."""
         self.seats.discard(queue.id)
+        self._file(queue)
 
     def _file(self, queue: TaskQueue) -> None:
         for table in (self.swept, self.requests, self.booked):

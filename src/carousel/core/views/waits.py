@@ -30,6 +30,8 @@ def for_entry(context: Context, of: Observed, queue: TaskQueue) -> Why:
     if of.entrance.lacks_a_seat(queue):
         taken = count(len(of.queues.seats), "large campaign")
         return Why(limit="campaign", message=f"it is queued until one of {taken} has ended")
+    if why := _for_its_owner(of, queue):
+        return why
     holders = _holders(of, queue)
     return Why(
         limit="buffer",
@@ -93,6 +95,8 @@ def of_request(of: Observed, queue: TaskQueue, cartridges: list[str]) -> Why:
     requests = of.admission.requests
     line = requests.line_of(queue)
     if line in of.errands.cramped:
+        if why := _for_its_owner(of, queue):
+            return why
         holders = _holders(of, queue)
         used = f"{size(of.buffer.used_bytes)} of {size(of.buffer.room_bytes)} is in use"
         whose = "its owner's requests hold their part of the buffer"
@@ -113,6 +117,21 @@ def of_request(of: Observed, queue: TaskQueue, cartridges: list[str]) -> Why:
     if wait_s := tape_s(of, queue):
         message += f": its files should be staged in about {duration(wait_s)}"
     return Why(limit="drives", message=message)
+
+
+def _for_its_owner(of: Observed, queue: TaskQueue) -> Why | None:
+    """Say so if a request gets no room until its owner frees some."""
+    requests = of.admission.requests
+    if not requests.is_laden(lane := requests.lane_of(queue)):
+        return None
+    names = [of.queues.all[it].campaign.name for it in requests.stalled_of(lane)[:MAX_RIVALS]]
+    return Why(
+        limit="buffer",
+        message="its owner's held and stalled requests keep all the room that one owner's may",
+        blockers=names,
+        commands=[f"carousel suspend {name}" for name in names],
+        blocked=not queue.at_work,
+    )
 
 
 def _holders(of: Observed, queue: TaskQueue) -> list[TaskQueue]:

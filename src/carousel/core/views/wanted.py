@@ -44,7 +44,8 @@ class WantedSlots:
     def _waiting_tasks(self, queue: TaskQueue, coming_bytes: int) -> int:
         """Count the tasks that would start if they had slots, now or when their files arrive."""
         dispatcher, unstarted = self._of.dispatcher, queue.open_tasks - len(queue.runs)
-        if _returns_with_a_worker(queue) and not (queue.live and unstarted):
+        returns = _returns_with_a_worker(queue) and not (queue.live and unstarted)
+        if returns or self._starts_with_a_worker(queue):
             return min(dispatcher.outputs_allowed(queue), 1)
         if not (queue.campaign.may_run and dispatcher.outputs_allowed(queue)):
             return 0
@@ -56,6 +57,17 @@ class WantedSlots:
         if not queue.slots:  # little is read for it, and nothing is probed, until it has a worker
             tasks = max(tasks, 1)
         return max(min(tasks, unstarted, queue.max_running - queue.load), 0)
+
+    def _starts_with_a_worker(self, queue: TaskQueue) -> bool:
+        """Say whether the campaign is queued for room that goes only to one with a worker."""
+        of, facts = self._of, queue.campaign.facts
+        if facts.phase != Phase.QUEUED or queue.slots or facts.paused:
+            return False
+        if not of.entrance.waits(queue) or of.entrance.lacks_a_library(queue):
+            return False
+        if queue.id in of.queues.seats:
+            return bool(of.replanner.may_yield())
+        return not of.entrance.lacks_a_seat(queue)
 
 
 def _returns_with_a_worker(queue: TaskQueue) -> bool:
