@@ -10,4 +10,4 @@ Found by a model tester, on real processes.
 
 **Test.** `test_productions_that_stall_in_turn_leave_room_for_the_next` in tests/core/recall/test_requests.py.
 
-**Cost, and what else was considered.** A newcomer beside such a buffer earns its window more slowly. A fixed bound on what the sick hold is impossible: each newcomer must get at least one task, and may then fall sick.
+**Cost, and what else was considered.** A newcomer beside such a buffer earns its window more slowly. The first version let a window fall under one task, and an older test's stranger then crawled in the last tenth of the buffer. A fixed bound on what the sick hold is impossible: each newcomer must get at least one task, and may then fall sick.

@@ -159,3 +159,13 @@ def test_productions_that_stall_in_turn_leave_room_for_the_next():
         site.set_pool(name, False)
         site.wait(3_000)
     assert site.used_bytes < 0.95 * 500 * FILE_BYTES
+
+
+def test_owners_share_the_slots_though_there_is_no_group():
+    site = Site(tidy(100), (BUFFER,), 2, {"grid": (1, 8)})
+    for owner, campaigns in (("ann", 7), ("bob", 1)):
+        site.join(owner, None)
+        for number in range(campaigns):
+            site.submit_as(owner, f"{owner}{number}", each(range(100)), seconds=200)
+    site.wait(3_000)
+    assert site.fates["bob0", "committed"] > 0.4 * site.fates.total()

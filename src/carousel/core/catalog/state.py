@@ -204,10 +204,9 @@ class Catalog:
         return self.site.people.owners.get(its.id)
 
     def party_of(self, campaign: Campaign) -> tuple[str, str]:
-        """Return the group and the owner whose share it uses. With no groups, all share one."""
-        if not self.site.groups.by_name:
-            return "", ""
-        return self.group_of(campaign), self.owner_of(campaign) or ""
+        """Return the group and the owner whose share it uses. With no groups, all are in one."""
+        group = self.group_of(campaign) if self.site.groups.by_name else ""
+        return group, self.owner_of(campaign) or ""
 
     def group_of(self, campaign: Campaign) -> str:
         if campaign.sealed:

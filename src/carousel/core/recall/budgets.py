@@ -329,6 +329,7 @@ class Budgets:
             account.window = both_bytes + max(
                 rest_bytes * proof_bytes / (proof_bytes + doubt_bytes),
                 min(LEAST_WINDOW_FRACTION * rest_bytes / scarcity, least_bytes),
+                min(account.queue.task_bytes, rest_bytes) * (scarcity > 1),
             )
             fits = account.queue.task_bytes <= rest_bytes  # or else a reserve would lie unused
             if fits and not is_sick and account.queue.id in self._outlook.loads:
