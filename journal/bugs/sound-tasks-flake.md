@@ -1,6 +1,7 @@
 # Identical sound tasks committed or failed by chance
 
-**Open.** Only for a stage that really fails, before a reader that leaves early, unless it is the case below. The rest is fixed.
+**Since replaced** by [the rule on statuses](../statuses-alone.md), which knows no program by name. `zcat cut.gz 2>&1 | head -n 1000000` therefore fails, as it did in 0.4.0: it is among the broken scripts of
+`tests/worker/test_roles.py`. The cost below was that of 0.3.0. A stage that really fails just as its reader leaves is still judged by chance.
 
 **Found** by a model tester, in [the rule for pipelines](r13-pipeline-commits-cut-output.md). A probe that a Python thread started failed 5 and 8 of 30 tasks. `tool 2>&1 | head -1`, where
 the tool prints its usage and exits with 2, failed 15 and 20 of 30.

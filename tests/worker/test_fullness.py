@@ -1,44 +1,38 @@
-"""Nothing commits that ran while the scratch was full, since it may have ignored a failed write."""
+"""Nothing commits that ran while the scratch was full, since it may have ignored a failed write.
+
+Each scene has its own mounts, since a new one here would retire the shepherds of other tests.
+"""
 
 import asyncio
+import itertools
 import os
 import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
 from carousel.worker.endings import MOST_HAND_BACKS
-from tests.support.bench import WAITS, Bench
+from tests.support.bench import AS_ROOT, WAITS, Bench, needs_namespaces
 from tests.support.sites import until
-
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="it mounts")
-
-
-@pytest.fixture
-async def bench(tmp_path):
-    (disk := tmp_path / "scratch").mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m,nr_inodes=99", "x", disk], check=True)
-    try:
-        yield (made := Bench(tmp_path))
-        await made.runner.close()
-    finally:
-        subprocess.run(["umount", "-l", disk], check=True)
+from tests.support.source_tree import ROOT
 
 
-@pytest.mark.parametrize("trace", [True, False])
-@pytest.mark.parametrize("fills", ["cat /dev/zero", "echo; cd {output}; seq 99 | xargs touch"])
-async def test_a_command_that_ends_on_a_full_disk_is_the_workers_trouble(bench, fills, trace):
-    why = await bench.fail("sh", "-c", f"{fills}; true", ">", "x", trace_processes=trace)
-    assert (why.outcome, why.cause) == ("worker", "scratch full")
+async def ending_on_a_full_disk_is_the_workers_trouble(bench):
+    ways = "cat /dev/zero", "echo; cd {output}; seq 99 | xargs touch"
+    for fills, trace in itertools.product(ways, [True, False]):
+        why = await bench.fail("sh", "-c", f"{fills}; true", ">", "x", trace_processes=trace)
+        assert (why.outcome, why.cause) == ("worker", "scratch full")
     assert await bench.run("echo", ">", "x")
 
 
-async def test_one_that_has_made_room_again_is_handed_back_and_fails_in_the_end(bench):
+async def one_that_has_made_room_again_is_handed_back_and_fails_in_the_end(bench):
     command = "sh", "-c", "cat /dev/zero > t; n=$(wc -c < t); rm t; echo $n", ">", "x"
     assert (await bench.fail(*command)).outcome == "returned"
     assert (await bench.fail(*command, tries=MOST_HAND_BACKS)).outcome == "failed"
 
 
-async def test_so_is_one_whose_neighbour_has_filled_the_disk_and_gone(bench):
+async def so_is_one_whose_neighbour_has_filled_the_disk_and_gone(bench):
     waits = WAITS.partition("until")[0] + 'read line < "$PIDS.go"'
     os.mkfifo(go := bench.pids.with_suffix(".go"))
     first = asyncio.create_task(bench.fail("sh", "-c", waits, ">", "x"))
@@ -46,3 +40,28 @@ async def test_so_is_one_whose_neighbour_has_filled_the_disk_and_gone(bench):
     assert (await bench.fail("cat", "/dev/zero", ">", "x")).cause == "exit 1"
     await asyncio.to_thread(go.write_text, "\n")
     assert ((await first).outcome, (await first).cause) == ("returned", "scratch full")
+
+
+@needs_namespaces
+@pytest.mark.parametrize(
+    "scene",
+    [
+        ending_on_a_full_disk_is_the_workers_trouble,
+        one_that_has_made_room_again_is_handed_back_and_fails_in_the_end,
+        so_is_one_whose_neighbour_has_filled_the_disk_and_gone,
+    ],
+)
+def test_on_a_small_disk(scene, tmp_path):
+    python = sys.executable, "-m", "tests.worker.test_fullness", scene.__name__, tmp_path
+    assert subprocess.run([*AS_ROOT, "--mount", *python], cwd=ROOT).returncode == 0
+
+
+async def play(scene, folder):
+    (disk := folder / "scratch").mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m,nr_inodes=99", "x", disk], check=True)
+    await scene(bench := Bench(folder))
+    await bench.runner.close()
+
+
+if __name__ == "__main__":
+    asyncio.run(play(globals()[sys.argv[1]], Path(sys.argv[2])))

@@ -1,0 +1,13 @@
+# An attempt that could no longer commit ran for ever
+
+**Found** by a model tester. A `multiprocessing.Pool` waited for a child that had aborted, and `failures` said that there had been none.
+
+**Cause.** The ends of processes were read only once the command was over.
+
+**Fix.** The shepherd applies the rule about every second. Once it forbids a commit, the command has 10 s more, and the attempt then ends with that cause.
+
+**Test.** `test_an_attempt_that_cannot_commit_is_ended_though_its_command_waits_on`.
+
+**Not chosen.** Ending at the first crash. The parent's own message and exit code would be lost, and `final_exit_codes` reads that code.
+
+**Cost.** The printed `may_fail` line has only the ends up to then, so a long script may need a second one.

@@ -1,0 +1,13 @@
+# A `timeout` that ran out was excused, and so was a stage that ended itself
+
+**Found** by a model tester. Under `timeout 2 reco.sh | sort`, a script with `trap 'kill 0' TERM` committed 2 of 6 events. So did a stage whose subshell ran `kill $$`.
+
+**Cause.** Any signal from another of the command's processes meant "told to end", even one that was ignored, or came from the stage's own child.
+
+**Fix.** An ignored signal excuses nothing. One from a descendant counts as the process's own. That is settled when it is sent, since the sender may be gone when it arrives.
+
+**Test.** Five more of the broken scripts in `tests/worker/test_roles.py`.
+
+**Wrong guess.** That the first rule is enough. `timeout` signals its child before it ignores `TERM` itself, so the echo can come first.
+
+**Cost.** A job that is ended on purpose by its own watchdog now needs `may_fail`, as a `timeout` does.
