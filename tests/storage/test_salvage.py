@@ -59,7 +59,7 @@ async def start(layout: Layout, limit_bytes: int = 10**9) -> list[Output]:
     outputs = Outputs(layout.folder, limit_bytes, lambda _: None)
     try:
         await salvage.salvage(outputs)
-        return await outputs.read(lambda index: index.page(-1, 99))
+        return await outputs.read(lambda index: index.page(output_index.MAX_ATTEMPT, 99)[::-1])
     finally:
         await outputs.close()
 

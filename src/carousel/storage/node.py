@@ -51,6 +51,13 @@ RELAPSE_S, MAX_RELAPSES = (
     60.0,
     8,
 )  # one that keeps failing in use is damaged, whatever its check says
+CHORES = (
+    scrub.scrub_for_ever,
+    scrub.patrol_for_ever,
+    scrub.look_again_for_ever,
+    scrub.look_for_rollbacks_for_ever,
+    salvage.salvage_for_ever,
+)
 
 
 async def run(site: Site, name: str, data: Path, journal: Path | None = None) -> None:
@@ -122,9 +129,9 @@ class StorageNode:
             stack.push_async_callback(self._client.close)
             stack.push_async_callback(self.outputs.close)
             stack.push_async_callback(self.buffer.close)
-            await salvage.salvage(self.outputs)
             await self.buffer.open()
             await self._space.measure()
+            await salvage.salvage(self.outputs)
             await stack.enter_async_context(
                 port_demux.serve(app, self._site, self._config, plane.streams.carry)
             )
@@ -133,9 +140,8 @@ class StorageNode:
             self._spawn(plane.streams.give_signs_of_life())
             self._spawn(self.outputs.watch())
             self._spawn(self._space.watch())
-            for chore in (scrub.scrub_for_ever, scrub.patrol_for_ever, scrub.look_again_for_ever):
+            for chore in CHORES:
                 self._spawn(chore(self.outputs))
-            self._spawn(salvage.salvage_for_ever(self.outputs))
             self._spawn(self._exporter.tidy_for_ever())
             log.info("serving", extra={"buffer_bytes": self.buffer.used_bytes})
             raise await asyncio.shield(self._failed)

@@ -30,10 +30,14 @@ log = logging.getLogger(__name__)
 FOLDERS = 256
 PAGE_BYTES = 1024  # a commit writes every page that it touches, and a bad sector takes a whole page
 CACHE_KIB = 16 * 1024
-WAL_LIMIT_BYTES = 16 << 20
+# SQLite deletes nothing on a full disk until it has copied its log, so the ballast must cover that.
+BALLAST_BYTES = 16 << 20
+WAL_LIMIT_BYTES = BALLAST_BYTES // 2
+TRANSACTION_BYTES = WAL_LIMIT_BYTES // 2  # of new outputs
 CHECKPOINT_BYTES = 1 << 20  # all receipts wait while SQLite copies so much of its log
 BALLAST_STEP_BYTES = 256 << 10
 ROWS_ON_FULL_DISK = 4
+MAX_ATTEMPT = 2**63 - 1
 WRITE_VERSION_AT, LAST_WRITE_VERSION = 18, b"\2"  # in the header of SQLite's file
 
 # Attempts are numbered in the order in which they start, so inserts touch only the last pages.
@@ -63,6 +67,7 @@ _BY_KEY = (
     " AND task = json_extract(value, '$[1]')"
 )
 _SIGNS_OF_DAMAGE = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+_FAILED_WRITES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE)  # a quota gives the second
 _FAILED_READS = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS)
 
 
@@ -124,6 +129,7 @@ class Layout:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self.database = folder / "outputs.sqlite"
+        self.wal = folder / "outputs.sqlite-wal"
         self.pending = folder / "pending"
         self._large = [folder / "large" / f"{number:02x}" for number in range(FOLDERS)]
         self._ballast = folder.with_suffix(".ballast")
@@ -139,7 +145,7 @@ class Layout:
     def keep_ballast(self) -> None:
         """A file to give up on a full disk, where SQLite can neither open nor delete without."""
         used_bytes = sum(path.stat().st_size for path in self.folder.glob("outputs.sqlite*"))
-        size_bytes = min(used_bytes - used_bytes % -BALLAST_STEP_BYTES, WAL_LIMIT_BYTES)
+        size_bytes = min(used_bytes - used_bytes % -BALLAST_STEP_BYTES, BALLAST_BYTES)
         if not self._ballast.exists() or self._ballast.stat().st_size < size_bytes:
             with self._ballast.open("ab") as file:
                 os.posix_fallocate(file.fileno(), 0, size_bytes)
@@ -169,13 +175,14 @@ class Layout:
             return False
 
     def is_good(self, output: Output) -> bool:
-        """Raises OSError if its file is there, or may be, and cannot be read."""
+        """A file is read from the disk. Raises OSError if it may be there, and cannot be read."""
         if output.data is not None:
             digest = hashlib.sha256(output.data).digest()
             return (len(output.data), digest) == (output.size, output.sha256)
         path = self.file(output.attempt)
         try:
-            return path.stat().st_size == output.size and streams.sha256_of(path) == output.sha256
+            whole = path.stat().st_size == output.size
+            return whole and streams.read_back(path)[0] == output.sha256
         except FileNotFoundError:
             return False
 
@@ -225,16 +232,19 @@ class OutputIndex:
 
     def __init__(self, layout: Layout) -> None:
         self._layout = layout
-        # The last answer of `usage`, and how many rows this connection had changed by then.
-        self._usage: tuple[int, dict[int, int]] = 0, {}
-        self._usage_at = -1
+        # What the writer knows to be in the database: so many bytes, and this attempt, if any.
+        self._used_bytes, self._latest = 0, -1
+        # The paced campaigns' bytes, and how many rows this connection had changed by then.
+        self._paced: dict[int, int] = {}
+        self._paced_at = -1
         files.make_folder(layout.pending)
         self._db = connect(layout, "rwc")
         try:
+            if self._db.execute("PRAGMA page_count").fetchall() == [(0,)]:
+                self._db.execute(f"PRAGMA page_size = {PAGE_BYTES}")
+                self._db.execute("PRAGMA auto_vacuum = FULL")  # a write, so it needs room
             for pragma in (
-                f"page_size = {PAGE_BYTES}",
                 f"wal_autocheckpoint = {CHECKPOINT_BYTES // PAGE_BYTES}",
-                "auto_vacuum = FULL",
                 "journal_mode = WAL",
                 "synchronous = FULL",
                 f"cache_size = -{CACHE_KIB}",
@@ -251,7 +261,14 @@ class OutputIndex:
     def recover(self) -> None:
         self._db.executescript(_SCHEMA)
         # A process that was killed may have left rows that are written and not yet fsynced.
-        self._db.execute("PRAGMA wal_checkpoint(FULL)")
+        try:
+            self._db.execute("PRAGMA wal_checkpoint(FULL)")
+        except sqlite3.OperationalError as full:
+            if full.sqlite_errorcode not in _FAILED_WRITES:
+                raise
+            files.sync(self._layout.wal)
+        ((self._used_bytes,),) = self._lists("SELECT json_array((SELECT used_bytes FROM state))")
+        self._latest = self._highest()
         for path in self._layout.pending.iterdir():
             try:
                 if path.name.isdigit() and self.get(int(path.name)):
@@ -265,14 +282,27 @@ class OutputIndex:
 
     def usage(self) -> tuple[int, dict[int, int]]:
         """The bytes of all outputs, and those of each campaign that is paced. Ask the writer."""
-        if self._usage_at != self._db.total_changes:
-            (used_bytes,), campaigns, sizes = self._lists(
-                "SELECT json_array((SELECT used_bytes FROM state)), json_group_array(campaign),"
-                " json_group_array(bytes) FROM paced"
+        if self._paced_at != self._db.total_changes:
+            campaigns, sizes = self._lists(
+                "SELECT json_group_array(campaign), json_group_array(bytes) FROM paced"
             )
-            self._usage = used_bytes, dict(zip(campaigns, sizes, strict=True))
-            self._usage_at = self._db.total_changes
-        return self._usage
+            self._paced = dict(zip(campaigns, sizes, strict=True))
+            self._paced_at = self._db.total_changes
+        return self._used_bytes, self._paced
+
+    def check_current(self) -> None:
+        """Raise if the files no longer hold what the writer has put there."""
+        self.drop_cache()
+        found = self._lists(
+            "SELECT json_array((SELECT used_bytes FROM state),"
+            " ifnull((SELECT attempt FROM outputs WHERE attempt = ?), -1))",
+            self._latest,
+        )
+        if found != [[self._used_bytes, self._latest]]:
+            raise Malformed("it lacks its latest changes")
+
+    def drop_cache(self) -> None:
+        self._db.execute("PRAGMA shrink_memory")
 
     def count_apart(self, campaigns: Sequence[int], anew: Sequence[int], floor: int) -> None:
         """Count the bytes of these campaigns from now on, and of some of them from nothing. No
@@ -297,6 +327,14 @@ class OutputIndex:
     def get_many(self, attempts: Sequence[int]) -> list[Output]:
         query = "SELECT * FROM outputs WHERE attempt IN (SELECT value FROM json_each(?))"
         return [parse(row) for row in self._db.execute(query, (_json(attempts),))]
+
+    def lacking(self, attempts: Sequence[int]) -> list[int]:
+        """Those that have no row."""
+        return self._lists(
+            "SELECT json_group_array(value) FROM json_each(?)"
+            " WHERE NOT EXISTS (SELECT 1 FROM outputs WHERE attempt = value)",
+            _json(attempts),
+        )[0]
 
     def add_small(self, outputs: Sequence[Output]) -> list[CarouselError | None]:
         """One fsync for all. Storing an output again mends its copy, if that has gone bad."""
@@ -374,13 +412,17 @@ class OutputIndex:
     def remove(self, attempts: Sequence[int]) -> None:
         """Files are better freed beforehand, on another thread."""
         among = "attempt IN (SELECT value FROM json_each(?))"
-        (large,) = self._lists(
-            f"SELECT json_group_array(attempt) FROM outputs WHERE {among} AND data IS NULL",
+        held, sizes, large = self._lists(
+            "SELECT json_group_array(attempt), json_group_array(size),"
+            f" json_group_array(attempt) FILTER (WHERE data IS NULL) FROM outputs WHERE {among}",
             _json(attempts),
         )
         stuck = self._layout.free([a for a in large if os.path.lexists(self._layout.file(a))])
-        freed = [attempt for attempt in attempts if attempt not in stuck]
-        self._db.execute(f"DELETE FROM outputs WHERE {among}", (_json(freed),))
+        freed = {a: size for a, size in zip(held, sizes, strict=True) if a not in stuck}
+        self._db.execute(f"DELETE FROM outputs WHERE {among}", (_json(list(freed)),))
+        self._used_bytes -= sum(freed.values()) + ROW_BYTES * len(freed)
+        if self._latest in freed:
+            self._latest = self._highest()
 
     def remove_on_full_disk(self, attempts: Sequence[int]) -> None:
         """Each small transaction uses the log's blocks again, and makes the database shorter."""
@@ -433,9 +475,10 @@ class OutputIndex:
             limit,
         )
 
-    def page(self, after_attempt: int, limit: int) -> list[Output]:
-        query = "SELECT * FROM outputs WHERE attempt > ? ORDER BY attempt LIMIT ?"
-        return [parse(row) for row in self._db.execute(query, (after_attempt, limit))]
+    def page(self, below_attempt: int, limit: int) -> list[Output]:
+        """The newest first."""
+        query = "SELECT * FROM outputs WHERE attempt < ? ORDER BY attempt DESC LIMIT ?"
+        return [parse(row) for row in self._db.execute(query, (below_attempt, limit))]
 
     def scrubbed(self) -> int:
         return self._lists("SELECT json_array((SELECT scrubbed FROM state))")[0][0]
@@ -450,16 +493,31 @@ class OutputIndex:
         except msgspec.DecodeError:
             raise Malformed from None
 
+    def _highest(self) -> int:
+        return self._lists("SELECT json_array(ifnull(max(attempt), -1)) FROM outputs")[0][0]
+
     def _insert(self, outputs: Sequence[Output]) -> int:
-        rows = ",".join(["(?,?,?,?,?,?)"] * len(outputs))
-        values = list(itertools.chain.from_iterable(outputs))
-        is_known = self._usage_at == self._db.total_changes
-        added = self._db.execute(f"INSERT OR IGNORE INTO outputs VALUES {rows}", values).rowcount
-        used_bytes, paced = self._usage
-        if is_known and added == len(outputs) and not any(o.campaign in paced for o in outputs):
-            used_bytes += sum([output.size + ROW_BYTES for output in outputs])  # spares a query
-            self._usage, self._usage_at = (used_bytes, paced), self._db.total_changes
+        """Add those whose attempts have no row, and return how many that is."""
+        added = 0
+        for some in _transactions(outputs):
+            try:
+                added += self._insert_new(some)
+            except sqlite3.IntegrityError:
+                first = {output.attempt: output for output in reversed(some)}
+                added += self._insert_new([first[a] for a in self.lacking(sorted(first))])
         return added
+
+    def _insert_new(self, outputs: Sequence[Output]) -> int:
+        if outputs:
+            rows = ",".join(["(?,?,?,?,?,?)"] * len(outputs))
+            values = list(itertools.chain.from_iterable(outputs))
+            is_known = self._paced_at == self._db.total_changes
+            self._db.execute(f"INSERT INTO outputs VALUES {rows}", values)
+            self._used_bytes += sum([output.size + ROW_BYTES for output in outputs])
+            self._latest = outputs[-1].attempt
+            if is_known and not any(output.campaign in self._paced for output in outputs):
+                self._paced_at = self._db.total_changes  # spares a query
+        return len(outputs)
 
     def _pending(self, attempt: int) -> str:
         return f"{self._layout.pending}/{attempt}"
@@ -478,6 +536,16 @@ class OutputIndex:
             except OSError as again:
                 failed.append((attempt, again))
         return failed
+
+
+def _transactions(outputs: Sequence[Output]) -> Iterator[Sequence[Output]]:
+    start = size_bytes = 0
+    for end, output in enumerate(outputs):
+        if size_bytes >= TRANSACTION_BYTES:
+            yield outputs[start:end]
+            start, size_bytes = end, 0
+        size_bytes += len(output.data or b"")
+    yield outputs[start:]
 
 
 @contextlib.contextmanager

@@ -15,7 +15,7 @@ import shutil
 import sqlite3
 import time
 from collections import OrderedDict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from functools import partial
 from io import FileIO
 from pathlib import Path
@@ -45,7 +45,7 @@ from carousel.protocol.storage import (
 from carousel.storage import disk, output_index
 from carousel.storage.batcher import Batcher, Done
 from carousel.storage.collector import Collector
-from carousel.storage.output_index import WAL_LIMIT_BYTES, Layout, Output, OutputIndex
+from carousel.storage.output_index import BALLAST_BYTES, Layout, Output, OutputIndex
 from carousel.storage.pacing import Pacing
 from carousel.storage.wire import SMALL_BYTES
 from carousel.threads import Threads
@@ -54,6 +54,7 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
+KEPT_FREE_BYTES = 32 << 20  # of the disk, for the node to start and to delete. No output takes them
 HOLD_S = 60.0
 CRAMPED_S = 10.0  # from a refusal for want of room
 MAX_LOSSES_TOLD = 10_000  # to a new leader, whose check finds the rest
@@ -78,7 +79,8 @@ class Outputs:
         self.pacing = Pacing()
         self._holds: OrderedDict[OutputKey, tuple[int, float]] = OrderedDict()  # size, and end
         self._full = self._disk_full = False
-        self._disk_free_bytes, self._cramped_until = math.inf, 0.0
+        self._disk_bytes = math.inf  # the outputs' bytes, and the free ones, when last measured
+        self._cramped_until = 0.0
         self._told: OutputSpace | None = None
         self._small = Batcher[Output](lambda rows: self.write(lambda shelf: shelf.add_small(rows)))
         self._large = Batcher[tuple[Output, str]](
@@ -93,7 +95,7 @@ class Outputs:
         # One thread writes. Another reads, so that no listing holds up a receipt.
         self._write_thread = Threads(1, "write").started()
         self._read_thread = Threads(1, "read").started()
-        if folder.is_dir() and shutil.disk_usage(folder).free < WAL_LIMIT_BYTES:
+        if folder.is_dir() and shutil.disk_usage(folder).free < BALLAST_BYTES:
             self.layout.drop_ballast()
         try:
             self.layout.check_header()
@@ -103,12 +105,14 @@ class Outputs:
                 )
                 self._writer.recover()
                 self.used_bytes, self.pacing.stored = self._writer.usage()
-                self._opened = self.layout.database.stat()
+                # To close it would drop SQLite's locks, so it stays open as long as the database.
+                self._file = on_failure.enter_context(FileIO(self.layout.database))
+                self._seen = os.fstat(self._file.fileno())
                 self._reader = OutputIndex(self.layout)
                 on_failure.pop_all()
         except sqlite3.DatabaseError as error:
             failure = self._failure(error)
-            if shutil.disk_usage(folder).free < WAL_LIMIT_BYTES:  # SQLite may say only "I/O error"
+            if shutil.disk_usage(folder).free < BALLAST_BYTES:  # SQLite may say only "I/O error"
                 failure = NoRoom(f"{failure}. Its disk has next to no room: free some")
             raise self._damage or failure from None
 
@@ -118,6 +122,7 @@ class Outputs:
         await self._large.idle()
         await self._loop.run_in_executor(self._read_thread, self._reader.close)
         await self._loop.run_in_executor(self._write_thread, self._writer.close)
+        self._file.close()
         self._read_thread.shutdown()
         self._write_thread.shutdown()
 
@@ -150,9 +155,12 @@ class Outputs:
         cramped = time.monotonic() < self._cramped_until
         return OutputSpace(self.used_bytes, self.limit_bytes, self._full, cramped)
 
-    def set_disk(self, free_bytes: int, full: bool) -> None:
-        self._disk_free_bytes, self._disk_full = free_bytes, full
+    def set_disk(self, room_bytes: int, full: bool) -> None:
+        self._disk_bytes, self._disk_full = room_bytes, full
         self._judge_space()
+
+    def fits_on_disk(self, size: int) -> bool:
+        return self.used_bytes + self._reserved_bytes + size <= self._disk_bytes - KEPT_FREE_BYTES
 
     def tell_space(self) -> OutputSpace:
         self._told = self.space()
@@ -173,7 +181,7 @@ class Outputs:
         """
         self._end_hold(key)
         if size is not None:
-            self._admit(key, size, new=True, free_bytes=self._disk_free_bytes)
+            self._admit(key, size, new=True)
             self._holds[key] = size, time.monotonic() + HOLD_S
 
     def _end_hold(self, key: OutputKey) -> int | None:
@@ -183,7 +191,7 @@ class Outputs:
         self._reserve(key, -size - ROW_BYTES)
         return size
 
-    def _admit(self, key: OutputKey, size: int, new: bool, free_bytes: float = math.inf) -> None:
+    def _admit(self, key: OutputKey, size: int, new: bool) -> None:
         """Only a worker's output is `new`, and is paced: a repair adds nothing to its campaign."""
         holds = self._holds
         while holds and holds[oldest := next(iter(holds))][1] <= time.monotonic():
@@ -193,7 +201,7 @@ class Outputs:
                 self._check_room(key, size)
                 if new:
                     self.pacing.check(key.campaign, size, self.used_bytes, self.limit_bytes)
-                if self._reserved_bytes + size > free_bytes:
+                if not self.fits_on_disk(size):
                     raise NoRoom(f"the storage node's disk has no room for {size} more bytes")
             except NoRoom:
                 self._cramped_until = time.monotonic() + CRAMPED_S
@@ -267,7 +275,7 @@ class Outputs:
             output = Output(key.attempt, key.campaign, key.task, size, sha256, None)
             self._large.add((output, draft), 0, done)
 
-        self._admit(key, size, new, self._disk_free_bytes if new else math.inf)
+        self._admit(key, size, new)
         try:
             yield draft, commit
             self._forget_fault(key.attempt)
@@ -314,8 +322,7 @@ class Outputs:
             return sorted(known.union(await self.look_for(unknown)))
         await self._collector.settle(keys)
         good = set()
-        for start in range(0, len(keys), PAGE):
-            page = await self._rows([key.attempt for key in keys[start : start + PAGE]])
+        async for page in self._pages([key.attempt for key in keys]):
             good |= {row.key for row in page} - {row.key for row in await self.check(page)}
         return [key.attempt for key in keys if key not in good]
 
@@ -329,7 +336,7 @@ class Outputs:
             )
         except OSError as error:
             raise disk.failure(error) from None
-        rows = await self._rows(unseen) if unseen else []
+        rows = await self._rows(unseen)
         good = {row.attempt for row in rows} - {row.attempt for row in await self.check(rows)}
         return [attempt for attempt in unseen if attempt not in good]
 
@@ -345,18 +352,39 @@ class Outputs:
     async def verify(self, key: OutputKey) -> Output:
         """Read an output through, after all earlier orders. A bad one is reported."""
         await self._collector.settle([key])
-        output = await self.write(lambda shelf: shelf.get(key.attempt))
-        if output is None or output.key != key:
+        if not (found := [row for row in await self._rows([key.attempt]) if row.key == key]):
             raise _absent(key)
-        if await self.check([output]):
+        if await self.check(found):
             raise self._fault(key)
-        return output
+        return found[0]
 
     async def collect(self, keys: Sequence[OutputKey]) -> None:
         await self._collector.collect(keys)
 
-    def _rows(self, attempts: Sequence[int]) -> asyncio.Future[list[Output]]:
-        return self.write(partial(OutputIndex.get_many, attempts=attempts))
+    async def drop_caches(self) -> None:
+        """Have rows come from the disk again, and not from the kernel's memory or SQLite's."""
+        await self.read(lambda _: self._drop_kernel_cache())
+        await self.read(OutputIndex.drop_cache)
+        await self.write(OutputIndex.drop_cache)
+
+    def _drop_kernel_cache(self) -> None:
+        streams.drop_cache(self._file.fileno())
+        with contextlib.suppress(FileNotFoundError), FileIO(self.layout.wal) as wal:
+            streams.drop_cache(wal.fileno())
+
+    async def _pages(self, attempts: Sequence[int]) -> AsyncIterator[list[Output]]:
+        """Yield these rows after all earlier writes, with their bytes as the disk has them."""
+        cached = True
+        for start in range(0, len(attempts), PAGE):
+            get = partial(OutputIndex.get_many, attempts=attempts[start : start + PAGE])
+            page = await self.write(get)
+            if cached and any(row.data is not None for row in page):
+                await self.drop_caches()
+                cached, page = False, await self.write(get)
+            yield page
+
+    async def _rows(self, attempts: Sequence[int]) -> list[Output]:
+        return [row async for page in self._pages(attempts) for row in page]
 
     async def read(self, work: Callable[[OutputIndex], T]) -> T:
         try:
@@ -392,7 +420,10 @@ class Outputs:
     def _look_at_disk(self) -> None:
         """An open database outlasts its file, and hides that the disk was emptied or swapped."""
         try:
-            same = os.path.samestat(self._opened, self.layout.database.stat())
+            then, now = self._seen, self.layout.database.stat()
+            # A clock that is set back takes both times with it.
+            put_back = now.st_mtime_ns < then.st_mtime_ns and now.st_ctime_ns >= then.st_ctime_ns
+            same, self._seen = os.path.samestat(then, now) and not put_back, now
         except OSError as error:  # any other fails the callers' probes too
             same = not isinstance(error, FileNotFoundError)
         if not same:

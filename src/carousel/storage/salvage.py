@@ -23,7 +23,7 @@ import msgspec
 from carousel import files, streams, waits
 from carousel.errors import CarouselError
 from carousel.storage import output_index
-from carousel.storage.output_index import Layout, Output
+from carousel.storage.output_index import MAX_ATTEMPT, Layout, Output
 from carousel.storage.outputs import Outputs
 from carousel.storage.scrub import DISK_FRACTION, SECOND_LOOK
 
@@ -32,7 +32,6 @@ log = logging.getLogger(__name__)
 ASIDE = "outputs.damaged"
 UNREAD = "unread.json"  # the gaps of a folder that was set aside
 BATCH = 1_000
-MAX_ATTEMPT = 2**63 - 1
 
 Gap = tuple[int, int]  # the attempts above the first number, up to the second
 
@@ -96,11 +95,13 @@ async def _take_over(old: Layout, gaps: list[Gap], outputs: Outputs) -> list[Gap
     """Read through the gaps once, and return what is left of them."""
     finds, left, count = _read(old, gaps), list[Gap](), 0
     while batch := await waits.in_thread(lambda: list(itertools.islice(finds, BATCH))):
-        if outputs.used_bytes >= outputs.limit_bytes:
+        found = [output for _, output in batch if output]
+        copied_bytes = sum(output.size for output in found if output.data is not None)
+        if outputs.used_bytes >= outputs.limit_bytes or not outputs.fits_on_disk(copied_bytes):
             (reached, _), _ = batch[0]
             left += [(max(after, reached), last) for after, last in gaps if last > reached]
             break
-        taken = await outputs.take_over([output for _, output in batch if output], old)
+        taken = await outputs.take_over(found, old)
         left += [gap for gap, output in batch if not (output and output.key in taken)]
         count += len(taken)
     if count:

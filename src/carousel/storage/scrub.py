@@ -1,6 +1,7 @@
 """What a node does unasked to find its bad copies, and those that turn out to be good after all."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable
@@ -8,7 +9,7 @@ from functools import partial
 
 from carousel.backoff import Backoff
 from carousel.errors import CarouselError
-from carousel.storage.output_index import OutputIndex
+from carousel.storage.output_index import MAX_ATTEMPT, OutputIndex
 from carousel.storage.outputs import PAGE, Outputs
 
 log = logging.getLogger(__name__)
@@ -16,39 +17,59 @@ log = logging.getLogger(__name__)
 SCRUB_OUTPUTS_PER_S = 2_000
 SCRUB_BYTES_PER_S = 50e6
 SCRUB_REST_S = 600.0  # before each pass
+RESTING = -1  # the scrub's mark between passes
 
 PATROL_OUTPUTS_PER_S = 1_000
 PATROL_REST_S = 5.0  # before each pass
+ROLLBACK_LOOK_S = 1.0
 SECOND_LOOK = Backoff(1, 30)
 DISK_FRACTION = 0.05  # of its time, for the patrol and for the second looks
 
 
 async def scrub_for_ever(outputs: Outputs) -> None:
+    """A restart goes on from where the last pass got."""
     while True:
         try:
-            if await outputs.read(OutputIndex.scrubbed) < 0:
+            if (mark := await outputs.read(OutputIndex.scrubbed)) != RESTING:
+                await _scrub(outputs, mark)
+            while True:
                 await asyncio.sleep(SCRUB_REST_S)
-            await _scrub(outputs)
+                await _scrub(outputs, MAX_ATTEMPT)
         except CarouselError as error:
             log.warning("the scrub stopped, and will go on later: %s", error)
             await asyncio.sleep(SCRUB_REST_S)
 
 
-async def _scrub(outputs: Outputs) -> None:
-    """One slow pass over every output. A restart goes on from where the last one got."""
-    after = await outputs.read(OutputIndex.scrubbed)
+async def _scrub(outputs: Outputs, mark: int) -> None:
+    """Read every output below the mark, slowly. It goes from the newest to the oldest, so that it
+    ends however fast new ones come.
+    """
+    await outputs.drop_caches()
     saved_at = time.monotonic()
-    while page := await outputs.read(partial(OutputIndex.page, after_attempt=after, limit=PAGE)):
+    while page := await outputs.read(partial(OutputIndex.page, below_attempt=mark, limit=PAGE)):
         await outputs.check([output for output in page if output.data is not None])
         for output in (output for output in page if output.data is None):
             await outputs.check([output])
             await asyncio.sleep(output.size / SCRUB_BYTES_PER_S)
         await asyncio.sleep(len(page) / SCRUB_OUTPUTS_PER_S)
-        after = page[-1].attempt
+        mark = page[-1].attempt
         if time.monotonic() > saved_at + SCRUB_REST_S / 10:
-            await outputs.write(partial(OutputIndex.set_scrubbed, attempt=after))
+            await _save(outputs, mark)
             saved_at = time.monotonic()
-    await outputs.write(lambda shelf: shelf.set_scrubbed(-1))
+    await _save(outputs, RESTING)
+
+
+async def _save(outputs: Outputs, mark: int) -> None:
+    """A disk that takes no writes is scrubbed all the same."""
+    with contextlib.suppress(CarouselError):
+        await outputs.write(partial(OutputIndex.set_scrubbed, attempt=mark))
+
+
+async def look_for_rollbacks_for_ever(outputs: Outputs) -> None:
+    """All other chores start from the rows, and so would never miss one."""
+    while True:
+        await asyncio.sleep(ROLLBACK_LOOK_S)
+        await _or_later(lambda area: area.write(OutputIndex.check_current), outputs)
 
 
 async def patrol_for_ever(outputs: Outputs) -> None:

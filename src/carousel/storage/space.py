@@ -42,7 +42,7 @@ class Space:
     async def measure(self) -> None:
         """A disk that gives errors fails the callers' probes, which tells more."""
         buffer, outputs = self._buffer, self._outputs
-        staged_bytes = buffer.written_bytes
+        staged_bytes, stored_bytes = buffer.written_bytes, outputs.used_bytes
         with contextlib.suppress(OSError):
             buffer_free, outputs_free, shared = await asyncio.to_thread(self._look)
             staged_bytes = min(staged_bytes, buffer.written_bytes)
@@ -56,7 +56,8 @@ class Space:
                 self._send(room)
                 self._told = room
             full = outputs_free + shared * staged_bytes < LEAST_FREE_BYTES
-            outputs.set_disk(outputs_free, full or outputs_free < LAST_FREE_BYTES)
+            stored_bytes = min(stored_bytes, outputs.used_bytes)
+            outputs.set_disk(stored_bytes + outputs_free, full or outputs_free < LAST_FREE_BYTES)
 
     def _look(self) -> tuple[int, int, bool]:
         buffer_free, outputs_free = (shutil.disk_usage(folder).free for folder in self._folders)

@@ -1,0 +1,116 @@
+"""Output areas on real file systems that are too small for them."""
+
+import asyncio
+import contextlib
+import hashlib
+import os
+import shutil
+import sqlite3
+import subprocess
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from carousel.errors import NoRoom
+from carousel.protocol.storage import OutputKey
+from carousel.storage import salvage
+from carousel.storage.output_index import Layout
+from carousel.storage.outputs import Outputs
+from carousel.storage.space import Space
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="it mounts")
+
+DATA = bytes(65_000)
+SHA256 = hashlib.sha256(DATA).digest()
+KEYS = [OutputKey(0, n, n) for n in range(1_500)]
+
+
+@pytest.fixture
+def disk(tmp_path):
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=90m", "x", tmp_path], check=True)
+    yield tmp_path
+    subprocess.run(["umount", "-l", tmp_path], check=True)
+
+
+@contextlib.asynccontextmanager
+async def started(disk: Path):
+    area = Outputs(disk / "outputs", 10**9, lambda _: None)
+    try:
+        await measure(area)
+        yield area
+    finally:
+        await area.close()
+
+
+async def measure(area: Outputs) -> None:
+    buffer = SimpleNamespace(written_bytes=0, share_bytes=0)
+    await Space(area.layout.folder, buffer, area, lambda _: None).measure()
+
+
+async def repair(area: Outputs, keys: list[OutputKey], data: bytes = DATA) -> list[OutputKey]:
+    """Return those for which there was room."""
+
+    async def pour(sink) -> int:
+        sink(data)
+        return len(data)
+
+    async def copy(key: OutputKey) -> OutputKey | None:
+        with contextlib.suppress(NoRoom):
+            if data is DATA:
+                await area.put_one(key, SHA256, data)
+            else:
+                await area.receive(key, len(data), hashlib.sha256(data).digest(), pour)
+            return key
+        return None
+
+    return list(filter(None, await asyncio.gather(*map(copy, keys))))
+
+
+def fill(disk: Path) -> None:
+    (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free))
+
+
+@pytest.mark.parametrize("data", [DATA, bytes(1 << 20)], ids=["small", "large"])
+async def test_repairs_leave_a_node_the_room_to_start_and_to_delete(disk, data):
+    stored, step = [], 20_000_000 // len(data)
+    for turn in range(2):
+        async with started(disk) as area:
+            for start in range(3 * turn * step, 3 * (turn + 1) * step, step):
+                stored += await repair(area, KEYS[start : start + step], data)
+            assert shutil.disk_usage(disk).free > 16 << 20
+    assert len(stored) * len(data) > 40 << 20
+    async with started(disk) as area:
+        await area.collect(stored)
+        assert area.used_bytes == 0
+
+
+async def test_a_node_whose_disk_has_no_room_to_copy_its_log_starts_with_its_outputs(disk):
+    async with started(disk) as area:
+        area.layout.drop_ballast()
+    with contextlib.closing(sqlite3.connect(area.layout.database)) as db:
+        db.execute("PRAGMA wal_autocheckpoint = 0")
+        rows = [(key.attempt, key.task, len(DATA), SHA256, DATA) for key in KEYS[:100]]
+        db.executemany("INSERT INTO outputs VALUES (?, 0, ?, ?, ?, ?)", rows)
+        db.commit()
+        fill(disk)
+    for _ in range(2):
+        async with started(disk) as area:
+            assert await area.missing(KEYS[:100], deep=True) == []
+
+
+async def test_a_rush_of_outputs_leaves_a_log_that_the_ballast_covers(disk):
+    async with started(disk) as area:
+        assert await repair(area, KEYS[:400]) == KEYS[:400]
+        assert (disk / "outputs/outputs.sqlite-wal").stat().st_size < 16 << 20
+
+
+async def test_a_salvage_does_not_fill_the_disk(disk, monkeypatch):
+    monkeypatch.setattr(salvage, "BATCH", 20)
+    async with started(disk) as area:
+        await repair(area, KEYS[:350])
+        await repair(area, KEYS[350:700])
+    salvage.set_aside(Layout(disk / "outputs"))
+    async with started(disk) as area:
+        await salvage.salvage(area)
+        assert area.used_bytes and shutil.disk_usage(disk).free > 16 << 20
