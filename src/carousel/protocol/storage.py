@@ -266,6 +266,7 @@ class OutputsCopied(Message):
     absent: list[OutputKey]
     failed: list[OutputKey]
     token: int = 0
+    cause: str = ""  # of one of the failures
 
 
 class OutputsLost(Message):

@@ -329,7 +329,8 @@ class StorageNode:
             found = await self._client.peek_output(key, answer.source)
         except (NotFound, Corrupt):
             return answer.absent
-        except CarouselError:
+        except CarouselError as error:
+            answer.cause = str(error)
             return answer.failed
         try:
             if found.size <= SMALL_BYTES:
@@ -338,7 +339,7 @@ class StorageNode:
                 await self._copy_large(key, answer.source, found, stalled)
         except CarouselError as error:
             # If it was the source's copy that was bad, the source has now said so.
-            log.debug("cannot copy an output", extra={"cause": str(error)})
+            answer.cause = str(error)
             if isinstance(error, Conflict):  # the next order finds it here
                 await _logged(self.outputs.write(lambda shelf: shelf.rename(key, found.sha256)))
             return answer.failed

@@ -1,12 +1,14 @@
 """Repairs and drains, when a node of an order changes or falls sick half-way."""
 
 import asyncio
+import re
 import threading
 
 import pytest
+from msgspec.structs import replace
 
 from carousel.core.catalog import records as r
-from carousel.errors import Unavailable
+from carousel.errors import NoRoom, Unavailable
 from carousel.protocol import storage as m
 from carousel.protocol.commands import ChangeNode
 from carousel.storage import node
@@ -199,3 +201,29 @@ async def test_an_output_on_a_node_that_is_given_up_counts_as_degraded_once(clus
     cluster.engine.receive(cluster.now, cluster.live("s1").peer, [m.Silence()])
     give_up(cluster, "s1")
     assert cluster.outputs.degraded(0) == 5
+
+
+@pytest.mark.parametrize("trouble", [Unavailable("it is cut off"), NoRoom("it has no room")])
+async def test_a_neighbour_takes_the_copies_that_the_other_rack_cannot(
+    cluster, monkeypatch, trouble
+):
+    config, put = cluster.site.cluster, Outputs.put
+    await cluster.take_away(*cluster.names)
+    storage = [replace(its, rack=rack) for its, rack in zip(config.storage, "aabb", strict=True)]
+    cluster.site.cluster = replace(config, storage=storage)
+    await cluster.start(*cluster.names)
+    await cluster.commit(tasks := range(1, 6), on=("s1", "s3"))
+
+    def refuse_on_s4(outputs, *args):
+        if outputs.layout.folder.parent.name == "s4":
+            raise trouble
+        put(outputs, *args)
+
+    with monkeypatch.context() as spell:
+        spell.setattr(Outputs, "put", refuse_on_s4)
+        await cluster.write_off("s3")
+        await until(lambda: all(cluster.holders(task) == ["s1", "s2"] for task in tasks))
+        told = f"copying from s[12] to s4 has failed: {trouble}"
+        await until(lambda: any(re.search(told, it.message) for it in cluster.outputs.alarms()))
+    await until(lambda: all("s4" in cluster.holders(task) for task in tasks))
+    await cluster.healthy(tasks)

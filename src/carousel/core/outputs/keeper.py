@@ -271,7 +271,7 @@ class OutputKeeper:
             message += f"{shortage(context)}: bring a node back, or add one"
             alarms.append(Alarm("outputs_degraded", "", message))
         elif waiting and self._repair.failures:
-            alarms.append(Alarm("outputs_degraded", "", message + "copying has failed"))
+            alarms.append(Alarm("outputs_degraded", "", message + self._repair.trouble))
         if unspread := self._needs.total(Need.SPREAD):
             level, _ = domains.draw(context.catalog.site.nodes)
             message = (
@@ -279,6 +279,8 @@ class OutputKeeper:
                 f"{units.count(unspread, 'output')}. They "
             )
             message += "are being moved apart" if roomy else f"cannot move: {shortage(context)}"
+            if roomy and self._repair.failures:
+                message += f", but {self._repair.trouble}"
             alarms.append(Alarm("outputs_unspread", "", message))
         return alarms
 

@@ -67,6 +67,9 @@ class Repair:
         self._again_at = float("inf")
         self.failures = 0  # in the last round and this one
         self._failures_before = 0
+        self.trouble = ""  # the latest failure, for operators
+        # By target and source: the token of their last order, if it failed.
+        self._failed: dict[tuple[LiveNode, LiveNode], int] = {}
 
     def nudge(self) -> None:
         """A node has come, gone or changed, which may let a repair go ahead."""
@@ -113,6 +116,8 @@ class Repair:
                 context.wake(self._again_at)
                 return
             self._changes_seen, self._again_at = self._needs.changes, float("inf")
+            if not self._needs.total(Need.COPY, Need.SPREAD, Need.MOVE):
+                self._failed.clear()
             self._round = self._batches()
             self.failures, self._failures_before = (self.failures - self._failures_before,) * 2
         while len(self._orders) < ORDERS_PER_NODE * max(1, len(context.node_at)):
@@ -142,8 +147,17 @@ class Repair:
         if awaited and order.source.peer == order.source_peer:
             for found in verdicts.of_keys(catalog, answer.absent):
                 self._needs.strike(found.campaign, found.winners(), order.source.facts.id)
-        self.failures += len(answer.failed)
+        if answer.failed:
+            self._note_failure(answer.token, order, len(answer.failed), answer.cause)
+        else:
+            self._failed.pop((order.target, order.source), None)
         self._retry_later()
+
+    def _note_failure(self, token: int, order: _Order, outputs: int, cause: str) -> None:
+        self.failures += outputs
+        self._failed[order.target, order.source] = token
+        route = f"copying from {order.source.facts.name} to {order.target.facts.name} has failed"
+        self.trouble = f"{route}: {cause}" if cause else route
 
     def _spares(self, node: LiveNode, campaign: Campaign, tasks: Tasks) -> Tasks:
         spares: Tasks = tasks[(campaign.holders[tasks] != node.facts.id).all(axis=1)]
@@ -156,7 +170,8 @@ class Repair:
                 self._context.wake(order.due_at)
             else:
                 self._lapsed[token] = self._orders.pop(token)
-                self.failures += now >= order.due_at
+                if now >= order.due_at:
+                    self._note_failure(token, order, 1, "it took too long")
                 self._retry_later()
 
     def _retry_later(self) -> None:
@@ -205,12 +220,13 @@ class Repair:
         # Reading from the holder that stays proves its copy, before the other is done without.
         self._random.shuffle(sources)
         source = min(sources, key=lambda node: (not node.up, node.facts.draining))
-        if targets := self._targets(holders, short):
+        if targets := self._targets(holders, source, short):
             self._order(self._random.choice(targets), source, bundle)
 
-    def _targets(self, holders: list[int], short: bool) -> list[LiveNode]:
+    def _targets(self, holders: list[int], source: LiveNode, short: bool) -> list[LiveNode]:
         """Return the best nodes for a new copy. It goes outside the domain of a holder that stays,
         unless the output is `short` of a copy: then a neighbour will do for now, or a reserve.
+        Nodes that have failed to copy from the source come after all others, and take turns.
         """
         context, worth = self._context, self._needs.worth
         taken = {context.nodes[node].domain for node in holders if worth[node] == Worth.SAFE}
@@ -220,7 +236,12 @@ class Repair:
         if short:
             choices.append([node for node in others if node.writable])
             choices += [[node for node in nodes if node.accepting] for nodes in (apart, others)]
-        return next(filter(None, choices), [])
+        ranks: dict[LiveNode, tuple[int, int]] = {}
+        for place, nodes in enumerate(choices):
+            for node in nodes:
+                ranks.setdefault(node, (self._failed.get((node, source), 0), place))
+        best = min(ranks.values(), default=None)
+        return [node for node, rank in ranks.items() if rank == best]
 
     def _order(self, target: LiveNode, source: LiveNode, bundle: Bundle) -> None:
         context = self._context
