@@ -13,6 +13,7 @@ from carousel.errors import BadInput, NotFound
 from carousel.protocol import commands as c
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import CampaignQuery, Status
+from carousel.protocol.storage import OutputKey
 from carousel.waits import in_thread
 from tests.support.requests import campaign, small
 from tests.support.sites import until
@@ -198,3 +199,16 @@ def test_alarms_past_the_limit_of_their_kind_are_counted(monkeypatch):
     kept = survey._bounded(alarms)
     assert [alarm.subject for alarm in kept] == ["", "a", "b", "(others)"]
     assert kept[-1].message.startswith("2 further alarms")
+
+
+@pytest.mark.parametrize("copies_lost", [1, 2])
+async def test_an_old_campaign_whose_output_is_in_trouble_is_listed(
+    crowd, monkeypatch, copies_lost
+):
+    rig, client = crowd
+    monkeypatch.setattr("carousel.core.outputs.repair.Repair._order", lambda *_: None)
+    done = rig.leader.catalog.campaign("done")
+    keys = [OutputKey(done.id, 0, int(done.attempt[0]))]
+    for node in done.holders[0, :copies_lost].tolist():
+        rig.leader.feed(lambda _, its: rig.leader.engine.outputs.strike(its, keys), node)
+    assert await names(client, limit=2) == ["done", "c11"]

@@ -81,6 +81,9 @@ def scrape(fault, step):
             status.add_alarms([Alarm("campaign_stalled", "reco", "reco has not advanced")])
         case "lost":
             reco.outputs_lost = 1
+            status.add_alarms([Alarm("outputs_lost", "reco", "every copy is gone")])
+        case "outputs_lost" | "outputs_stranded":
+            status.add_alarms([Alarm(fault, "unlisted", "its outputs cannot be read")])
     return None if fault in ("quorum", "silence") else status
 
 
@@ -102,6 +105,8 @@ def scrape(fault, step):
         ("coordinator", "CoordinatorMissing"),
         ("node", "StorageNodeMissing"),
         ("lost", "OutputsLost"),
+        ("outputs_lost", "OutputsLost"),
+        ("outputs_stranded", "OutputsOutOfReach"),
     ],
 )
 def test_each_fault_fires_its_alert_and_no_other(tmp_path, fault, alert):

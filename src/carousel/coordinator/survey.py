@@ -56,7 +56,7 @@ class Survey:
         self.census.catch_up()
         if query.names:
             return list(map(self._id_of, query.names)), len(query.names)
-        return self.census.select(query, self._troubled)
+        return self.census.select(query, self._troubled | self._engine.outputs.in_trouble())
 
     def _id_of(self, name: str) -> int:
         known = self._catalog.campaign_ids

@@ -1,6 +1,7 @@
 """Keeps two good copies of each committed output, and clears away outputs that can never win."""
 
 from collections.abc import Callable, Sequence
+from itertools import islice
 
 import numpy as np
 
@@ -29,6 +30,7 @@ from carousel.protocol.worker import Result
 
 MAX_LOST_EARLY = 100_000  # past it, the routine pass finds them
 MAX_COLLECTED_BY_NAME = 50_000  # more are found by listing the nodes, a page at a time
+DEGRADED_CAMPAIGNS_SHOWN = 3
 _VOIDING = (r.Phase.CANCELLED, r.Phase.SUSPENDED)
 _ANY_NEED = (Need.MOVE, Need.SPREAD, Need.COPY, Need.STRANDED, Need.MISSING)
 
@@ -234,6 +236,14 @@ class OutputKeeper:
     def unspread(self, campaign: int) -> int:
         """Count the outputs whose two copies are in one failure domain."""
         return self._count(campaign, Need.SPREAD)
+
+    def in_trouble(self) -> set[int]:
+        """The campaigns that `status` should list, however old: those with an alarm about their
+        outputs, and a few that have degraded ones, so that it never shows all as safe too soon.
+        """
+        short = (c.id for c in self._needy() if self._needs.count(c.id, Need.COPY))
+        alarmed = {c.id for c in self._needs.unread() if self._losses.alarms(c)}
+        return alarmed.union(islice(short, DEGRADED_CAMPAIGNS_SHOWN))
 
     def holds_outputs(self, node: int) -> bool:
         """For a draining or written-off node: does any output still count on it? Those that a

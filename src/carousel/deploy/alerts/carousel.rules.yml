@@ -100,8 +100,13 @@ groups:
           summary: Storage node {{ $labels.node }} is out of reach.
           action: carousel status
 
+      # These two go by the alarms, since only 200 campaigns have figures of their own.
       - alert: CarouselOutputsLost
-        expr: max by (job, campaign) (carousel_campaign_lost_outputs) > 0
+        expr: |
+          max by (job, campaign) (label_replace(
+            max_over_time(carousel_alarm{kind="outputs_lost"}[2m]),
+            "campaign", "$1", "subject", "(.*)"
+          ))
         for: 10m
         labels: {severity: critical}
         annotations:
@@ -109,7 +114,11 @@ groups:
           action: "`carousel outputs` names them, and `carousel redo` runs their tasks again."
 
       - alert: CarouselOutputsOutOfReach
-        expr: max by (job, campaign) (carousel_campaign_out_of_reach_outputs) > 0
+        expr: |
+          max by (job, campaign) (label_replace(
+            max_over_time(carousel_alarm{kind="outputs_stranded"}[2m]),
+            "campaign", "$1", "subject", "(.*)"
+          ))
         for: 10m
         labels: {severity: critical}
         annotations:
