@@ -7,6 +7,7 @@ import pytest
 
 from carousel.client import Client, calls, waiting
 from carousel.coordinator import notifier, survey, watch
+from carousel.core.outputs.keeper import OutputKeeper
 from carousel.core.people import notices
 from carousel.core.views.figures import Figures
 from carousel.errors import BadInput, NotFound
@@ -205,10 +206,16 @@ def test_alarms_past_the_limit_of_their_kind_are_counted(monkeypatch):
 async def test_an_old_campaign_whose_output_is_in_trouble_is_listed(
     crowd, monkeypatch, copies_lost
 ):
-    rig, client = crowd
+    _, client = crowd
+    advance = OutputKeeper.advance
+
+    def lose_copies(keeper):
+        done = keeper._context.catalog.campaign("done")
+        for node in done.holders[0, :copies_lost].tolist():
+            keeper.strike(node, [OutputKey(done.id, 0, int(done.attempt[0]))])
+        monkeypatch.setattr(OutputKeeper, "advance", advance)
+
     monkeypatch.setattr("carousel.core.outputs.repair.Repair._order", lambda *_: None)
-    done = rig.leader.catalog.campaign("done")
-    keys = [OutputKey(done.id, 0, int(done.attempt[0]))]
-    for node in done.holders[0, :copies_lost].tolist():
-        rig.leader.feed(lambda _, its: rig.leader.engine.outputs.strike(its, keys), node)
+    monkeypatch.setattr(OutputKeeper, "advance", lose_copies)
+    await client.command(c.Amend(campaign="c11", priority=5))
     assert await names(client, limit=2) == ["done", "c11"]

@@ -8,10 +8,14 @@ from contextlib import closing, contextmanager
 
 import pytest
 
-from carousel.storage import output_index, salvage
+from carousel.core.catalog import records as r
+from carousel.protocol.base import first_id
+from carousel.protocol.commands import ChangeNode
+from carousel.storage import leaves, output_index, salvage
 from carousel.storage.output_index import Layout, Malformed, Output, OutputIndex
 from carousel.storage.outputs import Outputs
 from tests.support.sites import until
+from tests.support.storage import flip
 from tests.support.stored_outputs import TASKS, cluster
 
 __all__ = ["cluster"]
@@ -19,6 +23,7 @@ __all__ = ["cluster"]
 SHA256 = hashlib.sha256(b"x").digest()
 SMALL = [Output(n**5, 0, n, 1, SHA256, b"x") for n in range(20)]
 LARGE = [Output(n**5, 0, n, 1, SHA256, None) for n in range(20, 24)]
+IN_FILES = range(0, TASKS, 10)  # the tasks of `cluster` whose outputs are large
 
 
 @pytest.fixture
@@ -48,7 +53,13 @@ def failing(works):
     def is_seen(layout, *file):
         return (layout.folder.name == "outputs" or next(works)) and has_file(layout, *file)
 
+    def read_page(pages, number, read=leaves.Pages.read):
+        if not next(works):
+            raise OSError("EIO")
+        return read(pages, number)
+
     with pytest.MonkeyPatch.context() as spell:
+        spell.setattr(leaves.Pages, "read", read_page)
         spell.setattr(output_index._Connection, "execute", flaky)
         spell.setattr(Layout, "has_file", is_seen)
         yield
@@ -111,6 +122,65 @@ async def test_a_running_node_brings_the_last_copies_back_once_they_can_be_read(
     await asyncio.to_thread(salvage.set_aside, Layout(cluster.site.data("s1") / "outputs"))
     with failing(itertools.repeat(False)):
         await cluster.start("s1", "s2")
-        await until(lambda: cluster.outputs.lost(0) == TASKS)
+        await until(lambda: cluster.outputs.lost(0) == TASKS - len(IN_FILES))
     await until(lambda: not cluster.outputs.lost(0))
     await cluster.healthy(range(TASKS))
+
+
+def layout_of(cluster, name: str = "s1") -> Layout:
+    return Layout(cluster.site.data(name) / "outputs")
+
+
+def files_on(cluster, name: str = "s1") -> list[int]:
+    return sorted(int(path.name) for path in cluster.site.data(name).glob("outputs*/large/*/*"))
+
+
+@pytest.mark.parametrize("fate", ["removed", "zeroed"])
+async def test_last_copies_outlive_their_rows_unless_they_have_rotted(cluster, fate):
+    await cluster.commit(IN_FILES)
+    await cluster.take_away("s1", "s2")
+    cluster.wipe("s2")
+    flip(layout_of(cluster).file(cluster.key(0).attempt))
+    database = layout_of(cluster).database
+    database.unlink() if fate == "removed" else database.write_bytes(bytes(9_999))
+    await cluster.start("s1", "s2")
+    assert await until(lambda: cluster.outputs.lost(0)) == 1
+    await until(lambda: [len(cluster.holders(task)) for task in IN_FILES] == [0, 2, 2, 2])
+
+
+async def test_a_file_with_no_row_takes_room_and_goes_if_it_won_nothing(cluster):
+    await cluster.commit([0])
+    await cluster.run_task(10)
+    await cluster.take_away("s1")
+    layout_of(cluster).database.unlink()
+    await cluster.start("s1")
+    await until(lambda: files_on(cluster) == [cluster.key(0).attempt])
+    await until(lambda: cluster.on_disk("s1") == [0])
+    await cluster.healthy([0])
+
+
+async def test_a_file_with_no_row_from_before_a_restore_stays_until_it_is_given_up(cluster):
+    await cluster.commit([0])
+    forgotten = await cluster.run_task(10)
+    await cluster.take_away("s1")
+    layout_of(cluster).database.unlink()
+    await cluster.hub.close()
+    cluster.catalog.apply(r.RestoredFromBackup(0, first_id(2)))
+    cluster.lead()
+    await cluster.start("s1")
+    await until(lambda: cluster.context.forgotten.get(cluster.live("s1").facts.id) == 1)
+    assert files_on(cluster) == [cluster.key(0).attempt, forgotten.attempt]
+    cluster.command(ChangeNode(node="s1", verb="tidy"))
+    await until(lambda: files_on(cluster) == [cluster.key(0).attempt])
+
+
+async def test_a_file_with_no_row_that_turns_up_late_is_used(cluster, tmp_path):
+    await cluster.commit([0])
+    await cluster.take_away("s1", "s2")
+    cluster.wipe("s2")
+    layout_of(cluster).database.unlink()
+    layout_of(cluster).folder.rename(tmp_path / "away")
+    await cluster.start("s1", "s2")
+    await until(lambda: cluster.outputs.lost(0))
+    (tmp_path / "away").rename(cluster.site.data("s1") / salvage.ASIDE)
+    await cluster.healthy([0])

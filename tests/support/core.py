@@ -75,13 +75,13 @@ class Obliging:
     receive = gone = moved = applied = dismissed = review_buffer_limit = _ignore
 
 
-def outbox_to(send, answer=lambda request, answer: None) -> Outbox:
+def outbox_to(send, answer=lambda request, answer: None, look_up=lambda lookup: None) -> Outbox:
     """For a core that needs no log, closes no connection and runs no job."""
 
     def ignore(_):
         pass
 
-    return Outbox(store=ignore, send=send, answer=answer, drop=ignore, run=ignore)
+    return Outbox(store=ignore, send=send, answer=answer, drop=ignore, run=ignore, look_up=look_up)
 
 
 class Harness:

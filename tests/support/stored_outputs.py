@@ -12,7 +12,7 @@ from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.core.catalog.state import Catalog
 from carousel.core.durations import Durations
 from carousel.core.engine import Engine
-from carousel.core.interface import Settings
+from carousel.core.interface import Commit, Lookup, Settings
 from carousel.core.outputs import reconcile
 from carousel.net import http, wire
 from carousel.net.hub import LINK_ROLES, Hub
@@ -42,6 +42,7 @@ class Cluster(Nodes):
     def __init__(self, site) -> None:
         super().__init__(site)
         self.catalog, self.now = Catalog(), 0.0
+        self._offered: dict[int, Commit] = {}  # by attempt
         self._epochs = itertools.count(1)
         self.lead()
         self.engine.add_files(0, 0, ("files", FileBatch(inventory(1))))
@@ -62,12 +63,18 @@ class Cluster(Nodes):
         engine.receive(self.now, WORKER, [WorkerHello("w", "host", "grid", 1, Resources(), [])])
 
     async def shell(self) -> None:
-        outbox = outbox_to(lambda sends: [self.hub.send(*send) for send in sends])
+        outbox = outbox_to(
+            lambda sends: [self.hub.send(*send) for send in sends], look_up=self._look_up
+        )
         while True:
             if all(n.peer is not None or n.facts.standing != "good" for n in self.context.nodes):
                 self.now += TICK_S
             outbox.carry_out_at_once(self.engine.step(self.now))
             await asyncio.sleep(0.002)
+
+    def _look_up(self, lookup: Lookup) -> None:
+        commits = [self._offered[self.key(task).attempt] for task in lookup.tasks]
+        self.engine.job_done(self.now, lookup, commits)
 
     @property
     def campaign(self):
@@ -107,6 +114,7 @@ class Cluster(Nodes):
         await until(lambda: (self.campaign.state[list(tasks)] == r.TaskState.COMMITTED).all())
 
     def offer(self, results: list[Result]) -> None:
+        self._offered |= {result.attempt: Commit.of(result) for result in results}
         self.engine.receive(self.now, WORKER, [Report(results=results)])
 
     def command(self, command) -> None:

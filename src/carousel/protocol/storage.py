@@ -10,6 +10,7 @@ from carousel.protocol.base import Message, Row
 SILENT_S = 1.0  # a node that has sent not even a heartbeat for longer is silent
 OUTPUT_COPIES = 2
 ROW_BYTES = 64  # what an output takes on a node's disk beside its own bytes
+NAMELESS = -1  # the campaign and the task of a large output whose file has outlived its row
 # Dispatch stops at the first. What is left is for attempts that are running, and for repairs.
 FULL_FRACTION = 0.9
 FREE_AGAIN_FRACTION = 0.85
@@ -244,6 +245,16 @@ class OutputsChecked(Message):
     missing: list[int]
 
 
+class NameOutputs(Message):
+    """Say whose nameless outputs these are, and what their bytes must be. The answer is an
+    OutputsChecked.
+    """
+
+    token: int
+    keys: list[OutputKey]
+    sha256s: list[bytes]
+
+
 class CollectOutputs(Message):
     keys: list[OutputKey]
 
@@ -279,7 +290,9 @@ class OutputsLost(Message):
 
 
 class OutputsFound(Message):
-    """These were reported lost or missing, and have now been read through without fault."""
+    """These were reported lost or missing, and have now been read through without fault. Or they
+    are nameless, and have come since the node was listed.
+    """
 
     keys: list[OutputKey]
 

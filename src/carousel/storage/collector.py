@@ -7,16 +7,18 @@ holds up no receipt, and a disk that is too full for a transaction can still be 
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from typing import Any
 
 from carousel.errors import CarouselError, NoRoom
-from carousel.protocol.storage import OutputKey
+from carousel.protocol.storage import NAMELESS, OutputKey
 from carousel.storage.output_index import Layout, OutputIndex
 from carousel.threads import Threads
 
 log = logging.getLogger(__name__)
 
 BATCH = 256
+NAMELESS_BATCH = 16
 
 Write = Callable[[Callable[[OutputIndex], Any]], Awaitable[Any]]
 
@@ -53,6 +55,9 @@ class Collector:
                     self.doomed.difference_update(batch)
 
     async def _remove(self, keys: list[OutputKey]) -> None:
+        nameless = [key for key in keys if key.campaign == NAMELESS]
+        for start in range(0, len(nameless), NAMELESS_BATCH):
+            await self._write(partial(_remove_at_once, nameless[start : start + NAMELESS_BATCH]))
         attempts, large = await self._write(lambda shelf: shelf.matching(keys))
         if large:
             run = asyncio.get_running_loop().run_in_executor
@@ -63,3 +68,8 @@ class Collector:
                 await self._write(lambda shelf: shelf.remove(attempts))
         except NoRoom:
             await self._write(lambda shelf: shelf.remove_on_full_disk(attempts))
+
+
+def _remove_at_once(keys: list[OutputKey], shelf: OutputIndex) -> None:
+    """A nameless output's attempt may be stored anew at any moment, and must then stay."""
+    shelf.remove(shelf.matching(keys)[0])

@@ -56,7 +56,6 @@ CHORES = (
     scrub.patrol_for_ever,
     scrub.look_again_for_ever,
     scrub.look_for_rollbacks_for_ever,
-    salvage.salvage_for_ever,
 )
 
 
@@ -111,6 +110,7 @@ class StorageNode:
         self._exporter = Exporter(site, name, self.outputs, data)
         self._client = StorageClient(site, "node")
         self._large_copies = asyncio.Semaphore(LARGE_COPIES_AT_ONCE)
+        self._searched = asyncio.Event()  # for files that have no row
         self._tasks: set[asyncio.Task[None]] = set()
         self._failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
 
@@ -142,6 +142,7 @@ class StorageNode:
             self._spawn(self._space.watch())
             for chore in CHORES:
                 self._spawn(chore(self.outputs))
+            self._spawn(salvage.salvage_for_ever(self.outputs, self._searched, self._link.send))
             self._spawn(self._exporter.tidy_for_ever())
             log.info("serving", extra={"buffer_bytes": self.buffer.used_bytes})
             raise await asyncio.shield(self._failed)
@@ -235,6 +236,8 @@ class StorageNode:
                 self._answer(lambda: self._list(message))
             case m.CheckOutputs():
                 self._answer(lambda: self._check(message))
+            case m.NameOutputs():
+                self._answer(lambda: self._name(message))
             case m.CopyOutputs():
                 self._answer(lambda: self._copy_all(message))
             case _ if isinstance(message, Order):
@@ -294,6 +297,7 @@ class StorageNode:
             self.buffer.delete([order.copy], "lost", unless_whole=True)  # a refusal is news too
 
     async def _list(self, ask: m.ListOutputs) -> m.OutputListing:
+        await self._searched.wait()  # what no listing has is called lost
         columns = await self.outputs.read(
             lambda shelf: shelf.listing(ask.after_attempt, ask.limit, ask.campaigns)
         )
@@ -301,6 +305,10 @@ class StorageNode:
 
     async def _check(self, ask: m.CheckOutputs) -> m.OutputsChecked:
         return m.OutputsChecked(ask.token, await self.outputs.missing(ask.keys, ask.deep))
+
+    async def _name(self, order: m.NameOutputs) -> m.OutputsChecked:
+        await self.outputs.write(lambda shelf: shelf.name(order.keys, order.sha256s))
+        return m.OutputsChecked(order.token, [])
 
     async def _copy_all(self, order: m.CopyOutputs) -> m.OutputsCopied:
         answer = m.OutputsCopied(order.source, [], [], [], order.token)

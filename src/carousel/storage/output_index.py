@@ -5,7 +5,8 @@ of them writes.
 
 A large output's file is in `pending/`, fsynced, before its row is added, and in its place before
 its receipt. It is unlinked before its row is deleted. So a restart settles only that small folder,
-in which no file has a receipt.
+in which no file has a receipt. A file in its place that has no row has outlived a database. It gets
+a nameless row, which takes room and is listed, until the leader says whose it is.
 """
 
 import contextlib
@@ -22,7 +23,7 @@ import msgspec
 
 from carousel import files, streams
 from carousel.errors import CarouselError, Conflict
-from carousel.protocol.storage import ROW_BYTES, OutputKey
+from carousel.protocol.storage import NAMELESS, ROW_BYTES, OutputKey
 from carousel.storage import disk, filing
 
 log = logging.getLogger(__name__)
@@ -159,6 +160,19 @@ class Layout:
 
     def folder_of(self, attempt: int) -> Path:
         return self._large[attempt % FOLDERS]
+
+    def folders_in_use(self) -> list[int]:
+        """The numbers of all the `FOLDERS` but those that are known not to exist."""
+        try:
+            names = set(os.listdir(self._large[0].parent))
+        except OSError as error:
+            return [] if isinstance(error, FileNotFoundError) else list(range(FOLDERS))
+        return [number for number, folder in enumerate(self._large) if folder.name in names]
+
+    def attempts_in(self, number: int) -> list[int]:
+        """Those that have a file in one of the `FOLDERS`."""
+        names = os.listdir(self._large[number])
+        return sorted({int(name) for name in names if name.isdecimal() and int(name) < MAX_ATTEMPT})
 
     def is_there(self, output: Output) -> bool:
         """As much of `is_good` as is quick."""
@@ -401,6 +415,36 @@ class OutputIndex:
         for folder in moved:
             files.sync(folder)
         return {output.key for output in outputs if output.attempt not in errors}
+
+    def take_nameless(
+        self, attempts: Sequence[int], source: Layout
+    ) -> tuple[list[OutputKey], list[CarouselError]]:
+        """Add those of these files that have no row, from this folder or one that was set aside."""
+        rows, errors = list[Output](), dict[int, CarouselError]()
+        for attempt in self.lacking(attempts):
+            path = self._layout.file(attempt)
+            with _noting(errors, attempt):
+                if source.file(attempt).is_file():
+                    size = source.file(attempt).stat().st_size
+                    if source is not self._layout:
+                        files.make_folder(path.parent)
+                        source.file(attempt).replace(path)
+                    rows.append(Output(attempt, NAMELESS, NAMELESS, size, bytes(32), None))
+        for folder in {self._layout.folder_of(row.attempt) for row in rows}:
+            files.sync(folder)
+        self._insert(rows)
+        return [row.key for row in rows], list(errors.values())
+
+    def name(self, keys: Sequence[OutputKey], sha256s: Sequence[bytes]) -> None:
+        """Give nameless rows their keys, and the sums that their files must have."""
+        rows = [(k.campaign, k.task, its, k.attempt) for k, its in zip(keys, sha256s, strict=True)]
+        with self._db:
+            self._db.execute("BEGIN")
+            self._db.executemany(
+                "UPDATE outputs SET campaign = ?, task = ?, sha256 = ?"
+                f" WHERE attempt = ? AND campaign = {NAMELESS}",
+                rows,
+            )
 
     def rename(self, key: OutputKey, sha256: bytes) -> None:
         """Mend the campaign and the task of a row, which no checksum covers."""

@@ -35,6 +35,7 @@ from carousel.protocol.base import Message
 from carousel.protocol.storage import (
     FREE_AGAIN_FRACTION,
     FULL_FRACTION,
+    NAMELESS,
     ROW_BYTES,
     OutputKey,
     OutputsFound,
@@ -446,6 +447,8 @@ class Outputs:
         return await self._report(suspects)
 
     async def _is_good(self, output: Output) -> bool:
+        if output.campaign == NAMELESS and output.data is None:
+            return True  # for all that is known. Nothing counts on it
         if output.data is not None:
             return self.layout.is_good(output)
         try:

@@ -3,6 +3,7 @@
 SQLite reports a read that fails as damage, so no report proves anything. A database that stays
 damaged is set aside, and its outputs are taken over as they can be read. Nothing is ever given up:
 the folder has a list of the attempts that may still be in it, and the node keeps asking for those.
+A large output's file needs no row to be taken over, since the leader can tell whose it is.
 """
 
 import asyncio
@@ -12,7 +13,7 @@ import itertools
 import logging
 import sqlite3
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from enum import Enum, auto
 from functools import partial
 from pathlib import Path
@@ -22,18 +23,22 @@ import msgspec
 
 from carousel import files, streams, waits
 from carousel.errors import CarouselError
-from carousel.storage import output_index
-from carousel.storage.output_index import MAX_ATTEMPT, Layout, Output
-from carousel.storage.outputs import Outputs
+from carousel.protocol.base import Message
+from carousel.protocol.storage import OutputKey, OutputsFound
+from carousel.storage import leaves, output_index
+from carousel.storage.output_index import MAX_ATTEMPT, Layout, Output, OutputIndex
+from carousel.storage.outputs import PAGE, Outputs
 from carousel.storage.scrub import DISK_FRACTION, SECOND_LOOK
 
 log = logging.getLogger(__name__)
 
 ASIDE = "outputs.damaged"
-UNREAD = "unread.json"  # the gaps of a folder that was set aside
+UNREAD, UNREAD_PAGES = "unread.json", "unread-pages.json"  # the gaps of a folder that was set aside
 BATCH = 1_000
+_EXACT = "SELECT campaign, task, size FROM outputs WHERE attempt = ?"
 
-Gap = tuple[int, int]  # the attempts above the first number, up to the second
+Gap = tuple[int, int]  # the attempts, or the pages, above the first number, up to the second
+Finds = Iterator[tuple[Gap, Output | None]]
 
 
 class Health(Enum):
@@ -66,34 +71,77 @@ async def salvage(outputs: Outputs) -> None:
     """Take over all that can be read now."""
     for folder in await waits.in_thread(partial(folders_aside, outputs.layout)):
         try:
-            gaps = await waits.in_thread(partial(_gaps, folder))
-            while gaps and gaps != (left := await _take_over(Layout(folder), gaps, outputs)):
-                listed = msgspec.json.encode(gaps := left)
-                await waits.in_thread(partial(files.write_atomic, folder / UNREAD, listed))
+            old = Layout(folder)
+            if gaps := await _close_gaps(old, UNREAD, partial(_read, old), outputs):
+                await _close_gaps(old, UNREAD_PAGES, partial(_read_leaves, old, gaps), outputs)
         except (OSError, sqlite3.DatabaseError, CarouselError) as error:
             log.warning("cannot take outputs over yet", extra={"from": folder, "cause": str(error)})
 
 
-async def salvage_for_ever(outputs: Outputs) -> None:
-    """Keep asking for what is left, for as long as its folder is there."""
-    pause_s = took_s = 0.0
+async def salvage_for_ever(
+    outputs: Outputs, searched: asyncio.Event, send: Callable[[Message], None]
+) -> None:
+    """Take in the files that have no row, and set `searched`. Then keep asking for what is left,
+    for as long as its folder is there.
+    """
+    pause_s, own_in_doubt = 0.0, True
     while True:
-        await asyncio.sleep(max(pause_s := SECOND_LOOK.following(pause_s), took_s / DISK_FRACTION))
-        began = time.monotonic()
+        began, found = time.monotonic(), list[OutputKey]()
         await salvage(outputs)
+        asides = await waits.in_thread(partial(folders_aside, outputs.layout))
+        sources = [*[outputs.layout] * own_in_doubt, *map(Layout, asides)]
+        own_in_doubt = not all([await _take_nameless(outputs, it, found) for it in sources])
+        if found and searched.is_set():
+            send(OutputsFound(found[:BATCH]))
+        searched.set()
         took_s = time.monotonic() - began
+        await asyncio.sleep(max(pause_s := SECOND_LOOK.following(pause_s), took_s / DISK_FRACTION))
 
 
-def _gaps(folder: Path) -> list[Gap]:
+async def _take_nameless(outputs: Outputs, source: Layout, found: list[OutputKey]) -> bool:
+    """Add to `found` each of its files that had no row. Say whether that met no error."""
+    before, errors = len(found), list[Exception]()
+    for number in await waits.in_thread(source.folders_in_use):
+        try:
+            attempts = await waits.in_thread(partial(source.attempts_in, number))
+            attempts = await outputs.read(partial(OutputIndex.lacking, attempts=attempts))
+            for start in range(0, len(attempts), PAGE):
+                if source is outputs.layout or outputs.used_bytes < outputs.limit_bytes:
+                    some = attempts[start : start + PAGE]
+                    take = partial(OutputIndex.take_nameless, attempts=some, source=source)
+                    keys, failures = await outputs.write(take)
+                    found += keys
+                    errors += failures
+        except (OSError, CarouselError) as error:
+            errors.append(error)
+    if count := len(found) - before:
+        log.warning("took in %d files that had no row, from %s", count, source.folder)
+    if errors:
+        log.warning("cannot take in all files that have no row", extra={"cause": str(errors[0])})
+    return not errors
+
+
+async def _close_gaps(
+    old: Layout, name: str, read: Callable[[list[Gap]], Finds], outputs: Outputs
+) -> list[Gap]:
+    """Read the gaps that this file lists until that gains nothing, and return what is left."""
+    gaps = await waits.in_thread(partial(_gaps, old.folder / name))
+    while gaps and gaps != (left := await _take_over(old, gaps, read(gaps), outputs)):
+        listed = msgspec.json.encode(gaps := left)
+        await waits.in_thread(partial(files.write_atomic, old.folder / name, listed))
+    return gaps
+
+
+def _gaps(path: Path) -> list[Gap]:
     try:
-        return msgspec.json.decode((folder / UNREAD).read_bytes(), type=list[Gap])
+        return msgspec.json.decode(path.read_bytes(), type=list[Gap])
     except (FileNotFoundError, msgspec.DecodeError):
         return [(-1, MAX_ATTEMPT)]
 
 
-async def _take_over(old: Layout, gaps: list[Gap], outputs: Outputs) -> list[Gap]:
-    """Read through the gaps once, and return what is left of them."""
-    finds, left, count = _read(old, gaps), list[Gap](), 0
+async def _take_over(old: Layout, gaps: list[Gap], finds: Finds, outputs: Outputs) -> list[Gap]:
+    """Take what one reading of the gaps finds, and return what is left of them."""
+    left, count = list[Gap](), 0
     while batch := await waits.in_thread(lambda: list(itertools.islice(finds, BATCH))):
         found = [output for _, output in batch if output]
         copied_bytes = sum(output.size for output in found if output.data is not None)
@@ -106,10 +154,10 @@ async def _take_over(old: Layout, gaps: list[Gap], outputs: Outputs) -> list[Gap
         count += len(taken)
     if count:
         log.warning("took over %d outputs from %s", count, old.folder)
-    return left
+    return list(dict.fromkeys(left))
 
 
-def _read(old: Layout, gaps: list[Gap]) -> Iterator[tuple[Gap, Output | None]]:
+def _read(old: Layout, gaps: list[Gap]) -> Finds:
     """Yield each part of the gaps that is not known to be empty, with its output if that is usable.
     Each row has a query of its own, since the next may be damaged.
     """
@@ -126,11 +174,34 @@ def _read(old: Layout, gaps: list[Gap]) -> Iterator[tuple[Gap, Output | None]]:
                     yield (after - 1, after), _usable(old, row)
 
 
+def _read_leaves(old: Layout, attempts: list[Gap], gaps: list[Gap]) -> Finds:
+    """Like `_read`, for gaps of pages. It looks only for attempts that SQLite has not given."""
+
+    def is_wanted(attempt: int) -> bool:
+        following = bisect.bisect_left(attempts, (attempt,))
+        return following > 0 and attempt <= attempts[following - 1][1]
+
+    with leaves.Pages() as pages:
+        pages.open(old)
+        for after, last in gaps:
+            for number in range(max(after, 0) + 1, min(last, pages.count) + 1):
+                try:
+                    rows = pages.rows(number, is_wanted)
+                except OSError:
+                    yield (number - 1, number), None
+                    continue
+                for output in filter(None, map(partial(_usable, old), rows)):
+                    yield (number - 1, number), output
+
+
 def _first(db: sqlite3.Connection, after: int) -> tuple[Any, ...] | None:
     """Return the row that follows an attempt: an empty one at the end, and None at a failure."""
     query = "SELECT * FROM outputs WHERE attempt > ? ORDER BY attempt LIMIT 1"
     try:
         row = db.execute(query, (after,)).fetchone() or ()
+        # An attempt that damage has raised would hide all below it. It is not where it belongs.
+        if row and row[0] > after + 1 and db.execute(_EXACT, row[:1]).fetchone() != row[1:4]:
+            return None
     except sqlite3.DatabaseError:
         return None
     return None if row and row[0] <= after else row

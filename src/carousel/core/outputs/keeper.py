@@ -86,6 +86,8 @@ class OutputKeeper:
                 self._repair.discard(node, found.campaign, found.winners(), self.doubted())
         elif isinstance(message, m.OutputsFound):
             self._needs.note_unreadable(node.facts.id, message.keys, [])
+            if any(key.campaign == m.NAMELESS for key in message.keys):
+                self._reconciler.start(peer, check=False)
             for found in verdicts.of_keys(self._context.catalog, message.keys):
                 self._repair.adopt(node, found.campaign, found.winners())
 

@@ -162,6 +162,15 @@ def held_by(campaigns: Iterable[Campaign], node: int, most: int) -> Iterator[Bun
         yield from list(bundles(parts, lambda _: most)) or [[]]
 
 
+def won_by(campaigns: Iterable[Campaign], attempts: list[int]) -> Iterator[Bundle]:
+    """The kept outputs of these rising attempts, a stretch at a time."""
+    sought = np.array(attempts, np.int64)
+    for stretch in stretches(campaigns):
+        winners = np.concatenate([campaign.attempt[page] for campaign, page in stretch])
+        found = sought.take(np.searchsorted(sought, winners), mode="clip") == winners
+        yield _by_campaign(stretch, found & _end_to_end(stretch)[1])
+
+
 def keys_in(bundle: Bundle) -> list[OutputKey]:
     return [key for part in bundle for key in keys_of(*part)]
 

@@ -6,20 +6,27 @@ the question, so outputs may be stored and committed throughout.
 
 from collections.abc import Generator
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
+import numpy as np
+
+from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
-from carousel.core.interface import Peer
+from carousel.core.interface import Commit, Lookup, Peer
 from carousel.core.outputs import verdicts
 from carousel.core.outputs.doubts import Doubts
-from carousel.core.outputs.needs import Needs, among, held_by, keys_in
+from carousel.core.outputs.needs import Needs, Tasks, among, held_by, keys_in, won_by
 from carousel.core.outputs.repair import Repair
 from carousel.core.outputs.spares import Spares
 from carousel.core.peers.node import LiveNode
 from carousel.protocol.storage import (
+    NAMELESS,
     CheckOutputs,
     CollectOutputs,
     ListOutputs,
+    NameOutputs,
+    OutputKey,
     OutputListing,
     OutputsChecked,
 )
@@ -27,7 +34,8 @@ from carousel.protocol.storage import (
 PAGE_OUTPUTS = 4_096
 MAX_PAGES_PER_S = 100  # of all nodes together
 
-Question = CheckOutputs | ListOutputs
+Question = CheckOutputs | ListOutputs | NameOutputs | Lookup
+Answer = OutputsChecked | OutputListing | list[Commit]
 Steps = Generator[Question | None, Any, None]  # a question gets its answer, and None just a pause
 
 
@@ -89,13 +97,27 @@ class Reconciler:
             current.token = 0
             self._step(peer, answer)
 
-    def _step(self, peer: Peer, answer: OutputsChecked | OutputListing | None) -> None:
+    def _looked_up(self, peer: Peer, commits: list[Commit] | str) -> None:
+        """The ledger has answered, or has said why it cannot."""
+        context = self._context
+        if peer not in self._passes:
+            return
+        if isinstance(commits, str) or not commits:
+            again_at = context.now + context.durations.repair_retry_s
+            context.timers.set(again_at, self._step, peer, None)
+        else:
+            self._step(peer, commits)
+
+    def _step(self, peer: Peer, answer: Answer | None) -> None:
         context, current = self._context, self._passes[peer]
         current.steps = current.steps or self._steps(peer, current)
         try:
             question = current.steps.send(answer)
         except StopIteration:
             del self._passes[peer]
+            return
+        if isinstance(question, Lookup):
+            context.ready.lookups.append(question)
             return
         if question:
             current.token = question.token
@@ -151,17 +173,14 @@ class Reconciler:
     ) -> Generator[Question | None, Any, bool]:
         """Returns whether it had losers collected. A winner's spare is only passed on."""
         context, after_attempt, losers = self._context, -1, False
-        kept, losses = 0, self._needs.losses
+        kept, losses, nameless = 0, self._needs.losses, list[int]()
         while True:
             page = yield ListOutputs(context.new_id(), after_attempt, PAGE_OUTPUTS, only)
             columns = page.campaigns, page.tasks, page.attempts
             for found in verdicts.by_campaign(context.catalog, *columns):
-                garbage = found.garbage(context.catalog.site.restored_floor, context.next_id)
-                losers |= bool((garbage & ~found.won()).any())
-                self._repair.adopt(node, found.campaign, found.winners())
-                self._spares.seen(node, found.campaign, found.winners())
-                if garbage.any():
-                    context.send(peer, CollectOutputs(found.keys(garbage)))
+                losers |= self._judge(node, peer, found)
+            if NAMELESS in page.campaigns:
+                nameless += [a for its, _, a in zip(*columns, strict=True) if its == NAMELESS]
             forgotten = verdicts.forgotten(context.catalog, page)
             unwanted = [key for key in forgotten if key.attempt < node.facts.tidied_floor]
             kept += len(forgotten) - len(unwanted)
@@ -169,9 +188,53 @@ class Reconciler:
                 losers = True
                 context.send(peer, CollectOutputs(unwanted))
             if len(page.attempts) < PAGE_OUTPUTS:
+                if nameless:
+                    kept += yield from self._identify(node, peer, nameless)
                 if not only:
                     context.forgotten[node.facts.id] = kept
                     self._searched[peer] = losses
                 return losers
             after_attempt = page.attempts[-1]
             yield None
+
+    def _judge(self, node: LiveNode, peer: Peer, found: verdicts.Found) -> bool:
+        """Use or collect what a node has. Say whether there were losers among it."""
+        context = self._context
+        garbage = found.garbage(context.catalog.site.restored_floor, context.next_id)
+        self._repair.adopt(node, found.campaign, found.winners())
+        self._spares.seen(node, found.campaign, found.winners())
+        if garbage.any():
+            context.send(peer, CollectOutputs(found.keys(garbage)))
+        return bool((garbage & ~found.won()).any())
+
+    def _identify(
+        self, node: LiveNode, peer: Peer, nameless: list[int]
+    ) -> Generator[Question | None, Any, int]:
+        """Name the winners among these attempts, and collect the others. One that may yet win is
+        stored anew, since its node has restarted. Return how many stay, as a restore may have
+        forgotten their commits.
+        """
+        context, others = self._context, set(nameless)
+        for bundle in won_by(context.catalog.with_outputs(), nameless):
+            for campaign, tasks in bundle:
+                others.difference_update(campaign.attempt[tasks].tolist())
+                yield from self._name(node, peer, campaign, tasks)
+            yield None
+        floor, tidied = context.catalog.site.restored_floor, node.facts.tidied_floor
+        unwanted = [a for a in sorted(others) if a < tidied or floor <= a < context.next_id]
+        for start in range(0, len(unwanted), PAGE_OUTPUTS):
+            some = unwanted[start : start + PAGE_OUTPUTS]
+            context.send(peer, CollectOutputs([OutputKey(NAMELESS, NAMELESS, a) for a in some]))
+            yield None
+        return sum(tidied <= attempt < floor for attempt in others)
+
+    def _name(self, node: LiveNode, peer: Peer, campaign: Campaign, tasks: Tasks) -> Steps:
+        """The sums come from the ledger, so a file counts only if it is what was committed."""
+        context, then = self._context, partial(self._looked_up, peer)
+        while len(tasks):
+            if commits := (yield Lookup(campaign.id, tasks[:PAGE_OUTPUTS], then, PAGE_OUTPUTS)):
+                keys = [OutputKey(it.campaign, it.task, it.attempt) for it in commits]
+                yield NameOutputs(context.new_id(), keys, [it.sha256 for it in commits])
+                for found in verdicts.of_keys(context.catalog, keys):
+                    self._judge(node, peer, found)
+                tasks = np.setdiff1d(tasks, [key.task for key in keys])

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
 from carousel.core.catalog.state import COMMITTED, Catalog
 from carousel.core.outputs.needs import Tasks, kept
-from carousel.protocol.storage import OutputKey, OutputListing
+from carousel.protocol.storage import NAMELESS, OutputKey, OutputListing
 
 Column = Sequence[int] | NDArray[Any]
 
@@ -71,7 +71,7 @@ def forgotten(catalog: Catalog, page: OutputListing) -> list[OutputKey]:
         return []
     columns = page.campaigns, page.tasks, page.attempts
     won = {a for its in by_campaign(catalog, *columns) for a in its.attempts[its.won()].tolist()}
-    keys = map(OutputKey, *columns)
+    keys = (key for key in map(OutputKey, *columns) if key.campaign != NAMELESS)
     return [key for key in keys if key.attempt < floor and key.attempt not in won]
 
 
