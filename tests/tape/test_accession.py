@@ -1,5 +1,6 @@
 """An ingest that is killed is finished by the next, and a cartridge that goes is missed."""
 
+import errno
 import json
 import shutil
 import subprocess
@@ -15,7 +16,7 @@ from carousel.cli import library
 from carousel.config import LibraryConfig
 from carousel.errors import Conflict
 from carousel.inputs import inventory
-from carousel.tape.cartridge import Shelf
+from carousel.tape.cartridge import Cartridge, Shelf
 from carousel.tape.ingest import ingest
 from tests.support.sites import make_site
 
@@ -125,3 +126,14 @@ def test_a_snapshot_or_a_link_is_not_ingested_as_a_further_file(shelf, tmp_path)
     (tmp_path / "daily").rename(tmp_path / "raw/.snapshot")
     (tmp_path / "raw/latest").symlink_to("f3")
     assert len(put(shelf)) == 4
+
+
+def test_a_bad_sector_names_its_cartridge_and_hides_no_other(shelf, monkeypatch):
+    first, *_, last = put(shelf)
+
+    def read_through(cartridge):
+        if cartridge.sha256 in (shelf.sha256(first), shelf.sha256(last)):
+            raise OSError(errno.EIO, "Input/output error")
+
+    monkeypatch.setattr(Cartridge, "verify", read_through)
+    assert damaged(shelf) == {first, last}

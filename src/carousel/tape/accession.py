@@ -106,10 +106,15 @@ def audit(shelf: Shelf) -> tuple[dict[str, str], dict[str, str]]:
         try:
             cartridge = shelf.open(label)
             cartridge.verify()
+            other = entry.exists() and entry.read_bytes() != cartridge.sha256.hex().encode()
+        except OSError as error:
+            path = error.filename or shelf.path(label)
+            damaged[label] = f"{path} cannot be read: {error.strerror}"
+            continue
         except CarouselError as error:
             damaged[label] = str(error)
             continue
-        if entry.exists() and entry.read_bytes() != cartridge.sha256.hex().encode():
+        if other:
             damaged[label] = f"{shelf.path(label)} is not the cartridge that {entry} records"
         else:
             sound[label] = cartridge.sha256.hex()

@@ -19,7 +19,7 @@ from urllib.parse import quote, unquote
 import msgspec
 from zlib_ng import zlib_ng
 
-from carousel import pages
+from carousel import pages, streams
 from carousel.errors import Corrupt, NotFound, VersionMismatch
 from carousel.tape import recipe
 
@@ -86,9 +86,10 @@ class Cartridge:
         return None if row is None else self._extent(row)
 
     def verify(self) -> None:
-        """Read every byte. Raises Corrupt, and names the files that are damaged."""
+        """Read every byte from the disk. Raises Corrupt, and names the files that are damaged."""
         digest, damaged = hashlib.sha256(), []
         with open(self._path, "rb") as file:
+            streams.drop_cache(file.fileno())
             digest.update(file.read(len(HEADER)))
             for row, length in enumerate([] if self._is_recipe else self.index.lengths):
                 adler32 = zlib_ng.adler32(b"")
