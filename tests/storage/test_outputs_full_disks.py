@@ -7,14 +7,18 @@ import os
 import shutil
 import sqlite3
 import subprocess
+import zlib
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
 from carousel.errors import NoRoom
+from carousel.eventlog import EventLog
 from carousel.protocol.storage import OutputKey
-from carousel.storage import salvage
+from carousel.storage import salvage, space
+from carousel.storage.buffer import Buffer
+from carousel.storage.footprint import Footprint
 from carousel.storage.output_index import Layout
 from carousel.storage.outputs import Outputs
 from carousel.storage.space import Space
@@ -44,7 +48,7 @@ async def started(disk: Path):
 
 
 async def measure(area: Outputs) -> None:
-    buffer = SimpleNamespace(written_bytes=0, share_bytes=0)
+    buffer = SimpleNamespace(written_bytes=0, used_bytes=0, share_bytes=0, footprint=Footprint())
     await Space(area.layout.folder, buffer, area, lambda _: None).measure()
 
 
@@ -114,3 +118,29 @@ async def test_a_salvage_does_not_fill_the_disk(disk, monkeypatch):
     async with started(disk) as area:
         await salvage.salvage(area)
         assert area.used_bytes and shutil.disk_usage(disk).free > 16 << 20
+
+
+@pytest.mark.parametrize("inodes", [1_000, 100_000], ids=["inodes", "blocks"])
+async def test_tiny_staged_files_leave_room_for_outputs_and_do_not_stop_dispatch(
+    disk, monkeypatch, inodes
+):
+    async def pour(sink) -> int:
+        sink(b"x")
+        return 1
+
+    subprocess.run(["mount", "-o", f"remount,nr_inodes={inodes}", disk], check=True)
+    monkeypatch.setattr(space, "LEAST_FREE_BYTES", 88 << 20 if inodes > 1_000 else 0)
+    monkeypatch.setattr(space, "UNSTAGED_BYTES", 85 << 20)
+    buffer, told = Buffer(disk / "buffer", 10**6, EventLog(None, ""), lambda _: None), []
+    async with started(disk) as area:
+        await buffer.open()
+        buffer.set_share(10**6)
+        await (watcher := Space(disk / "buffer", buffer, area, told.append)).measure()
+        with contextlib.suppress(NoRoom):
+            for copy in range(1, 1_500):
+                await buffer.receive(copy, copy, 1, zlib.adler32(b"x"), pour)
+        await buffer.close()
+        await watcher.measure()
+        assert not area.space().full and shutil.disk_usage(disk).free > 84 << 20
+        assert await repair(area, KEYS[:100], bytes(70_000)) == KEYS[:100]
+        assert told[-1].buffer_bytes == pytest.approx(buffer.used_bytes, rel=0.2)

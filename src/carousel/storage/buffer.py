@@ -40,6 +40,7 @@ from carousel.storage.copy_table import (
     read_names,
 )
 from carousel.storage.entry import Arrival, Entry, check, entry_of, rename
+from carousel.storage.footprint import Footprint
 from carousel.storage.parting import Parting
 from carousel.storage.removals import Removals
 from carousel.storage.wire import SMALL_BYTES
@@ -70,7 +71,7 @@ class Buffer:
     ) -> None:
         self.most_bytes = most_bytes
         self.used_bytes = 0
-        self.disk_bytes = math.inf  # the most that its disk has room for, whatever its share
+        self.footprint = Footprint()
         self._arriving_bytes = 0
         self._read_floor = 0  # no copy with a lower number is admitted
         self._spared: frozenset[int] = frozenset()  # but for these
@@ -125,6 +126,7 @@ class Buffer:
     async def open(self) -> None:
         """Count the disk again, and keep every copy but those that are provably not whole."""
         self._folder.mkdir(parents=True, exist_ok=True)
+        self.footprint.block_bytes = os.statvfs(self._folder).f_frsize
         records, others = await waits.in_thread(partial(read_names, self._folder))
         for name in others:  # not ours to remove, but on the disk that the cap is about
             log.warning(
@@ -138,12 +140,14 @@ class Buffer:
         later[twice] = later[twice + 1] = later[max(len(later) - CHECKED_AT_START, 0) :] = False
         self._table.add(unchecked := records.compress(later))
         self.used_bytes += int(unchecked["size"].sum())
+        self.footprint.count_all(unchecked["size"])
         found = list(map(entry_of, records.compress(~later).tolist()))
         verdicts = await waits.in_thread(lambda: list(self._syncers.map(self._whole, found)))
         for entry, whole in zip(found, verdicts, strict=True):
             if whole and entry.copy not in self._entries:
                 entry.unchecked, self._entries[entry.copy] = False, entry
                 self.used_bytes += entry.size
+                self.footprint.count(entry.size)
                 if entry.suffix in ("part", "leaving"):
                     self._try_to_rename(entry, "new")
                 self._settle_later(entry)
@@ -490,7 +494,7 @@ class Buffer:
                 f"copy {copy} needs {size} bytes, and {self.used_bytes} of the node's share of "
                 f"{self._share_bytes} are taken"
             )
-        if self.used_bytes + size > self.disk_bytes:
+        if not self.footprint.admits(self.used_bytes, size):
             return NoRoom(f"the storage node's disk is too full for {size} more staged bytes")
         return None
 
@@ -503,6 +507,7 @@ class Buffer:
             raise refusal
         self._enter(entry)
         self.used_bytes += entry.size
+        self.footprint.count(entry.size)
         self._arriving_bytes += entry.size
         entry.unwritten = True
         return entry
@@ -662,6 +667,7 @@ class Buffer:
     def _release(self, entry: Entry) -> None:
         del self._entries[entry.copy]
         self.used_bytes -= entry.size
+        self.footprint.count(entry.size, -1)
         self._arriving_bytes -= entry.size * entry.unwritten
 
     def _gone(self, entry: Entry, at: float) -> None:

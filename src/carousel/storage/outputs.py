@@ -56,6 +56,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 KEPT_FREE_BYTES = 32 << 20  # of the disk, for the node to start and to delete. No output takes them
+KEPT_FREE_FILES = 64  # likewise
 HOLD_S = 60.0
 CRAMPED_S = 10.0  # from a refusal for want of room
 MAX_LOSSES_TOLD = 10_000  # to a new leader, whose check finds the rest
@@ -81,6 +82,7 @@ class Outputs:
         self._holds: OrderedDict[OutputKey, tuple[int, float]] = OrderedDict()  # size, and end
         self._full = self._disk_full = False
         self._disk_bytes = math.inf  # the outputs' bytes, and the free ones, when last measured
+        self._free_files = math.inf  # less one for each large output that has begun since
         self._cramped_until = 0.0
         self._told: OutputSpace | None = None
         self._small = Batcher[Output](lambda rows: self.write(lambda shelf: shelf.add_small(rows)))
@@ -156,11 +158,13 @@ class Outputs:
         cramped = time.monotonic() < self._cramped_until
         return OutputSpace(self.used_bytes, self.limit_bytes, self._full, cramped)
 
-    def set_disk(self, room_bytes: int, full: bool) -> None:
-        self._disk_bytes, self._disk_full = room_bytes, full
+    def set_disk(self, room_bytes: int, free_files: float, full: bool) -> None:
+        self._disk_bytes, self._free_files, self._disk_full = room_bytes, free_files, full
         self._judge_space()
 
     def fits_on_disk(self, size: int) -> bool:
+        if size > SMALL_BYTES and self._free_files <= KEPT_FREE_FILES:
+            return False
         return self.used_bytes + self._reserved_bytes + size <= self._disk_bytes - KEPT_FREE_BYTES
 
     def tell_space(self) -> OutputSpace:
@@ -277,6 +281,7 @@ class Outputs:
             self._large.add((output, draft), 0, done)
 
         self._admit(key, size, new)
+        self._free_files -= 1
         try:
             yield draft, commit
             self._forget_fault(key.attempt)

@@ -6,20 +6,29 @@ be what stops dispatch: they leave some of the disk free, and count as free them
 
 import asyncio
 import contextlib
+import math
 import os
 import shutil
 from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 from carousel.protocol.base import Message
 from carousel.protocol.room import DiskRoom
 from carousel.storage.buffer import Buffer
 from carousel.storage.outputs import Outputs
+from carousel.storage.wire import SMALL_BYTES
 
 LEAST_FREE_BYTES = 256 << 20  # for dispatch, with the room of the staged files
 LAST_FREE_BYTES = 64 << 20  # likewise, without it
 UNSTAGED_BYTES, UNSTAGED_FRACTION = 128 << 20, 0.1  # what staged files leave free: the more
+LEAST_FREE_FILES, LAST_FREE_FILES = 512, 128  # the first two, in inodes. Staged files leave half
 MEASURE_S = 1.0
+
+
+class _Room(NamedTuple):
+    bytes: int
+    files: float
 
 
 class Space:
@@ -41,28 +50,46 @@ class Space:
 
     async def measure(self) -> None:
         """A disk that gives errors fails the callers' probes, which tells more."""
-        buffer, outputs = self._buffer, self._outputs
-        staged_bytes, stored_bytes = buffer.written_bytes, outputs.used_bytes
+        before = self._holdings()
         with contextlib.suppress(OSError):
-            buffer_free, outputs_free, shared = await asyncio.to_thread(self._look)
-            staged_bytes = min(staged_bytes, buffer.written_bytes)
-            room_bytes = buffer_free + staged_bytes
-            wanted_bytes = min(
-                outputs.limit_bytes - outputs.used_bytes, UNSTAGED_FRACTION * room_bytes
+            for_buffer, for_outputs, shared = await asyncio.to_thread(self._look)
+            staged_bytes, staged_files, stored_bytes = map(min, before, self._holdings())
+            self._limit_buffer(
+                _Room(for_buffer.bytes + staged_bytes, for_buffer.files + staged_files), shared
             )
-            buffer.disk_bytes = room_bytes - shared * max(UNSTAGED_BYTES, wanted_bytes)
-            short = buffer.disk_bytes < buffer.share_bytes
-            if (room := DiskRoom(max(int(buffer.disk_bytes), 0) if short else None)) != self._told:
-                self._send(room)
-                self._told = room
-            full = outputs_free + shared * staged_bytes < LEAST_FREE_BYTES
-            stored_bytes = min(stored_bytes, outputs.used_bytes)
-            outputs.set_disk(stored_bytes + outputs_free, full or outputs_free < LAST_FREE_BYTES)
+            least_bytes = max(LEAST_FREE_BYTES - shared * staged_bytes, LAST_FREE_BYTES)
+            least_files = max(LEAST_FREE_FILES - shared * staged_files, LAST_FREE_FILES)
+            full = for_outputs.bytes < least_bytes or for_outputs.files < least_files
+            self._outputs.set_disk(stored_bytes + for_outputs.bytes, for_outputs.files, full)
 
-    def _look(self) -> tuple[int, int, bool]:
-        buffer_free, outputs_free = (shutil.disk_usage(folder).free for folder in self._folders)
-        if outputs_free > LAST_FREE_BYTES:
+    def _holdings(self) -> tuple[int, int, int]:
+        buffer, footprint = self._buffer, self._buffer.footprint
+        staged_bytes = buffer.written_bytes + footprint.slack_bytes
+        return staged_bytes, footprint.files, self._outputs.used_bytes
+
+    def _limit_buffer(self, room: _Room, shared: bool) -> None:
+        buffer, footprint = self._buffer, self._buffer.footprint
+        left_bytes = self._outputs.limit_bytes - self._outputs.used_bytes
+        wanted_bytes = min(left_bytes, UNSTAGED_FRACTION * room.bytes)
+        wanted_files = min(left_bytes / SMALL_BYTES + LEAST_FREE_FILES, room.files / 2)
+        footprint.most_bytes = room.bytes - shared * max(UNSTAGED_BYTES, wanted_bytes)
+        footprint.most_files = room.files - shared * wanted_files
+        room_bytes = int(footprint.room_bytes(buffer.used_bytes))
+        news = DiskRoom(room_bytes if room_bytes < buffer.share_bytes else None)
+        if news != self._told:
+            self._send(news)
+            self._told = news
+
+    def _look(self) -> tuple[_Room, _Room, bool]:
+        for_buffer, for_outputs = map(_free, self._folders)
+        if for_outputs.bytes > LAST_FREE_BYTES:
             with contextlib.suppress(OSError):
                 self._outputs.layout.keep_ballast()
         devices = {os.stat(folder).st_dev for folder in self._folders}
-        return buffer_free, outputs_free, len(devices) == 1
+        return for_buffer, for_outputs, len(devices) == 1
+
+
+def _free(folder: Path) -> _Room:
+    """A file system that makes inodes as it needs them says that it has none."""
+    inodes = os.statvfs(folder)
+    return _Room(shutil.disk_usage(folder).free, inodes.f_favail if inodes.f_files else math.inf)
