@@ -89,7 +89,7 @@ async def test_repairs_leave_a_node_the_room_to_start_and_to_delete(disk, data):
         assert area.used_bytes == 0
 
 
-async def test_a_node_whose_disk_has_no_room_to_copy_its_log_starts_with_its_outputs(disk):
+async def test_a_node_with_no_room_to_copy_its_log_starts_whole_and_can_delete(disk):
     async with started(disk) as area:
         area.layout.drop_ballast()
     with contextlib.closing(sqlite3.connect(area.layout.database)) as db:
@@ -101,6 +101,9 @@ async def test_a_node_whose_disk_has_no_room_to_copy_its_log_starts_with_its_out
     for _ in range(2):
         async with started(disk) as area:
             assert await area.missing(KEYS[:100], deep=True) == []
+    async with started(disk) as area:
+        await area.collect(KEYS[:100])
+        assert area.used_bytes == 0
 
 
 async def test_a_rush_of_outputs_leaves_a_log_that_the_ballast_covers(disk):

@@ -12,12 +12,12 @@ from io import FileIO
 from typing import Any
 
 from carousel.storage.output_index import PAGE_BYTES, Layout
+from carousel.storage.wal import FRAME_HEADER, HEADER
 
 TABLE_LEAF, LEAF_HEADER_BYTES = b"\x0d", 8
 LINK_BYTES = 4  # the number of the page on which a row goes on
 MOST_IN_LEAF, LEAST_IN_LEAF = PAGE_BYTES - 35, (PAGE_BYTES - 12) * 32 // 255 - 23
 MAX_ROW_BYTES = 1 << 20
-WAL_HEADER, FRAME_HEADER = struct.Struct(">16x8s8x"), struct.Struct(">II8s8x")
 _CONSTANTS = {0: None, 8: 0, 9: 1}  # these two are by a column's serial type
 _INTEGER_BYTES = {1: 1, 2: 2, 3: 3, 4: 4, 5: 6, 6: 8}
 _FIRST_BLOB = 12
@@ -35,9 +35,9 @@ class Pages(contextlib.ExitStack):
 
     def _read_log(self, wal: FileIO) -> None:
         """Raises struct.error at its end."""
-        (salt,), uncommitted = WAL_HEADER.unpack(wal.read(WAL_HEADER.size)), {}
+        salt, uncommitted = HEADER.unpack(wal.read(HEADER.size))[1], {}
         while True:
-            number, commits, its_salt = FRAME_HEADER.unpack(wal.read(FRAME_HEADER.size))
+            number, commits, its_salt, *_ = FRAME_HEADER.unpack(wal.read(FRAME_HEADER.size))
             if its_salt == salt:
                 uncommitted[number] = wal, wal.tell()
                 if commits:  # and says how many pages there are then

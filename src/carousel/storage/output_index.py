@@ -68,7 +68,6 @@ _BY_KEY = (
     " AND task = json_extract(value, '$[1]')"
 )
 _SIGNS_OF_DAMAGE = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
-_FAILED_WRITES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE)  # a quota gives the second
 _FAILED_READS = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS)
 
 
@@ -275,12 +274,7 @@ class OutputIndex:
     def recover(self) -> None:
         self._db.executescript(_SCHEMA)
         # A process that was killed may have left rows that are written and not yet fsynced.
-        try:
-            self._db.execute("PRAGMA wal_checkpoint(FULL)")
-        except sqlite3.OperationalError as full:
-            if full.sqlite_errorcode not in _FAILED_WRITES:
-                raise
-            files.sync(self._layout.wal)
+        self._db.execute("PRAGMA wal_checkpoint(FULL)")
         ((self._used_bytes,),) = self._lists("SELECT json_array((SELECT used_bytes FROM state))")
         self._latest = self._highest()
         for path in self._layout.pending.iterdir():

@@ -43,7 +43,7 @@ from carousel.protocol.storage import (
     OutputSpace,
     PaceOutputs,
 )
-from carousel.storage import disk, output_index
+from carousel.storage import disk, output_index, wal
 from carousel.storage.batcher import Batcher, Done
 from carousel.storage.collector import Collector
 from carousel.storage.output_index import BALLAST_BYTES, Layout, Output, OutputIndex
@@ -100,6 +100,7 @@ class Outputs:
         self._read_thread = Threads(1, "read").started()
         if folder.is_dir() and shutil.disk_usage(folder).free < BALLAST_BYTES:
             self.layout.drop_ballast()
+        wal.fold_if_cramped(self.layout)
         try:
             self.layout.check_header()
             with contextlib.ExitStack() as on_failure:
@@ -375,8 +376,8 @@ class Outputs:
 
     def _drop_kernel_cache(self) -> None:
         streams.drop_cache(self._file.fileno())
-        with contextlib.suppress(FileNotFoundError), FileIO(self.layout.wal) as wal:
-            streams.drop_cache(wal.fileno())
+        with contextlib.suppress(FileNotFoundError), FileIO(self.layout.wal) as file:
+            streams.drop_cache(file.fileno())
 
     async def _pages(self, attempts: Sequence[int]) -> AsyncIterator[list[Output]]:
         """Yield these rows after all earlier writes, with their bytes as the disk has them."""
