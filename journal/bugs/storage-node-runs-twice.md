@@ -1,6 +1,6 @@
 # A storage node that ran twice swapped its link with its twin, and the buffer passed its cap
 
-**Open.** Only that the newer waits some 15 s if the older falls silent. The rest is fixed.
+**Later.** To let the newer in whenever the older had no link [passed the cap too](twin-fills-a-second-share.md). It now waits for `node destroyed`, and the test that wanted it in sooner is gone.
 
 **Found** by model testers, on real processes, as a lead: a second bundle of a node, started on another port, as after a move. The two took the link from each other ten times a second, with no alarm. 0.2.0 has it too.
 With a campaign under way, the disks came to hold 640 kB under a cap of 600 kB, and 76 of 586 outputs were degraded. None was lost, and the audit was clean once the twin had stopped:

@@ -13,4 +13,4 @@ that had been given up in a move would take the name back whenever it was switch
 
 **Cost.** The twin still has the link during the restart, and keeps the name if that outlasts the grace.
 
-**Open.** It also does if the leader changes meanwhile, since the verdict is not stored. The alarm then names both. Storing it was not tried. A test beside the first is expected to fail.
+**Later.** It also did if the leader changed meanwhile. The verdict is [now stored](twin-fills-a-second-share.md), and the twin no longer gets the link.

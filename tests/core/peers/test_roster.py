@@ -201,14 +201,13 @@ def test_a_refused_twin_does_not_keep_a_node_out_that_restarts(twin_is_first):
     for incarnation in 3, 4:
         core.engine.gone(core.now, core.context.nodes[0].peer)
         core.wait(1)
-        assert not twin_is_first or gets_in(core, "twin", 2)
+        assert not twin_is_first or not gets_in(core, "twin", 2)
         alarms = peers.alarms(core.context, [])
         assert not any("older process, at twin" in alarm.message for alarm in alarms)
         assert gets_in(core, "url/s1", incarnation)
         assert not gets_in(core, "twin", 2)
 
 
-@known("journal/bugs/twin-keeps-restarted-node-out.md")
 def test_a_refused_twin_does_not_keep_a_node_out_that_restarts_under_a_new_leader(monkeypatch):
     catalog = with_a_refused_twin().catalog
     monkeypatch.setattr(Harness, "join", lambda *_: None)  # the twin is the first to come
@@ -218,18 +217,23 @@ def test_a_refused_twin_does_not_keep_a_node_out_that_restarts_under_a_new_leade
     assert gets_in(core, "url/s1", 3)
 
 
-def test_a_twin_that_has_long_been_the_node_keeps_the_name_when_the_old_machine_comes_back():
+def test_a_twin_that_has_become_the_node_keeps_the_name_when_the_old_machine_comes_back():
     core = with_a_refused_twin()
     core.engine.gone(core.now, core.context.nodes[0].peer)
+    core.command(ChangeNode(node="s1", verb="destroyed"))
     assert gets_in(core, "twin", 2)
-    core.wait(GRACE_S)
     assert gets_in(core, "url/s1", 3) and gets_in(core, "twin", 2)
     assert not gets_in(core, "url/s1", 3)
 
 
-@known("journal/bugs/storage-node-runs-twice.md")
-def test_the_newer_of_two_processes_takes_over_when_the_older_falls_silent():
+@pytest.mark.parametrize("incarnation", [2, 3], ids=["running", "restarted"])
+def test_a_twin_gets_no_share_that_the_older_disk_may_hold(incarnation):
     core = with_a_refused_twin()
-    core.engine.receive(core.now, core.context.nodes[0].peer, [Silence()])
-    core.wait(5)
-    assert gets_in(core, "twin", 2)
+    core.engine.gone(core.now, core.context.nodes[0].peer)
+    for seconds in 5, 2 * GRACE_S:
+        core.wait(seconds)
+        assert not gets_in(core, "twin", incarnation)
+    (alarm,) = (it for it in peers.alarms(core.context, []) if it.kind == "node_runs_twice")
+    assert "carousel node destroyed s1" in alarm.message
+    core.command(ChangeNode(node="s1", verb="destroyed"))
+    assert gets_in(core, "twin", incarnation) and shares(core) == [300, 300, 300]

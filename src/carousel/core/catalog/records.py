@@ -323,6 +323,7 @@ class NodeJoined(Record):
     most_bytes: int
     rack: str = ""  # if cluster.toml names one
     takes_outputs: bool = True  # false if its output area has no size
+    twin: tuple[int, str] | None = None  # the incarnation and URL of a newer process with its name
 
 
 class ShareChanged(Record):

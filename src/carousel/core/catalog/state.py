@@ -612,7 +612,7 @@ class Catalog:
             self.site.nodes[-1].share_known = self.site.learned_bytes is None
             self.site.nodes[-1].backup_copy_floor = self.site.backup_files_edition
         node = self.site.nodes[self.node_ids[record.name]]
-        node.incarnation, node.url = record.incarnation, record.url
+        node.incarnation, node.url, node.twin = record.incarnation, record.url, record.twin
         node.most_bytes, node.standing = record.most_bytes, "good"
         node.rack, node.takes_outputs = record.rack, record.takes_outputs
 

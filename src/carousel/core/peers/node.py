@@ -20,16 +20,6 @@ class Wait:
     fence: bool  # it waits for the nodes' deletes to be over, and not for their news
 
 
-@dataclass(slots=True)
-class Twin:
-    """The newer of two processes that run under one name."""
-
-    incarnation: int
-    url: str
-    older_url: str
-    refused_at: float = -math.inf
-
-
 @dataclass(slots=True, eq=False)
 class LiveNode:
     facts: Node
@@ -50,7 +40,7 @@ class LiveNode:
     # been written off.
     fenced: bool = False
     predecessor: int | None = None  # the incarnation that a newer one last took over from
-    twin: Twin | None = None
+    twin_refused_at: float = -math.inf
     waits: dict[int, Wait] = field(default_factory=dict)  # by the token of a barrier that it owes
 
     @property

@@ -12,7 +12,7 @@ from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers import domains, shares
 from carousel.core.peers.barriers import Barriers
-from carousel.core.peers.node import LiveNode, Twin
+from carousel.core.peers.node import LiveNode
 from carousel.core.peers.presence import EXPIRED, Kind, Presence
 from carousel.protocol.listing import staged_in
 from carousel.protocol.room import DiskRoom
@@ -46,26 +46,29 @@ class Roster:
         return self._context.nodes[self._context.catalog.node_ids[name]]
 
     def refuses(self, hello: StorageHello) -> bool:
-        """Twins that took the link from each other would each fill the node's share."""
+        """A node's disk may hold its whole share, so a twin stays out until that is destroyed."""
         if hello.name not in self._context.catalog.node_ids:
             return False
-        node = self.node(hello.name)
-        if node.peer is None or not node.twin or node.twin.incarnation != hello.incarnation:
+        facts = (node := self.node(hello.name)).facts
+        if not facts.twin or facts.standing == "destroyed":
             return False
-        if node.facts.incarnation == hello.incarnation:  # the link is its own
-            return False
-        node.twin.refused_at = self._context.now
-        return True
+        incarnation, url = facts.twin
+        if url != facts.url:
+            refused = hello.url == url
+        else:  # it may have been a restart, and the older hello only late
+            refused = hello.incarnation == incarnation and node.peer is not None
+        if refused:
+            node.twin_refused_at = self._context.now
+        return refused
 
     def hello(self, peer: Peer, hello: StorageHello) -> None:
         context = self._context
         facts = self.node(hello.name).facts if hello.name in context.catalog.node_ids else None
-        if facts and facts.incarnation != hello.incarnation:
-            self._change_hands(self.node(hello.name), hello)
+        twin = self._find_twin(self.node(hello.name), hello) if facts else None
         takes_outputs = hello.output_limit_bytes > 0
         claimed = (hello.incarnation, hello.url, hello.most_bytes, hello.rack, takes_outputs)
         if not facts or facts.standing != "good" or _as_joined(facts) != claimed:
-            context.record(r.NodeJoined(context.now, hello.name, *claimed))
+            context.record(r.NodeJoined(context.now, hello.name, *claimed, twin=twin))
         context.node_at[peer] = node = self.node(hello.name)
         if not node.facts.share_known:
             self._learn_share(node.facts, hello)
@@ -74,19 +77,18 @@ class Roster:
         self.barriers.hello(node, bool(hello.arriving))
         self._changed = True
 
-    def _change_hands(self, node: LiveNode, hello: StorageHello) -> None:
-        """A new incarnation passes for a restart, until the one before it comes back. A twin that
-        was lately refused stays the newer when the other restarts.
-        """
-        twin, lately = node.twin, self._context.now - self._context.durations.storage_grace_s
-        if twin and twin.refused_at > lately and hello.incarnation == twin.incarnation:
-            node.predecessor = node.facts.incarnation
-        elif hello.incarnation == node.predecessor:
-            node.twin = Twin(node.facts.incarnation, node.facts.url, hello.url)
-        else:
-            node.predecessor = node.facts.incarnation
-            if twin and not (twin.refused_at > lately and hello.url == twin.older_url):
-                node.twin = None
+    def _find_twin(self, node: LiveNode, hello: StorageHello) -> tuple[int, str] | None:
+        """A new incarnation passes for a restart, until the one before it comes back."""
+        facts = node.facts
+        if facts.standing == "destroyed":
+            node.predecessor = None
+            return None
+        if hello.incarnation == facts.incarnation:
+            return facts.twin
+        if hello.incarnation == node.predecessor:
+            return facts.incarnation, facts.url
+        node.predecessor = facts.incarnation
+        return None if facts.twin and facts.twin[1] == facts.url else facts.twin
 
     def _learn_share(self, facts: Node, hello: StorageHello) -> None:
         """A backup has the shares of its time, so only what the nodes remember is safe. One with a

@@ -50,14 +50,13 @@ def alarms(context: Context, workers: Iterable[Presence]) -> Iterator[Alarm]:
     for node in context.nodes:
         if alarm := _of_node(context, node, before):
             yield alarm
-        twin = node.twin
-        if twin and twin.refused_at > before and twin.incarnation != node.facts.incarnation:
+        if (facts := node.facts).twin and node.twin_refused_at > before:
             message = (
-                f"storage node {node.facts.name} runs twice. The older process, at "
-                f"{node.facts.url}, is used, and the newer, at {twin.url}, is refused: "
-                "stop one of them"
+                f"storage node {facts.name} runs twice. The older process, at {facts.url}, is "
+                f"used, and the newer, at {facts.twin[1]}, is refused: stop it. To use the newer "
+                f"instead, stop the older and give `carousel node destroyed {facts.name}`"
             )
-            yield Alarm("node_runs_twice", node.facts.name, message, HELPS)
+            yield Alarm("node_runs_twice", facts.name, message, HELPS)
         if node.disk_bytes < (share_bytes := min(node.granted_bytes, node.target_bytes)):
             message = (
                 f"the disk of storage node {node.facts.name} has room to stage "
