@@ -217,7 +217,7 @@ class Scheduler(Observed):
     def workers_to_await(self) -> int:
         """For the next leader: how many may hold attempts, or 0 if that is not known yet."""
         workforce, earlier = self.workforce, self._context.settings.earlier_workers
-        if not self.awaits_workers:
+        if not (self.awaits_workers or workforce.counts_the_absent):
             return workforce.count
         return earlier and workforce.count + max(earlier - workforce.returned, 0)
 

@@ -13,7 +13,7 @@ from carousel.protocol.worker import Result
 from carousel.sim import workers
 from tests.support.expected_failures import known
 from tests.support.productions import Works
-from tests.support.scheduler import Site, each, tidy
+from tests.support.scheduler import FOR_GOOD, Site, each, tidy
 
 OUTPUT_BYTES = 1 + ROW_BYTES
 
@@ -59,7 +59,7 @@ def test_intermediate_outputs_that_no_step_reads_leave_room_for_other_groups(mon
         site.submit(f"skim{number}", each([0]), group="students", intermediate=not number % every)
         site.wait(500)
     assert 20 < sum(row.committed for row in site.status().campaigns) < 34
-    assert "outputs that wait for steps" in site.status("skim48").why.message
+    assert "room is left for other groups" in site.status("skim48").why.message
 
 
 UNDECIDED = known("the stopped campaign keeps its claims, which fill the buffer")
@@ -150,3 +150,14 @@ def test_those_that_a_cancelled_step_leaves_stop_the_group_until_another_reads_t
     assert site.status("reco").committed == made
     site.step("again", "reco")
     site.finish("reco", "again")
+
+
+@known("outputs that wait for a live step do not count, even if that never reads them")
+def test_a_failing_step_does_not_let_a_group_pass_its_limit():
+    site = Works(40)
+    site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))
+    site.head("reco", group="students", intermediate=True)
+    site.step("merge", "reco", fails=dict.fromkeys(range(40), FOR_GOOD))
+    site.wait(5_000)
+    site.tell("merge", "cancel")
+    assert site.status("reco").committed <= 6

@@ -64,8 +64,21 @@ def test_a_campaign_that_ends_with_abandoned_tasks_gives_up_its_turn(site, given
     site.finish()
 
 
-def test_a_campaign_counts_again_once_abandoned_tasks_are_retried(site):
+@pytest.mark.parametrize("fail_over", [False, True])
+def test_an_ended_campaign_waits_its_turn_when_it_is_retried_and_then_counts_again(site, fail_over):
     site.tell("ann1", "abandon", [0, 1, 2])
-    site.tell("ann1", "retry", [0])
-    site.tell("ann2", "cancel")
+    assert "queued" in site.tell("ann1", "retry", [0]).message
+    if fail_over:
+        site.fail_over()
+    assert active(site) == ["ann2", "bob1"]
+    for name in "ann3", "ann4", "ann2":
+        site.tell(name, "cancel")
+    site.submit_as("bob", "bob2", each(range(3)))
     assert active(site) == ["ann1", "bob1"]
+    site.finish()
+
+
+def test_status_may_come_between_an_assign_and_the_next_step(site):
+    site.engine.command(site.now, 0, SetOwner(campaign="ann4", owner=None))
+    assert site.status("ann4").state == "queued"
+    assert "ann4" in active(site)

@@ -1,6 +1,7 @@
 """A new leader holds back staged tasks until the workers that may be running them have come."""
 
 from dataclasses import replace
+from random import Random
 
 import pytest
 
@@ -140,3 +141,34 @@ def test_max_running_counts_the_attempts_of_workers_that_are_not_back(late_s):
     assert len(site.runs) == 2
     site.command(Amend(campaign="few", settings=SettingsChange(max_running=3)))
     site.until(lambda: len(site.runs) == 3, within_s=1)
+
+
+class Counting(Site):
+    """Checks each start against what runs on all workers, also on those that have no link."""
+
+    def started(self, run):
+        others = [it for worker in self.nodes.workers for it in worker.running.values()]
+        tasks = [it.attempt.task for it in others if it.script is run.script and it is not run]
+        assert run.attempt.task not in tasks if run.script.name == "lent" else len(tasks) < 3
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_both_hold_through_any_failovers_if_each_worker_is_back_within_the_grace(seed):
+    draw, site = (
+        Random(seed),
+        Counting(tidy(200), pools={"grid": (3, 4), lease_pool("lent"): (2, 9)}),
+    )
+    site.submit("few", each(range(200)), 40, max_running=3)
+    site.submit("lent", each(range(200)), 60, command=[EXTERNAL])
+    for _ in range(20):
+        site.wait(draw.uniform(1, 60))
+        for worker in (late := draw.sample(site.nodes.workers, draw.randrange(3))):
+            worker.alive = False
+        for _ in range(draw.choice([1, 2])):
+            known = draw.random() < 0.8
+            site.fail_over(1, site.engine.scheduler.workers_to_await() * known)
+            site.wait(draw.uniform(0, 6))
+        for worker in late:
+            worker.alive = True
+        site.dial()
+    site.finish()

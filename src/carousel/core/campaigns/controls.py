@@ -106,6 +106,8 @@ class Controls:
                     f"{waiting:,} must wait for room in the buffer, and are deferred until then"
                 )
                 return replace(outcome, message=message)
+            if len(tasks) and campaign.facts.phase == Phase.QUEUED:
+                return replace(outcome, message=f"{outcome.message}; it is queued, with no claims")
             return outcome
 
         def decided() -> None:

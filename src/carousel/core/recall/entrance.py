@@ -90,12 +90,10 @@ class Entrance:
             self._consider_steps(queue)
             turned = queue.live and self._needs_room(queue) == (queue.id in self._idle)
             turned &= queue.id in self._queues.on_tape
-            if turned or self.turnstile.holds(queue) or self._unbooked.line_of(queue):
-                self.consider(queue)
-            elif queue.id in self._queues.on_tape:
+            if (was_held := self.turnstile.holds(queue)) or queue.id in self._queues.on_tape:
                 self.turnstile.review(queue)
-                if self.turnstile.holds(queue):
-                    self.consider(queue)
+            if turned or was_held or self.turnstile.holds(queue) or self._unbooked.line_of(queue):
+                self.consider(queue)
 
     def _needs_room(self, queue: TaskQueue) -> bool:
         """Say whether the campaign has claims, waits for some, or will get more unasked."""

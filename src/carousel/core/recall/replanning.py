@@ -152,6 +152,9 @@ class Replanner:
         like a new campaign. Until then they are deferred.
         """
         context, state = self._context, queue.campaign.state[tasks]
+        revives = len(tasks) and queue.campaign.ended and queue.campaign.active
+        if revives and self.entrance.turnstile.is_full_for(queue):
+            context.set_phase(queue.id, Phase.QUEUED)
         waits = (state > LAST_CLAIMING) & (queue.campaign.active and not queue.single)
         if not waits.all():
             context.set_tasks(

@@ -31,6 +31,14 @@ class Turnstile:
     def holds(self, queue: TaskQueue) -> bool:
         return queue.id in self._outside
 
+    def is_full_for(self, queue: TaskQueue) -> bool:
+        """Say whether a campaign that has ended would have to wait its turn to begin again."""
+        member = self._member(queue)
+        group = member and self._catalog.site.groups.by_name.get(member[0])
+        if not group or group.campaigns is None:
+            return False
+        return self._counts[group.name] >= group.campaigns or bool(self._lines.get(group.name))
+
     def review(self, queue: TaskQueue) -> None:
         """Call this when a campaign may have changed its phase or group, ended, or begun again."""
         for step in queue.campaign.readers:

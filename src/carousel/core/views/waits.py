@@ -4,7 +4,7 @@ from itertools import islice
 
 import numpy as np
 
-from carousel.core.catalog.claims import passes_through
+from carousel.core.catalog.claims import will_pass
 from carousel.core.context import Context
 from carousel.core.forecast.requests import tape_s
 from carousel.core.outputs.deletion import ways_to_room
@@ -47,7 +47,7 @@ def for_its_group(context: Context, of: Observed, queue: TaskQueue) -> Why:
     kept_bytes, most_bytes = of.group_room.kept_by_group()[name], of.group_room.limits_bytes()[name]
     who = f"the group {name} keeps" if name else "the campaigns with no group keep"
     commands = ways_to_room(of.group_room.largest(name))
-    if passes_through(queue.campaign.root):
+    if will_pass(queue.campaign.root):
         message = (
             f"{who} {size(of.group_room.passing[name])} of outputs that wait for steps, so it "
             "starts only once some have been read or deleted"

@@ -1,0 +1,15 @@
+# A cancelled step lifted a group's `--outputs`
+
+Found by a model tester, on real processes, with the script `hunches/cancelled-step-lifts-group-outputs.py`.
+
+**How it showed.** With `drop`, a dead destination and one cancelled step, a group kept 600 kB against a limit of 50 kB.
+
+**Cause.** Outputs were left out of the limit if their campaign was intermediate, or had `drop` and any reader at all.
+
+**Fix.** `claims.will_pass` also asks for a step that lets them go and has yet to end. A sample, another owner's onlooking step, or a cancelled one does not count.
+
+**Test.** `tests/core/outputs/test_group_room.py`, `test_outputs_that_no_step_will_remove_count_towards_the_limit`.
+
+**What failed, and wrong guesses.** Changing `passes_through` itself would also have ended the pacing of an intermediate campaign whose step is yet to be submitted.
+
+**Cost.** An intermediate campaign with no step stops at its group's limit, until the step is submitted.
