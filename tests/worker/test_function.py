@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import subprocess
 import sys
 import textwrap
 
@@ -155,3 +156,47 @@ async def test_a_process_that_holds_more_than_its_tasks_declare_gets_no_other(ca
 def test_a_misspelt_function_is_refused(text):
     with pytest.raises(BadInput, match="reco:run"):
         template.check([FUNCTION, text], [])
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "it = type('Writer', (), {'__del__': staticmethod(save)})(); it.cycle = it",
+        "kept.append(type('Writer', (), {'__del__': staticmethod(save)})())",
+        "import weakref; weakref.finalize(run, save)",
+        "import logging.handlers; file = logging.FileHandler(task.output / 'x', delay=True)\n"
+        "logging.root.addHandler(logging.handlers.MemoryHandler(9, target=file))\n"
+        "logging.warning('all')",
+    ],
+)
+async def test_what_a_scripts_exit_would_write_is_in_the_calls_own_output(call, code):
+    save = "import functools; (y := task.output / 'y').write_text('all\\n')\n"
+    save += "save = functools.partial(os.rename, str(y), str(task.output / 'x'))\n"
+    assert (await call(save + code))["x"] == b"all\n"
+
+
+async def test_a_default_of_the_import_does_not_outrank_a_tasks_variable(call, tmp_path):
+    text = "from reco import *\nos.environ.setdefault('CAROUSEL_TASK', 'by hand')"
+    (tmp_path / "handy.py").write_text(text)
+    code = "(task.output / 'x').write_text(os.environ['CAROUSEL_TASK'])"
+    assert [(await call(code, function="handy:run", name=x))["x"] for x in "ab"] == [b"a", b"b"]
+
+
+def host(folder, code):
+    program = f"import os\nfrom carousel.worker.function_host import *\n{code}"
+    return subprocess.check_output([sys.executable, "-P", "-c", program], cwd=folder, text=True)
+
+
+def test_an_open_output_is_noticed_where_its_path_has_a_link(tmp_path):
+    (tmp_path / "real/work").mkdir(parents=True)
+    (tmp_path / "link").symlink_to("real")
+    code = f"it = Process('/home'); it.note_import(); it.enter('{tmp_path}/link/work', {{}}, [])\n"
+    code += "print(it.leave()); out = open('../x', 'w'); print(it.leave())"
+    assert host(tmp_path, code).split() == ["True", "False"]
+
+
+@pytest.mark.parametrize("name", ["struct", "time"])
+def test_a_sent_module_may_have_the_name_of_a_standard_one(tmp_path, name):
+    (tmp_path / f"{name}.py").write_text("run = 'sent'")
+    code = f"os.environ['CAROUSEL_SENT'] = os.getcwd(); print(load('{name}').run)"
+    assert host(tmp_path, code) == "sent\n"

@@ -13,13 +13,14 @@ import contextlib
 import ctypes
 import functools
 import gc
-import importlib
+import importlib.machinery
 import json
 import os
 import resource
 import struct
 import sys
 import threading
+import types
 import weakref
 from pathlib import Path
 
@@ -57,6 +58,8 @@ class Process:
         self._c_environ = ctypes.POINTER(ctypes.c_char_p).in_dll(self._libc, "environ")
         self._environ: dict[bytes, bytes] = vars(os.environ)["_data"]  # quick to compare
         self._has_exit_work = False
+        self._given: dict[str, str] = {}  # the variables of the latest call
+        self._modules = 0  # how many there were at the last `_set_aside_imports`
         weakref.finalize(self, int)  # the first of these registers an exit function for all
         self._register, atexit.register = atexit.register, self._note_exit_work  # type: ignore[assignment]
 
@@ -64,20 +67,36 @@ class Process:
         self._imported_env = dict(os.environ)
         # A script's exit waits for any other thread, which may have been handed some work.
         self._threads = {threading.main_thread(), *(x for x in threading.enumerate() if x.daemon)}
+        gc.collect()
+        self._set_aside_imports()
 
     def enter(self, cwd: str, env: dict[str, str], inputs: list[str]) -> None:
-        """Set up a call. A variable that the import or a wrapper has set keeps its value."""
+        """Set up a call. What the import or a wrapper has set stays, but for `CAROUSEL_*`."""
         os.chdir(cwd)
+        for name in self._given.keys() - env.keys():
+            del os.environ[name]
+            if name in self._imported_env:
+                os.environ[name] = self._imported_env[name]
+        self._given = env
         for name, value in env.items():
-            if self._imported_env.get(name, self._home) == self._home:
+            is_free = self._imported_env.get(name, self._home) == self._home
+            if is_free or name.startswith("CAROUSEL_"):
                 os.environ[name] = value
         if "tempfile" in sys.modules:  # it remembers the folder of an earlier task
             sys.modules["tempfile"].tempdir = None  # type: ignore[attr-defined]
-        self._folder, self._env = os.path.dirname(cwd) + "/", self._environ.copy()
+        # Linux names an open file by its real path, which may differ in a container.
+        self._folder, self._env = os.path.dirname(os.getcwd()) + "/", self._environ.copy()
         self._inputs, self._settings_before = inputs, self._settings()
 
     def leave(self) -> bool:
         """Finish a call, and return whether the process is fit for another."""
+        gc.collect()  # a finalizer may still write
+        if _has_finalizers():
+            return False
+        self._set_aside_imports()
+        for reference in getattr(sys.modules.get("logging"), "_handlerList", [])[::-1]:
+            with contextlib.suppress(AttributeError, OSError, ValueError):  # it is gone, or closed
+                reference().flush()
         for stream in filter(None, {sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__}):
             if getattr(stream, "closed", False):
                 return False
@@ -88,13 +107,19 @@ class Process:
             return False
         if self._has_exit_work or not self._threads.issuperset(threading.enumerate()):
             return False
-        if self._has_open_file() and (not gc.collect() or self._has_open_file()):
+        if self._has_open_file():
             return False
         if self._environ != self._env:
             for name in self._environ.keys() - self._env.keys():
                 del os.environb[name]
             os.environb.update(self._env.items() - self._environ.items())
         return self._settings() == self._settings_before
+
+    def _set_aside_imports(self) -> None:
+        """Keep later collections short: they leave out all that exists once modules have loaded."""
+        if len(sys.modules) != self._modules:
+            self._modules = len(sys.modules)
+            gc.freeze()
 
     def _settings(self) -> list[object]:
         os.umask(umask := os.umask(0o077))
@@ -117,12 +142,34 @@ class Process:
         return False
 
     def _note_exit_work(self, *arguments: object, **more: object) -> object:
-        """Stands in for `atexit.register`. What a module registers as it loads is for no task."""
-        frame = sys._getframe()
+        """Replaces `atexit.register`. What a library registers as it loads is for no task."""
+        frame = sys._getframe(1)
+        self._has_exit_work |= bool(self._given) and frame.f_code.co_filename.startswith(self._home)
         while frame.f_back and frame.f_globals.get("__name__") != "importlib._bootstrap":
             frame = frame.f_back
         self._has_exit_work |= not frame.f_back
         return self._register(*arguments, **more)  # type: ignore[arg-type]
+
+
+def _has_finalizers() -> bool:
+    """Whether a call has left an object for which a script's exit would run Python code."""
+    left = gc.get_objects()
+    kinds = {id(kind): kind for kind in map(type, left)}  # a class need not be hashable
+    ends = (vars(base).get("__del__") for kind in kinds.values() for base in kind.__mro__)
+    return any(end and not isinstance(end, types.WrapperDescriptorType) for end in ends) or any(
+        type(each) is weakref.finalize and each.atexit for each in left
+    )
+
+
+def load(module: str) -> types.ModuleType:
+    """Import a module. A sent one whose name this process has in use goes into a package."""
+    top, sent = module.partition(".")[0], os.environ.get("CAROUSEL_SENT")
+    if sent and (top in sys.modules or top in sys.builtin_module_names):
+        found = importlib.machinery.PathFinder.find_spec(top, [sent])
+        if found and found.origin:
+            package = sys.modules["carousel_sent"] = types.ModuleType("carousel_sent")
+            package.__path__, module = [sent], f"carousel_sent.{module}"
+    return importlib.import_module(module)
 
 
 def usage() -> tuple[int, int, float]:
@@ -143,7 +190,7 @@ def main() -> None:
     sys.path[:] = filter(None, [os.environ.get("CAROUSEL_SENT"), *sys.path])
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
     process = Process(sys.argv.pop())
-    function = functools.reduce(getattr, name.split("."), importlib.import_module(module))
+    function = functools.reduce(getattr, name.split("."), load(module))
     process.note_import()
     pid, most_bytes = os.getpid(), 0
     sizes, written_bytes = os.open("/proc/self/statm", os.O_RDONLY), usage()[0]
@@ -174,4 +221,7 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    try:
+        main()
+    finally:
+        gc.unfreeze()  # so that the exit finalizes all that a script's would
