@@ -1,5 +1,6 @@
 """Another engine takes a campaign's tasks from a live cluster."""
 
+import errno
 import gzip
 import json
 import subprocess
@@ -14,6 +15,7 @@ from carousel.client import Client
 from carousel.errors import BadInput, Forbidden
 from carousel.protocol.api import InventoryQuery
 from carousel.site import init
+from carousel.worker import writeback
 from tests.support.batch_systems import installed, until
 from tests.support.clusters import Shell
 
@@ -61,6 +63,19 @@ def take(leases, count):
     while len(taken) < count:
         taken += leases.take(count - len(taken))
     return taken
+
+
+@pytest.mark.parametrize("call", ["flush", "check"])
+def test_a_lease_whose_disk_has_lost_a_write_is_lent_again(carousel, monkeypatch, call):
+    def refuse_once(path):
+        monkeypatch.undo()
+        raise OSError(errno.EIO, "Input/output error")
+
+    submit(carousel, f"lost-{call}", "retries = 0", 'files = "*0.gz"')
+    monkeypatch.setattr(writeback, call, refuse_once)
+    leases = carousel.engine.leases(f"lost-{call}")
+    assert [lease.commit(turn) for turn, lease in enumerate(leases)] == [False, True]
+    assert outputs(carousel, f"lost-{call}") == {"0": "1"}
 
 
 def test_leases_hold_no_slot_and_go_through_a_failover_a_step_a_redo_and_delivery(carousel):

@@ -28,7 +28,7 @@ from carousel.protocol.template import Template
 from carousel.protocol.worker import lease_pool
 from carousel.storage.client import StorageClient
 from carousel.waits import first, in_thread
-from carousel.worker import pilot
+from carousel.worker import pilot, writeback
 from carousel.worker.collect import collect
 from carousel.worker.inputs import fetch_each
 from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
@@ -109,10 +109,18 @@ class Lease:
         except TimeoutError:
             raise NoResult("failed", "time limit", "the lease lapsed", exceeded="time") from None
         try:
-            return await in_thread(self._add_receipt)
+            return await in_thread(self._checked_names)
         except NoResult as fault:
             self._fault = fault
             raise
+
+    def _checked_names(self) -> list[str]:
+        """Raises OSError if the disk has lost a write to an input or to the output."""
+        for path in self.inputs:
+            writeback.check(path)
+        for name in (names := self._add_receipt()):
+            writeback.flush(str(self.output / name))
+        return names
 
     def _add_receipt(self) -> list[str]:
         names = sorted(collect(self.output, [], ""))
