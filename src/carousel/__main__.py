@@ -3,10 +3,12 @@
 import atexit
 import gc
 import os
+import resource
 import signal
 import sys
 
 ALLOCATIONS_PER_COLLECTION = 20_000
+M_ARENA_MAX, ARENAS_UNDER_A_LIMIT = -8, 2  # for `mallopt`
 
 
 def main() -> None:
@@ -22,6 +24,11 @@ def main() -> None:
     # Outputs' names are UTF-8, whatever the locale of the node that reads or delivers them.
     if sys.argv[1:2] in (["storage"], ["worker"]) and sys.getfilesystemencoding() != "utf-8":
         os.execv(sys.executable, [sys.executable, "-X", "utf8", *sys.orig_argv[1:]])
+    # Polars starts several threads for each core, and glibc reserves 64 MB of addresses for each.
+    if resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY:
+        import ctypes
+
+        ctypes.CDLL(None).mallopt(M_ARENA_MAX, ARENAS_UNDER_A_LIMIT)
     from carousel.cli import main as cli
 
     cli.main()

@@ -1,6 +1,8 @@
 """A program that makes a client for each call."""
 
 import multiprocessing
+import subprocess
+import sys
 import threading
 
 import pytest
@@ -92,3 +94,26 @@ async def test_an_answer_from_the_remembered_leader_makes_the_next_outage_worth_
         client.begin_anew()
         assert await client._transport.with_leader(answer) == "the leader"
         assert client._transport.has_answered
+
+
+INTERRUPTED = """
+import asyncio, signal, sys, threading
+from carousel.client import Client
+signal.signal(signal.SIGINT, signal.default_int_handler)
+import polars
+
+async def press():
+    while True:
+        await asyncio.sleep(0.5)
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+try:
+    Client(sys.argv[1])._run(press())
+except KeyboardInterrupt:
+    print("interrupted", flush=True)
+"""
+
+
+def test_ctrl_c_ends_a_call_once_polars_is_imported(site):
+    program = [sys.executable, "-c", INTERRUPTED, site.folder]
+    ended = subprocess.run(program, capture_output=True, timeout=PATIENCE_S, check=False)
+    assert ended.stdout == b"interrupted\n"

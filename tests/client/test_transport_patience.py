@@ -8,7 +8,8 @@ import pytest
 from aiohttp import web
 
 from carousel.client import transport
-from carousel.errors import Unavailable
+from carousel.client.waiting import Wait
+from carousel.errors import TooFast, Unavailable
 from carousel.net import http, wire
 from carousel.protocol.relay import Coordinators
 
@@ -54,3 +55,23 @@ async def impatient(site):
         yield way
     finally:
         await way.close()
+
+
+async def test_too_fast_starts_no_search_and_ends_no_wait(site, monkeypatch):
+    async def find(_):
+        calls.append("search")
+        return "c1"
+
+    async def attempt(url):
+        calls.append("poll")
+        if calls.count("poll") < 4:
+            raise TooFast("slow down")
+        return []
+
+    calls = []
+    monkeypatch.setattr(transport, "WATCH_S", 600)
+    monkeypatch.setattr(transport.Transport, "_find_leader", find)
+    async with impatient(site) as way:
+        asks = [lambda _: way.with_leader(attempt)] * 2
+        await Wait(*asks, way.never_up, lambda _: None, 0).until_settled(["reco"])
+    assert calls == ["search", *["poll"] * 4]

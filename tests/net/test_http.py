@@ -1,6 +1,7 @@
 """Tokens, roles, limits and TLS, on a small server of the same make as the real ones."""
 
 import asyncio
+import socket
 from contextlib import asynccontextmanager
 
 import aiohttp
@@ -9,7 +10,7 @@ from aiohttp import web
 
 from carousel import errors
 from carousel.config import Listener
-from carousel.net import http, ports, security
+from carousel.net import acks, http, ports, security
 from tests.support.sites import make_site
 
 
@@ -34,7 +35,7 @@ async def server(site):
     def roles_for(request):
         return http.PUBLIC if request.path == "/open" else ("operator", "viewer")
 
-    app = http.application(site, roles_for)
+    app = http.application(site, roles_for, lambda _, token: security.Identity("viewer", token))
     app.add_routes([web.route("*", path, echo) for path in ("/", "/open")])
     app.add_routes(
         [web.get("/refuse", refuse), web.get("/half", break_off), web.get("/rows", rows)]
@@ -146,3 +147,23 @@ async def test_a_line_that_cannot_be_parsed_is_neither_logged_nor_quoted(site, c
         writer.close()
     assert " 400 " in answer and '"bad_input"' in answer
     assert token[:16] not in answer + caplog.text + str([vars(it) for it in caplog.records])
+
+
+async def test_each_named_token_has_a_rate_of_its_own(site, monkeypatch):
+    async def status(person):
+        headers = {"Authorization": f"Bearer {security.PERSONAL_PREFIX}{person}"}
+        async with session.get(url, headers=headers) as answer:
+            return answer.status
+
+    monkeypatch.setattr(http, "VIEWER_REQUESTS_PER_S", 1 / 1024)
+    monkeypatch.setattr(http, "BURST_S", 1024)
+    async with server(site) as url, http.session(site, "viewer") as session:
+        assert [await status(x) for x in ("ann", "ann", "bob")] == [200, 429, 200]
+
+
+def test_the_kernel_gives_up_a_connection_that_died_in_silence_within_a_minute():
+    with acks.make_socket((socket.AF_INET, socket.SOCK_STREAM, 0)) as made:
+        options = socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL, socket.TCP_KEEPCNT
+        idle_s, apart_s, probes = (made.getsockopt(socket.IPPROTO_TCP, x) for x in options)
+        assert made.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+        assert idle_s + apart_s * probes < 60

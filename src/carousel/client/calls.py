@@ -24,6 +24,7 @@ import msgspec
 
 from carousel import files, waits
 from carousel.client import answers, reasons, sending, tokens
+from carousel.client.forks import uses_polars
 from carousel.client.reach import Reach
 from carousel.client.transport import Transport, copies
 from carousel.client.waiting import Wait
@@ -259,6 +260,7 @@ class AsyncClient:
         request = api.InventoryRequest(upload="", unchanged=unchanged)
         return await self._offer_inventory(inventory, paths, request, library, second_copies)
 
+    @uses_polars
     async def scan_inventory(
         self,
         url: Path | str,
@@ -317,6 +319,7 @@ class AsyncClient:
         """What is on tape, by default a row a dataset. `save_inventory` needs less memory."""
         return await self._table(_inventory_path(query))
 
+    @uses_polars
     async def save_inventory(
         self, path: Path | str, query: api.InventoryQuery | None = None
     ) -> int:
@@ -340,6 +343,7 @@ class AsyncClient:
                 "the new cluster.toml, and restart them in turn"
             )
 
+    @uses_polars
     async def _offer_inventory(
         self,
         inventory: "Path | str | pa.Table",
@@ -370,6 +374,7 @@ class AsyncClient:
                 raise locate(inventory, paths, refusal) from None
             raise
 
+    @uses_polars
     async def submit(
         self,
         campaign: "Source",
@@ -391,6 +396,7 @@ class AsyncClient:
             draft.spec = submission.as_sample(draft.spec, taken, sample)
         return (await self._submit([draft], skip_unknown, sample))[0]
 
+    @uses_polars
     async def submit_together(
         self,
         campaigns: "Iterable[Source]",
@@ -480,6 +486,7 @@ class AsyncClient:
         """A row for each task, or for a `part` of them. `save_manifest` needs far less memory."""
         return await self._table(_manifest_path(campaign, inputs, part))
 
+    @uses_polars
     async def save_manifest(self, campaign: str, path: Path | str) -> None:
         """As Parquet or CSV, by the path's suffix."""
         from carousel.client import exports
@@ -504,6 +511,7 @@ class AsyncClient:
                 since = page.cursor
         return since
 
+    @uses_polars
     async def save_remainder(self, campaign: str, path: Path | str) -> int:
         """Write the tasks that have no output as a task table, and count them. For a step, they are
         the tasks on tape whose outputs have not got through it.

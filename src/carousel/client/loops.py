@@ -6,6 +6,7 @@ for each call.
 
 import asyncio
 import atexit
+import concurrent.futures
 import math
 import os
 import threading
@@ -23,6 +24,7 @@ from carousel.net import security
 T = TypeVar("T")
 
 KEPT_S = 1
+SIGNALS_S = 0.1  # a caller that waits looks for signals so often
 
 _idle: dict[tuple[int, str, float], list["Loop"]] = {}  # by process, folder and patience
 _left_at = -math.inf  # when this process last closed a client
@@ -80,6 +82,9 @@ class Loop:
         self._calls.add(call)
         future = asyncio.run_coroutine_threadsafe(call, self._loop)
         try:
+            # Polars has the kernel resume a wait with no end after Ctrl-C, unseen by Python.
+            while not future.done():
+                concurrent.futures.wait([future], SIGNALS_S)
             return future.result()
         finally:
             if not future.cancel():  # after Ctrl-C

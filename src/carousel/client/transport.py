@@ -14,6 +14,7 @@ from typing import Any, NamedTuple, TypeVar
 import aiohttp
 import msgspec
 
+from carousel.backoff import Backoff
 from carousel.config import Site
 from carousel.errors import CarouselError, TooFast, Unavailable
 from carousel.net import http, wire
@@ -35,6 +36,7 @@ WATCH_S = 1.0
 QUIET_S = 5  # a failover is over sooner, and not worth a word
 MAX_OUTAGES = 5  # in one call, each with all its patience: the call itself may be what fails
 RETRY_S = 0.2
+SLOWING = Backoff(RETRY_S, 3)  # the pauses after one `TooFast` and the next
 DETOUR_AFTER_S = 1.5  # past TCP's second try at a connection
 DETOUR_KEPT_S = 10
 LEADER_KEPT_S = 60  # a search tells where the coordinators are now, which a stream does not
@@ -69,7 +71,7 @@ class Transport:
     def __init__(self, site: Site, role: Credential, patience_s: float) -> None:
         self._session = http.session(site, role)
         self._site = site
-        self._patience_s = patience_s
+        self.patience_s = patience_s
         self._leader: str | None = None
         self._leader_until = math.inf  # a detour is given up now and then, for the direct way
         self.has_answered = False
@@ -90,7 +92,7 @@ class Transport:
 
     async def with_leader(self, attempt: Attempt[T]) -> T:
         """Try again through a failover, until there has been no leader for `patience_s`."""
-        since, warned, outages = None, False, 0
+        since, warned, outages, slowed_s = None, False, 0, SLOWING.first_s
         guess, self._guess = self._guess, None
         if guess:
             with suppress(Unavailable, TooFast):
@@ -110,19 +112,22 @@ class Transport:
                 result, self.has_answered = await self._watched(attempt, url), True
                 return result
             except (Unavailable, TooFast) as error:
-                self._leader = None
+                if isinstance(error, TooFast):  # a search would only add to the requests
+                    pause_s, slowed_s = slowed_s, SLOWING.following(slowed_s)
+                else:
+                    pause_s, self._leader = RETRY_S, None
                 # A leader had it for a while, so this is another outage.
                 if since is None or (
                     time.monotonic() > sent_at + QUIET_S and outages < MAX_OUTAGES
                 ):
                     since, outages = time.monotonic(), outages + 1
                 waited_s = time.monotonic() - since
-                if self.never_up(error) or waited_s >= self._patience_s:
+                if self.never_up(error) or waited_s >= self.patience_s:
                     raise
                 if waited_s > QUIET_S and not warned:
                     warned = True
-                    log.warning("Trying for up to %g s, since %s", self._patience_s, error)
-            await asyncio.sleep(jittered(RETRY_S))
+                    log.warning("Trying for up to %g s, since %s", self.patience_s, error)
+            await asyncio.sleep(jittered(pause_s))
 
     async def request(
         self,
@@ -238,9 +243,11 @@ class Transport:
                 if await first(self._still_leads(url), self._find_other(url)) != url:
                     return Unavailable(f"{url} no longer leads")
                 seen_at = time.monotonic()
+            except TooFast:  # which says nothing of who leads
+                await asyncio.sleep(SLOWING.last_s)
             except CarouselError as error:
                 stood_down = isinstance(error, _NoLeader) and url in error.answering
-                if stood_down or time.monotonic() - seen_at > self._patience_s:
+                if stood_down or time.monotonic() - seen_at > self.patience_s:
                     return error
 
 

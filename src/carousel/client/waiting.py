@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 
 from carousel.backoff import Backoff
-from carousel.errors import NotFound, Unavailable
+from carousel.errors import NotFound, TooFast, Unavailable
 from carousel.protocol.status import PAGE_CAMPAIGNS, CampaignQuery, CampaignStatus
 
 POLLS = Backoff(0.1, 1.0, factor=1.02)
@@ -77,6 +77,8 @@ class Wait:
                 if self.never_up(outage):
                     raise
                 self.watch(outage)
+            except TooFast as refusal:
+                self.watch(Unavailable(str(refusal)))
             await asyncio.sleep(POLLS.last_s)
 
     def _settled(self, campaign: CampaignStatus) -> bool:

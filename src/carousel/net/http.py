@@ -5,6 +5,7 @@ import errno
 import logging
 import socket
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from contextlib import asynccontextmanager
 from functools import partial
@@ -204,7 +205,8 @@ def application(
     and the caller in `request[IDENTITY]`. `person` says who holds a named token, or raises.
     """
     known = renewal.Roles(site)
-    viewers = RateLimit("viewers' requests", VIEWER_REQUESTS_PER_S)
+    rate = partial(RateLimit, "requests with this token", VIEWER_REQUESTS_PER_S)
+    rates = defaultdict[str | None, RateLimit](rate)  # by named token, or None for the viewer's
     version = str(protocol.VERSION)
 
     def admit(request: web.Request) -> None:
@@ -227,7 +229,7 @@ def application(
                 f"the server speaks protocol {version} and the caller {theirs}: upgrade the older"
             )
         if role == "viewer":
-            viewers.take()
+            rates[identity.person].take()
         request[ROLE], request[IDENTITY] = role, identity
 
     @web.middleware
