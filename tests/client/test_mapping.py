@@ -2,6 +2,8 @@
 
 import contextlib
 import datetime as dt
+import enum
+import functools
 import multiprocessing
 import os
 import signal
@@ -13,9 +15,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from carousel.client import Client, mapped_task
+from carousel.client import Client, mapped_task, mapping
 from carousel.errors import BadInput, Incomplete
 from tests.support.clusters import Shell, write_files
+from tests.support.sites import PATIENCE_S
 
 FILES = 12
 
@@ -148,3 +151,110 @@ def test_cpu_time_counts_a_child_that_nobody_waits_for(client):
     job = client.map(burn, datasets="raw", files_per_task=FILES)
     job.results()
     assert min(client.manifest(job.name)["cpu_seconds"].to_pylist()) >= 2
+
+
+def test_no_task_finds_what_an_earlier_one_has_put_on_a_class(client):
+    class Tally:
+        pass
+
+    def add(path):
+        Tally.files = getattr(Tally, "files", 0) + 1
+        return Tally.files
+
+    assert client.map(add, datasets="raw").results() == [1] * FILES
+
+
+def test_results_leave_the_callers_classes_alone_and_bring_their_own(client):
+    class Side(enum.Enum):
+        LEFT = 1
+
+        def cut(self):
+            return cut
+
+    class Hits:
+        def cut(self):
+            return cut
+
+    def make(path):
+        class Own(Hits):
+            side = Side.LEFT
+
+        return Hits().cut(), Side.LEFT.cut(), Own()
+
+    for cut in (50, 200):
+        ((*cuts, own),) = client.map(make, files="*000.dat").results()
+        assert cuts == [cut, cut] and isinstance(own, Hits) and own.side is Side.LEFT
+
+
+def test_a_helper_with_a_cache_is_sent(client):
+    @functools.cache
+    def factorial(n):
+        return n * factorial(n - 1) if n else 1
+
+    assert client.map(lambda _: factorial(5), files="*000.dat", retries=0).results() == [120]
+
+
+def test_results_are_in_the_order_of_a_list_of_files(client):
+    names = [name for name, _ in client.map(str, datasets="raw").items()]
+    files = [names[n] for n in (5, 0, 9, 2)]
+    assert client.map(lambda path: path.name, files=files).results() == [
+        Path(x).name for x in files
+    ]
+    with pytest.raises(BadInput, match="2 times"):
+        client.map(str, files=files * 2)
+
+
+def test_partial_results_leave_out_none_that_exists(client, monkeypatch):
+    def fetch_all_but_one(name, folder, path):
+        fetched = Client.fetch(client, name, folder, path)
+        next(Path(folder).glob("*.pickle")).unlink()
+        fetched.failed, fetched.problems = 1, ["No space left on device"]
+        return fetched
+
+    job = client.map(str, datasets="raw")
+    monkeypatch.setattr(client, "fetch", fetch_all_but_one)
+    with pytest.raises(Incomplete, match="lacks 1 result: No space"):
+        job.results(partial=True)
+
+
+def test_a_map_waits_for_a_probe_that_is_running(client, monkeypatch, tmp_path):
+    def number(path, n):
+        if n != "39":
+            raise ValueError("truncated file")
+        while not (tmp_path / "go").exists():
+            time.sleep(0.05)
+        return n
+
+    def wait(*args, **kwargs):
+        """The one sound task ends only once a wait has given up on it."""
+        rows = Client.wait(client, *args, **kwargs)
+        if len(waits) > 1:
+            (tmp_path / "go").touch()
+        waits.append(rows[0].why.limit)
+        return rows
+
+    ((name, _),), waits = client.map(str, files="*000.dat").items(), []
+    Path("run.csv").write_text(
+        "task,file,n\n" + "".join(f"{n},{name},{n}\n" for n in range(25, 40))
+    )
+    monkeypatch.setattr(mapping, "PATIENCE_S", 0.2)
+    monkeypatch.setattr(client, "wait", wait)
+    job = client.map(number, tasks="run.csv", columns=["n"], retries=0)
+    assert job.results(partial=True) == ["39"] and waits[:2] == ["breaker"] * 2
+    job.cancel()
+
+
+def test_a_forked_process_submits_though_its_parent_has(client):
+    def submit():
+        with Client("ann") as own:
+            job = own.map(lambda _: 7, files="*000.dat")
+            assert job.results() == [7]
+            own.save_manifest(job.name, "forked.csv")
+            with pytest.raises(BadInput, match="'absent' is not in the inventory"):
+                own.map(str, datasets="absent")
+
+    client.map(str, files="*000.dat").results()
+    (child := multiprocessing.get_context("fork").Process(target=submit)).start()
+    child.join(PATIENCE_S)
+    child.kill()
+    assert child.exitcode == 0 and "f000.dat" in Path("forked.csv").read_text()

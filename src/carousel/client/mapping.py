@@ -1,6 +1,7 @@
 """Runs a function of the caller's over the archive, as a campaign with `function` and `send`."""
 
 import contextlib
+import logging
 import os
 import pickle
 import re
@@ -8,6 +9,7 @@ import secrets
 import shutil
 import sys
 import tempfile
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -25,7 +27,10 @@ from carousel.units import count
 if TYPE_CHECKING:
     from carousel.client.blocking import Client
 
-PATIENCE_S = 5  # for which every task may fail, before the function is taken to be at fault
+log = logging.getLogger(__name__)
+
+PATIENCE_S = 5  # with a tripped breaker and no probe to wait for: then the function is at fault
+MAX_PROBED_TASKS = 64  # probes thin out, so they would never get through many more
 
 
 def submit(client: "Client", function: Callable[..., object], keys: dict[str, Any]) -> str:
@@ -39,6 +44,11 @@ def submit(client: "Client", function: Callable[..., object], keys: dict[str, An
             "a map's results must stay on the nodes: leave out `drop` and `intermediate`"
         )
     inputs = {key: keys.pop(key) for key in INPUT_KEYS if key in keys}
+    inputs |= keys.pop("inputs", {})
+    if isinstance(files := inputs.get("files"), list | tuple):
+        for name, times in Counter(map(str, files)).most_common(1):
+            if times > 1:
+                raise BadInput(f"`files` has {name!r} {times} times, and would give one result")
     label = re.sub(r"[^A-Za-z0-9_]", "", getattr(function, "__name__", ""))[:40].strip("_")
     path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ.get('PATH', os.defpath)}"
     env = {**({} if keys.get("container") else {"PATH": path}), **keys.pop("env", {})}
@@ -48,7 +58,7 @@ def submit(client: "Client", function: Callable[..., object], keys: dict[str, An
             "name": f"{label or 'map'}-{secrets.token_hex(4)}",
             "retries": 1,
             "may_step_aside": True,  # so that a forgotten one holds nobody up
-            "inputs": {**inputs, **keys.pop("inputs", {})},
+            "inputs": inputs,
             **keys,
             "function": f"{Path(mapped_task.__file__).stem}:run",
             "env": env,
@@ -91,36 +101,55 @@ class Mapped:
     def items(self, partial: bool = False, progress: bool = True) -> Iterator[tuple[str, Any]]:
         """Wait, and yield each task's first file on tape with its result, one in memory at a time.
 
-        Raises Incomplete if any task has no result, unless `partial` results will do.
+        Raises Incomplete if any task has no result, unless `partial` results will do. A result
+        that exists and cannot be fetched always raises it.
         """
-        status = self._wait(progress)
+        status = self._wait(partial, progress)
         if (status.ending != "complete" and not partial) or not status.committed:
             raise self._failure(status)
+        if status.open:
+            log.warning("%s may yet get more results: %s", self.name, status.why.message)
         with tempfile.TemporaryDirectory(prefix="carousel-") as folder:
             rows = self._client.manifest(self.name, part="committed").select(["inputs", "attempt"])
             fetched = self._client.fetch(self.name, folder, "{attempt}.{file}")
             paths = [Path(folder, f"{x}.{mapped_task.RESULT}") for x in rows["attempt"].to_pylist()]
-            if not partial and (lacking := status.tasks - sum(map(Path.exists, paths))):
+            gone = fetched.deleted + fetched.dropped + status.outputs_lost
+            due = len(paths) - gone if partial else status.tasks
+            if (lacking := due - sum(map(Path.exists, paths))) > 0:
                 cause = "; ".join(fetched.problems) or "the nodes have no such output now"
                 raise Incomplete(f"{self.name} lacks {count(lacking, 'result')}: {cause}")
             for inputs, path in zip(rows["inputs"], paths, strict=True):
                 if path.exists():
-                    yield inputs[0].as_py(), pickle.loads(path.read_bytes())
+                    with path.open("rb") as file:
+                        yield inputs[0].as_py(), mapped_task.ResultReader(file).load()
 
     def cancel(self) -> None:
         self._client.command(ChangeCampaign(campaign=self.name, verb="cancel"))
 
-    def _wait(self, progress: bool) -> CampaignStatus:
+    def _wait(self, partial: bool, progress: bool) -> CampaignStatus:
+        """Wait as `Client.wait` does, and also while a probe may yet close a tripped breaker."""
+        patience_s, had_hope, has_warned = 0, False, False
+
         def show(news: list[CampaignStatus] | Unavailable) -> None:
+            nonlocal had_hope
             note = str(news) if isinstance(news, Unavailable) else _note(news[0])
             bar.set_postfix_str(note, refresh=False)
             if isinstance(news, list):
+                had_hope |= _has_hope(news[0], partial)
                 bar.total = news[0].tasks
                 bar.update(news[0].committed - bar.n)
             bar.refresh()
 
         with tqdm(desc=self.name, unit="task", disable=not progress) as bar:
-            return self._client.wait([self.name], watch=show, breaker_patience_s=PATIENCE_S)[0]
+            while True:
+                had_hope = not patience_s  # the first wait only finds that the breaker has tripped
+                status = self._client.wait([self.name], None, show, patience_s)[0]
+                if status.why.limit != "breaker" or not had_hope:
+                    return status
+                if patience_s and not has_warned:
+                    has_warned = True
+                    log.warning("Other tasks are being tried. %s", "".join(self._traceback()))
+                patience_s = PATIENCE_S
 
     def _failure(self, status: CampaignStatus) -> Incomplete:
         """Say what went wrong. If nothing works, cancel the campaign, to free its files."""
@@ -134,9 +163,18 @@ class Mapped:
                 lines[0] += ", and has been cancelled"
         else:
             lines.append(status.why.message)
+        return Incomplete(".\n".join([*lines, *self._traceback()]))
+
+    def _traceback(self) -> Iterator[str]:
         for it in [it for it in self._client.failures(self.name) if it.by == "cause"][:1]:
-            lines.append(f"Task {it.task} failed on {it.host} with {it.cause}:\n{it.log_tail}")
-        return Incomplete(".\n".join(lines))
+            yield f"Task {it.task} failed on {it.host} with {it.cause}:\n{it.log_tail}"
+
+
+def _has_hope(status: CampaignStatus, partial: bool) -> bool:
+    """Whether to wait on. Partial results wait for slow probes too, if those can try all."""
+    why, are_few = status.why, status.ready <= MAX_PROBED_TASKS
+    tries_all = partial and status.committed > 0 and why.untried and are_few
+    return why.limit != "breaker" or why.probing or tries_all
 
 
 def _note(status: CampaignStatus) -> str:

@@ -65,7 +65,7 @@ def resolve_parts(parts: Iterator[pa.Table], archive: Archive, skip_unknown: boo
     if rules.kind in ("patterns", "datasets"):
         rows = pl.concat(frames)
         ids, known = _expand(rules, source, rows, archive)
-        ids = _ordered(rules, ids, archive)
+        ids = _as_named(rules, rows.filter(known), archive, ids)
         missing = rows.filter(~known)
     else:
         ids, rows, missing = _look_up(source, _matched(rules, source, frames, archive), archive)
@@ -339,9 +339,22 @@ def _expand(
     return matching.by_name(source, rows, archive, archive.is_listed, among)
 
 
+def _as_named(rules: Rules, rows: pl.DataFrame, archive: Archive, ids: Ids) -> Ids:
+    """Order the files that these rows match. Whole names that each make a task keep their order."""
+    if rules.kind == "patterns" and len(ids) and not _groups(rules):
+        named = archive.rows_of(rows["name"])
+        if ABSENT not in named:
+            return _first_mentions(named)
+    return _ordered(rules, ids, archive)
+
+
+def _groups(rules: Rules) -> bool:
+    return bool(rules.bytes_per_task) or (rules.files_per_task or 1) > 1
+
+
 def _ordered(rules: Rules, ids: Ids, archive: Archive) -> Ids:
     """Files are grouped by name rather than by place, so that a repack does not regroup them."""
-    if rules.bytes_per_task or (rules.files_per_task or 1) > 1:
+    if _groups(rules) or rules.kind == "patterns":
         return grouping.in_order_of_names(ids, archive, by_dataset=rules.kind == "datasets")
     return ids
 

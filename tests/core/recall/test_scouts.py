@@ -72,3 +72,12 @@ def test_an_outage_that_a_probe_from_elsewhere_ends_uses_no_retry():
     site.nodes.farm.scripts["reco"].fails = [0] * 100
     site.finish()
     assert site.status("reco").committed == 100
+
+
+@pytest.mark.parametrize("spoilt", [30, 100])
+def test_the_status_tells_of_probing_until_a_probe_succeeds_or_none_is_left(spoilt):
+    site = Site(tidy(100, 100), shares=(7, 7, 7))
+    site.submit("reco", each(range(100)), fails=bad(spoilt), retries=1, out_of_retries="defer")
+    site.until(lambda: site.status("reco").why.probing, within_s=10_000)
+    site.until(lambda: not site.status("reco").why.probing, within_s=10_000)
+    assert bool(site.status("reco").committed) == (spoilt < 100)

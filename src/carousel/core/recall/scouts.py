@@ -45,14 +45,14 @@ class Scouts:
             spell = self._spells[queue.id] = _Spell(breaker.tripped_at)
         task = breaker.scout
         if task is None or task in breaker.failed or queue.campaign.state_at[task]:
-            queue.scout_with(task := self._choose(queue, spell, progress, closed))
+            task = self._choose(queue, spell, progress, closed)
         files = [] if task is None else _lacking(queue, task, progress)
         cost_bytes, room_bytes = _bytes(files, progress), self._buffer.room_bytes
         kept_bytes = sum([max(a.reserve - a.charge, 0) for a in self._budgets.accounts.values()])
         free_bytes = self._buffer.free_bytes - self._budgets.owed_bytes - kept_bytes
-        return (
-            files if free_bytes - cost_bytes >= max(cost_bytes, LEFT_FRACTION * room_bytes) else []
-        )
+        has_room = free_bytes - cost_bytes >= max(cost_bytes, LEFT_FRACTION * room_bytes)
+        queue.scout_with(task, has_room or not files)
+        return files if has_room else []
 
     def _choose(
         self, queue: TaskQueue, spell: _Spell, progress: Progress, closed: frozenset[int]

@@ -178,6 +178,19 @@ class TaskQueue(Backlog):
         return self.only_probed and self.open_tasks > 0
 
     @property
+    def probing(self) -> bool:
+        """Its breaker has quick probes left, or awaits a task that has yet to fail."""
+        breaker, scout = self.breaker, self.breaker.scout
+        coming = [scout] if scout is not None and breaker.scout_has_room else []
+        return any(
+            task not in breaker.failed and not self.campaign.state_at[task]
+            for task in (*self.runs, *coming)
+        ) or (breaker.quick_probes > 0 and bool(self.runs or self.ready or self.again))
+
+    def has_ready_besides(self, tasks: set[int]) -> bool:
+        return any(task not in tasks for _, task, _ in self.ready)
+
+    @property
     def troubled(self) -> bool:
         return bool(self.held or self.breaker.tripped or self.cramped)
 
@@ -259,8 +272,8 @@ class TaskQueue(Backlog):
     def probe_at(self, when: float) -> None:
         self.breaker.probe_at = when
 
-    def scout_with(self, task: int | None) -> None:
-        self.breaker.scout = task
+    def scout_with(self, task: int | None, has_room: bool) -> None:
+        self.breaker.scout, self.breaker.scout_has_room = task, has_room
 
 
 class Host:

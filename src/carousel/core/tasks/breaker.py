@@ -22,8 +22,8 @@ class Breaker:
 
     __slots__ = (
         "accused", "doubted", "failed", "failed_on", "lapses", "losses", "pause_s", "probe_at",
-        "probes", "proven", "quick_probes", "scout", "spared", "streak", "tripped", "tripped_at",
-        "trust_from", "won", "won_on",
+        "probes", "proven", "quick_probes", "scout", "scout_has_room", "spared", "streak",
+        "tripped", "tripped_at", "trust_from", "won", "won_on",
     )  # fmt: skip
 
     def __init__(self) -> None:
@@ -36,6 +36,7 @@ class Breaker:
         self.quick_probes = 0  # so many more may each follow a failed one without a pause
         self.failed: set[int] = set()  # the tasks that tripped it, or have failed since
         self.scout: int | None = None  # a task that is read from elsewhere on tape, as a probe
+        self.scout_has_room = False  # in the buffer
         # They failed before a scout succeeded. If they fail after it too, it is their own doing.
         self.accused: set[int] = set()
         self.failed_on: set[str] = set()  # the hosts that tripped it, or have failed since

@@ -139,6 +139,8 @@ def _by_owner(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
             f"retry; the next is due in {duration(max(queue.breaker.probe_at - context.now, 0))}",
             commands=[f"carousel failures {name}", f"carousel amend {name} -- COMMAND"],
             blocked=True,
+            probing=queue.probing,
+            untried=queue.has_ready_besides(queue.breaker.failed),
         )
     over_budget = queue.id in of.admission.budgets.soft and queue.held_bytes > queue.backlog_bytes
     if queue.open_tasks and not over_budget:
