@@ -15,3 +15,6 @@ When slots do wait, the leader must choose between two promises: that only tasks
 **Looked at again, and left.** Take two sites that differ only in whether the absent node has a certain file. Their logs are equal, so the new leader does the same in both.
 If it reads the file within 11 s, one site reads it twice. If it does not, the other's task waits for a node that has none of its inputs. The tape service could tell them apart only
 by remembering every delivery, and it hears of no delete. So without a record of placements the choice is all that is left. Nothing is deleted by it, and it is made only where a second read is quicker than the wait.
+
+**Tried once more, in the simulator:** always waiting the whole 11 s. With mounts of 2 s and idle slots, the time in which no read at all is ordered rose from 3.0 to 11.0 s. That stops tasks
+which have no input on the node, and so only breaks the other promise. It was not kept.
