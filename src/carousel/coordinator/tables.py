@@ -80,7 +80,6 @@ def load_files(path: Path, index: Segment | None = None) -> bulk.FileBatch:
 @contextmanager
 def _upload(path: Path, dictionaries: list[str] | None = None) -> Iterator[pq.ParquetFile]:
     try:
-        _require_small_footer(path)
         with pq.ParquetFile(path, read_dictionary=dictionaries, pre_buffer=False) as file:
             yield file
     except FileNotFoundError:
@@ -102,6 +101,8 @@ def _require_small_footer(path: Path) -> None:
 
 
 def upload_rows(path: Path) -> int:
+    """Every upload is asked this as it arrives, so it refuses one that is too large to open."""
+    _require_small_footer(path)
     with _upload(path) as file:
         return _rows(file)
 
