@@ -110,24 +110,61 @@ def scrape(fault, step):
     ],
 )
 def test_each_fault_fires_its_alert_and_no_other(tmp_path, fault, alert):
-    series = defaultdict(lambda: ["stale"] * (STEPS + 1))
-    for step in range(STEPS + 1):
-        status, leader = scrape(fault, step), "c1" if step < FAILOVER_STEP else "c2"
+    leaders = ["c1"] * FAILOVER_STEP + ["c2"] * (STEPS + 1 - FAILOVER_STEP)
+    expect(tmp_path, series_of(fault, leaders), alert)
+
+
+@needs_promtool
+@pytest.mark.parametrize(
+    ("fault", "alert"),
+    [
+        ("lag", "ReleaseLag"),
+        ("late", "ForecastPastDeadline"),
+        ("full", "OutputAreaFilling"),
+        ("coordinator", "CoordinatorMissing"),
+        ("node", "StorageNodeMissing"),
+        ("lost", "OutputsLost"),
+    ],
+)
+def test_an_alert_lasts_through_a_scrape_with_no_leader(tmp_path, fault, alert):
+    expect(tmp_path, series_of(fault, ["c1"] * 70 + [None, "c2"], FAULT_STEP), alert, step_s=60)
+
+
+@needs_promtool
+@pytest.mark.parametrize("still_scraped", [True, False])
+def test_a_cluster_that_is_down_for_days_beside_another_keeps_its_alert(tmp_path, still_scraped):
+    series = {
+        'carousel_coordinator_leading{job="other"}': ["1"] * 50,
+        'carousel_coordinator_leading{job="helix"}': ["1"],
+        'up{job="helix"}': ["1"] + ["0"] * 49 * still_scraped,
+    }
+    expect(tmp_path, series, still_scraped and "QuorumLost", step_s=3_600)
+
+
+def series_of(fault, leaders, first_step=0):
+    series = defaultdict(lambda: ["stale"] * len(leaders))
+    for step, leader in enumerate(leaders):
+        status = scrape(fault, first_step + step)
         for instance in () if status is None and fault == "silence" else ("c1", "c2"):
             for sample in samples(metrics.render(status if instance == leader else None)):
                 labels = sample.labels | {"job": "helix", "instance": instance}
                 inside = ",".join(f'{key}="{value}"' for key, value in labels.items())
                 series[f"{sample.name}{{{inside}}}"][step] = f"{sample.value:.0f}"
+    return series
+
+
+def expect(tmp_path, series, alert, step_s=STEP_S):
+    """At the last step, this alert fires and no other."""
     check = {
         "expr": 'count by (alertname) (ALERTS{alertstate="firing"})',
-        "eval_time": f"{STEPS * STEP_S}s",
+        "eval_time": f"{(max(map(len, series.values())) - 1) * step_s}s",
         "exp_samples": [{"labels": f'{{alertname="Carousel{alert}"}}', "value": 1}] * bool(alert),
     }
     case = {
-        "interval": f"{STEP_S}s",
+        "interval": f"{step_s}s",
         "input_series": [{"series": name, "values": " ".join(v)} for name, v in series.items()],
         "promql_expr_test": [check],
     }
-    plan = {"rule_files": [str(RULES)], "evaluation_interval": f"{STEP_S}s", "tests": [case]}
+    plan = {"rule_files": [str(RULES)], "evaluation_interval": f"{step_s}s", "tests": [case]}
     (tmp_path / "plan.yml").write_text(json.dumps(plan))
     promtool("test", "rules", str(tmp_path / "plan.yml"))

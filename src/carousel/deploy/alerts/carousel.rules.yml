@@ -1,13 +1,17 @@
 # Scrape every coordinator of a cluster in one job. Only the leader has the cluster's figures, so
-# each rule aggregates `instance` away and lasts through a change of leader.
+# each rule aggregates `instance` away, and looks back 2 minutes to last through a change of leader.
 groups:
   - name: tape-carousel
     rules:
+      # After a day of silence, only this alert still tells that a job is a cluster's.
       - alert: CarouselQuorumLost
         expr: |
-          (max by (job) (max_over_time(carousel_coordinator_leading[1d])) * 0)
-            unless on (job) carousel_coordinator_leading == 1
+          (max by (job) (
+            max_over_time(carousel_coordinator_leading[1d])
+            or max_over_time(ALERTS{alertname="CarouselQuorumLost"}[1d]) and on (job) up
+          ) * 0) unless on (job) carousel_coordinator_leading == 1
           or absent(max_over_time(carousel_coordinator_leading[1d]))
+            unless on () ALERTS{alertname="CarouselQuorumLost", job!=""}
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -28,7 +32,8 @@ groups:
           action: carousel status names the cause, and a command that helps.
 
       - alert: CarouselCoordinatorMissing
-        expr: sum by (job) (carousel_coordinators{role=~"waiting|unreachable"}) > 0
+        expr: |
+          sum by (job) (last_over_time(carousel_coordinators{role=~"waiting|unreachable"}[2m])) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -39,8 +44,10 @@ groups:
         expr: |
           max by (job, campaign) (max_over_time(carousel_campaign_tasks{state="committed"}[6h]))
             == min by (job, campaign) (min_over_time(carousel_campaign_tasks{state="committed"}[6h]))
-          and on (job, campaign) carousel_campaign_state{state=~"running|held"} == 1
-          and on (job, campaign) time() - carousel_campaign_submitted_timestamp_seconds > 6 * 3600
+          and on (job, campaign)
+            last_over_time(carousel_campaign_state{state=~"running|held"}[2m]) == 1
+          and on (job, campaign)
+            time() - last_over_time(carousel_campaign_submitted_timestamp_seconds[2m]) > 6 * 3600
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -49,7 +56,7 @@ groups:
 
       # The promise is 5 minutes.
       - alert: CarouselReleaseLag
-        expr: max by (job) (carousel_buffer_release_lag_seconds) > 120
+        expr: max by (job) (last_over_time(carousel_buffer_release_lag_seconds[2m])) > 120
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -59,10 +66,11 @@ groups:
       - alert: CarouselForecastPastDeadline
         expr: |
           max by (job, campaign) (
-            carousel_campaign_forecast_timestamp_seconds
-              - carousel_campaign_deadline_timestamp_seconds
+            last_over_time(carousel_campaign_forecast_timestamp_seconds[2m])
+              - last_over_time(carousel_campaign_deadline_timestamp_seconds[2m])
           ) > 0
-          unless on (job, campaign) carousel_campaign_state{state=~"done|cancelled"} == 1
+          unless on (job, campaign)
+            last_over_time(carousel_campaign_state{state=~"done|cancelled"}[2m]) == 1
         for: 1h
         labels: {severity: warning}
         annotations:
@@ -72,7 +80,8 @@ groups:
       - alert: CarouselOutputAreaFilling
         expr: |
           max by (job, node) (
-            carousel_storage_output_bytes / (carousel_storage_output_limit_bytes > 0)
+            last_over_time(carousel_storage_output_bytes[2m])
+              / (last_over_time(carousel_storage_output_limit_bytes[2m]) > 0)
           ) > 0.8
         for: 15m
         labels: {severity: warning}
@@ -93,7 +102,10 @@ groups:
           action: carousel status
 
       - alert: CarouselStorageNodeMissing
-        expr: max by (job, node) (carousel_storage_state{state=~"away|written_off"}) == 1
+        expr: |
+          max by (job, node) (
+            last_over_time(carousel_storage_state{state=~"away|written_off"}[2m])
+          ) == 1
         for: 10m
         labels: {severity: warning}
         annotations:
