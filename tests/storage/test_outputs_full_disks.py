@@ -147,3 +147,14 @@ async def test_tiny_staged_files_leave_room_for_outputs_and_do_not_stop_dispatch
         assert not area.space().full and shutil.disk_usage(disk).free > 84 << 20
         assert await repair(area, KEYS[:100], bytes(70_000)) == KEYS[:100]
         assert told[-1].buffer_bytes == pytest.approx(buffer.used_bytes, rel=0.2)
+
+
+@pytest.mark.parametrize(("inodes", "free"), [(0, 0), (999, -1)], ids=["btrfs", "CephFS"])
+async def test_a_file_system_that_counts_no_free_inodes_is_not_full(
+    disk, monkeypatch, inodes, free
+):
+    facts = os.statvfs(disk)
+    told = os.statvfs_result((*facts[:5], inodes, free, free, *facts[8:]))
+    monkeypatch.setattr(os, "statvfs", lambda _: told)
+    async with started(disk) as area:
+        assert not area.space().full and await repair(area, KEYS[:1], bytes(70_000))

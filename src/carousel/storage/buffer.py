@@ -40,7 +40,7 @@ from carousel.storage.copy_table import (
     read_names,
 )
 from carousel.storage.entry import Arrival, Entry, check, entry_of, rename
-from carousel.storage.footprint import Footprint
+from carousel.storage.footprint import MAX_BLOCK_BYTES, Footprint
 from carousel.storage.parting import Parting
 from carousel.storage.removals import Removals
 from carousel.storage.wire import SMALL_BYTES
@@ -126,7 +126,7 @@ class Buffer:
     async def open(self) -> None:
         """Count the disk again, and keep every copy but those that are provably not whole."""
         self._folder.mkdir(parents=True, exist_ok=True)
-        self.footprint.block_bytes = os.statvfs(self._folder).f_frsize
+        self.footprint.block_bytes = min(os.statvfs(self._folder).f_frsize, MAX_BLOCK_BYTES)
         records, others = await waits.in_thread(partial(read_names, self._folder))
         for name in others:  # not ours to remove, but on the disk that the cap is about
             log.warning(

@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 from numpy.typing import NDArray
 
 NAME_BYTES = 128  # a file's entry in the folder
+MAX_BLOCK_BYTES = 64 << 10  # a shared file system gives the size of its transfers instead
 NEARLY_ALL = 0.9
 
 Sizes = TypeVar("Sizes", int, NDArray[Any])

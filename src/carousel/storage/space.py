@@ -90,6 +90,7 @@ class Space:
 
 
 def _free(folder: Path) -> _Room:
-    """A file system that makes inodes as it needs them says that it has none."""
+    """A file system that makes inodes as it needs them has none in all, or like CephFS -1 free."""
     inodes = os.statvfs(folder)
-    return _Room(shutil.disk_usage(folder).free, inodes.f_favail if inodes.f_files else math.inf)
+    limited = inodes.f_files > 0 and inodes.f_favail >= 0
+    return _Room(shutil.disk_usage(folder).free, inodes.f_favail if limited else math.inf)
