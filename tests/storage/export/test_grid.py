@@ -108,6 +108,23 @@ def test_an_xrootd_server_says_whether_it_is_a_redirector(grid, role):
         assert server.is_redirector("") == (role == "manager")
 
 
+@pytest.mark.parametrize("calls", ["all", "/out"])
+@pytest.mark.parametrize("grid", ["roots"], indirect=True)
+async def test_a_redirect_takes_the_token_only_to_its_hosts(rig, grid, calls):
+    """Here 127.0.0.1 stands for another host than localhost."""
+    other = grid.enter_context(grid.server(CHECKSUMS))
+    valve = grid.enter_context(contextlib.closing(Valve(other, 0)))
+    valve.opened.set()
+    lines = CHECKSUMS, f"xrootd.redirect 127.0.0.1:{valve.port} {calls}"
+    its = await parcel(rig, 1, FILES, OWN)
+    assert "token_hosts" in (await deliver(rig, serve(grid, rig, *lines), its)).outage
+    assert not valve.stuck.is_set()
+    port, more = grid.enter_context(grid.server(*lines)), 'token_hosts = ["127.*"]'
+    url = grid.add_endpoint(rig.site.folder, port, "token", "one_namespace = true", more)
+    answer = await deliver(rig, url, its)
+    assert (answer.outage, arrived(answer)) == ("", [1])
+
+
 async def test_a_redirector_gets_no_manifests_and_no_plain_paths(rig, grid):
     redirect = f"xrootd.redirect localhost:{grid.enter_context(grid.server())} stat"
     port = grid.enter_context(grid.server(redirect, "http.desthttps yes"))

@@ -13,6 +13,8 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
+from yarl import URL
+
 from carousel.config import Endpoint
 from carousel.errors import Conflict, Unavailable
 from carousel.protocol.base import NO_CHECKSUM
@@ -20,11 +22,13 @@ from carousel.protocol.location import place_of
 from carousel.storage.export.grid_server import Body, Facts, Whereabouts
 from carousel.storage.export.identity import SECTION, Identity
 from carousel.storage.export.place import PathClosed
+from carousel.storage.pull import may_see_token
 
 AGENT = Path(__file__).with_name("xrootd_agent.py")
 # Left alone, the client tries to connect for ten minutes, and waits half an hour for an answer.
 _LIMITS = {"XRD_CONNECTIONRETRY": "1", "XRD_CONNECTIONWINDOW": "30", "XRD_REQUESTTIMEOUT": "300"}
 _NOT_LOGGED_IN, _ANSWERED = (203, 204), 400  # the client's codes; those below are the server's
+_REDIRECTED, MAX_REDIRECTS = 401, 16
 _TOO_LONG, _DENIED, _ABSENT, _UNSUPPORTED, _EXISTS = 3002, 3010, 3011, 3013, 3018
 
 
@@ -37,8 +41,8 @@ class _Failed(Unavailable):
 class _Agents:
     """Keeps one agent, and starts another when the credentials change, since a login keeps them."""
 
-    def __init__(self, server: str, identity: Identity) -> None:
-        self._server, self._identity, self._lock = server, identity, threading.RLock()
+    def __init__(self, identity: Identity) -> None:
+        self._identity, self._lock = identity, threading.RLock()
         self._calls: socket.socket | None = None
         self._credentials: object = None
 
@@ -70,7 +74,7 @@ class _Agents:
             env["XrdSecPROTOCOL"] = ",".join(ways)
         ours, theirs = socket.socketpair()
         with theirs:
-            words = [sys.executable, "-P", str(AGENT), self._server]
+            words = [sys.executable, "-P", str(AGENT)]
             agent = subprocess.Popen(words, stdin=theirs.fileno(), env=env)
         threading.Thread(target=agent.wait, name="xrootd", daemon=True).start()
         return ours
@@ -84,7 +88,8 @@ class Xrootd:
         host, _, root = rest.partition("/")
         self._server, self._root = f"{scheme}://{host}", f"/{root}"
         self._identity = Identity(endpoint, folder)
-        self._agents = _Agents(self._server, self._identity)
+        self._agents = _Agents(self._identity)
+        self._token_hosts = endpoint.token_hosts
 
     def close(self) -> None:
         self._agents.dismiss()
@@ -167,9 +172,38 @@ class Xrootd:
         sink: Callable[[bytes], object] = lambda _: None,
     ) -> Any:
         what = f"{verb} of {self.url_of(paths[0])} failed"
+        call = [self._server, verb, *(self._root + path for path in paths)]
+        for _ in range(MAX_REDIRECTS):
+            ending, result = self._ask(what, call, body, sink)
+            if ending == "done":
+                return result
+            code, status, words = result
+            if code != _REDIRECTED:
+                raise self._failure(code, status, f"{what}: {' '.join(words.split())}")
+            call[0], call[-1] = self._redirected(what, words.partition(": ")[2].strip(), call[-1])
+        raise Unavailable(f"{what}: it is redirected in a circle")
+
+    def _redirected(self, what: str, to: str, path: str) -> tuple[str, str]:
+        """Give the server and the path of the next call, or raise if the token may not go there.
+        The client sends a token only over TLS, whatever the scheme.
+        """
+        first, url = URL(self._server), URL(to, encoded=True)
+        if not (url.host and may_see_token(first, url.with_scheme("https"), self._token_hosts)):
+            raise Unavailable(
+                f"{what}: it is redirected to {url.host}, which is not among the token_hosts of "
+                f"its {SECTION}"
+            )
+        path, _, query = path.partition("?")
+        query = "&".join(filter(None, [url.raw_query_string.strip("&"), query]))
+        server = f"{'roots' if url.scheme == 'roots' else first.scheme}://{url.raw_authority}"
+        return server, (url.raw_path[1:] or path) + f"?{query}" * bool(query)
+
+    def _ask(
+        self, what: str, call: list[str], body: Body | None, sink: Callable[[bytes], object]
+    ) -> Any:
         try:
             with self._agents.connect() as agent:
-                agent.send([verb, *(self._root + path for path in paths)])
+                agent.send(call)
                 if body:
                     with contextlib.suppress(ConnectionError):  # its answer says why
                         for piece in filter(None, body.pieces()):
@@ -180,10 +214,7 @@ class Xrootd:
         except (EOFError, ConnectionError):
             self._agents.dismiss()
             raise Unavailable(f"{what}: XRootD's client has ended; see the node's log") from None
-        if answer[0] == "failed":
-            code, status, words = answer[1]
-            raise self._failure(code, status, f"{what}: {' '.join(words.split())}")
-        return answer[1]
+        return answer
 
     def _failure(self, code: int, status: int, detail: str) -> Exception:
         """The client would remember a failed connection or login, so such an agent is replaced."""

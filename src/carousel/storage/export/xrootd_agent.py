@@ -3,11 +3,14 @@
 XRootD's client takes its credentials from the environment, so each identity needs a process. Every
 call comes on a socket of its own, which the node passes over the standard input. Once that input
 closes, the process ends with its last call.
+
+The client would log in with its token wherever it is sent. So with a token it follows no redirect,
+and the node decides whether to make the call again there.
 """
 
 import contextlib
+import os
 import socket
-import sys
 import threading
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -19,6 +22,7 @@ from XRootD.client.flags import HostTypes, MkDirFlags, OpenFlags, QueryCode, Sta
 
 READ_BYTES = 8 << 20
 WRITES_AT_ONCE = 8  # of one file, so that a far server's round trips overlap
+REDIRECTS = "FollowRedirects", "false" if "BEARER_TOKEN" in os.environ else "true"
 
 
 class _Failed(Exception):
@@ -37,6 +41,7 @@ class _Call:
 
     def __init__(self, server: str, node: Connection) -> None:
         self._server, self._node, self._files = server, node, FileSystem(server)
+        self._files.set_property(*REDIRECTS)
 
     def stat(self, path: str) -> tuple[int, bool]:
         found = _result(self._files.stat(path))
@@ -65,6 +70,7 @@ class _Call:
 
     def get(self, path: str) -> None:
         with File() as file:
+            file.set_property(*REDIRECTS)
             _result(file.open(f"{self._server}/{path}", OpenFlags.READ))
             offset = 0
             while piece := _result(file.read(offset, READ_BYTES)):
@@ -73,6 +79,7 @@ class _Call:
 
     def put(self, path: str) -> None:
         with File() as file, ThreadPoolExecutor(WRITES_AT_ONCE) as threads:
+            file.set_property(*REDIRECTS)
             _result(file.open(f"{self._server}/{path}", OpenFlags.NEW | OpenFlags.MAKEPATH, 0o644))
             offset, writes = 0, deque[Future[Any]]()
             while piece := self._node.recv_bytes():
@@ -86,22 +93,22 @@ class _Call:
             _result(file.close())
 
 
-def _serve(server: str, node: Connection) -> None:
+def _serve(node: Connection) -> None:
     with node, contextlib.suppress(EOFError, ConnectionError):  # the node has given up the call
-        verb, *paths = node.recv()
+        server, verb, *paths = node.recv()
         try:
             node.send(("done", getattr(_Call(server, node), verb)(*paths)))
         except _Failed as failure:
             node.send(("failed", failure.args))
 
 
-def main(server: str) -> None:
+def main() -> None:
     with socket.socket(fileno=0) as calls:
         while sockets := socket.recv_fds(calls, 1, 1)[1]:
-            threading.Thread(target=_serve, args=[server, Connection(sockets[0])]).start()
+            threading.Thread(target=_serve, args=[Connection(sockets[0])]).start()
     for call in threading.enumerate()[1:]:  # past this point, Python starts no more threads
         call.join()
 
 
 if __name__ == "__main__":
-    main(sys.argv[1])
+    main()
