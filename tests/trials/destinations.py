@@ -39,6 +39,8 @@ def draw_change(rng: Random, name: str) -> DestinationChange:
 
 
 class Destinations:
+    forgetful = False  # a place that fails a manifest loses the files that none lists
+
     def __init__(self, clock: Clock, rng: Random, checker: Checker) -> None:
         self.places: defaultdict[str, Place] = defaultdict(Place)  # by URL
         self.down: set[tuple[str, str]] = set()  # a URL, and a node that cannot reach it
@@ -48,7 +50,7 @@ class Destinations:
         self._names: list[str] = []
         self._tasks: list[list[str]] = []
         self._commits: dict[tuple[int, int], Commit] = {}  # by campaign and task
-        self._doomed: set[int] = set()  # attempts
+        self._doomed: set[tuple[int, str]] = set()  # attempts, each with the URL that it may leave
         self._dropped: set[int] = set()  # attempts
 
     def obstruct(self) -> Callable[[], None]:
@@ -83,15 +85,22 @@ class Destinations:
         if node.peer != peer:  # its request was on its way, and lands at any time
             self._clock.after(self._rng.expovariate(1 / LATE_S), partial(self._land, order))
         elif (order.url, node.name) in self.down:
+            if self.forgetful and isinstance(order, m.WriteManifest):
+                self._forget(self.places[order.url])
             node.send(m.OrderDone(order.token, "no route"))
         else:
             node.send(self._land(order))
+
+    def _forget(self, place: Place) -> None:
+        listed, before = place.standing(), len(place.files)
+        place.files = {path: it for path, it in place.files.items() if it in listed}
+        self._checker.seen["files forgotten"] += before - len(place.files)
 
     def _land(self, order: m.Order) -> m.OrderDone:
         place = self.places[order.url]
         for entry in order.entries if isinstance(order, m.RemoveFiles) else ():
             require(entry.output_id in place.tombstones, "removed with no tombstone", entry.task)
-            require(entry.attempt in self._doomed, "removed without leave", entry.task)
+            require((entry.attempt, order.url) in self._doomed, "removed without leave", entry.task)
         before = len(place.files)
         answer = place.run_order(order)
         self._checker.seen["files collected"] += before - len(place.files)
@@ -159,7 +168,7 @@ class Destinations:
             for task in r.unpack(record.tasks).tolist():
                 standing = account.states[task] != TaskState.SUPERSEDED
                 require(not standing, "standing output collected", f"task {task}")
-                self._doomed.add(account.winners[task])
+                self._doomed.add((account.winners[task], self._specs[record.campaign].url))
         elif isinstance(record, r.DestinationChanged):
             self._specs[record.campaign] = record.destination
         elif isinstance(record, r.OutputsFlagged) and record.flags & TaskFlag.DELIVERED:

@@ -1,6 +1,7 @@
 """Trials in which delivery is busier than a random draw makes it."""
 
 from collections import Counter
+from itertools import chain
 
 import pytest
 
@@ -30,7 +31,9 @@ def test_far_more_outputs_than_the_window_holds_are_all_delivered(monkeypatch, f
     trials = (Trial(seed, ["delivered", "split"], TROUBLES + faults) for seed in range(20))
     seen = sum((trial.run() for trial in trials), Counter())
     assert seen["deliveries"] and seen["deliveries refused"]
-    assert seen["files collected"] or "releases" not in faults
+    # About one seed in ten collects a file, and any change to the scheduler picks others.
+    more = (Trial(seed, ["delivered", "split"], TROUBLES + faults).run() for seed in range(20, 80))
+    assert "releases" not in faults or any(it["files collected"] for it in chain([seen], more))
 
 
 @pytest.mark.parametrize(
@@ -77,3 +80,10 @@ def test_a_place_with_no_mark_is_never_new_again_once_outputs_went_there(monkeyp
     for seed in range(12):
         Trial(seed, ["delivered", "split"], ["redirect", "releases"]).run()
     assert used
+
+
+def test_nothing_counts_as_delivered_that_a_place_has_lost_in_an_outage(monkeypatch):
+    monkeypatch.setattr("tests.trials.destinations.Destinations.forgetful", True)
+    faults = ["destination_down", "redirect"]
+    trials = (Trial(seed, ["delivered", "split"], faults) for seed in range(12))
+    assert sum((trial.run() for trial in trials), Counter())["files forgotten"]

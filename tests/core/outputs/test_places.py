@@ -123,3 +123,29 @@ def test_a_restore_by_a_release_with_no_manifests_leaves_none_to_read():
     site.restart()
     site.wait(200)
     assert site.status("reco").ending == "complete"
+
+
+def test_one_redos_route_that_hangs_has_no_other_output_delivered_twice():
+    site = Moving()
+    site.holds = lambda order: order.url == "/away"
+    site.redo("reco", [0], "fix")
+    site.amend("fix", routes=(c.Route(files=("*",), url="/away"),))
+    site.wait(100)
+    site.redo("reco", [1], "other")
+    site.wait(1_000)
+    sent = [it.campaign for order in site.orders_of("DeliverOutputs") for it in order.parcels]
+    assert site.status("other").delivered == sent.count("other") == 1
+
+
+def test_an_answer_from_before_an_outage_counts_for_nothing():
+    site = Moving(path=OWN, drop=True, settle=False)
+    site.holds = lambda order: isinstance(order, m.DeliverOutputs | m.WriteManifest)
+    site.until(lambda: len(site.orders_of("DeliverOutputs")) > 1, 20_000)
+    first, late = map(site.carry_out, site.orders_of("DeliverOutputs")[:2])
+    site.engine.outputs.deliveries.answered(first)
+    site.until(site.engine.outputs.deliveries.alarms, 100)
+    site.holds, site.places[URL] = lambda _: False, Place()
+    site.wait(30)
+    site.engine.outputs.deliveries.answered(late)
+    site.settle()
+    assert set(site.places[URL].files.values()) == site.winners()

@@ -202,14 +202,13 @@ class Courier:
     def answered(self, node: LiveNode, order: DeliverOutputs, answer: OutputsDelivered) -> None:
         self.outlet.learn_mark(answer.replaced)
         self.outlet.note_mounts(answer.mounts)
-        if order.mark != self.outlet.mark:  # the folder has been opened anew
+        if not (fresh := self.outlet.is_fresh(order)):
             self.sweep_soon()
-            return
         sent = {parcel.key.attempt: parcel for parcel in order.parcels}
         entries = [
             parcels.delivered(sent[it.attempt], it, self.destination.routes)
             for it in answer.arrived
-            if sent[it.attempt].key.task not in self._arrived
+            if fresh and sent[it.attempt].key.task not in self._arrived
         ]
         if tasks := [entry.task_id for entry in entries]:
             self._arrived.update(tasks)

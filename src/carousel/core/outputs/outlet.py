@@ -89,6 +89,8 @@ class Outlet:
         self._number = 0  # of the latest manifest that was ordered
         self._latest = 0  # of the latest that was written or seen
         self._gather_until = 0.0
+        self._at_route = False  # the latest order went there, so its failure is none of this place
+        self._fresh_from = 0  # the first token since an order has failed
         self._intents: list[_Intent] = []  # each is there, and its manifest is due
         self._found: list[_Intent] = []  # those from before the restore, until all has been read
         self._to_repeat: dict[str, m.Entry] = {}  # their entries that nothing has overruled, by id
@@ -149,6 +151,10 @@ class Outlet:
             self._preparing = list(self._members())
         self._stir()
 
+    def is_fresh(self, order: m.DeliverOutputs) -> bool:
+        """Tell whether the place has had no outage and no other mark since the order went out."""
+        return order.token >= self._fresh_from and order.mark == self.mark
+
     def note_mounts(self, mounts: list[str]) -> None:
         context = self._context
         for mount in mounts:
@@ -157,7 +163,9 @@ class Outlet:
 
     def _failed(self, replaced: str) -> None:
         self.learn_mark(replaced)
-        self._give_back()
+        if not self._at_route:
+            self._fresh_from = self._context.next_id
+            self._give_back()
 
     def _give_back(self) -> None:
         """An intent that has their entries is left behind, as by a leader that has failed."""
@@ -177,6 +185,7 @@ class Outlet:
     def advance(self) -> None:
         if not self.runner.free:
             return
+        self._at_route = False
         if not any(self._members()):
             self._postings, self._intents, self._weight, self._wanted = [], [], 0, False
             self._read_through, self._found = self.root.facts.manifests.get(self.place, 0), []
@@ -220,6 +229,7 @@ class Outlet:
         self._preparing.append(member := self._preparing.pop(0))
         url, claim = self._unprepared(member), self._claim(member)
         mark = self._marks().get(place := place_of(url))
+        self._at_route = place != self.place
         mounts, vague = self._context.catalog.site.mounts, place in self._unknown_mounts
         opening = url, mark or "", mark is None, mounts, not vague, claim
         then = partial(self._prepared, place, claim, mark is None and is_folder(url))
