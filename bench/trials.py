@@ -26,6 +26,7 @@ from tests.trials.crowded_redos import CrowdedRedoTrial
 from tests.trials.nemesis import FAULTS
 from tests.trials.production import ProductionTrial
 from tests.trials.sites import TRAITS
+from tests.trials.slow_plans import SlowPlanTrial
 from tests.trials.trial import Trial
 from tests.trials.yielding import with_yielding
 
@@ -38,6 +39,8 @@ def trial(args: argparse.Namespace, seed: int) -> Trial:
         kind = partial(ProductionTrial, raw_odds=0.8, delivered=bool(seed % 2))
     if args.crowded_redos:
         kind = partial(CrowdedRedoTrial, libraries=seed % 5 == 0)
+    if args.slow_plans:
+        kind = SlowPlanTrial
     made = kind(seed, args.traits, args.faults, requests=args.requests)
     return with_yielding(made) if args.yielding else made
 
@@ -61,6 +64,7 @@ def main() -> int:
     parser.add_argument("--steps", action="store_true", help="add steps, and redos of them")
     parser.add_argument("--with-raw", action="store_true", help="add steps that read tape too")
     parser.add_argument("--crowded-redos", action="store_true", help="and redos that lack room")
+    parser.add_argument("--slow-plans", action="store_true", help="or plans that outlast tasks")
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--traits", nargs="*", choices=TRAITS, help="default: drawn for each seed")
     parser.add_argument("--faults", nargs="*", choices=FAULTS, help="default: drawn for each seed")

@@ -55,6 +55,9 @@ class Obliging:
     def staged(self, files):
         return files
 
+    def steps_behind(self):
+        return []
+
     def quota_left(self, campaign):
         return float("inf")
 

@@ -98,7 +98,7 @@ class Term:
             send=self._send,
             answer=council.answered,
             drop=council.network.sever,
-            run=lambda job: self._clock.after(council.delay_s(), partial(self._finish, job)),
+            run=lambda job: self._clock.after(council.job_s(), partial(self._finish, job)),
             look_up=self._look_up,
         )
         self._gathered: list[bytes] = []
@@ -203,6 +203,10 @@ class Council:
     @property
     def next_s(self) -> float:
         return min(term.wake_s for term in self.terms)
+
+    def job_s(self) -> float:
+        """Return how long a plan or an index takes."""
+        return self.delay_s()
 
     def delay_s(self) -> float:
         """Of an append or a job."""

@@ -27,7 +27,7 @@ from carousel.protocol.status import CampaignStatus
 from carousel.protocol.worker import Assign, OutputFile, OutputPart
 from carousel.sim.scenario import Work
 from carousel.sim.workers import Run, Script
-from tests.trials.books import Account
+from tests.trials.books import CLAIMING, Account
 from tests.trials.checks import Checker, require
 from tests.trials.leaders import Term
 from tests.trials.nemesis import FAULTS, Fault
@@ -84,6 +84,9 @@ class Lineages(Checker):
         self._cut: set[int] = set()  # steps in which some group has outgrown its limits
         self._paced: set[str] = set()  # at any time, so that groups may have been cut for room
         self.following: set[tuple[int, int]] = set()  # campaigns' rows that come back by themselves
+        self._yielded: set[tuple[int, int]] = set()  # likewise
+        self.turned_away: dict[int, set[int]] = {}  # by attempt: the campaigns, as it was judged
+        self.followers.append(self._note_causes)
         self.followers.append(self._follow)
         self.overseers.append(self._oversee)
 
@@ -100,12 +103,46 @@ class Lineages(Checker):
             for attempt in message.attempts if isinstance(message, Assign) else ():
                 self._read[attempt.attempt] = [i.part for i in attempt.inputs if i.part]
 
-    def _follow(self, record: r.Record) -> None:
-        accounts = self.books.accounts
-        if isinstance(record, r.TasksChanged) and record.cause != r.Cause.YIELDED:
+    def _note_causes(self, record: r.Record) -> None:
+        if isinstance(record, r.TasksChanged):
             tasks = {(record.campaign, row) for row in r.unpack(record.tasks).tolist()}
+            if record.cause == r.Cause.YIELDED:
+                self._yielded |= tasks
+                return
             follow = record.cause == r.Cause.PARENT and record.state != TaskState.OPEN
             self.following = self.following | tasks if follow else self.following - tasks
+            self._yielded -= tasks
+
+    def _check_steps_keep_up(self, account: Account, task: int, attempt: int) -> None:
+        """A step's task that follows this one has its claims, unless it can have none."""
+        root, key = account.declared.root or account.declared.spec.name, self.key(account, task)
+        for step, reading in self.steps_on(root):
+            number = self.books.accounts.index(step)
+            if not reading.with_raw or step.phase != Phase.ACTIVE:
+                continue
+            rows, unclaimed = self.rows[number], (TaskState.DEFERRED, TaskState.ABANDONED)
+            for row in (row for its, row in self.following - self._yielded if its == number):
+                if (
+                    key in (sources := rows.sources[rows.keys[row]])
+                    and step.states[row] in unclaimed
+                ):
+                    excused = number in self.turned_away[attempt]
+                    self.seen["steps turned away"] += excused
+                    excused = excused or not self._all_claim(root, sources)
+                    require(excused, "step outrun", f"task {row} of {step.declared.spec.name}")
+
+    def _all_claim(self, root: str, keys: list[int]) -> bool:
+        """Say whether each of these tasks has committed, or has its claims."""
+        latest = {
+            self.key(member, task): state == TaskState.COMMITTED
+            or (member.phase == Phase.ACTIVE and state in CLAIMING)
+            for member in self.family(root)
+            for task, state in enumerate(member.states)
+        }
+        return all(latest[key] for key in keys)
+
+    def _follow(self, record: r.Record) -> None:
+        accounts = self.books.accounts
         match record:
             case r.Declared() | r.Reconfigured():
                 self._intermediate[record.spec.name] = record.spec.intermediate
@@ -134,7 +171,8 @@ class Lineages(Checker):
             case r.Committed():
                 for result in record.results:
                     self._check_inputs(accounts[result.campaign], result.attempt)
-                    self._weigh(accounts[result.campaign])
+                    self._weigh(account := accounts[result.campaign])
+                    self._check_steps_keep_up(account, result.task, result.attempt)
             case r.OutputsDeleted():
                 self._removed(accounts[record.campaign], record.tasks, record.intermediate)
             case r.OutputsFlagged() if record.flags & TaskFlag.DROPPED:
@@ -340,6 +378,8 @@ class ProductionTrial(Trial):
         checker, site, meanings = self.checker, self.site, self.owners.meanings
         checker.followers.remove(meanings.durable)
         checker.overseers.remove(meanings.decided)
+        checker.overseers.append(self._note_refusals)
+        self._refusals: dict[int, set[int]] = {}  # by epoch, after its last step
         self.owners.meanings = checker
         self._delivered = delivered  # the steps have destinations too
         self._redos, self._names, self._steps = redos, count(1), []
@@ -357,6 +397,16 @@ class ProductionTrial(Trial):
             script.files = files_of
         look_up, destinations = self.council.destinations.look_up, self.council.destinations
         destinations.look_up = partial(_with_files, look_up)
+
+    def _note_refusals(self, epoch: int, ready: Ready, _: bool) -> None:
+        """The log does not say who has been found to lack room, so the leader is asked."""
+        scheduler = next(it for it in self.council.terms if it.epoch == epoch).engine.scheduler
+        entrance, queues = scheduler.entrance, scheduler.queues.all
+        now = {n for n in entrance.retried if entrance.lacks_room(queues[n])} | entrance.left_out
+        either, self._refusals[epoch] = now | self._refusals.get(epoch, set()), now
+        for record in ready.records:
+            for result in record.results if isinstance(record, r.Committed) else ():
+                self.checker.turned_away[result.attempt] = either
 
     def _plan(self) -> None:
         super()._plan()

@@ -11,8 +11,10 @@ from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.durations import Durations
 from carousel.core.steps import cascade, turnover
 from carousel.core.steps.former import Former
+from carousel.core.steps.production import Production
 from tests.trials.checks import Violation
 from tests.trials.production import ProductionTrial
+from tests.trials.slow_plans import SlowPlanTrial
 
 MAX_SEEDS = 100
 FIRST_SEED = 37  # the search goes round from here, since the first seeds are slow and catch little
@@ -86,6 +88,10 @@ def a_new_leader_does_not_look_for_outputs(patch):
     patch.setattr(Former, "_search", search)
 
 
+def a_group_s_task_is_never_formed_again(patch):
+    patch.setattr(Former, "_may_join", lambda *_: False)
+
+
 def short_tasks_are_never_formed(patch):
     patch.setattr(Former, "flush", lambda former: None)
     patch.setattr("tests.trials.trial.MAX_TURNS", 10_000)  # it would ask again in every one
@@ -96,6 +102,7 @@ BUGS = [
     (running_tasks_keep_their_superseded_inputs, [], {"made from an output that does not stand"}),
     (outputs_go_at_their_first_reader_s_commit, [], {"removed unread"}),
     (datasets_are_not_told_apart, [], {"datasets mixed"}),
+    (a_group_s_task_is_never_formed_again, [], {"group split"}),
     (a_new_leader_does_not_look_for_outputs, ["failover"], {"never read"}),
     (short_tasks_are_never_formed, [], {"gridlock", "livelock"}),
 ]
@@ -117,6 +124,18 @@ def test_a_planted_bug_is_caught(monkeypatch, plant, faults, rules):
         seed = next((s for s in seeds if broken_rule(s, faults) in rules), None)
     assert seed is not None
     assert broken_rule(seed, faults) is None, "the seed fails without the bug too"
+
+
+@pytest.mark.parametrize("seed", range(4, 8))
+def test_no_parent_outruns_its_step_though_plans_are_slow(seed):
+    assert SlowPlanTrial(seed).run()["commits"]
+
+
+def test_a_parent_that_outruns_its_step_is_caught(monkeypatch):
+    monkeypatch.setattr(Production, "behind", lambda _: [])
+    with pytest.raises(Violation, match="step outrun"):
+        for seed in range(4, MAX_SEEDS):
+            SlowPlanTrial(seed).run()
 
 
 def test_a_finished_campaign_does_not_keep_the_others_from_being_seen_to_be_jammed():

@@ -29,6 +29,7 @@ from carousel.core.catalog.records import (
     WithdrawnCounted,
 )
 from carousel.core.catalog.succession import states
+from carousel.core.catalog.ties import head_of, raw_steps_from
 from carousel.core.outputs import deletion
 from carousel.errors import BadInput, CarouselError, Conflict, TooLarge
 from carousel.inputs import lookup
@@ -51,9 +52,10 @@ async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome
         for name in linked:  # without the lock: they may wait long for room, or for a node
             outcome = await leading.leader.ask(leading.engine.answer_when_settled, name, outcome)
         return outcome
-    if command.name in leading.catalog.campaign_ids and not command.dry_run:
+    is_linked, head = command.name in leading.catalog.campaign_ids, head_of(parent)
+    if (is_linked or raw_steps_from(head)) and not command.dry_run:
         answer = leading.engine.answer_when_claims_bind
-        return await leading.leader.ask(answer, command.name, repeat)
+        return await leading.leader.ask(answer, command.name if is_linked else head.name, repeat)
     await leading.leader.confirm()
     return repeat
 

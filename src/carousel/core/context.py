@@ -46,9 +46,9 @@ class Scheduling(Part, Protocol):
     """Gets TapeHello, TapeReport, StorageHello, Staged, Removed, WorkerHello and Report.
 
     A Report's results free their slots, and are judged before `advance`: each then comes in a
-    Committed record, or in `dismissed`, or is stale and will be offered again. The scheduler makes
-    QUEUED campaigns ACTIVE, dispatches only those that `may_run`, sends deletes with `send`, and
-    reopens DEFERRED tasks for a later sweep.
+    Committed record, or in `dismissed`, or is stale or put off, and will be offered again. The
+    scheduler makes QUEUED campaigns ACTIVE, dispatches only those that `may_run`, sends deletes
+    with `send`, and reopens DEFERRED tasks for a later sweep.
     """
 
     def moved(self, presence: Presence, before: State) -> None:
@@ -81,6 +81,12 @@ class Scheduling(Part, Protocol):
 
     def steps_halted(self, root: Campaign) -> AbstractContextManager[None]:
         """Within it, the steps that follow a campaign start no task, and remove no output."""
+
+    def steps_behind(self) -> list[Campaign]:
+        """Return the steps with `with_raw` that are about to get claims, or to be turned away."""
+
+    def has_queued_tasks(self, campaign: int) -> bool:
+        """Say whether some of its tasks wait to be let in."""
 
     def quota_left(self, campaign: Campaign) -> float:
         """Return how many more bytes of outputs the campaign's group may commit."""

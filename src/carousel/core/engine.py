@@ -54,9 +54,9 @@ class Engine(Generic[S]):
         self.context = context = Context(catalog, settings, epoch, now)
         self._roster = Roster(context, self._drop)
         self._tapes = TapeServices(context)
-        self._judge = Judge(context)
         context.observers.append(lambda record, _: self._roster.applied(record))
         self.scheduler = scheduler(context)
+        self._judge = Judge(context, self.scheduler.steps_behind)
         self.outputs = OutputKeeper(context)
         self._intake = Intake(context, self.scheduler)
         self._controls = Controls(context, self.scheduler, self._intake, self.outputs.deliveries)
@@ -289,6 +289,8 @@ class Engine(Generic[S]):
         return records
 
     def _judge_offers(self) -> None:
+        for peer, results in self._judge.take_due():
+            self._report(peer, worker.Report(results=results))
         dismissed = self._judge.judge(self.scheduler.quota_left)
         self.scheduler.dismissed(dismissed)
         if dismissed:
@@ -314,6 +316,8 @@ class Engine(Generic[S]):
         self._roster.barriers.send()
         context.wake(min(context.presences.due_at.values()))
         self._intake.answer()
+        if self._judge.due():
+            context.wake(now)
         return context.take_ready()
 
     @contextmanager

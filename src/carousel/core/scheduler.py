@@ -171,6 +171,13 @@ class Scheduler(Observed):
     def steps_halted(self, root: Campaign) -> AbstractContextManager[None]:
         return self.production.halted(root)
 
+    def steps_behind(self) -> list[Campaign]:
+        return self.production.behind()
+
+    def has_queued_tasks(self, campaign: int) -> bool:
+        queue = self.queues.all[campaign]
+        return self.entrance.waits(queue) or queue.campaign in self.steps_behind()
+
     def quota_left(self, campaign: Campaign) -> float:
         return self.group_room.quota_left(campaign)
 

@@ -160,6 +160,12 @@ class Baseline:
     def steps_halted(self, root: Campaign) -> AbstractContextManager[None]:
         return nullcontext()
 
+    def steps_behind(self) -> list[Campaign]:
+        return []
+
+    def has_queued_tasks(self, campaign: int) -> bool:
+        return False
+
     def quota_left(self, campaign: Campaign) -> float:
         return float("inf")
 

@@ -111,7 +111,7 @@ class Controls:
             return outcome
 
         def decided() -> None:
-            answer = partial(self._answer, request, as_things_stand())
+            answer = partial(self._intake.reply, request, campaign, as_things_stand())
             self._intake.when_claims_bind(campaign, answer)
 
         self._scheduler.retry(campaign, tasks, decided)

@@ -13,6 +13,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import unfinished_supplier
+from carousel.core.catalog.ties import raw_steps_from
 from carousel.core.context import Context, Scheduling
 from carousel.core.recall.entrance import is_in_part
 from carousel.errors import BadInput, CarouselError, Conflict
@@ -55,6 +56,7 @@ class Intake:
         self._context, self._scheduler = context, scheduler
         self.signer = Signer(context)
         self._waiters: list[_Waiter] = []
+        self._awaiting_steps: list[tuple[Campaign, Callable[[], None], float]] = []  # until when
         self._reserved: set[str] = set()  # the names of redos that are between two turns
         self._held_back: set[int] = set()  # campaigns that await others submitted with them
         for campaign in context.catalog.unsealed():
@@ -210,9 +212,42 @@ class Intake:
         self._waiters.append(_Waiter(request, outcomes, until, called))
 
     def when_claims_bind(self, campaign: Campaign, then: Callable[[], None]) -> None:
-        """Call `then` once no delete from before the campaign's new claims can take its files."""
-        nodes = self._scheduler.deleting_for(campaign.id)
+        """Call `then` once no delete from before the campaign's new claims can take its files.
+        Those include the claims of its steps with `with_raw`, unless they are known to wait.
+        """
+        if raw_steps_from(campaign):
+            until = self._context.now + self._context.durations.start_wait_s
+            self._awaiting_steps.append((campaign, then, until))
+            self._context.wake(self._context.now)
+        else:
+            self._fence(campaign, then)
+
+    def _fence(self, campaign: Campaign, then: Callable[[], None]) -> None:
+        claimants = campaign, *raw_steps_from(campaign)
+        nodes = {node for it in claimants for node in self._scheduler.deleting_for(it.id)}
         self._context.fence(then, f"the campaign {campaign.name}", nodes)
+
+    def _await_steps(self) -> None:
+        context, waits, self._awaiting_steps = self._context, self._awaiting_steps, []
+        behind = set(self._scheduler.steps_behind() if waits else ())
+        for campaign, then, until in waits:
+            if context.now < until and not behind.isdisjoint(raw_steps_from(campaign)):
+                self._awaiting_steps.append((campaign, then, until))
+                context.wake(until)
+            else:
+                self._fence(campaign, then)
+                context.wake(context.now)
+
+    def reply(self, request: int, campaign: Campaign, outcome: Outcome) -> None:
+        """Answer a command that gave the campaign claims."""
+        self._name_queued_steps(campaign, outcome)
+        self._context.ready.replies.append((request, outcome))
+
+    def _name_queued_steps(self, campaign: Campaign, outcome: Outcome) -> None:
+        for step in raw_steps_from(campaign):
+            news = f"; tasks of {step.name} are queued, with no claims until there is room"
+            if step.active and self._scheduler.has_queued_tasks(step.id):
+                outcome.message += news * (news not in outcome.message)
 
     def applied(self, record: r.Record) -> None:
         if isinstance(record, r.PhaseChanged | r.RevisionWithdrawn):  # each may move the floor
@@ -221,6 +256,7 @@ class Intake:
                 self._settle_after_barrier(campaign)
 
     def answer(self) -> None:
+        self._await_steps()
         context, waiters, self._waiters = self._context, self._waiters, []
         for waiter in waiters:
             campaigns = [campaign for campaign, _ in waiter.outcomes]
@@ -236,6 +272,7 @@ class Intake:
                 continue
             for campaign, outcome in waiter.outcomes:
                 outcome.message += _what_is_queued(campaign, waiter.called)
+                self._name_queued_steps(campaign, outcome)
             context.ready.replies.append((waiter.request, waiter.outcomes[-1][1]))
 
     def _let_run(self, campaigns: list[Campaign]) -> None:

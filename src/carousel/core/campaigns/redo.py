@@ -16,6 +16,7 @@ A step needs no linked campaign, since it has no tape to plan: it runs its tasks
 import itertools
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
 from hashlib import sha256
 
 import msgspec
@@ -34,7 +35,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.files import parts_of
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.steps import NONE
-from carousel.core.catalog.ties import head_of
+from carousel.core.catalog.ties import head_of, raw_steps_from
 from carousel.core.context import Context, Scheduling
 from carousel.core.outputs.redirect import redo_warning
 from carousel.core.steps import cascade, raw
@@ -395,7 +396,11 @@ class Redos:
             yield from self._supersede_steps(redo, parts)
             self._record_step_redone(redo, parts)
             outcome = Outcome(changed=True, message=message, tasks=tasks)
-            self._context.ready.replies.append((request, outcome))
+            answer = partial(self._intake.reply, request, head := head_of(named), outcome)
+            if raw_steps_from(head):
+                self._intake.when_claims_bind(head, answer)
+            else:
+                answer()
 
         self._context.in_turns(supersede())
 

@@ -9,6 +9,14 @@ def head_of(campaign: Campaign) -> Campaign:
     return head_of(campaign.step.parent) if campaign.step else campaign.root
 
 
+def raw_steps_from(campaign: Campaign) -> list[Campaign]:
+    """Return the steps with `with_raw` that follow this campaign, and itself if it is one."""
+    if not campaign.reads_tape:
+        return []
+    later = [step for reader in campaign.root.readers for step in raw_steps_from(reader)]
+    return [campaign, *later] if campaign.step else later
+
+
 def read_together(catalog: Catalog, one: Campaign, other: Campaign) -> bool:
     """Say whether one owner has tied these two campaigns, which read tape, to one pass over it."""
     tied = one.root is not other.root and head_of(one) is head_of(other)

@@ -38,7 +38,9 @@ class Entrance:
         context: Context,
         parts: tuple[Buffer, TaskQueues, Admission],
         replan: Callable[[], None],
+        is_planning: Callable[[], bool],
     ) -> None:
+        self._is_planning = is_planning
         self._context, self._catalog, self._replan = context, context.catalog, replan
         self._buffer, self._queues, self._admission = parts
         self._requests, self._limits = self._admission.requests, context.settings.seats
@@ -56,6 +58,7 @@ class Entrance:
         self._unbooked = Unbooked(self._requests, self._waiting_files)
         self._unreachable: dict[int, TaskQueue] = {}  # those that wait for a library instead
         self.at_limit: set[Line] = set()  # of those lines: their requests hold all that they may
+        self._refused: set[Line] = set()  # of those lines: their first has found no room
         self._seen: object = None  # how things stood when those were last tried
         self._seats = len(self._queues.seats)
         self.turnstile = Turnstile(self._catalog, self._queues)
@@ -140,6 +143,15 @@ class Entrance:
     def has_turned_away(self, queue: TaskQueue) -> bool:
         """Say whether the campaign, or those of its tasks that wait, have been found not to fit."""
         return self.waits(queue) and (queue.id in self.left_out or self.is_crowded_out(queue))
+
+    def is_undecided(self, queue: TaskQueue) -> bool:
+        """Say whether tasks wait only to hear if they fit. That answer needs no task to commit."""
+        if not self.waits(queue) or self.has_turned_away(queue):
+            return False
+        if (line := self._unbooked.line_of(queue)) and queue.id not in self._queues.seats:
+            return not (line in self._refused or self._admission.frozen)
+        unseen = queue.id in self._news or queue.id in self._unindexed
+        return unseen or self.indexing or self._is_planning()
 
     def lacks_a_seat(self, queue: TaskQueue) -> bool:
         return queue.id in self._unseated
@@ -403,6 +415,7 @@ class Entrance:
             return
         self._seen = seen
         self.at_limit.clear()
+        self._refused.clear()
         for line in sorted(self._unbooked.lines, key=lambda line: admission.standing(line.lane)):
             waiting = self._unbooked.lines[line]
             while waiting and self._is_settled(queue := next(iter(waiting.values())), line):
@@ -433,12 +446,15 @@ class Entrance:
             return False
         if cost_bytes > admission.spare_bytes:
             requests.ask_for_room(line, cost_bytes)
+            self._refused.add(line)
             return False
         if any(not other.single for other in self._queues.swept.values()):
             if not admission.proof:
                 return False
             if not admission.count_early(files):
                 self.seat([queue])
+                if queue.id not in self._queues.seats:
+                    self._refused.add(line)
                 return queue.id in self._queues.seats
         requests.booking.add(files)
         requests.charge(line, size_bytes)

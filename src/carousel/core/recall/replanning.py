@@ -69,7 +69,7 @@ class Replanner:
         self._context, self._catalog = context, context.catalog
         self._buffer, self._queues, self._visits, self._media, self._admission = parts
         self.entrance = Entrance(
-            context, (self._buffer, self._queues, self._admission), self.replan
+            context, (self._buffer, self._queues, self._admission), self.replan, self._is_planning
         )
         # These two are of the last proposal, the first unless things have changed since.
         self.crowded_out: dict[int, int] = {}
@@ -98,6 +98,10 @@ class Replanner:
         self.behind_paused = frozenset()
         self._admission.review(recount=True)
 
+    def _is_planning(self) -> bool:
+        """Say whether a plan is due that will weigh the campaigns which wait."""
+        return self.busy or self._stale or not self._tape_known
+
     def advance(self) -> None:
         admission = self._admission
         if self._media.rerouted:
@@ -108,7 +112,9 @@ class Replanner:
             return
         self._stale |= self._barring != admission.requests.barring
         self._copies_known = self._copies_known or self._visits.all_known
-        self._tape_known |= self._visits.trusted
+        if self._visits.trusted and not self._tape_known:
+            self._tape_known = True
+            self._stale |= any(it.campaign.step for it in self.entrance.waits_for_a_plan())
         self._stale |= admission.unsure
         self._look_for_obstructions()
         self._stale |= self._obstacles is not None and self._weighed != self._yielding()

@@ -78,6 +78,10 @@ class Production:
     def _is_halted(self, campaign: Campaign) -> bool:
         return bool(self._halts) and source_of(campaign) in self._halts
 
+    def behind(self) -> list[Campaign]:
+        """Return the steps whose parents must commit nothing for now."""
+        return [it.campaign for it in self._busy.values() if it.follower and it.follower.is_behind]
+
     def applied(self, record: r.Record) -> None:
         if isinstance(record, r.Declared):
             self._add(self._campaigns[-1])
@@ -134,9 +138,9 @@ class Production:
                 if passed := reader.former.newly_passed:
                     reader.former.newly_passed = []
                     self._consider(reader.step.parent, np.array(passed))
+            if reader.queue.live and reader.follower and self._entrance.is_indexed(reader.queue):
+                reader.follower.advance()
             if reader.queue.live and workers_known:
-                if reader.follower and self._entrance.is_indexed(reader.queue):
-                    reader.follower.advance()
                 reader.feeder.advance()
             reader.listings.trim()
             if campaign.ended and not self._may_revive(reader):
@@ -198,7 +202,7 @@ class Production:
 
     def review_parents(self) -> None:
         """Tell each step that reads tape whether its parent can run. Call this before recalls."""
-        for reader in self._busy.values():
+        for reader in list(self._busy.values()):  # riders may wake a step that had ended
             if reader.follower:
                 for member in reader.step.parent.family:
                     if queue := self._queues.on_tape.get(member.id):
@@ -340,6 +344,7 @@ class Production:
     def _supply_changed(self, reader: Reader) -> None:
         reader.feeder.supplier_changed()
         if reader.follower:
+            self._busy[reader.campaign.id] = reader
             reader.follower.consider(None)
             self._tell_those_below(reader.campaign, None)
             self._riders.changed(reader.campaign)
@@ -362,6 +367,7 @@ class Production:
         """The prospects of these tasks, or of all, may have changed."""
         for reader in self._readers_of(root):
             if reader.follower:
+                self._busy[reader.campaign.id] = reader
                 reader.follower.consider(
                     rows := None if keys is None else reader.rows_reading(keys)
                 )

@@ -8,6 +8,9 @@ The guard counts on a task to finish once its files are staged. That holds here 
 parent's tasks can run, which need no other files. So each task *follows* them: it is held, deferred
 or abandoned for as long as one of them is. It keeps its claims through a redo, even one
 that does not fit beside them: see `riders`.
+
+A task gets its claims back later than its parent's, perhaps by a whole plan. Until it has them, or
+has been turned away for lack of room, its step is *behind*, and the parent commits nothing.
 """
 
 from collections import deque
@@ -20,8 +23,9 @@ from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.claims import gone, unfinished_supplier
 from carousel.core.catalog.datasets import Datasets
-from carousel.core.catalog.records import Cause, Phase, TaskState
+from carousel.core.catalog.records import Cause, Phase, TaskFlag, TaskState
 from carousel.core.catalog.steps import Ints, any_in_runs
+from carousel.core.catalog.ties import read_together
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, distinct
 from carousel.core.recall.entrance import Entrance
@@ -33,9 +37,10 @@ from carousel.protocol.listing import among
 
 SCAN_OUTPUTS = 1 << 17  # in one step of the core
 OPEN, HELD, UNREADABLE, DEFERRED, ABANDONED, COMMITTED, _ = TaskState
-# The prospects of a parent's task, best first. It has run or can; a redo has yet to let it in; it
-# is held; it has given up its claims; it has been abandoned or cancelled.
-ABLE, ENTERING, STOPPED, UNCLAIMED, GIVEN_UP = range(5)
+WAS_DEFERRED = np.uint16(TaskFlag.WAS_DEFERRED)
+# The prospects of a parent's task, best first, as bits. It has run or can; a redo has yet to let it
+# in; it is held; it has given up its claims; it has been abandoned or cancelled.
+ABLE, ENTERING, STOPPED, UNCLAIMED, GIVEN_UP = 0, 1, 2, 4, 8
 
 
 def reads_no_tape(parent: str) -> BadInput:
@@ -96,7 +101,7 @@ def task_list(parent: TaskBatch, reading: Reading, datasets: Datasets) -> pa.Tab
 
 
 def prospects(step: Step, keys: Ints) -> Ints:
-    """For each of the step's tasks, return the worst prospects of those whose outputs it reads."""
+    """For each of the step's tasks, return all the prospects of those whose outputs it reads."""
     (sources, counts), versions = step.sources_of(keys), step.parent.versions
     found = np.zeros(len(sources), np.uint8)
     for member, at, rows in versions.locate(sources):
@@ -107,12 +112,12 @@ def prospects(step: Step, keys: Ints) -> Ints:
         its = np.select(cases, (ABLE, UNCLAIMED, STOPPED), ENTERING if entering else ABLE)
         if (member.active or entering) and (waits := unclaimed & member.follows(rows)).any():
             above = prospects(member.step, sources[waits]) if member.step else ABLE
-            its[waits] = np.maximum(above, ENTERING)
+            its[waits] = above | ENTERING
         found[at] = its
     if step.supplier and step.supplier.supplies and unfinished_supplier(step.supplier.supplies):
         found[:] = UNCLAIMED
     found[versions.given_up(sources)] = GIVEN_UP
-    return np.asarray(np.maximum.reduceat(found, np.cumsum(counts) - counts))
+    return np.asarray(np.bitwise_or.reduceat(found, np.cumsum(counts) - counts))
 
 
 class Follower:
@@ -122,19 +127,33 @@ class Follower:
         self._context, self._entrance, self._queue, self._step = context, entrance, queue, step
         self._due: deque[Ints] = deque()  # rows that may be out of line
         self._cursor: int | None = 0  # the next row of a search for such rows
+        self._doubt = True  # some rows that are due may lack their claims
         self._unsuited: set[int] = set()  # rows that cannot use the present outputs
 
     @property
     def caught_up(self) -> bool:
         return not self._due and self._cursor is None
 
+    @property
+    def is_behind(self) -> bool:
+        """Say whether tasks may be due claims, and have not been turned away. A step that has yet
+        to start is waited for only by its owner's campaign.
+        """
+        campaign, facts = self._queue.campaign, self._queue.campaign.facts
+        if facts.phase == Phase.QUEUED:
+            is_tied = read_together(self._context.catalog, campaign, self._step.parent)
+            return is_tied and self._entrance.is_undecided(self._queue)
+        lacks_claims = campaign.active and any(facts.counts[DEFERRED:COMMITTED])
+        return lacks_claims and (self._doubt or self._entrance.is_undecided(self._queue))
+
     def consider(self, rows: Ints | None) -> None:
         """These rows may be out of line. With None, any may be."""
         if rows is None:
             self._due.clear()
-            self._cursor = 0
+            self._cursor, self._doubt = 0, True
         elif len(rows) and self._cursor != 0:
             self._due.append(rows)
+            self._doubt |= bool(self._queue.campaign.follows(rows).any())
         if not self.caught_up:
             self._context.wake(self._context.now)
 
@@ -169,6 +188,7 @@ class Follower:
             room -= len(batch[-1])
         if batch:
             self._follow(distinct(np.concatenate(batch)))
+        self._doubt &= not self.caught_up
         if not self.caught_up:
             self._context.wake(self._context.now)
 
@@ -182,13 +202,19 @@ class Follower:
         own, follows = campaign.state[rows], campaign.follows(rows)
         lost = any_in_runs(gone(step.parent, sources), counts)
         theirs[(own == ABANDONED) & self._read_retired(rows)] = GIVEN_UP
-        self._move(rows[(theirs == GIVEN_UP) & (own != ABANDONED)], ABANDONED, "was given up")
-        unclaimed = (theirs == UNCLAIMED) | ((theirs == STOPPED) & (own == ABANDONED))
-        self._move(rows[unclaimed & (own != DEFERRED)], DEFERRED, "has given up its claims")
-        self._move(rows[(theirs == STOPPED) & (own == OPEN)], UNREADABLE, "is held")
+        given_up, unclaimed = theirs >= GIVEN_UP, theirs >= UNCLAIMED
+        unclaimed |= (theirs & ENTERING > 0) & (own == ABANDONED)
+        stopped = (theirs >= STOPPED) & ~unclaimed
+        self._move(rows[given_up & (own != ABANDONED)], ABANDONED, "was given up")
+        why = "has given up its claims"
+        self._move(rows[unclaimed & ~given_up & (own != DEFERRED)], DEFERRED, why)
+        self._move(rows[stopped & (own == OPEN)], UNREADABLE, "is held")
         self._move(rows[(theirs == ABLE) & (own == OPEN) & lost], UNREADABLE, "has lost its output")
         stays_held = (own == UNREADABLE) & (lost | among(rows, self._unsuited))
-        if len(back := rows[(theirs == ABLE) & follows & ~stays_held]):
+        # One that is to be held needs its claims first, unless it has yielded them as a held task.
+        yielded = (campaign.flags[rows] & WAS_DEFERRED > 0) & bool(campaign.facts.yielded)
+        due = (theirs == ABLE) | ((theirs == STOPPED) & (own >= DEFERRED) & ~yielded)
+        if len(back := rows[due & follows & ~stays_held]):
             self._entrance.follow(self._queue, back.astype(np.int32))
 
     def _read_retired(self, rows: Ints) -> Flags:

@@ -1,4 +1,8 @@
-"""Which results win. This is the only place that makes a Committed record."""
+"""Which results win. This is the only place that makes a Committed record.
+
+No task commits while a step that reads its raw files is *behind*: see `core/steps/raw.py`. Its
+result is put off until then, as if it had been slow to arrive.
+"""
 
 import math
 from collections import defaultdict
@@ -19,10 +23,11 @@ SHA256_BYTES = 32
 
 
 class Judge:
-    def __init__(self, context: Context) -> None:
-        self._context = context
+    def __init__(self, context: Context, steps_behind: Callable[[], list[Campaign]]) -> None:
+        self._context, self._steps_behind = context, steps_behind
         self._hosts: dict[Peer, str] = {}
         self._offers: list[tuple[Peer, str, list[Result]]] = []
+        self._put_off: dict[Campaign, dict[Peer, list[Result]]] = {}  # by root
 
     def hello(self, peer: Peer, hello: WorkerHello) -> None:
         """Note the worker, and strike out attempts that this catalog cannot have assigned."""
@@ -34,6 +39,8 @@ class Judge:
 
     def gone(self, peer: Peer) -> None:
         self._hosts.pop(peer, None)
+        for offers in self._put_off.values():  # the worker offers them again on its next link
+            offers.pop(peer, None)
 
     def report(self, peer: Peer, report: Report) -> None:
         """Take the report's results for `judge`, striking out likewise."""
@@ -48,8 +55,34 @@ class Judge:
         if report.results:
             self._offers.append((peer, self._hosts[peer], report.results))
 
+    def due(self) -> list[Campaign]:
+        """Return the roots whose results need be put off no longer."""
+        waiting = self._awaiting_steps() if self._put_off else ()
+        return [root for root in self._put_off if root not in waiting]
+
+    def take_due(self) -> list[tuple[Peer, list[Result]]]:
+        """Return those results, to be offered again."""
+        return [offer for root in self.due() for offer in self._put_off.pop(root).items()]
+
+    def _awaiting_steps(self) -> set[Campaign]:
+        return {it.step.parent for it in self._steps_behind() if it.step}
+
+    def _put_off_offers(self, roots: set[Campaign]) -> None:
+        campaigns, offers, self._offers = self._context.catalog.campaigns, self._offers, []
+        for peer, host, results in offers:
+            rest = []
+            for result in results:
+                if (root := campaigns[result.campaign].root) not in roots:
+                    rest.append(result)
+                elif peer in self._hosts:
+                    self._put_off.setdefault(root, {}).setdefault(peer, []).append(result)
+            if rest:
+                self._offers.append((peer, host, rest))
+
     def judge(self, quota_left: Callable[[Campaign], float]) -> list[Result]:
-        """Commit the winners and answer every offer. Return those that end with no commit."""
+        """Commit the winners and answer the offers. Return those that end with no commit."""
+        if self._offers and (roots := self._awaiting_steps()):
+            self._put_off_offers(roots)
         if not self._offers:
             return []
         context, campaigns = self._context, self._context.catalog.campaigns
