@@ -158,6 +158,19 @@ def test_copying_a_shared_file_again_does_not_cost_the_last_trace_of_a_retired_f
     assert "1 output of merge" in said and "/b/b2 has been retired" in said
 
 
+def test_a_redo_of_a_shared_file_remakes_the_step_s_removed_inputs(own):
+    parent(own, "reco", intermediate=True, discard_unread=True)
+    step(own, "merge", "reco", shared=["/a/a0"], **BY_DATASET)
+    own("wait", "merge")
+    removed(own, "reco")
+    redo = "redo", "merge.shared", "--name", "again", "--task", 0
+    assert "8 outputs of reco" in own(*redo, "--dry-run")
+    assert "merge.inputs-1 is accepted, with 8 tasks" in own(*redo, "--yes")
+    own("wait", "merge")
+    assert own.client.campaign("merge").redone == 2
+    assert "inputs" not in own(*redo, "--yes")
+
+
 def test_superseded_outputs_do_not_count_as_delivered(carousel):
     place = {"url": str(carousel.folder / "counted"), "path": "{attempt}/{file}"}
     parent(carousel, "count", destination=place)

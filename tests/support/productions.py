@@ -108,12 +108,16 @@ class Works(Site):
         return r.Declared(self.now, spec, name), TaskBatch(self._blobs[name])
 
     def redo(self, name, keys, called="fix", seconds=20, fails=None):
-        engine, root = self.engine, self.catalog.campaign(name)
+        root = self.catalog.campaign(name)
         redo = c.Redo(campaign=name, name=called, tasks=list(map(str, keys)))
         own = {m.id: root.versions.keys(m, np.arange(m.tasks.count)) for m in root.family}
         named = {number: np.flatnonzero(np.isin(its, keys)) for number, its in own.items()}
         if root.step:
             named = {root.id: root.step.row.values[keys]}
+        return self.carry_out(redo, named, seconds, fails)
+
+    def carry_out(self, redo, named=None, seconds=20, fails=None):
+        engine, called = self.engine, redo.name
         self._answer(self._ask(engine.withdraw, redo))
         parts = engine.redos.select(redo, named)
         if not (listed := [part for part in parts if not part.in_place]):

@@ -15,10 +15,11 @@ from msgspec.structs import replace
 from carousel.config import Endpoint, Site, closed_endpoint, endpoint_of
 from carousel.coordinator import webhooks
 from carousel.core.campaigns.signer import Signature
-from carousel.core.catalog.claims import gone
+from carousel.core.catalog.claims import lacking
 from carousel.core.catalog.state import Catalog
 from carousel.core.outputs.redirect import destinations_after
 from carousel.core.people.groups import check_priority
+from carousel.core.steps.cascade import reopened
 from carousel.errors import BadInput, Forbidden
 from carousel.net import http
 from carousel.protocol import commands as c
@@ -94,8 +95,11 @@ def _check_right(request: web.Request, catalog: Catalog, command: c.Command) -> 
     root = catalog.campaign(command.campaign).root
     step = (root.supplies or root).step
     # A step's redo makes again, and so supersedes, those of its inputs that are gone.
-    while step and gone(step.parent, np.arange(step.parent.versions.count)).any():
-        _require_owner(request, catalog, step.parent.name)
+    while step:
+        if lacking(step.parent, keys := np.arange(step.parent.versions.count)).any():
+            _require_owner(request, catalog, step.parent.name)
+        elif not len(reopened(step.parent, keys)):
+            break
         step = step.parent.step
 
 

@@ -47,6 +47,8 @@ async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome
             named = await caller.awaits(_find(leading, parent, command.tasks))
         repeat, known = redos.repeat(command, named), len(leading.catalog.campaigns)
         outcome = repeat or await _carry_out(leading, command, named)
+        if (sequel := redos.sequel(command)) and not command.dry_run:
+            outcome.message += await _follow_up(leading, sequel)
         linked = [new.name for new in leading.catalog.campaigns[known:] if new is not new.root]
     if not repeat:
         for name in linked:  # without the lock: they may wait long for room, or for a node
@@ -58,6 +60,16 @@ async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome
         return await leading.leader.ask(answer, command.name if is_linked else head.name, repeat)
     await leading.leader.confirm()
     return repeat
+
+
+async def _follow_up(leading: LeaderContext, sequel: Redo) -> str:
+    """Carry out the sequel of a supplier's redo, if it has work. Return the words to add."""
+    try:
+        outcome = await _carry_out(leading, sequel, None)
+    except (BadInput, Conflict, TooLarge) as refusal:
+        cure = f"`carousel redo {sequel.campaign} --name NEW --missing-inputs`"
+        return f". Inputs that are gone wait for {cure}, which is refused for now: {refusal}"
+    return f". To remake inputs of {sequel.campaign}, {outcome.message}" * outcome.changed
 
 
 async def finish_redos(leading: LeaderContext) -> NoReturn:
@@ -74,6 +86,8 @@ async def finish_redos(leading: LeaderContext) -> NoReturn:
                 with leading.leader.alone("finishing a redo"), refusals:
                     if not redos.repeat(command, None):
                         await _carry_out(leading, command, None)
+                        if sequel := redos.sequel(command):
+                            await _follow_up(leading, sequel)
             failed = bool(redos.unfinished())
             with leading.leader.alone("counting the withdrawn outputs"):
                 await _count_withdrawn(leading)
@@ -180,11 +194,18 @@ async def _reviewed(
     else:
         ends = await asyncio.to_thread(reach.dead_ends, leading.catalog, command, parts)
     redos.review(command, parts, ends)
-    if sequel := redos.sequel(command, parts):
-        later = reach.dead_ends(leading.catalog, sequel[0], await _in_turns(sequel[1]))
-        reach.refuse_losses(leading.catalog, later)
     copying = (f". {its.name} copies shared files again" for its, _ in redos.recopying(parts))
-    return parts, reach.in_words(ends) + "".join(copying) + redos.claims_withdrawn(command, parts)
+    notes = reach.in_words(ends) + "".join(copying) + redos.claims_withdrawn(command, parts)
+    if sequel := redos.sequel(command):
+        later = await _in_turns(redos.foresee_sequel(sequel, parts))
+        if redos.needs_its_sequel(command):
+            reach.refuse_losses(leading.catalog, reach.dead_ends(leading.catalog, sequel, later))
+    if sequel and command.dry_run:
+        later = await _in_turns(redos.foresee_sequel(sequel, parts, with_others=True))
+        if not all(part.in_place for part in later):
+            forecast = await asyncio.to_thread(redos.forecast, sequel, later)
+            notes += f". To remake inputs of {sequel.campaign}, {forecast.message}"
+    return parts, notes
 
 
 async def _in_turns(search: Iterator[Part | None]) -> list[Part]:

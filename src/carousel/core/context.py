@@ -82,6 +82,9 @@ class Scheduling(Part, Protocol):
     def steps_halted(self, root: Campaign) -> AbstractContextManager[None]:
         """Within it, the steps that follow a campaign start no task, and remove no output."""
 
+    def yet_to_form(self, step: Campaign, keys: NDArray[Any]) -> NDArray[np.bool_]:
+        """Say which of these outputs of its parent a growing step has yet to put in a task."""
+
     def steps_behind(self) -> list[Campaign]:
         """Return the steps with `with_raw` that are about to get claims, or to be turned away."""
 

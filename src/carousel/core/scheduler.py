@@ -171,6 +171,9 @@ class Scheduler(Observed):
     def steps_halted(self, root: Campaign) -> AbstractContextManager[None]:
         return self.production.halted(root)
 
+    def yet_to_form(self, step: Campaign, keys: NDArray[Any]) -> NDArray[np.bool_]:
+        return self.production.readers[step.id].former.wanted_among(keys)
+
     def steps_behind(self) -> list[Campaign]:
         return self.production.behind()
 

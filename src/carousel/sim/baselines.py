@@ -160,6 +160,9 @@ class Baseline:
     def steps_halted(self, root: Campaign) -> AbstractContextManager[None]:
         return nullcontext()
 
+    def yet_to_form(self, step: Campaign, keys: NDArray[np.int32]) -> NDArray[np.bool_]:
+        return np.zeros(len(keys), np.bool_)
+
     def steps_behind(self) -> list[Campaign]:
         return []
 

@@ -32,6 +32,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.account import REDO_PATIENCE_S
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.claims import lacking
 from carousel.core.catalog.files import parts_of
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.steps import NONE
@@ -127,39 +128,70 @@ class Redos:
         """`select` in a production. After each item the loop may see to other things."""
         parent = self._catalog.campaign(redo.campaign)
         if redo.missing_inputs:
-            keys = parent.versions.keys(
-                parent, np.flatnonzero(parent.state == TaskState.UNREADABLE)
-            )
-            seeds = list(cascade.missing_inputs(self._context, parent, keys))
-        else:
-            seeds = self._seeds(own := self._select_own(parent, redo, named))
-            if self._only_recopies(redo, own):
-                yield from own
-                return
-        bad = [] if redo.missing_inputs else seeds.copy()
+            seeds: list[tuple[Campaign, Tasks]] = []
+            for seed in self._missing_inputs(parent):
+                seeds.append(seed)
+                yield None
+            yield from self._reached(seeds, [], head_of(parent))
+            return
+        taken_up = self._to_take_up(parent, named)
+        seeds = self._seeds(own := self._select_own(parent, redo, named, len(taken_up)))
+        if self._only_recopies(redo, own):
+            yield from own
+            return
+        bad, seeds = seeds, [*seeds, (parent.root, taken_up)]
         if parent.step and redo.revision is not None:
             yield None
-            rows = np.flatnonzero(parent.state <= TaskState.UNREADABLE)
+            rows = np.flatnonzero(parent.state <= TaskState.DEFERRED)
             seeds.append((parent, cascade.reopened(parent, parent.versions.keys(parent, rows))))
         yield from self._reached(seeds, bad, head_of(parent))
 
-    def sequel(
-        self, redo: Redo, parts: Sequence[Part]
-    ) -> tuple[Redo, Iterator[Part | None]] | None:
-        """A supplier's redo leaves its step's gone inputs to a later redo, with a reach of its own.
-        Unless the step's outputs are bad, that one must be possible before they are given up.
-        """
-        supplier = self._catalog.campaign(redo.campaign).root
-        step = supplier.supplies
-        if not step or redo.revision is not None or outdated(self._catalog, supplier).any():
+    def _missing_inputs(self, step: Campaign) -> Iterator[tuple[Campaign, Tasks]]:
+        """Yield by parts the outputs that a step has yet to read, and that may need a redo."""
+        for rows in parts_of(np.flatnonzero(step.state <= TaskState.DEFERRED).astype(np.int32)):
+            keys = step.versions.keys(step, rows)
+            yield from cascade.missing_inputs(self._context, step, keys)
+            yield from cascade.awaited_inputs(step, keys)
+        if step.step and step.facts.growing and not cascade.spent(step):
+            parent = step.step.parent
+            for keys in parts_of(np.arange(parent.versions.count, dtype=np.int32)):
+                yield parent, keys[lacking(parent, keys) & self._scheduler.yet_to_form(step, keys)]
+
+    def _to_take_up(self, step: Campaign, named: Named | None) -> Tasks:
+        """Return the keys of the named tasks that a cancelled redo may have left waiting."""
+        if not (step.step and named and any(it.left_undone for it in head_of(step).family[1:])):
+            return np.zeros(0, np.int32)
+        return cascade.reopened(step, step.versions.keys(step, named[step.id]))
+
+    def sequel(self, redo: Redo) -> Redo | None:
+        """Return the redo that follows a supplier's, and remakes the step's inputs from tape."""
+        step = self._catalog.campaign(redo.campaign).root.supplies
+        if not step or cascade.spent(step):
             return None
+        taken = {done.name for done in step.facts.redone_as}
+        names = (f"{step.name[:48]}.inputs-{n}" for n in itertools.count(1))
+        name = next(x for x in names if x not in taken and x not in self._catalog.campaign_ids)
+        return Redo(campaign=step.name, name=name, missing_inputs=True)
+
+    def needs_its_sequel(self, redo: Redo) -> bool:
+        """Unless the step's outputs are bad, that must be possible before they are given up."""
+        supplier = self._catalog.campaign(redo.campaign).root
+        return redo.revision is None and not outdated(self._catalog, supplier).any()
+
+    def foresee_sequel(
+        self, sequel: Redo, parts: Sequence[Part], with_others: bool = False
+    ) -> Iterator[Part | None]:
+        """Select what it will remake for these parts of the supplier's redo. `with_others` adds
+        the inputs that the step lacks already.
+        """
+        step = self._catalog.campaign(sequel.campaign)
         seeds = [
             seed
             for root, keys in self._seeds(parts)
             for seed in cascade.missing_inputs(self._context, root, keys)
         ]
-        later = Redo(campaign=step.name, name=redo.name, missing_inputs=True)
-        return later, self._reached(seeds, [], head_of(step))
+        seeds += self._missing_inputs(step) if with_others else ()
+        return self._reached(seeds, [], head_of(step))
 
     def _reached(
         self, seeds: cascade.Seeds, bad: Sequence[tuple[Campaign, Tasks]], head: Campaign
@@ -200,9 +232,11 @@ class Redos:
     def _seeds(self, parts: Sequence[Part]) -> list[tuple[Campaign, Tasks]]:
         return [(self._catalog.campaigns[part.campaign].root, part.keys) for part in parts]
 
-    def _select_own(self, parent: Campaign, redo: Redo, named: Named | None) -> list[Part]:
+    def _select_own(
+        self, parent: Campaign, redo: Redo, named: Named | None, taken_up: int = 0
+    ) -> list[Part]:
         if redo.revision is None:
-            return _select_named(parent, named or {})
+            return _select_named(parent, named or {}, taken_up)
         parts, numbers = [], dict(revisions.running(parent, redo.revision))
         for member in parent.family:
             takes_up = member.facts.declared.redone_revision == redo.revision
@@ -524,8 +558,8 @@ def _withdrawal(redo: Redo, members: list[Campaign]) -> str:
     return f"revision {redo.revision} is withdrawn, and tasks that run it start again without it"
 
 
-def _select_named(parent: Campaign, named: Named) -> list[Part]:
-    """Each task is taken from whichever member stands for it now."""
+def _select_named(parent: Campaign, named: Named, taken_up: int) -> list[Part]:
+    """Each task is taken from whichever member stands for it now, but for so many of a step."""
     parts = []
     for member in parent.family:
         tasks = named.get(member.id)
@@ -534,7 +568,7 @@ def _select_named(parent: Campaign, named: Named) -> list[Part]:
     wanted = len(named[parent.root.id])
     if not wanted:
         raise Conflict(f"{parent.name} has no such outputs to redo")
-    if missing := wanted - sum(len(part.tasks) for part in parts):
+    if missing := wanted - taken_up - sum(len(part.tasks) for part in parts):
         raise Conflict(
             f"{missing:,} of these tasks of {parent.name} have no output to supersede: they have "
             "yet to commit, or were given up"

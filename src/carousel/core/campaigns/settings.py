@@ -96,6 +96,14 @@ def reconfigure(
         if spec != member.spec:
             onlookers = context.catalog.onlookers(member)
             records.append(r.Reconfigured(context.now, member.id, spec, what, onlookers))
+    supplier = campaign.step and campaign.step.supplier
+    for member in supplier.family if supplier and change.pools is not None else ():
+        if member.spec.pools != change.pools:
+            spec, words = (
+                replace(member.spec, pools=change.pools),
+                _in_words(("pools", change.pools)),
+            )
+            records.append(r.Reconfigured(context.now, member.id, spec, words))
     if any(recipe([], spec) != recipe([], member.spec) for member, spec in specs.items()):
         for member, command, number in _new_revisions(campaign, amend.command, specs):
             records.append(

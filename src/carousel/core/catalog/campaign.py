@@ -449,6 +449,8 @@ class Versions:
             its = member.state[rows]
             if member.facts.phase == Phase.CANCELLED:
                 its[its != TaskState.COMMITTED] = TaskState.ABANDONED
+            elif member.step and member.is_sample:  # once it has ended, it runs nothing again
+                its[its == TaskState.SUPERSEDED] = TaskState.ABANDONED
             states[at] = its
         return states
 

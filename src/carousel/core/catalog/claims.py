@@ -76,6 +76,18 @@ def gone(root: Campaign, keys: Ints) -> NDArray[np.bool_]:
     return found
 
 
+def left_undone(root: Campaign, keys: Ints) -> NDArray[np.bool_]:
+    """Say which of these tasks a cancelled redo has left for another to take up."""
+    cannot_commit = root.versions.states(keys) == TaskState.ABANDONED
+    return np.asarray(cannot_commit & ~root.versions.given_up(keys))
+
+
+def lacking(root: Campaign, keys: Ints) -> NDArray[np.bool_]:
+    """Say which of these outputs are not there, and will come only if a redo makes them again."""
+    cancelled = any(redo.left_undone for redo in root.family[1:])
+    return gone(root, keys) | (cancelled and left_undone(root, keys))
+
+
 def unfinished_supplier(campaign: Campaign) -> Campaign | None:
     """Return the supplier of a step with `with_raw`, if that has yet to copy some shared file.
 

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import Campaign, Step
-from carousel.core.catalog.claims import gone
+from carousel.core.catalog.claims import lacking
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.steps import NONE, Column, Ints, any_in_runs
 from carousel.core.catalog.ties import head_of
@@ -41,10 +41,16 @@ def spent(campaign: Campaign) -> bool:
 
 
 def missing_inputs(context: Context, campaign: Campaign, keys: Ints) -> Seeds:
-    """The outputs that these tasks of a step read, and that are gone."""
+    """The outputs that these tasks of a step read, and that need a redo."""
     if campaign.step and not spent(campaign):
         sources = campaign.step.sources_of(keys)[0]
-        yield campaign.step.parent, sources[gone(campaign.step.parent, sources)]
+        yield campaign.step.parent, sources[lacking(campaign.step.parent, sources)]
+
+
+def awaited_inputs(campaign: Campaign, keys: Ints) -> Seeds:
+    """The outputs that these tasks read, and that an earlier step has yet to make again."""
+    if (step := campaign.step) and step.parent.step and not (spent(campaign) or spent(step.parent)):
+        yield step.parent, reopened(step.parent, step.sources_of(keys)[0])
 
 
 def reopened(step: Campaign, keys: Ints) -> Ints:
@@ -53,7 +59,7 @@ def reopened(step: Campaign, keys: Ints) -> Ints:
         return keys[:0]
     rows = step.step.row.values[keys]
     again = step.step.previous.values[rows] != NONE
-    return np.asarray(keys[again & (step.state[rows] <= TaskState.UNREADABLE)])
+    return np.asarray(keys[again & (step.state[rows] <= TaskState.DEFERRED)])
 
 
 def in_turns(work: Iterable[int]) -> Iterator[None]:
@@ -69,9 +75,9 @@ def in_turns(work: Iterable[int]) -> Iterator[None]:
 def reach(context: Context, seeds: Seeds, marks: Marks, head: Campaign) -> Iterator[int]:
     """Fill in `marks`, and change nothing. Steps may form and commit tasks between slices.
 
-    A redo that lost its leader has left tasks open whose inputs it never had made again, so the
-    search goes through those too. One linked campaign cannot read tape for two families, so it
-    adds no task that reads tape but those of `head`.
+    A redo that was cancelled, or lost its leader, has left tasks open whose inputs it never had
+    made again, so the search goes through those too. One linked campaign cannot read tape for two
+    families, so it adds no task that reads tape but those of `head`.
     """
     waiting = list(seeds)
     for root, keys in _slices(waiting):
@@ -81,6 +87,7 @@ def reach(context: Context, seeds: Seeds, marks: Marks, head: Campaign) -> Itera
             keys = _distinct(np.r_[made, reopened(root, keys)])
             if root.step.parent is head or root.step.parent.step:
                 waiting += missing_inputs(context, root, keys)
+            waiting += awaited_inputs(root, keys)
         waiting += _readers(root, keys)
 
 

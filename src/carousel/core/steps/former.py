@@ -115,6 +115,13 @@ class Former:
     def passed_among(self, keys: Ints) -> Ints:
         return np.asarray(self._seen.reach(self._versions.count)[keys] == PASSED)
 
+    def wanted_among(self, keys: Ints) -> Ints:
+        """Say which of these outputs are in no task yet, and may come to be read."""
+        seen = self._seen.reach(self._versions.count)[keys]
+        wanted = seen == GATHERED if self._campaign.is_sample else seen != PASSED
+        unread = self._step.first_readers(keys) == NONE
+        return np.asarray(wanted & unread & self._campaign.facts.growing)
+
     def arrived(self, keys: list[int]) -> None:
         if len(self._arrived) < BATCH_OUTPUTS and len(keys) <= SCAN_KEYS:
             self._arrived += keys

@@ -96,10 +96,7 @@ class Production:
         elif isinstance(record, r.OutputsFlagged):
             self._flagged(self._campaigns[record.campaign], record)
         elif isinstance(record, r.OutputsMoved):
-            campaign = self._campaigns[record.campaign]
-            turnover = self._turnovers.get(campaign.root.id)
-            if turnover and campaign.undropped(r.unpack(record.tasks)).any():
-                turnover.recount()  # a spare copy may have been found of one that was dropped
+            self._moved(self._campaigns[record.campaign], r.unpack(record.tasks))
         elif isinstance(record, r.TasksFormed):
             reader = self.readers[record.campaign]
             count = len(r.unpack(record.counts))
@@ -112,8 +109,8 @@ class Production:
         elif isinstance(record, r.OutputsDeleted) and record.intermediate:
             pass
         elif isinstance(record, r.OutputsAccepted):
-            for turnover in self._turnovers.values():
-                turnover.search()
+            for each in self._turnovers.values():
+                each.search()
         elif isinstance(record, r.FilesCorrected):  # a retired file may be back
             for reader in self.readers.values():
                 if reader.follower and reader.campaign.facts.counts[TaskState.ABANDONED]:
@@ -304,6 +301,20 @@ class Production:
                 reader.feeder.offer(its := reader.rows_reading(keys))
                 if reader.follower:
                     reader.follower.consider(its[reader.campaign.follows(its)])
+
+    def _moved(self, campaign: Campaign, tasks: np.ndarray) -> None:
+        """A copy may have been found of an output that was dropped, or called lost."""
+        turnover = self._turnovers.get((root := campaign.root).id)
+        if turnover and campaign.undropped(tasks).any():
+            turnover.recount()
+        for reader in self._readers_of(root):
+            if reader.campaign.facts.counts[TaskState.UNREADABLE]:
+                rows = reader.rows_reading(root.versions.keys(campaign, tasks))
+                rows = rows[reader.campaign.state[rows] == TaskState.UNREADABLE]
+                reader.feeder.offer(rows)
+                if reader.follower:
+                    reader.follower.consider(rows)
+                self._context.wake(self._context.now)
 
     def _flagged(self, campaign: Campaign, record: r.OutputsFlagged) -> None:
         if record.flags & TaskFlag.DELIVERED and campaign.root.id in self._turnovers:

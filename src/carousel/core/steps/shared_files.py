@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.claims import gone
+from carousel.core.catalog.claims import gone, lacking
 from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context
@@ -40,8 +40,12 @@ def outdated(catalog: Catalog, supplier: Campaign) -> NDArray[np.bool_]:
 
 def only_gone(catalog: Catalog, supplier: Campaign) -> NDArray[np.bool_]:
     """For each shared file, whether its copy is gone, and a new one would have the same bytes."""
-    keys = np.arange(supplier.tasks.count)
-    return np.asarray(gone(supplier, keys) & ~outdated(catalog, supplier))
+    keys, copied_by = np.arange(supplier.tasks.count), np.zeros(supplier.tasks.count, np.int64)
+    for member in supplier.family:
+        rows = np.flatnonzero(member.state >= TaskState.COMMITTED)
+        copied_by[supplier.versions.keys(member, rows)] = member.attempt[rows]
+    same = copied_by >= catalog.files.corrected[supplier.tasks.inputs]
+    return np.asarray(lacking(supplier, keys) & same)
 
 
 class SharedFiles:
