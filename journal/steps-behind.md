@@ -42,3 +42,7 @@ So in that state one of the two promises is broken, or the step never ends.
 - **In a redo** the state can arise at any time, since `inventory correct` can make the shared file that large. No room kept beforehand would do.
 
 Refusing such steps, or such corrections, would not help: the same trap closes on a small shared file once claimed raw files fill the buffer, as they may for a late step.
+
+The exception for a redo was wider than the cap forces: the step gave up its claims even in an empty buffer. It now keeps them, and counts as stalled, so that others keep room.
+It gives them up by the test that ends a parent's wait for a supplier: a shared file fits on no node, or is read only at the pace of a campaign that is over its budget, or is not on order after 30 minutes.
+The last is more than the cap forces where tape is merely slow. It is the slack that keeps a mistake about room from becoming a gridlock. With 40 raw files staged, a redo takes 1 read, and took 41.

@@ -78,6 +78,36 @@ def test_a_corrected_shared_file_gets_room_and_stops_no_stranger(tasks):
     ends(site)
 
 
+def redo_beside_staged_files(tasks):
+    site = Works(table=TABLE, shares=(40, 40, 40))
+    site.head("calib", tasks)
+    site.step("reco", "calib", READING)
+    site.tell("reco", "pause")
+    site.finish("calib")
+    site.command(HoldCartridge(cartridge="T2"))
+    site.redo("reco.shared", [0])
+    site.tell("reco", "resume")
+    site.restart()
+    return site
+
+
+@SHAPES
+def test_a_step_keeps_its_claims_through_a_redo_of_a_shared_file_that_has_room(tasks):
+    site = redo_beside_staged_files(tasks)
+    site.wait(1_000)
+    site.command(HoldCartridge(cartridge="T2", held=False))
+    ends(site)
+    assert site.reads.total() == FILES + 2
+
+
+def test_it_does_not_keep_them_for_ever():
+    site = redo_beside_staged_files(each(range(FILES)))
+    site.wait(2_000)
+    assert not site.used_bytes
+    site.command(HoldCartridge(cartridge="T2", held=False))
+    ends(site)
+
+
 def test_the_parent_does_not_wait_for_a_shared_file_that_is_read_at_its_own_pace():
     site = Works(table=TABLE, shares=(7, 7, 7), drives=1)
     site.head("calib", each(range(FILES)), seconds=1)

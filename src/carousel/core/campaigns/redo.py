@@ -44,7 +44,7 @@ from carousel.core.steps.shared_files import only_gone, outdated
 from carousel.errors import BadInput, Conflict
 from carousel.protocol import shell
 from carousel.protocol.commands import SUPPLY, CampaignSpec, Outcome, Redo
-from carousel.units import count, size
+from carousel.units import count, duration, size
 
 Named = Mapping[int, Tasks]  # by campaign: its ids of the tasks that a command names
 
@@ -400,13 +400,14 @@ class Redos:
         return Outcome(changed=True, message=message, tasks=tasks)
 
     def claims_withdrawn(self, redo: Redo, parts: Sequence[Part]) -> str:
-        """Say which steps would lose their staged files, since shared ones are copied again."""
+        """Say which steps may lose their staged files, since shared ones are copied again."""
         redos = [redo, *(copying for copying, _ in self.recopying(parts))]
         steps = filter(None, (self._catalog.campaign(it.campaign).root.supplies for it in redos))
         names = " and ".join(dict.fromkeys(n for step in steps for n in raw.claiming_from(step)))
         return bool(names) * (
-            f". Until the shared files are copied, the tasks of {names} give up their claims, "
-            "and what they had staged is read again"
+            ". If the shared files find no room, or are not on their way in "
+            f"{duration(self._context.durations.supplier_wait_s)}, the tasks of {names} give up "
+            "their claims until those are copied, and what they had staged is read again"
         )
 
     def _elsewhere(self, named: Campaign, parts: Sequence[Part]) -> str:

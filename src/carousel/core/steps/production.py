@@ -11,7 +11,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import passes_through, unfinished_supplier
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
-from carousel.core.catalog.ties import read_together
+from carousel.core.catalog.ties import head_of, raw_steps_from, read_together
 from carousel.core.context import Context
 from carousel.core.interface import Commit, Peer
 from carousel.core.recall.entrance import Entrance
@@ -39,7 +39,9 @@ class Production:
         self._entrance, self._cancel, self._bars_reads = entrance, cancel, bars_reads
         self.awaited_suppliers: dict[Campaign, Campaign] = {}  # by the root that waits for each
         self._told: dict[Peer, tuple[list[list[int]], list[int]]] = {}  # what each node paces
-        self._undelivered, self._riders = Undelivered(context, queues), Riders(context, entrance)
+        self._kept_out: set[Campaign] = set()  # suppliers whose steps give up their claims for them
+        self._undelivered = Undelivered(context, queues)
+        self._riders = Riders(context, entrance, self._kept_out)
         self._context, self._queues, self._campaigns = context, queues, context.catalog.campaigns
         self.readers: dict[int, Reader] = {}  # by campaign
         self._turnovers: dict[int, Turnover] = {}  # by root
@@ -136,7 +138,8 @@ class Production:
                     reader.former.newly_passed = []
                     self._consider(reader.step.parent, np.array(passed))
             if reader.queue.live and reader.follower and self._entrance.is_indexed(reader.queue):
-                reader.follower.advance()
+                self._make_room(reader)
+                reader.follower.advance(self._kept_out)
             if reader.queue.live and workers_known:
                 reader.feeder.advance()
             reader.listings.trim()
@@ -184,18 +187,47 @@ class Production:
         supplier = unfinished_supplier(step)
         if not (supplier and read_together(context.catalog, step, reader.step.parent)):
             return None
-        queue, files = self._queues.all[supplier.id], supplier.claimed_inputs()
+        queue = self._queues.all[supplier.id]
         stopped = supplier.facts.phase > Phase.ACTIVE or (queue.live and queue.stalled)
-        sizes = context.catalog.files.size[unread := files[~self._buffer.counted[files]]]
-        index, is_full = self._queues.readers, any(map(self._bars_reads, reader.step.parent.family))
-        readers = index.of(unread, 1) if index and is_full else ()
-        if not all(context.catalog.campaigns[it].root.supplies for it, _, _ in readers):
-            return None  # it is read at the pace of its other readers, which may be the parent's
-        gaps = (store.room_bytes - store.used_bytes for store in self._buffer.stores)
-        if stopped or not queue.open_tasks or (len(sizes) and sizes.max() > max(gaps, default=0)):
+        if (
+            stopped
+            or not queue.open_tasks
+            or self._is_kept_out(supplier, reader.step.parent.family)
+        ):
             return None
         context.wake(until)
         return supplier
+
+    def _unread(self, supplier: Campaign) -> np.ndarray:
+        files = supplier.claimed_inputs()
+        return np.asarray(files[~self._buffer.counted[files]])
+
+    def _is_kept_out(self, supplier: Campaign, holders: list[Campaign]) -> bool:
+        """Say whether a shared file may have to wait until the holders have freed some files."""
+        catalog, unread, index = self._context.catalog, self._unread(supplier), self._queues.readers
+        readers = index.of(unread, 1) if index and any(map(self._bars_reads, holders)) else ()
+        if not all(catalog.campaigns[it].root.supplies for it, _, _ in readers):
+            return True  # it is read at the pace of its other readers, which may be the holders'
+        gaps = (store.room_bytes - store.used_bytes for store in self._buffer.stores)
+        return bool(len(unread) and catalog.files.size[unread].max() > max(gaps, default=0))
+
+    def _make_room(self, reader: Reader) -> None:
+        """Have a step give up its claims if its shared files are to be copied again, and cannot be
+        read beside them. The limit in time covers any way in which it bars them unnoticed.
+        """
+        context, supplier = self._context, reader.step.supplier
+        if not supplier or supplier in self._kept_out:
+            return
+        holders = [*head_of(reader.campaign).family, *raw_steps_from(head_of(reader.campaign))]
+        for redo in supplier.family:
+            if redo.active and redo.facts.counts[TaskState.OPEN] and len(self._unread(redo)):
+                until = redo.facts.declared.at + context.durations.supplier_wait_s
+                knows_room = all(node.presence.heard or node.given_up for node in context.nodes)
+                if context.now >= until or (knows_room and self._is_kept_out(redo, holders)):
+                    self._kept_out.add(supplier)
+                    self._supply_changed(reader)
+                    return
+                context.wake(until)
 
     def review_parents(self) -> None:
         """Tell each step that reads tape whether its parent can run. Call this before recalls."""
@@ -208,7 +240,10 @@ class Production:
                     None, (self._queues.live.get(m.id) for m in reader.step.parent.family)
                 )
                 is_sick = any(queue.open_tasks and (queue.stalled or queue.stuck) for queue in live)
-                is_sick |= bool(reader.feeder.shared and reader.feeder.shared.needs_owner)
+                if shared := reader.feeder.shared:
+                    is_sick |= shared.needs_owner or not all(
+                        m.ended for m in shared.supplier.family
+                    )
                 self._entrance.note_parent(reader.queue, is_sick=is_sick)
 
     def _may_revive(self, reader: Reader) -> bool:
@@ -354,6 +389,8 @@ class Production:
 
     def _supply_changed(self, reader: Reader) -> None:
         reader.feeder.supplier_changed()
+        if reader.step.supplier and not unfinished_supplier(reader.campaign):
+            self._kept_out.discard(reader.step.supplier)
         if reader.follower:
             self._busy[reader.campaign.id] = reader
             reader.follower.consider(None)

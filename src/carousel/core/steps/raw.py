@@ -14,6 +14,7 @@ has been turned away for lack of room, its step is *behind*, and the parent comm
 """
 
 from collections import deque
+from collections.abc import Collection
 
 import numpy as np
 import polars as pl
@@ -21,7 +22,7 @@ import pyarrow as pa
 
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign, Step
-from carousel.core.catalog.claims import gone, unfinished_supplier
+from carousel.core.catalog.claims import gone
 from carousel.core.catalog.datasets import Datasets
 from carousel.core.catalog.records import Cause, Phase, TaskFlag, TaskState
 from carousel.core.catalog.steps import Ints, any_in_runs
@@ -100,8 +101,10 @@ def task_list(parent: TaskBatch, reading: Reading, datasets: Datasets) -> pa.Tab
     return pa.table({"files": files.to_arrow(), "sources": sources})
 
 
-def prospects(step: Step, keys: Ints) -> Ints:
-    """For each of the step's tasks, return all the prospects of those whose outputs it reads."""
+def prospects(step: Step, keys: Ints, kept_out: Collection[Campaign]) -> Ints:
+    """For each of the step's tasks, return all the prospects of those whose outputs it reads.
+    The suppliers that are `kept_out` need the room of their steps' files.
+    """
     (sources, counts), versions = step.sources_of(keys), step.parent.versions
     found = np.zeros(len(sources), np.uint8)
     for member, at, rows in versions.locate(sources):
@@ -111,10 +114,10 @@ def prospects(step: Step, keys: Ints) -> Ints:
         cases = states == COMMITTED, unclaimed, states > OPEN
         its = np.select(cases, (ABLE, UNCLAIMED, STOPPED), ENTERING if entering else ABLE)
         if (member.active or entering) and (waits := unclaimed & member.follows(rows)).any():
-            above = prospects(member.step, sources[waits]) if member.step else ABLE
+            above = prospects(member.step, sources[waits], kept_out) if member.step else ABLE
             its[waits] = above | ENTERING
         found[at] = its
-    if step.supplier and step.supplier.supplies and unfinished_supplier(step.supplier.supplies):
+    if step.supplier in kept_out:
         found[:] = UNCLAIMED
     found[versions.given_up(sources)] = GIVEN_UP
     return np.asarray(np.bitwise_or.reduceat(found, np.cumsum(counts) - counts))
@@ -174,7 +177,7 @@ class Follower:
         lost = any_in_runs(gone(step.parent, sources), counts)
         return np.asarray(rows[lost | among(rows, self._unsuited)])
 
-    def advance(self) -> None:
+    def advance(self, kept_out: Collection[Campaign]) -> None:
         step, batch = self._step, list[Ints]()
         room = max(SCAN_OUTPUTS * step.keys // len(step.sources.values), 1)
         if self._cursor is not None:
@@ -187,18 +190,18 @@ class Follower:
             batch.append(rows[:room])
             room -= len(batch[-1])
         if batch:
-            self._follow(distinct(np.concatenate(batch)))
+            self._follow(distinct(np.concatenate(batch)), kept_out)
         self._doubt &= not self.caught_up
         if not self.caught_up:
             self._context.wake(self._context.now)
 
-    def _follow(self, rows: Ints) -> None:
+    def _follow(self, rows: Ints, kept_out: Collection[Campaign]) -> None:
         campaign, step = self._queue.campaign, self._step
         rows = rows[(campaign.state[rows] <= UNREADABLE) | campaign.follows(rows)]
         if not len(rows):
             return
         sources, counts = step.sources_of(step.key.values[rows])
-        theirs = prospects(step, step.key.values[rows])
+        theirs = prospects(step, step.key.values[rows], kept_out)
         own, follows = campaign.state[rows], campaign.follows(rows)
         lost = any_in_runs(gone(step.parent, sources), counts)
         theirs[(own == ABANDONED) & self._read_retired(rows)] = GIVEN_UP
@@ -206,8 +209,12 @@ class Follower:
         unclaimed |= (theirs & ENTERING > 0) & (own == ABANDONED)
         stopped = (theirs >= STOPPED) & ~unclaimed
         self._move(rows[given_up & (own != ABANDONED)], ABANDONED, "was given up")
-        why = "has given up its claims"
-        self._move(rows[unclaimed & ~given_up & (own != DEFERRED)], DEFERRED, why)
+        leaving = rows[unclaimed & ~given_up & (own != DEFERRED)]
+        if len(leaving) and step.supplier and step.supplier in kept_out:
+            why = f"a redo of {step.supplier.name} needs the room"
+            self._context.set_tasks(campaign.id, leaving, DEFERRED, why, Cause.PARENT)
+        else:
+            self._move(leaving, DEFERRED, "has given up its claims")
         self._move(rows[stopped & (own == OPEN)], UNREADABLE, "is held")
         self._move(rows[(theirs == ABLE) & (own == OPEN) & lost], UNREADABLE, "has lost its output")
         stays_held = (own == UNREADABLE) & (lost | among(rows, self._unsuited))
@@ -227,6 +234,4 @@ class Follower:
     def _move(self, rows: Ints, state: TaskState, what: str) -> None:
         if len(rows):
             reason = f"its task in {self._step.parent.name} {what}"
-            if state == DEFERRED and (supplier := unfinished_supplier(self._queue.campaign)):
-                reason = f"a redo of {supplier.name} may need the room"
             self._context.set_tasks(self._queue.id, rows, state, reason, Cause.PARENT)

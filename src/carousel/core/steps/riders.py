@@ -9,6 +9,8 @@ rider that nothing waits for any more goes back to them. A step's own repeated t
 on a later step's.
 """
 
+from collections.abc import Collection
+
 import numpy as np
 
 from carousel.core.catalog import records as r
@@ -23,8 +25,10 @@ from carousel.core.tasks.attempts import TaskQueue
 
 
 class Riders:
-    def __init__(self, context: Context, entrance: Entrance) -> None:
-        self._context, self._entrance = context, entrance
+    def __init__(
+        self, context: Context, entrance: Entrance, kept_out: Collection[Campaign]
+    ) -> None:
+        self._context, self._entrance, self._kept_out = context, entrance, kept_out
         self._reviewed: dict[int, set[int]] = {}  # by production: those whose riders are right
 
     def changed(self, campaign: Campaign) -> None:
@@ -55,7 +59,8 @@ class Riders:
             return np.flatnonzero(waiting | (campaign.state <= LAST_CLAIMING))
         rows = np.flatnonzero(waiting & campaign.active)
         if len(rows) and (step := campaign.step):
-            return np.asarray(rows[prospects(step, step.key.values[rows]) <= ENTERING])
+            theirs = prospects(step, step.key.values[rows], self._kept_out)
+            return np.asarray(rows[theirs <= ENTERING])
         return rows
 
     def _start(self, queue: TaskQueue, riders: Ints, others: Ints) -> None:
