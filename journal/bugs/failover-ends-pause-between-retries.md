@@ -6,7 +6,7 @@ Found by a model tester, on real processes, with the script `record/failover-end
 
 **Cause.** The pause was only in the leader's memory.
 
-**Fix.** A new leader gives a task with charged failures its shortest pause again, from the start of the term. An `amend` or a `retry` ends it, as it ends any pause.
+**Fix.** A new leader gives a task with charged failures its shortest pause again, from the start of the term. A cure by `amend` or `retry` ends it, as it ends any pause.
 
 **Test.** `tests/core/tasks/test_retries.py`, `test_a_failover_does_not_end_the_pause_before_a_retry`.
 

@@ -10,6 +10,6 @@ Found by a model tester, on real processes, with the script `crowds/failover-pas
 
 **Test.** `tests/core/tasks/test_workforce_failover.py`, `test_max_running_counts_the_attempts_of_workers_that_are_not_back`.
 
-**What failed, and wrong guesses.** Holding dispatch only while workers are awaited, which is 3 s, would have cured the script and not a worker that is 10 s late.
+**What failed, and wrong guesses.** Holding dispatch only while workers are awaited, which is 3 s, would have cured the script and not a worker that is 10 s late. The first fix failed a seeded test of failovers in a row: after 3 s a leader passed on a count without the absent workers, so the next one took all to be back. It now counts them for the whole grace.
 
 **Cost.** If a worker is missing, or the count is not known, such a campaign starts no attempt in a leader's first 15 s.

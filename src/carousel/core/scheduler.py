@@ -386,9 +386,7 @@ class Scheduler(Observed):
             case r.TasksFormed() | r.TasksRepeated() | r.Growing():
                 self._step_grew(record)
             case r.Reconfigured():
-                self.workforce.reconfigured(self.queues.all[record.campaign])
-                self._mended(self.queues.all[record.campaign])
-                self.preemption.watch(self.queues.all[record.campaign])
+                self._reconfigured(self.queues.all[record.campaign])
             case r.RevisionWithdrawn():
                 self._voided(queue := self.queues.all[record.campaign], list(queue.runs))
             case r.AttemptsVoided():
@@ -526,6 +524,14 @@ class Scheduler(Observed):
         if record.priority is not None:
             self.admission.outlook.rank_steps()
             self._changed(queue)
+
+    def _reconfigured(self, queue: TaskQueue) -> None:
+        is_mended = queue.is_mended
+        self.workforce.reconfigured(queue)
+        if is_mended:
+            self._mended(queue)
+        self.queues.upset()
+        self.preemption.watch(queue)
 
     def _mended(self, queue: TaskQueue) -> None:
         self.blame.reset(queue)

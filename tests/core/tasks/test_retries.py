@@ -5,7 +5,7 @@ from itertools import pairwise
 
 import pytest
 
-from carousel.protocol.commands import Amend
+from carousel.protocol.commands import Amend, SettingsChange
 from carousel.protocol.worker import Assign, Ended, Report
 from tests.support.failing_pilots import Pilots, broken, starts
 from tests.support.scheduler import FOR_GOOD, Site, each, tidy
@@ -145,3 +145,13 @@ def test_a_failover_does_not_end_the_pause_before_a_retry():
     site.finish()
     *_, third, fourth = (run.start_s for run in site.runs if run.attempt.task == 0)
     assert 24 <= fourth - third < 2 * 24
+
+
+@pytest.mark.parametrize(("change", "runs"), [({"max_running": 9}, 3), ({"env": {"A": "b"}}, 4)])
+def test_only_a_setting_that_may_cure_a_task_ends_its_pause(change, runs):
+    site = Site(tidy(1))
+    site.submit("one", each([0]), seconds=0.1, fails={0: 3})
+    site.until(lambda: site.fates["one", "failed"] == 3)
+    site.wait(1)
+    site.command(Amend(campaign="one", settings=SettingsChange(**change)))
+    assert len(site.runs) == runs

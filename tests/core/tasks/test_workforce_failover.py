@@ -172,3 +172,13 @@ def test_both_hold_through_any_failovers_if_each_worker_is_back_within_the_grace
             worker.alive = True
         site.dial()
     site.finish()
+
+
+def test_a_new_leader_with_no_run_time_of_its_own_still_duplicates_a_straggler():
+    site = Site(tidy(1))
+    site.submit("all", [[0]] * 10, seconds=100, straggle={0: 1_000})
+    site.until(lambda: site.status("all").committed == 9)
+    site.fail_over()
+    site.wait(200)
+    assert len(site.runs) == 10
+    site.until(lambda: site.status("all").committed == 10, within_s=500)

@@ -18,7 +18,7 @@ from carousel.core.plan.fairness import Party
 from carousel.core.tasks.backlog import Backlog
 from carousel.core.tasks.breaker import Breaker
 from carousel.core.tasks.overflow import Entry
-from carousel.core.tasks.runtimes import RunTimes
+from carousel.core.tasks.runtimes import MIN_SAMPLES, RunTimes
 from carousel.protocol.commands import is_external
 from carousel.protocol.worker import Input, Resources, WorkerHello, lease_pool
 
@@ -30,6 +30,7 @@ FRESH_FRACTION = (
 MAX_GROWTHS = 20
 PATIENCE = 4  # times as long as the slowest that is known, for a task or for a mount and a read
 NOT_STARTED = -math.inf
+MENDS_NOTHING = ("max_running", "keep_logs", "intermediate", "discard_unread")  # of the settings
 
 Parties = tuple[Party, Party]  # a group, and an owner in it
 
@@ -80,17 +81,27 @@ class TaskQueue(Backlog):
         self.last_served = 0  # rises with the ids of attempts
         self.breaker = Breaker()
         self.times = RunTimes(spec.estimate_s)
+        facts = campaign.facts
+        if (done := sum(facts.counts[TaskState.COMMITTED :])) >= MIN_SAMPLES:  # before this term
+            means = facts.committed_seconds / done, facts.committed_input_bytes / done
+            self.times.presume(PATIENCE * means[0], means[1])
         self._overdue = False  # at the last pulse
         self._pulse = (0, math.inf)  # `times.done_bytes`, and since when it has had work with that
 
     def configure(self, pools: tuple[str, ...]) -> None:
         """Call this when the campaign's settings have changed."""
-        spec = self.campaign.spec
+        spec = self._configured = self.campaign.spec
         pools = (lease_pool(self.campaign.root.name),) if self.external else pools
         self.pools = frozenset(spec.pools or pools)
         self.needs = Resources(spec.cores, spec.memory_bytes, spec.scratch_bytes, spec.gpus)
         self.has_needs = self.needs != Resources()
         self.max_running = spec.max_running or sys.maxsize
+
+    @property
+    def is_mended(self) -> bool:
+        """Whether its settings have changed, since `configure`, in a way that may cure a task."""
+        steered = {key: getattr(self.campaign.spec, key) for key in MENDS_NOTHING}
+        return msgspec.structs.replace(self._configured, **steered) != self.campaign.spec
 
     def grown(self, task: int) -> tuple[Resources, float | None]:
         """The needs and the time limit of a task that has run out of either."""

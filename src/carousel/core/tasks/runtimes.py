@@ -34,7 +34,7 @@ class RunTimes:
         self.s_per_byte = 0.0  # once there are enough samples
         self.bulk = 1.0  # a running task's input, in parts of the mean: large ones run longer
         self.least_overdue_s = math.inf
-        self._scale = math.inf
+        self._scale, self._presumed_bytes = math.inf, 1.0
         self._power, self._mean_bytes = 0.0, 1.0
 
     @property
@@ -48,7 +48,15 @@ class RunTimes:
         """Return the samples' input bytes and their seconds."""
         return np.array([self.sample_bytes, self.samples], np.float64, order="F")
 
+    def presume(self, overdue_s: float, input_bytes: float) -> None:
+        """Until there are enough samples, call a task with so much input overdue after so long,
+        and a larger one in proportion.
+        """
+        self.least_overdue_s, self._presumed_bytes = overdue_s, input_bytes + 1
+
     def overdue_s(self, input_bytes: NDArray[np.float64]) -> NDArray[np.float64]:
+        if self._scale == math.inf:
+            return self.least_overdue_s * np.maximum((input_bytes + 1) / self._presumed_bytes, 1)
         return np.maximum(self._scale * (input_bytes + 1) ** self._power, self.least_overdue_s)
 
     def mean_for(self, input_bytes: float) -> float:
