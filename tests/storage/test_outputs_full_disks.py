@@ -153,6 +153,7 @@ async def test_tiny_staged_files_leave_room_for_outputs_and_do_not_stop_dispatch
 async def test_a_file_system_that_counts_no_free_inodes_is_not_full(
     disk, monkeypatch, inodes, free
 ):
+    monkeypatch.setattr(space, "LEAST_FREE_BYTES", 0)
     facts = os.statvfs(disk)
     told = os.statvfs_result((*facts[:5], inodes, free, free, *facts[8:]))
     monkeypatch.setattr(os, "statvfs", lambda _: told)
