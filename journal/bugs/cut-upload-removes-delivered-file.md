@@ -8,6 +8,6 @@ A model tester found it on real processes. A node hung in an upload and was kill
 
 **What was weighed, and wrong guesses.** An empty file needs one empty part. My first version sent that without reading the node's copy, and so had no Adler-32 for it.
 
-**Test.** `tests/storage/export/test_bucket_in_place.py`, against a real rclone.
+**Test.** `tests/storage/export/test_bucket_in_place.py`, against a real rclone. The tester's script waits for a partial file at its path, and so can no longer set its scene up. The first test asserts that there is none.
 
 **Cost.** Seven requests for a small file there, in place of three. The abort needs the right to list uploads.

@@ -43,7 +43,7 @@ def test_collect_returns_once_the_files_have_left_or_says_that_they_have_not(car
     away = out.rename(carousel.folder / "away")
     with monkeypatch.context() as patch:
         patch.setattr("carousel.cli.sending.COLLECT_PATIENCE_S", 0, raising=False)
-        assert "2 have NOT left yet" in carousel("collect", "bad", "--yes")
+        assert "2 have NOT left yet" in carousel("collect", "bad", "--yes", status=6)
     away.rename(out)
     assert "NOT" not in carousel("collect", "bad", "--yes")
     assert list(tree(out).values()) == [b"2\n"] * 2

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 import msgspec
+import typer
 
 from carousel.cli import common
 from carousel.errors import BadInput
@@ -15,7 +16,7 @@ from carousel.protocol.commands import AnyCommand
 if TYPE_CHECKING:
     from carousel.client import Client
 
-COLLECT_PATIENCE_S, LOOK_EVERY_S = 30, 0.5
+COLLECT_PATIENCE_S, LOOK_EVERY_S = 120, 0.5
 STAYING = ("undrain", "tidy")
 STILL_A_WITNESS = (
     ". It is still one of the `witnesses`, half of which must be up for anything to commit. If it"
@@ -32,7 +33,7 @@ def send(cluster: Path, command: AnyCommand, as_json: bool, ask: bool = False) -
         if ask and not command.dry_run:
             effect = client.command(msgspec.structs.replace(command, dry_run=True))
             if not effect.changed:
-                common.emit(effect, as_json, effect.message)
+                _conclude(client, command, effect, as_json)
                 return
             harmless = isinstance(command, commands.Amend) and not effect.removed_outputs
             common.confirm(
@@ -44,18 +45,30 @@ def send(cluster: Path, command: AnyCommand, as_json: bool, ask: bool = False) -
         leaving = isinstance(command, commands.ChangeNode) and command.verb not in STAYING
         if leaving and getattr(command, "node", None) in client.site.cluster.witnesses:
             outcome.message += STILL_A_WITNESS
-        if isinstance(command, commands.Collect) and not command.dry_run:
-            outcome.message += _await_collection(client, command.campaign)
+        _conclude(client, command, outcome, as_json)
+
+
+def _conclude(
+    client: "Client", command: AnyCommand, outcome: commands.Outcome, as_json: bool
+) -> None:
+    """Show the outcome. A `collect` succeeds only once its files have left."""
+    left = 0
+    if isinstance(command, commands.Collect) and not command.dry_run:
+        left = _await_collection(client, command.campaign)
+        more = f". {left:,} have NOT left yet: `carousel wait {command.campaign}` waits for them"
+        outcome.message += more * bool(left)
     common.emit(outcome, as_json, outcome.message)
+    if left:
+        raise typer.Exit(common.Exit.TIMED_OUT)
 
 
-def _await_collection(client: "Client", campaign: str) -> str:
-    """Wait for as long as the files go on leaving, and give the words for any that are left."""
+def _await_collection(client: "Client", campaign: str) -> int:
+    """Wait for as long as the files go on leaving, and count the outputs that are left."""
     fewest, until = math.inf, 0.0
     while left := client.campaign(campaign).uncollected:
         if left < fewest:
             fewest, until = left, time.monotonic() + COLLECT_PATIENCE_S
         elif time.monotonic() > until:
-            return f". {left:,} have NOT left yet: `carousel wait {campaign}` waits, and says why"
+            break
         time.sleep(LOOK_EVERY_S)
-    return ""
+    return left

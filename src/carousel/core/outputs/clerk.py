@@ -48,7 +48,7 @@ from carousel.protocol.delivery import (
     RemoveFiles,
 )
 
-REMOVED_AT_ONCE = 200  # outputs
+REMOVED_FILES = 1_000  # an order ends with the output that passes this
 SHRINKAGE = 16  # of a batch that has met an outage: its tombstones must fit a full folder's reserve
 
 
@@ -129,7 +129,7 @@ class Clerk:
             return
         if self._tombstones:
             if self.runner.free:
-                outlet, some = self._outlet, self._tombstones[:REMOVED_AT_ONCE]
+                outlet, some = self._outlet, _one_removal(self._tombstones)
                 order = (
                     outlet.url,
                     outlet.mark,
@@ -289,6 +289,12 @@ def _one_order(sought: list[Parcel]) -> list[Parcel]:
     """Give as many of the first as one order may read."""
     sizes = np.cumsum([sum(file.size for file in it.files) for it in sought[:MAX_ORDER_OUTPUTS]])
     return sought[: 1 + int(np.count_nonzero(sizes[:-1] < MAX_ORDER_BYTES))]
+
+
+def _one_removal(tombstones: list[Entry]) -> list[Entry]:
+    """Give as many of the first as one order can remove within its time limit."""
+    files = np.cumsum([len(it.files) for it in tombstones[:MAX_ORDER_OUTPUTS]])
+    return tombstones[: 1 + int(np.count_nonzero(files[:-1] < REMOVED_FILES))]
 
 
 def _is_tombstone(entry: Entry) -> bool:
