@@ -10,6 +10,6 @@ Found by a model tester, on real processes, with the script `hunches/cancelled-s
 
 **Test.** `tests/core/outputs/test_group_room.py`, `test_outputs_that_no_step_will_remove_count_towards_the_limit`.
 
-**What failed, and wrong guesses.** Changing `passes_through` itself would also have ended the pacing of an intermediate campaign whose step is yet to be submitted.
+**What failed, and wrong guesses.** This alone left 480 kB, made before the cancel. It took [intermediate-passes-group-outputs](intermediate-passes-group-outputs.md) too. Changing `passes_through` itself would also have ended the pacing of an intermediate campaign whose step is yet to be submitted.
 
 **Cost.** An intermediate campaign with no step stops at its group's limit, until the step is submitted.

@@ -38,7 +38,9 @@ class Parts:
         self.blame = Blame(context, queues)
         self.workforce = self.blame.workforce
         self.group_room = GroupRoom(context)
-        self.dispatcher = Dispatcher(context, buffer, queues, self.workforce)
+        self.dispatcher = Dispatcher(
+            context, buffer, queues, self.workforce, self.group_room.quota_left
+        )
         parts = buffer, queues, visits, admission
         recall = buffer, queues, admission, self.replanner, self.errands
         holdups = Holdups(context.catalog, recall, self.workforce, self.dispatcher)

@@ -142,6 +142,7 @@ def test_those_that_a_cancelled_step_leaves_stop_the_group_until_another_reads_t
     site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))
     site.head("reco", group="students", intermediate=True)
     site.step("merge", "reco")
+    site.until(lambda: site.status("merge").committed)
     site.tell("merge", "pause")
     site.until(lambda: site.status("reco").committed >= 10)
     site.tell("merge", "cancel")
@@ -149,15 +150,28 @@ def test_those_that_a_cancelled_step_leaves_stop_the_group_until_another_reads_t
     site.wait(5_000)
     assert site.status("reco").committed == made
     site.step("again", "reco")
-    site.finish("reco", "again")
+    site.finish("reco")
+    assert made < site.status("reco").committed == 40
 
 
-@known("outputs that wait for a live step do not count, even if that never reads them")
 def test_a_failing_step_does_not_let_a_group_pass_its_limit():
     site = Works(40)
     site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))
     site.head("reco", group="students", intermediate=True)
     site.step("merge", "reco", fails=dict.fromkeys(range(40), FOR_GOOD))
     site.wait(5_000)
-    site.tell("merge", "cancel")
-    assert site.status("reco").committed <= 6
+    reco = site.status("reco")
+    assert reco.committed == 5 and "it waits for merge" in reco.why.message
+
+
+@pytest.mark.parametrize(
+    "reading", [{}, {"files_per_task": 8}, {"group_by": "all"}, {"with_raw": True}]
+)
+def test_a_sound_production_ends_under_a_limit_that_holds_only_its_results(reading):
+    site = Works(16)
+    site.command(SetGroup(name="students", output_bytes=2 * OUTPUT_BYTES))
+    site.head("reco", group="students", intermediate=True)
+    site.step("skim", "reco", reading, seconds=500, group="students", intermediate=True)
+    site.step("sum", "skim", {"group_by": "all"}, group="students")
+    site.finish("reco")
+    site.until(lambda: site.status("sum").ending == "complete")

@@ -14,7 +14,7 @@ import numpy as np
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.claims import will_pass
+from carousel.core.catalog.claims import consumers, will_pass
 from carousel.core.catalog.groups import RoomLeft
 from carousel.core.catalog.state import COMMITTED
 from carousel.core.context import Context
@@ -147,12 +147,28 @@ class GroupRoom:
         )
 
     def quota_left(self, campaign: Campaign) -> float:
-        """Return how many more bytes of its outputs its group's own limit allows."""
+        """Return how many more bytes of its outputs its group's own limit allows. Those that wait
+        for a step are free of it, but only once that step is under way.
+        """
         groups = self._catalog.site.groups.by_name
         group = groups.get(self._catalog.group_of(campaign)) if groups else None
-        if not group or group.output_bytes is None or will_pass(campaign.root):
+        if not group or group.output_bytes is None:
             return math.inf
-        return group.output_bytes - self.kept_by_group()[group.name]
+        if (passes := will_pass(root := campaign.root)) and _has_a_working_step(root):
+            return math.inf
+        waiting_bytes = sum(map(self.kept_bytes, root.family)) if passes else 0
+        return group.output_bytes - self.kept_by_group()[group.name] - waiting_bytes
+
+
+def _has_a_working_step(root: Campaign) -> bool:
+    """Say whether a step that lets its outputs go has committed, or may need more to begin."""
+    for reader, _ in consumers(root, root.facts.onlookers):
+        if (its := reader.spec.outputs_of) and not reader.ended:
+            gathers = its.files_per_task or its.bytes_per_task or its.group_by
+            needs_more = its.with_raw or (gathers and not reader.unfinished)
+            if needs_more or any(reader.facts.counts[COMMITTED:]):
+                return True
+    return False
 
 
 def _part_of(room_bytes: float) -> float:

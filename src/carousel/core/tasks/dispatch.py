@@ -11,6 +11,7 @@ from itertools import islice
 import numpy as np
 
 from carousel.core.buffer.copies import SHARED_CLAIMS, Buffer
+from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import will_pass
 from carousel.core.catalog.groups import RoomLeft
 from carousel.core.context import Context
@@ -49,9 +50,14 @@ TAIL_DUPLICATES = 16  # and then at least so many
 
 class Dispatcher:
     def __init__(
-        self, context: Context, buffer: Buffer, queues: TaskQueues, workforce: Workforce
+        self,
+        context: Context,
+        buffer: Buffer,
+        queues: TaskQueues,
+        workforce: Workforce,
+        quota_left: Callable[[Campaign], float],
     ) -> None:
-        self._context, self._buffer = context, buffer
+        self._context, self._buffer, self._quota_left = context, buffer, quota_left
         self._queues, self._workforce = queues, workforce
         self._nearness = Nearness(buffer)
         self._allowance = 0
@@ -73,6 +79,8 @@ class Dispatcher:
             queue.output_bytes = 0
             # One that has begun has its own pace, and its step may wait for further outputs.
             may_run = not left or left.passing > 0 or queue.frees_room or root.facts.output_bytes
+            if may_run and left and (quota := self._quota_left(queue.campaign)) < math.inf:
+                return max(math.ceil(quota / queue.campaign.mean_output_bytes) - queue.load, 0)
             return MAX_ASSIGNED_PER_STEP if may_run else 0
         expected_bytes = sum(
             [pool.holdings[group].expected_bytes for pool in self._workforce.pools.values()]

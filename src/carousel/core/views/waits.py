@@ -47,7 +47,15 @@ def for_its_group(context: Context, of: Observed, queue: TaskQueue) -> Why:
     kept_bytes, most_bytes = of.group_room.kept_by_group()[name], of.group_room.limits_bytes()[name]
     who = f"the group {name} keeps" if name else "the campaigns with no group keep"
     commands = ways_to_room(of.group_room.largest(name))
-    if will_pass(queue.campaign.root):
+    if will_pass(root := queue.campaign.root) and of.group_room.quota_left(root) <= 0:
+        steps = [it.name for it in root.readers if not it.ended]
+        message = (
+            f"its outputs count towards the limit of the group {name} until a step has read one "
+            f"of them: it waits for {', '.join(steps[:MAX_RIVALS])}"
+        )
+        is_full = kept_bytes >= most_bytes  # so the step cannot run either
+        return Why(limit="outputs", message=message, commands=commands, blocked=is_full)
+    if will_pass(root):
         message = (
             f"{who} {size(of.group_room.passing[name])} of outputs that wait for steps, so it "
             "starts only once some have been read or deleted"
