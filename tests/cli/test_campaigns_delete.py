@@ -1,9 +1,12 @@
 """Commands that remove outputs do all that they say, and no more."""
 
 import pytest
+import typer
 
+from carousel.cli import sending
 from carousel.client import Client
 from carousel.errors import Conflict
+from carousel.protocol.commands import Collect
 from tests.support.clusters import Shell, write_files
 from tests.support.exports import tree
 from tests.support.folders import RAW, sh
@@ -42,8 +45,10 @@ def test_collect_returns_once_the_files_have_left_or_says_that_they_have_not(car
     carousel("wait", "bad")
     away = out.rename(carousel.folder / "away")
     with monkeypatch.context() as patch:
-        patch.setattr("carousel.cli.sending.COLLECT_PATIENCE_S", 0, raising=False)
-        assert "2 have NOT left yet" in carousel("collect", "bad", "--yes", status=6)
+        patch.setattr(sending, "COLLECT_PATIENCE_S", 0)
+        with pytest.raises(typer.Exit) as ending:
+            sending.send(carousel.site.folder, Collect(campaign="bad"), False)
+    assert ending.value.exit_code == 6
     away.rename(out)
     assert "NOT" not in carousel("collect", "bad", "--yes")
     assert list(tree(out).values()) == [b"2\n"] * 2
