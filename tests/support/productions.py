@@ -114,9 +114,9 @@ class Works(Site):
         named = {number: np.flatnonzero(np.isin(its, keys)) for number, its in own.items()}
         if root.step:
             named = {root.id: root.step.row.values[keys]}
-        return self.carry_out(redo, named, seconds, fails)
+        return self.give_redo(redo, named, seconds, fails)
 
-    def carry_out(self, redo, named=None, seconds=20, fails=None):
+    def give_redo(self, redo, named=None, seconds=20, fails=None):
         engine, called = self.engine, redo.name
         self._answer(self._ask(engine.withdraw, redo))
         parts = engine.redos.select(redo, named)

@@ -13,7 +13,7 @@ ALL, RAW = {"group_by": "all"}, {"with_raw": True}
 
 
 def missing_inputs(site, name):
-    return site.carry_out(Redo(campaign=name, name="remake", missing_inputs=True))
+    return site.give_redo(Redo(campaign=name, name="remake", missing_inputs=True))
 
 
 def delete(site, name, rows):
@@ -80,7 +80,7 @@ def test_missing_inputs_are_remade_though_they_still_wait_for_their_group():
 AGAIN = {
     "the head's task": lambda site, name: site.redo("reco", [0], name),
     "the step's task": lambda site, name: site.redo("merge", [0], name),
-    "revision": lambda site, name: site.carry_out(Redo(campaign="merge", name=name, revision=1)),
+    "revision": lambda site, name: site.give_redo(Redo(campaign="merge", name=name, revision=1)),
 }
 
 
