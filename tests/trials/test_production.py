@@ -9,7 +9,8 @@ import pytest
 from carousel.core.catalog.datasets import Datasets
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.durations import Durations
-from carousel.core.steps import cascade, turnover
+from carousel.core.outputs import retention
+from carousel.core.steps import cascade
 from carousel.core.steps.former import Former
 from carousel.core.steps.production import Production
 from tests.trials.checks import Violation
@@ -73,7 +74,7 @@ def running_tasks_keep_their_superseded_inputs(patch):
 
 
 def outputs_go_at_their_first_reader_s_commit(patch):
-    patch.setattr(turnover, "claimed", lambda root, keys, passed: np.zeros(len(keys), bool))
+    patch.setattr(retention, "claimed", lambda root, keys, passed: np.zeros(len(keys), bool))
 
 
 def datasets_are_not_told_apart(patch):
