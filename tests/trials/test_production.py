@@ -16,6 +16,7 @@ from carousel.core.steps.production import Production
 from tests.trials.checks import Violation
 from tests.trials.production import ProductionTrial
 from tests.trials.slow_plans import SlowPlanTrial
+from tests.trials.whole_groups import GroupTrial
 
 MAX_SEEDS = 100
 FIRST_SEED = 37  # the search goes round from here, since the first seeds are slow and catch little
@@ -89,10 +90,6 @@ def a_new_leader_does_not_look_for_outputs(patch):
     patch.setattr(Former, "_search", search)
 
 
-def a_group_s_task_is_never_formed_again(patch):
-    patch.setattr(Former, "_may_join", lambda *_: False)
-
-
 def short_tasks_are_never_formed(patch):
     patch.setattr(Former, "flush", lambda former: None)
     patch.setattr("tests.trials.trial.MAX_TURNS", 10_000)  # it would ask again in every one
@@ -103,7 +100,6 @@ BUGS = [
     (running_tasks_keep_their_superseded_inputs, [], {"made from an output that does not stand"}),
     (outputs_go_at_their_first_reader_s_commit, [], {"removed unread"}),
     (datasets_are_not_told_apart, [], {"datasets mixed"}),
-    (a_group_s_task_is_never_formed_again, [], {"group split"}),
     (a_new_leader_does_not_look_for_outputs, ["failover"], {"never read"}),
     (short_tasks_are_never_formed, [], {"gridlock", "livelock"}),
 ]
@@ -132,6 +128,14 @@ def test_no_parent_outruns_its_step_though_plans_are_slow(seed):
     assert SlowPlanTrial(seed).run()["commits"]
 
 
+def test_a_group_whose_task_is_never_formed_again_is_caught(monkeypatch):
+    with monkeypatch.context() as patch, pytest.raises(Violation, match="group split"):
+        patch.setattr(Former, "_may_join", lambda *_: False)
+        for seed in range(MAX_SEEDS):
+            GroupTrial(seed).run()
+    assert GroupTrial(seed).run()["whole groups"]
+
+
 def test_a_parent_that_outruns_its_step_is_caught(monkeypatch):
     monkeypatch.setattr(Production, "behind", lambda _: [])
     with pytest.raises(Violation, match="step outrun"):
@@ -158,7 +162,13 @@ def test_the_owner_redoes_what_a_cancelled_redo_left_and_no_task_that_was_abando
             left.append(trial.checker.left_by_cancelled_redos("c0"))
         ProductionTrial.redo_as_advised(trial, command)
 
-    trial.redo_as_advised = redo_as_advised
+    def redo(command, keys):  # `--missing-inputs` would take them up too
+        if command.missing_inputs and trial.checker.left_by_cancelled_redos("c0"):
+            redo_as_advised("carousel redo c0 --name NEW --task TASK")
+        else:
+            ProductionTrial._redo(trial, command, keys)
+
+    trial.redo_as_advised, trial._redo = redo_as_advised, redo
     trial.run()
     if not left:  # no step has waited for those tasks, so the owner has had no cause
         trial.redo_as_advised("carousel redo c0 --name NEW --task TASK")
