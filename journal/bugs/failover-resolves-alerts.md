@@ -8,6 +8,10 @@ Found by a model tester, with a real Prometheus.
 
 **Fix.** Every rule takes the last value of the past two minutes.
 
+**What failed.** A node's state is a label, so at first its last `away` outlived its return. The two rules about states now look back only while no leader is scraped.
+
+**A wrong guess.** That was blamed when the tester's script and its control both failed. But Debian's Prometheus keeps its data in one fixed folder, so each run saw the alerts of the last. With a folder for each run, both hold.
+
 **Not chosen.** The highest value, as `CarouselAlarm` takes. One scrape of a high release lag would then outlast that rule's minute, and fire it.
 
 **Test.** `test_an_alert_lasts_through_a_scrape_with_no_leader` in `tests/web/test_metrics.py`.

@@ -33,7 +33,11 @@ groups:
 
       - alert: CarouselCoordinatorMissing
         expr: |
-          sum by (job) (last_over_time(carousel_coordinators{role=~"waiting|unreachable"}[2m])) > 0
+          sum by (job) (
+            carousel_coordinators{role=~"waiting|unreachable"}
+            or last_over_time(carousel_coordinators{role=~"waiting|unreachable"}[2m])
+              unless on (job) carousel_coordinators
+          ) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -104,7 +108,9 @@ groups:
       - alert: CarouselStorageNodeMissing
         expr: |
           max by (job, node) (
-            last_over_time(carousel_storage_state{state=~"away|written_off"}[2m])
+            carousel_storage_state{state=~"away|written_off"}
+            or last_over_time(carousel_storage_state{state=~"away|written_off"}[2m])
+              unless on (job) carousel_storage_state
           ) == 1
         for: 10m
         labels: {severity: warning}
