@@ -9,7 +9,7 @@ Found by a model tester, on real processes.
 **Fix.** A redo whose command is that of one of the campaign's revisions takes the campaign's present command with its new revision.
 One with a command of its own keeps it, and the answer names its new number. One function numbers all of these, which also ends a case where two commands got one number.
 
-**What was not enough.** Passing on only a command given in the same `amend` left the bug for `amend --script`, followed by `amend --env`.
+**Not built.** Passing on only a command given in the same `amend` would have left the bug for `amend --script`, followed by `amend --env`.
 
 **Tests.** `tests/core/campaigns/test_settings_revisions.py`.
 

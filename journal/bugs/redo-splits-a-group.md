@@ -10,7 +10,7 @@ Found by a model tester, on real processes.
 One that has committed is first superseded, with all that was made from it. If its inputs have been removed, the new task is held and `why` names `--missing-inputs`:
 nothing is read from tape unasked.
 
-**Wrong guesses.** "Join whenever the parts seem to fit" loops, since the catalog knows how many outputs a task reads, and not how many files.
+**Wrong guesses, dropped on paper.** "Join whenever the parts seem to fit" would loop, since the catalog knows how many outputs a task reads, and not how many files.
 It would also undo a cut for lack of room, whose inputs are gone by then. So each task now records whether it was cut, and a group with a cut task stays in parts.
 Dissolving only in the redo would have missed `retry`, and a redo of just the two tasks, which reaches no task of the step.
 

@@ -47,10 +47,10 @@ async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome
             named = await caller.awaits(_find(leading, parent, command.tasks))
         repeat, known = redos.repeat(command, named), len(leading.catalog.campaigns)
         outcome = repeat or await _carry_out(leading, command, named)
-        if (sequel := redos.sequel(command)) and not command.dry_run:
-            outcome.message += await _follow_up(leading, sequel)
+        if (repeat or outcome.tasks) and not command.dry_run:
+            outcome = await _follow_up(leading, command, outcome)
         linked = [new.name for new in leading.catalog.campaigns[known:] if new is not new.root]
-    if not repeat:
+    if not repeat or outcome.changed:
         for name in linked:  # without the lock: they may wait long for room, or for a node
             outcome = await leading.leader.ask(leading.engine.answer_when_settled, name, outcome)
         return outcome
@@ -62,14 +62,18 @@ async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome
     return repeat
 
 
-async def _follow_up(leading: LeaderContext, sequel: Redo) -> str:
-    """Carry out the sequel of a supplier's redo, if it has work. Return the words to add."""
+async def _follow_up(leading: LeaderContext, command: Redo, first: Outcome) -> Outcome:
+    """Carry out the sequel of a supplier's redo, if it has work. Return the outcome of both."""
+    if not (sequel := leading.engine.redos.sequel(command)):
+        return first
     try:
         outcome = await _carry_out(leading, sequel, None)
     except (BadInput, Conflict, TooLarge) as refusal:
         cure = f"`carousel redo {sequel.campaign} --name NEW --missing-inputs`"
-        return f". Inputs that are gone wait for {cure}, which is refused for now: {refusal}"
-    return f". To remake inputs of {sequel.campaign}, {outcome.message}" * outcome.changed
+        words = f". Inputs that are gone wait for {cure}, which is refused for now: {refusal}"
+        return replace(first, message=first.message + words)
+    words = f". To remake inputs of {sequel.campaign}, {outcome.message}"
+    return replace(first, changed=True, message=first.message + words) if outcome.changed else first
 
 
 async def finish_redos(leading: LeaderContext) -> NoReturn:
@@ -85,9 +89,7 @@ async def finish_redos(leading: LeaderContext) -> NoReturn:
                 refusals = suppress(BadInput, Conflict, TooLarge)  # `redo_unfinished` tells of it
                 with leading.leader.alone("finishing a redo"), refusals:
                     if not redos.repeat(command, None):
-                        await _carry_out(leading, command, None)
-                        if sequel := redos.sequel(command):
-                            await _follow_up(leading, sequel)
+                        await _follow_up(leading, command, await _carry_out(leading, command, None))
             failed = bool(redos.unfinished())
             with leading.leader.alone("counting the withdrawn outputs"):
                 await _count_withdrawn(leading)
