@@ -6,6 +6,6 @@
 
 **Fix.** The variable has the first 30,000 characters. The standard input has the whole notice.
 
-**Test.** `test_a_command_takes_a_notice_that_is_too_long_for_an_environment` in `tests/cli/test_notify.py` failed before the fix. The script holds, with its trigger and without.
+**Test.** `test_a_command_takes_a_notice_that_is_too_long_for_an_environment` failed before the fix. It has since moved to `tests/coordinator/test_notifier.py`, as no URL may be so long any more. The script holds, with its trigger and without.
 
 **Cost.** A text of 30,000 to 131,000 characters, which fitted, is cut in the variable too. A webhook still gets the whole, and may refuse it.

@@ -110,18 +110,6 @@ def test_a_notice_that_was_on_its_way_at_a_failover_is_marked_as_a_repeat(carous
     carousel("notify", "remove", "slow")
 
 
-def test_a_command_takes_a_notice_that_is_too_long_for_an_environment(carousel):
-    (carousel.folder / "plain").touch()
-    url, told = "plain" + "/folder" * 20_000, carousel.folder / "told-long"
-    carousel("submit", carousel.campaign("wordy", COPY, ONE, destination={"url": url}))
-    script = "cat > ../part; mv ../part ../told-long"
-    carousel("notify", "add", "wordy", "--campaign", "wordy", "--", "sh", "-c", script)
-    wait(lambda: told.exists() or any(hook.trouble for hook in carousel.client.hooks()))
-    carousel("notify", "remove", "wordy")
-    carousel("amend", "wordy", "--no-destination")
-    assert url in json.loads(told.read_text())["text"]
-
-
 def test_a_hook_that_fails_is_named_and_gets_what_it_missed(carousel, webhook):
     webhook.status = 500
     hooks = {

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from carousel.client import AsyncClient
 from carousel.config import CommandsConfig
-from carousel.errors import BadInput, Forbidden
+from carousel.errors import BadInput, Conflict, Forbidden
 from carousel.protocol import commands as c
 from tests.support.requests import campaign, small
 
@@ -103,3 +103,23 @@ async def test_a_redo_gets_its_groups_highest_priority_at_most(tmp_path):
         await client.command(c.SetGroup(name="production", max_priority=5))
         await ann.command(REDO)
         assert (await client.campaign("again")).priority == 5
+
+
+async def test_a_submission_tells_nothing_of_anothers_campaign_of_its_name(tmp_path):
+    async with as_ann(tmp_path) as (client, ann):
+        await client.submit(new(tmp_path, env={"PIN": "1234"}))
+        for guess in "1233", "1234":
+            with pytest.raises(Conflict, match="belongs to the operators"):
+                await ann.submit(new(tmp_path, env={"PIN": guess}))
+
+
+async def test_assign_ends_the_former_owners_hooks_and_no_others(tmp_path, monkeypatch):
+    monkeypatch.setattr("carousel.coordinator.webhooks.require_elsewhere", lambda _: None)
+    async with as_ann(tmp_path) as (client, ann):
+        for name in "done", "reco":
+            await client.command(c.SetOwner(campaign=name, owner="ann"))
+            hook = c.SetHook(name=name, campaign=name, on=["ends"], url="https://localhost/never")
+            await ann.command(hook)
+        await client.command(replace(hook, name="operators"))
+        await client.command(c.SetOwner(campaign="reco", owner=None))
+        assert {hook.name for hook in await client.hooks()} == {"done", "operators"}

@@ -8,9 +8,13 @@ import pytest
 from aiohttp import test_utils, web
 
 from carousel.coordinator import notifier
+from carousel.coordinator.leader import Leader
 from carousel.errors import Unavailable
+from carousel.protocol.alarms import Alarm
 from carousel.protocol.commands import SetHook
 from carousel.protocol.people import Notice
+from tests.support.requests import small
+from tests.support.sites import until
 
 PAUSE_S = 7
 
@@ -41,3 +45,14 @@ async def test_only_a_replaced_leader_keeps_a_notice_back(
         leader.confirm, leader.feed = confirm_late, lambda *_: queue.pop()
         await notifier.Notifier(leader, None, tmp_path)._send(spec)
     assert not told.exists() if is_replaced else json.loads(told.read_text())["id"] == "1"
+
+
+async def test_a_command_takes_a_notice_that_is_too_long_for_an_environment(tmp_path, monkeypatch):
+    leaders, run, told, words = [], Leader.run, tmp_path / "told", "/folder" * 20_000
+    monkeypatch.setattr(Leader, "run", lambda self: leaders.append(self) or run(self))
+    async with small(tmp_path) as (_, client):
+        leaders[-1].engine.context.raise_alarm(Alarm("files_not_taken_in", "reco", words))
+        script = f"cat > {told}.part; mv {told}.part {told}"
+        await client.command(SetHook(name="hook", campaign="reco", program=["sh", "-c", script]))
+        await until(told.exists)
+    assert words in json.loads(told.read_text())["text"]

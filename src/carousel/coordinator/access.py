@@ -20,7 +20,7 @@ from carousel.core.catalog.state import Catalog
 from carousel.core.outputs.redirect import destinations_after
 from carousel.core.people.groups import check_priority
 from carousel.core.steps.cascade import reopened
-from carousel.errors import BadInput, Forbidden
+from carousel.errors import BadInput, Conflict, Forbidden
 from carousel.net import http
 from carousel.protocol import commands as c
 from carousel.protocol import destination
@@ -154,6 +154,11 @@ def check_submission(
 ) -> None:
     """Where outputs leave the nodes, a step that reads them decides when, and paces its parent."""
     check_group(request, catalog, site, spec)
+    identity = request[http.IDENTITY]
+    is_taken = identity.role == "owner" and spec.name in catalog.campaign_ids
+    if is_taken and (owner := owner_of(catalog, spec.name)) != identity.person:
+        # Whatever its content, or the answer would tell whether a guess at its `env` is right.
+        raise Conflict(f"{spec.name} belongs to {owner or 'the operators'}: use a new name")
     if spec.outputs_of and spec.outputs_of.campaign in catalog.campaign_ids:
         parent = catalog.campaign(spec.outputs_of.campaign).root
         drops = any(member.destination and member.destination.drop for member in parent.family)

@@ -110,15 +110,25 @@ class Tokens:
             return what, []
         if lowered := self._lowered(root, group):
             what += f"; what has ended gets that group's highest priority, {lowered[0].priority}"
-        return what, [r.OwnerChanged(self._context.now, root.id, owner), *lowered]
+        if ended := self._hooks_ended(root, owner):
+            what += f"; its former owner's hooks are removed: {', '.join(x.hook for x in ended)}"
+        return what, [r.OwnerChanged(self._context.now, root.id, owner), *lowered, *ended]
+
+    def _hooks_ended(self, root: Campaign, owner: str | None) -> list[r.HookRemoved]:
+        """An owner has hooks only about their own campaigns."""
+        names = {member.name for member in _assigned_with(root)}
+        return [
+            r.HookRemoved(self._context.now, name)
+            for name, hook in self._context.catalog.site.hooks.by_name.items()
+            if hook.spec.campaign in names and hook.owner not in (None, owner)
+        ]
 
     def _lowered(self, root: Campaign, group: str) -> list[r.Amended]:
         """Refuse a priority that is too high for the group, or lower it if its campaign has ended.
         A retry or a redo can bring that one back, and a cancelled one cannot be amended.
         """
         catalog, records = self._context.catalog, []
-        supplier = root.step and root.step.supplier
-        for member in root.family + (supplier.family if supplier else []):
+        for member in _assigned_with(root):
             priority = member.facts.priority
             if not member.ended:
                 check_priority(catalog, group, priority, member.name)
@@ -131,3 +141,8 @@ class Tokens:
             if person.name == name:
                 return person
         raise NotFound(f"no token is named {name!r}: `carousel token list` has the names")
+
+
+def _assigned_with(root: Campaign) -> list[Campaign]:
+    supplier = root.step and root.step.supplier
+    return root.family + (supplier.family if supplier else [])
