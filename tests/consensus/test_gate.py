@@ -205,10 +205,10 @@ async def test_one_that_lacks_a_bulk_file_neither_gains_a_vote_nor_answers(
 ) -> None:
     receive, catch_up, blobs = BlobStore.receive, membership.Membership._catch_up, []
 
-    async def refuse_at_c3(store, name, chunks):
+    async def refuse_at_c3(store, *arguments):
         if cluster.site.data("c3") in store._folder.parents:
             raise Unavailable("the file does not get through")
-        await receive(store, name, chunks)
+        await receive(store, *arguments)
 
     async def name_a_blob():
         while (leader := await cluster.leader()).name == "c3":
