@@ -162,10 +162,13 @@ def test_productions_that_stall_in_turn_leave_room_for_the_next():
 
 
 def test_owners_share_the_slots_though_there_is_no_group():
-    site = Site(tidy(100), (BUFFER,), 2, {"grid": (1, 8)})
-    for owner, campaigns in (("ann", 7), ("bob", 1)):
+    site = Site(tidy(400), (2_000,), 2, {"grid": (1, 16)})
+    seconds = [150 + 7 * task % 100 for task in range(200)]
+    for owner, campaigns, files in (("ann", 7, range(200)), ("bob", 1, range(200, 400))):
         site.join(owner, None)
         for number in range(campaigns):
-            site.submit_as(owner, f"{owner}{number}", each(range(100)), seconds=200)
-    site.wait(3_000)
+            site.submit_as(owner, f"{owner}{number}", each(files), seconds=seconds)
+    site.wait(2_500)
+    site.fates.clear()
+    site.wait(1_500)
     assert site.fates["bob0", "committed"] > 0.4 * site.fates.total()

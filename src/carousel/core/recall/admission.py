@@ -584,7 +584,8 @@ class Admission:
         parts, turns = (self._buffer, self.outlook, self.budgets), self.turns[library]
         bids = Bids(course, parts, self._inflow(course, self._visits.feeding))
         bids.order = [campaign for campaign in bids.order if self._reads_in(library, campaign)]
-        if self._context.catalog.site.groups.by_name:
+        parties = {self._queues.all[campaign].parties for campaign in bids.order}
+        if self._context.catalog.site.groups.by_name or len(parties) > 1:
             turns.refresh()
             bids.sort(lambda c: turns.standing(self.requests.lane_of(self._queues.all[c]))[:4])
         return bids
