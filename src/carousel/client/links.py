@@ -11,6 +11,7 @@ import secrets
 from collections.abc import Collection, Iterator, Sequence
 from operator import itemgetter
 from pathlib import Path
+from urllib.parse import quote, unquote_to_bytes
 
 from msgspec.structs import replace
 
@@ -23,7 +24,7 @@ from carousel.protocol.delivery import MANIFESTS, Entry
 from carousel.storage.export import manifests
 from carousel.storage.export.folder import Folder
 
-TEMPLATES = ".carousel-links"  # the tree's note: a template on each line
+TEMPLATES = ".carousel-links"  # the tree's note: an empty folder for each, so that it adds no file
 _NAME, _FOLDERS = "\ufdd0", "\ufdd1"  # no characters: they stand for what no manifest tells
 
 
@@ -58,8 +59,8 @@ def link(
             _fail(result, f"no manifest in reach lists the output of task {row['task']}")
     layout.folder.mkdir(parents=True, exist_ok=True)
     if layout.template not in _noted_templates(layout.folder):
-        with (layout.folder / TEMPLATES).open("ab") as note:
-            note.write(os.fsencode(f"{layout.template}\n"))
+        note = layout.folder / TEMPLATES / quote(os.fsencode(layout.template), "{}")
+        note.mkdir(parents=True, exist_ok=True)
     for path in list(_links_in(layout.folder)):
         if path not in wanted and listed.owns(path, others):
             layout.remove(path)
@@ -127,7 +128,7 @@ class _Listed:
 
 
 def _noted_templates(tree: Path) -> list[str]:
-    noted = (tree / TEMPLATES).read_bytes().splitlines() if (tree / TEMPLATES).exists() else []
+    noted = (unquote_to_bytes(note.name) for note in (tree / TEMPLATES).glob("*"))
     return [paths.DEFAULT_PATH, *map(os.fsdecode, noted)]
 
 
