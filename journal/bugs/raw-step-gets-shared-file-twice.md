@@ -6,8 +6,11 @@ Found by a model tester, on real processes.
 
 **Cause.** The raw files come from the task list, and the shared ones from the supplier. Nothing compared the two.
 
-**Fix.** `Feeder.inputs` leaves out a shared file that the task has among its raw files, as a campaign that reads tape does. The first try worked.
+**Fix.** `Feeder.inputs` leaves out a shared file that every task of the parent reads.
 
-**Test.** `test_a_shared_file_that_is_a_raw_file_too_comes_once`, in `tests/core/steps/test_raw_outputs.py`.
+**What failed.** The first try left it out of any task that had it among its raw files. An older test showed the harm: where one data file also serves as the reference,
+the one task that has it would find something else as its last input. Such a file has two roles, and comes in both places.
+
+**Test.** `test_a_shared_file_comes_once_if_the_parent_shares_it_too`, in `tests/core/steps/test_raw_outputs.py`.
 
 **Cost.** A command that named the second copy by its place must name the first.

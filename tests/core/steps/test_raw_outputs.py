@@ -78,9 +78,10 @@ def test_a_task_whose_file_is_retired_after_its_parent_s_commit_stays_abandoned(
     assert site.status("reco").abandoned == 1
 
 
-def test_a_shared_file_that_is_a_raw_file_too_comes_once():
+@pytest.mark.parametrize(("second", "wanted"), [([1, 2], [3, 3]), ([1], [4, 3])])
+def test_a_shared_file_comes_once_if_the_parent_shares_it_too(second, wanted):
     site = Works(3)
-    site.head("calib", [[0, 2], [1]])
+    site.head("calib", [[0, 2], second])
     site.step("reco", "calib", {"with_raw": True, "shared": ["/raw/2"]})
     site.settle()
-    assert [len(paths) for paths in site.given("reco")] == [3, 3]
+    assert [len(paths) for paths in site.given("reco")] == wanted

@@ -123,8 +123,8 @@ class Feeder:
             member = context.catalog.campaigns[commit.campaign]
             path = f"{member.root.name}/{member.tasks.names[commit.task]}/{chosen.file.name}"
             inputs.append(self._input(row, commit, chosen, path))
-        for file, name, commit, copy in self.shared.files if self.shared else ():
-            if file in self._campaign.inputs(row):  # it comes with the task's raw files
+        for name, commit, copy, is_inherited in self.shared.files if self.shared else ():
+            if is_inherited:
                 continue
             if one := self._input(row, commit, copy, name):
                 one.shared, one.copy, one.edition = True, commit.attempt, commit.attempt

@@ -13,6 +13,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import gone, lacking
 from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.state import Catalog
+from carousel.core.catalog.ties import head_of
 from carousel.core.context import Context
 from carousel.core.interface import Commit
 from carousel.core.steps.listings import Listings
@@ -23,10 +24,10 @@ SUPPLIED_NAME = "copy"  # the file that the supplier's command makes
 
 
 class Supplied(NamedTuple):
-    file: int
     name: str  # in the inventory
     commit: Commit
     chosen: Chosen
+    is_inherited: bool  # the parent shares it too, so it comes with each task's raw files
 
 
 def outdated(catalog: Catalog, supplier: Campaign) -> NDArray[np.bool_]:
@@ -101,11 +102,19 @@ class SharedFiles:
         for key, file in enumerate(supplier.tasks.inputs.tolist()):
             copies = self._copies.of(known[key])
             if [copy.file.size for copy in copies] == [files.size[file]]:
-                found.append(Supplied(file, files.names[file], known[key], copies[0]))
+                is_inherited = self._is_inherited(file)
+                found.append(Supplied(files.names[file], known[key], copies[0], is_inherited))
             else:
                 self._spoilt.append(key)
         self._files = [] if self._spoilt else found
         self._version = len(self._context.catalog.site.inventory)
+
+    def _is_inherited(self, file: int) -> bool:
+        step = self.supplier.supplies
+        if not (step and step.reads_tape and file in step.inputs(0)):
+            return False
+        tasks = head_of(step).tasks
+        return bool(np.count_nonzero(tasks.inputs == file) == tasks.count)
 
     def _read(self) -> None:
         self._reading = False
