@@ -102,6 +102,7 @@ def as_sample(spec: CampaignSpec, taken: Collection[str], tasks: int) -> Campaig
         name=next(name for name in names if name not in taken),
         priority=SAMPLE_PRIORITY,
         retries=0,
+        temporary_exit_codes=[],
         out_of_retries="hold",
         deadline=None,
         destination=None,
