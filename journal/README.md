@@ -190,3 +190,13 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 ## Bugs
 
 [bugs/](bugs/README.md) has one entry for each bug: those that are still open, and those that are fixed.
+
+## Fixing 0.4.0
+
+| entry | about |
+| --- | --- |
+| [last-copies](last-copies.md) | When a last copy may go |
+| [racks-at-the-gate](racks-at-the-gate.md) | Racks at the start gate, and a generation for every start |
+| [resuming-cut-calls](resuming-cut-calls.md) | The tracer finishes a system call that it has cut short |
+| [steps-behind](steps-behind.md) | A parent waits for its step's claims |
+| [the-lobby](the-lobby.md) | Sent files wait in a lobby until a campaign names them |

@@ -696,7 +696,7 @@ The median, p99 and largest wait were 12.9, 24.9 and 37.6 minutes, against 11.9,
 
 `python bench/compare.py 10000-10007` adds 300 requests, many with several inputs a task, to each of eight random sites. All finish, with no violation. The median wait for tape is 0.2 to 0.6 h.
 The longest is 1 to 8 h, but **56 h** on one site, where ten requests waited until a stalled production could run again.
-Of sites 10020 to 10025, five have a longest wait of 1 to 5 h, and **10021 [crawls](../docs/known-issues.md#waits)** and was stopped.
+Of sites 10020 to 10025, five have a longest wait of 1 to 5 h, and **10021 [crawls](../README.md#known-issues)** and was stopped.
 
 ### Yielding, before the ceiling
 
@@ -1143,7 +1143,7 @@ played only on one 32-core VM, which other work overloaded (`python -m checker l
 The pace was about as low just before the three faults in bold. [The journal](slow-nodes.md#in-the-lab) has each run.
 
 On six cores of their own, `relays 37` kept every check, with a longest gap of 5.0 s. `partial 371` had no gap over 3.1 s, but missed four limits: paces of **79%** and **77%** (85%), a `status` of **just over 5 s**, and a `submit` of **14.1 s** (10).
-Six cores are [too few for its short tasks](slow-nodes.md#the-pace-that-stayed-low), with or without a fault. `everything 1` kept every check, with no gap over 4.8 s in a fault of a minority of coordinators. So did `stalls 1`. `pause 1` [**ran out of time**](../docs/known-issues.md), twice.
+Six cores are [too few for its short tasks](slow-nodes.md#the-pace-that-stayed-low), with or without a fault. `everything 1` kept every check, with no gap over 4.8 s in a fault of a minority of coordinators. So did `stalls 1`. `pause 1` [**ran out of time**](../README.md#known-issues), twice.
 
 `python -m checker lab DIR pilots 1`, once, on six cores: with four hosts of five failing a campaign, its commands of 3 s filled 95% of the sound host's time.
 Tasks that took three times their `memory` at one stroke brought a pilot with a limit of 1 GB to 851 MB. No task was held.

@@ -568,3 +568,233 @@ Names that begin with `r` and a number were known from earlier entries.
 | [woken-node-delivers-superseded](woken-node-delivers-superseded.md) | A storage node that woke from a pause carried out a delivery order that had lapsed long before |
 | [woken-upload-revives-superseded-file](woken-upload-revives-superseded-file.md) | A node that woke from a pause completed the upload of a file that a redo had removed. Cured by [writing each path once](../write-once.md) |
 | [zero-limit-submit-kills-leaders](zero-limit-submit-kills-leaders.md) | A submission under a buffer limit of 0 ended each leader in turn |
+
+## Found in 0.4.0
+
+Each says if it is still open. [The README](../../README.md#known-issues) lists those.
+
+| entry | about |
+| --- | --- |
+| [abandon-in-parent-deletes-unread-outputs](abandon-in-parent-deletes-unread-outputs.md) | Giving up one task of a parent deleted the outputs that a `with_raw` step had yet to read |
+| [abandoned-requests-keep-their-room](abandoned-requests-keep-their-room.md) | Ended requests counted against their owner's room |
+| [added-coordinators-are-never-learnt](added-coordinators-are-never-learnt.md) | After one coordinator became three, running nodes knew only the first |
+| [added-node-puts-both-copies-on-one-machine](added-node-puts-both-copies-on-one-machine.md) | After `node add --rack`, both copies of outputs went to one machine |
+| [address-limit-aborts-commands](address-limit-aborts-commands.md) | Commands aborted or hung under a login node's `ulimit -v` |
+| [amend-and-back-disables-collect](amend-and-back-disables-collect.md) | After a move and a move back, `collect` never removed dropped outputs |
+| [amend-back-removes-files-that-collect-left](amend-back-removes-files-that-collect-left.md) | A move back to an earlier folder removed the files that `collect` was to leave there |
+| [amend-mixes-up-delivered-files](amend-mixes-up-delivered-files.md) | A delivered file got another's bytes when two URLs led to one folder |
+| [amend-until-on-tape-drops-routed-files](amend-until-on-tape-drops-routed-files.md) | `amend --until on_tape --drop` dropped routed outputs that were not on tape |
+| [amend-with-env-keeps-withdrawn-script](amend-with-env-keeps-withdrawn-script.md) | After `amend --script --env`, a running redo kept the bad script under a new number |
+| [answered-retry-is-lost-in-failover](answered-retry-is-lost-in-failover.md) | A `retry` that had been answered was lost in a failover |
+| [audit-reads-sqlites-own-cache](audit-reads-sqlites-own-cache.md) | `audit` passed small outputs that had rotted, because SQLite had them in memory |
+| [audit-reads-the-cache-not-the-disk](audit-reads-the-cache-not-the-disk.md) | `audit` and the scrub read large outputs from the kernel's cache, and passed a rotten copy |
+| [bad-file-on-tape-is-delivered-once-copies-go](bad-file-on-tape-is-delivered-once-copies-go.md) | A refused file on tape counted as delivered once the nodes lost their copies |
+| [bad-sector-in-seed-loses-whole-catalog](bad-sector-in-seed-loses-whole-catalog.md) | One bad sector near the end of a single coordinator's log, and `backup --from-disk` saved nothing |
+| [bare-mount-below-destination](bare-mount-below-destination.md) | Outputs went into a bare mount point below the destination, and were dropped |
+| [cache-keeps-lost-write](cache-keeps-lost-write.md) | A write that the worker's disk lost got into its cache |
+| [cache-serves-a-replaced-calibration](cache-serves-a-replaced-calibration.md) | Workers gave a redo the old calibration, though tape and the buffer had the new one |
+| [call-hangs-on-dead-connection](call-hangs-on-dead-connection.md) | A call hung for ever if its connection died in silence |
+| [cancel-during-intake-spoils-the-books](cancel-during-intake-spoils-the-books.md) | A cancel during an open campaign's intake spoilt its books |
+| [cancelled-step-lifts-group-outputs](cancelled-step-lifts-group-outputs.md) | A cancelled step lifted a group's `--outputs` |
+| [collect-skips-offline-files](collect-skips-offline-files.md) | `collect` left offline files on tape, and called them collected |
+| [companion-is-not-beside-its-file](companion-is-not-beside-its-file.md) | An input's index or log was not beside it on the worker |
+| [container-hides-open-output](container-hides-open-output.md) | In a container, a function's open output went unnoticed and committed cut |
+| [correct-adds-a-twin](correct-adds-a-twin.md) | `inventory correct` added a file again under its other spelling |
+| [crashed-store-leaves-cut-files-in-the-way](crashed-store-leaves-cut-files-in-the-way.md) | A cut-off file that a killed rclone left held its campaign |
+| [ctrl-c-is-ignored-after-submit](ctrl-c-is-ignored-after-submit.md) | Ctrl-C did not end a wait in a process that had submitted |
+| [cursor-misses-redo-after-move](cursor-misses-redo-after-move.md) | After a move, no manifest told of a redo until a new output was delivered |
+| [cut-checksum-is-accepted](cut-checksum-is-accepted.md) | A listing that was cut in its last checksum was accepted |
+| [cut-off-follower-honours-revoked-token](cut-off-follower-honours-revoked-token.md) | A follower that was cut off honoured a revoked token for ever |
+| [cut-upload-removes-delivered-file](cut-upload-removes-delivered-file.md) | At rclone, a broken upload removed the file that the other holder had delivered |
+| [database-rolled-back-in-place-goes-unseen](database-rolled-back-in-place-goes-unseen.md) | A database that was rolled back under a running node went unseen, and its outputs passed for safe |
+| [dead-rack-bars-restart-with-five-witnesses](dead-rack-bars-restart-with-five-witnesses.md) | A power cut that one of three racks does not survive needs an operator |
+| [defer-loses-its-sweep-in-failover](defer-loses-its-sweep-in-failover.md) | The sweep that `defer` gives was lost in a failover |
+| [delete-across-restore-takes-unfetched](delete-across-restore-takes-unfetched.md) | `--fetch --delete` across a restore deleted outputs that it had never fetched |
+| [detail-tells-of-uncommitted-campaign](detail-tells-of-uncommitted-campaign.md) | `detail` told of a campaign that never became durable |
+| [detour-to-a-dead-library](detour-to-a-dead-library.md) | A failing file was turned to a library that was out |
+| [doomed-attempt-hangs](doomed-attempt-hangs.md) | An attempt that could no longer commit ran for ever |
+| [double-star-skips-top-folder](double-star-skips-top-folder.md) | A pattern with `**/` left out the files in no subfolder |
+| [dry-run-locks-the-old-release-out](dry-run-locks-the-old-release-out.md) | `restore --dry-run` made an earlier release refuse its own folder |
+| [emptied-file-waits-for-ever](emptied-file-waits-for-ever.md) | A file that the site's crash left empty waited for tape for ever |
+| [empty-folders-and-modes-are-dropped](empty-folders-and-modes-are-dropped.md) | An output's empty folders and modes are dropped |
+| [ended-campaign-passes-max-priority](ended-campaign-passes-max-priority.md) | An ended campaign carried its priority past a group's highest |
+| [ended-campaigns-keep-their-seats](ended-campaigns-keep-their-seats.md) | Campaigns that ended with an abandoned task kept their seats |
+| [ended-sample-comes-back](ended-sample-comes-back.md) | An ended sample of a step came back to life during a redo |
+| [even-witnesses-serve-old-catalog](even-witnesses-serve-old-catalog.md) | With an even number of witnesses, coordinators on old disks served the old catalog |
+| [extra-line-in-queue-kills-pilots](extra-line-in-queue-kills-pilots.md) | A line in the queue's listing that was no job killed `carousel pilots` |
+| [failed-release-passes-staged-bytes](failed-release-passes-staged-bytes.md) | A refused release stopped counting, and was never made again |
+| [failed-substitution-commits](failed-substitution-commits.md) | A failure in `echo "$(...)"` does not end a script |
+| [failing-file-waits-for-other-clock](failing-file-waits-for-other-clock.md) | A failing file waited for the last leader's clock |
+| [failing-requests-are-never-held](failing-requests-are-never-held.md) | Open: many failing requests on an idle site are not all held |
+| [failover-ends-pause-between-retries](failover-ends-pause-between-retries.md) | A failover ended the pause between retries |
+| [failover-forgets-the-straggler](failover-forgets-the-straggler.md) | After a failover, a campaign's last attempt hung with no duplicate |
+| [failover-passes-max-running](failover-passes-max-running.md) | A failover let a campaign pass its `max_running` |
+| [failover-puts-retry-off-to-the-end](failover-puts-retry-off-to-the-end.md) | After a failover, retried tasks waited for all the campaign's others to end |
+| [failover-resolves-alerts](failover-resolves-alerts.md) | A change of leader ended Prometheus alerts whose causes stood |
+| [failure-before-and-commits](failure-before-and-commits.md) | A failure before `&&` does not end a script |
+| [fetch-misses-lost-write-and-deletes](fetch-misses-lost-write-and-deletes.md) | `--fetch --delete` deleted outputs whose fetched files the disk had refused |
+| [fetch-takes-links-for-copies](fetch-takes-links-for-copies.md) | `--fetch --delete` into a tree of links copied nothing, and deleted |
+| [fetch-to-fuse-is-never-flushed](fetch-to-fuse-is-never-flushed.md) | `--fetch --delete` flushed nothing on a FUSE file system |
+| [flipped-epoch-keeps-node-out](flipped-epoch-keeps-node-out.md) | One flipped bit of its `epoch` file kept a node out, and nothing said why |
+| [forked-client-hangs-in-submit](forked-client-hangs-in-submit.md) | A forked process with a client of its own hung in `submit` |
+| [former-owners-hook-stays](former-owners-hook-stays.md) | After `assign`, the former owner's webhook still heard of the campaign |
+| [found-output-leaves-steps-held](found-output-leaves-steps-held.md) | When a lost output turned up, its steps stayed held |
+| [from-disk-needs-a-writable-disk](from-disk-needs-a-writable-disk.md) | `backup --from-disk` failed on a disk that was mounted read-only |
+| [front-404-leaks-pins](front-404-leaks-pins.md) | A front's 404 passed for the site's word |
+| [full-destination-cannot-be-collected](full-destination-cannot-be-collected.md) | `collect` freed nothing at a full folder |
+| [full-scratch-commits-cut-output](full-scratch-commits-cut-output.md) | A program that ignored a full disk committed its cut output |
+| [function-commits-before-finalizers](function-commits-before-finalizers.md) | A function's output committed before its writer's finalizer had run |
+| [function-keeps-imports-default](function-keeps-imports-default.md) | A default that a module set at its import outranked each task's own variable |
+| [half-copied-secrets-are-taken-up](half-copied-secrets-are-taken-up.md) | A node that had got `ROLE.token` and not `ROLE.earlier` showed a token that no server knew |
+| [hand-over-stops-before-collect-ends](hand-over-stops-before-collect-ends.md) | The guide's hand-over shut the cluster down while `collect` was at work |
+| [held-cartridge-stops-other-requests](held-cartridge-stops-other-requests.md) | Requests for a held cartridge stopped their owner's others |
+| [held-requests-fill-the-buffer](held-requests-fill-the-buffer.md) | One owner's failed requests took the whole buffer |
+| [held-task-keeps-step-deferred](held-task-keeps-step-deferred.md) | After `resume`, one held task of the parent kept a whole group without claims |
+| [hold-hides-the-second-copy](hold-hides-the-second-copy.md) | A hold hid a second copy in the same library |
+| [ingest-killed-in-clean-up-bars-all-ingests](ingest-killed-in-clean-up-bars-all-ingests.md) | An ingest that was killed as it cleaned up barred all later ones |
+| [intermediate-passes-group-outputs](intermediate-passes-group-outputs.md) | A group kept many times its `--outputs` beside a step that only failed |
+| [killed-ingest-answers-for-another-folder](killed-ingest-answers-for-another-folder.md) | A killed ingest answered for another folder |
+| [late-destination-omits-removed-outputs](late-destination-omits-removed-outputs.md) | Nothing said that a late destination would never get the removed outputs |
+| [late-write-replaces-delivered-file](late-write-replaces-delivered-file.md) | XRootD's move and rclone could replace a delivered file |
+| [lease-commits-lost-write](lease-commits-lost-write.md) | A lease committed an output of which its disk had lost a part |
+| [lease-lent-again-before-it-lapses](lease-lent-again-before-it-lapses.md) | A task was lent again while its lease had not lapsed |
+| [lease-lent-again-within-grace](lease-lent-again-within-grace.md) | A new leader lent a task again within the grace of its lease |
+| [link-keeps-forgotten-campaigns-files](link-keeps-forgotten-campaigns-files.md) | `outputs --link` could not update its tree after a restore had forgotten the campaign |
+| [link-of-redo-removes-standing-links](link-of-redo-removes-standing-links.md) | `outputs REDO --link` removed the links of outputs that the redo had not touched |
+| [link-removes-users-own-links](link-removes-users-own-links.md) | `outputs --link` removed links that its user had made |
+| [links-pass-for-delivered-files](links-pass-for-delivered-files.md) | Symbolic links counted as delivered files, and the nodes dropped their copies |
+| [logs-gives-older-attempt-by-clock](logs-gives-older-attempt-by-clock.md) | `logs` gave an earlier attempt when leaders' clocks differed |
+| [lone-backup-needs-witnesses](lone-backup-needs-witnesses.md) | A single coordinator that had restarted gave no backup without its witnesses |
+| [lone-coordinator-commits-onto-broken-log](lone-coordinator-commits-onto-broken-log.md) | A single coordinator knew that its log was damaged, and went on acknowledging entries |
+| [long-destination-path-cuts-off-storage](long-destination-path-cuts-off-storage.md) | One owner's long `destination.path` cut the storage nodes off |
+| [lost-mark-fails-for-last-manifest](lost-mark-fails-for-last-manifest.md) | `NUMBER.lost` did not help if the lost manifest was the last |
+| [lustre-takes-52-files-at-most](lustre-takes-52-files-at-most.md) | The Lustre script released nothing past 52 files |
+| [many-engines-end-each-others-loops](many-engines-end-each-others-loops.md) | Many loops over leases ended each other with `TooFast` |
+| [many-owners-waits-give-up](many-owners-waits-give-up.md) | Owners' waits used up one common rate, and gave up |
+| [map-cannot-send-cached-function](map-cannot-send-cached-function.md) | `map` could not run a notebook's function that has `functools.cache` |
+| [map-gives-up-on-run-of-bad-files](map-gives-up-on-run-of-bad-files.md) | A run of bad files cancelled a map, or cut its partial results short |
+| [map-results-lose-the-order-of-files](map-results-lose-the-order-of-files.md) | A map's results were not in the order of its list of files |
+| [map-tasks-share-a-class](map-tasks-share-a-class.md) | A map's tasks shared what they put on a notebook's class |
+| [missing-inputs-misses-waiting-outputs](missing-inputs-misses-waiting-outputs.md) | `redo --missing-inputs` left out gone outputs that waited for their group |
+| [missing-settings-strike-good-copies](missing-settings-strike-good-copies.md) | A missing cluster.toml had sound copies struck out |
+| [moved-tape-api-is-never-found-again](moved-tape-api-is-never-found-again.md) | A Tape REST API that moved was never found again |
+| [moved-witness-is-silently-lost](moved-witness-is-silently-lost.md) | A single coordinator lost a witness that moved to a new address |
+| [moves-reset-the-tries](moves-reset-the-tries.md) | Moves of other files reset a bad file's tries |
+| [named-operator-stages-the-secrets](named-operator-stages-the-secrets.md) | A named operator read the cluster's own token through a task |
+| [new-pilots-cut-short-the-wait-for-workers](new-pilots-cut-short-the-wait-for-workers.md) | Pilots that came while the leader hung made a failover repeat attempts |
+| [no-pilot-and-no-yield-for-queued](no-pilot-and-no-yield-for-queued.md) | A campaign that was queued behind a paused one got no pilot, and no yield |
+| [nodes-trust-less-than-the-gateway](nodes-trust-less-than-the-gateway.md) | Storage nodes did not trust the system's folder of authorities |
+| [old-bash-goes-on-after-redirection](old-bash-goes-on-after-redirection.md) | Bash 4.4 goes on after a loop's redirection has failed |
+| [old-campaigns-lost-outputs-fire-no-alert](old-campaigns-lost-outputs-fire-no-alert.md) | Lost outputs of a campaign with 200 later ones fired no alert |
+| [on-tape-drops-for-damaged-file](on-tape-drops-for-damaged-file.md) | Both good copies were dropped for a file that was damaged while it waited for tape |
+| [one-listing-spells-a-file-thrice](one-listing-spells-a-file-thrice.md) | One listing made three entries of one file |
+| [open-campaigns-new-files-crash-the-leader](open-campaigns-new-files-crash-the-leader.md) | New files of an open campaign crashed the leader |
+| [other-redo-passes-for-a-repeat](other-redo-passes-for-a-repeat.md) | A different redo under a used name passed for a repeat |
+| [owner-delivers-into-moved-data-folder](owner-delivers-into-moved-data-folder.md) | Outputs were delivered into a coordinator's data folder |
+| [owner-delivers-into-the-archive](owner-delivers-into-the-archive.md) | Outputs were delivered into the archive |
+| [owner-writes-anothers-manifests](owner-writes-anothers-manifests.md) | An owner could deliver files as another campaign's manifests |
+| [owners-share-nothing-without-a-group](owners-share-nothing-without-a-group.md) | Owners shared nothing until a group existed |
+| [parent-outruns-step-with-shared](parent-outruns-step-with-shared.md) | A parent freed files before its `with_raw` step with `shared` had claimed them |
+| [partial-results-hide-failed-fetch](partial-results-hide-failed-fetch.md) | Partial results silently left out those that could not be fetched |
+| [passing-error-makes-archived-output-lost](passing-error-makes-archived-output-lost.md) | A passing error of `archiveinfo` made outputs lost that the site had |
+| [path-reaches-under-a-closed-endpoint](path-reaches-under-a-closed-endpoint.md) | A `path` reached under an endpoint that was closed to its owner |
+| [paused-single-coordinator-is-not-fenced](paused-single-coordinator-is-not-fenced.md) | A single coordinator that had been replaced went on accepting changes |
+| [pilots-inherit-memory-of-their-factory](pilots-inherit-memory-of-their-factory.md) | Pilots took the memory of the job that submitted them |
+| [pilots-on-another-cluster-pass-max](pilots-on-another-cluster-pass-max.md) | Pilots on another Slurm cluster were taken for dead, and `--max` was passed |
+| [pilots-wait-with-no-reason](pilots-wait-with-no-reason.md) | Pilots that Slurm would never start waited with no reason shown |
+| [quorum-alert-ends-after-a-day](quorum-alert-ends-after-a-day.md) | With two clusters in one Prometheus, `CarouselQuorumLost` ended after a day without a leader |
+| [raw-step-gets-shared-file-twice](raw-step-gets-shared-file-twice.md) | A `with_raw` step got a file twice if it was both a raw file and a shared one |
+| [readers-large-json-deposes-the-leader](readers-large-json-deposes-the-leader.md) | A reader's large JSON body cost the leader its term |
+| [readers-plans-block-every-submit](readers-plans-block-every-submit.md) | A reader's plans held up every submission and delivery |
+| [readers-upload-stalls-the-leader](readers-upload-stalls-the-leader.md) | An upload with very many row groups stalled the leader |
+| [real-site-keeps-the-time-scale](real-site-keeps-the-time-scale.md) | A real tape site kept the simulated library's clock, 100 times too fast |
+| [redo-deletes-kept-intermediate](redo-deletes-kept-intermediate.md) | A redo deleted an intermediate output that was being kept, before it had a successor |
+| [redo-of-shared-file-remakes-no-inputs](redo-of-shared-file-remakes-no-inputs.md) | A redo of `NAME.shared` superseded the step's outputs, and did not remake their removed inputs |
+| [redo-of-step-answers-before-claims](redo-of-step-answers-before-claims.md) | A redo of a `with_raw` step was answered before its tasks had claims |
+| [redo-single-input-step-claims-late](redo-single-input-step-claims-late.md) | Just after a failover, a step with one input a task got its claims late too |
+| [redo-splits-a-group](redo-splits-a-group.md) | After a redo or a retry, one group had two tasks, each with a part of the sum |
+| [redo-step-claims-late](redo-step-claims-late.md) | After a redo of its parent, a `with_raw` step had no claims until the next plan |
+| [relisted-second-copy-erases-first](relisted-second-copy-erases-first.md) | The second copy's own listing erased the first copy |
+| [removed-database-leaks-every-large-output](removed-database-leaks-every-large-output.md) | Large outputs whose rows were gone were never used, counted or removed |
+| [removed-member-keeps-the-endpoint](removed-member-keeps-the-endpoint.md) | An owner who had left a group still wrote to that group's endpoint |
+| [renamed-dataset-loses-archived-output](renamed-dataset-loses-archived-output.md) | Outputs on tape were called lost after their dataset was renamed |
+| [renew-with-a-named-token-exits-0](renew-with-a-named-token-exits-0.md) | `renew` in a bundle exited with 0, and overwrote the bundle's token |
+| [repair-never-tries-the-neighbour](repair-never-tries-the-neighbour.md) | A repair gave its order to the same failing node for ever, and outputs stayed on one disk |
+| [repairs-fill-the-disk-and-node-cannot-start](repairs-fill-the-disk-and-node-cannot-start.md) | Repairs took a disk's last block, after which its node could neither start nor delete |
+| [repeated-retry-denies-or-acts-twice](repeated-retry-denies-or-acts-twice.md) | The second try of a `retry` said that nothing had changed, and the third acted again |
+| [replaced-folder-is-never-filled-again](replaced-folder-is-never-filled-again.md) | A campaign was `done` though its replaced folder had one output of six |
+| [replaced-folder-lists-files-it-never-had](replaced-folder-lists-files-it-never-had.md) | A new disk's manifests listed files that had gone to the old one, and the nodes dropped them |
+| [request-stays-queued-after-workers-come](request-stays-queued-after-workers-come.md) | A request that came before its workers stayed queued |
+| [requests-take-every-seat](requests-take-every-seat.md) | Requests for a held cartridge took all 200 seats |
+| [rest-500-for-one-file-holds-neighbours](rest-500-for-one-file-holds-neighbours.md) | One file that broke a stage held its neighbours |
+| [restore-before-nodes-are-up-forgets-redo](restore-before-nodes-are-up-forgets-redo.md) | A restore before the storage nodes were up held no campaign for a forgotten redo |
+| [restore-deletes-outputs-that-were-saved](restore-deletes-outputs-that-were-saved.md) | Seconds after a restore, outputs that their owner had saved were removed as intermediate |
+| [restore-is-dropped-by-plain-up](restore-is-dropped-by-plain-up.md) | A restore was dropped in silence if its coordinator started half a second late |
+| [restore-takes-written-for-on-tape](restore-takes-written-for-on-tape.md) | After a restore, outputs that were only written passed for archived |
+| [resume-step-claims-late](resume-step-claims-late.md) | After `resume` of a suspended parent, its step got its claims a plan later |
+| [retired-witness-bars-the-restart](retired-witness-bars-the-restart.md) | A witness that the next start needed was called `drained` |
+| [retry-after-date-is-ignored](retry-after-date-is-ignored.md) | `Retry-After` as a date was ignored |
+| [retry-after-lost-answer-runs-twice](retry-after-lost-answer-runs-twice.md) | One `retry` was carried out twice after a lost answer |
+| [retry-passes-group-campaigns](retry-passes-group-campaigns.md) | `retry` brought ended campaigns back past a group's `--campaigns` |
+| [rolled-back-rack-loses-accepted-changes](rolled-back-rack-loses-accepted-changes.md) | A rack came back on old disks, and accepted changes were lost |
+| [rolled-back-rack-passes-the-cap](rolled-back-rack-passes-the-cap.md) | After a restore, a rack on old disks could be given an absent node's share |
+| [route-to-own-folder-never-delivers](route-to-own-folder-never-delivers.md) | A route to the destination's own folder stopped all delivery, with no alarm |
+| [s3-bad-object-stops-the-library](s3-bad-object-stops-the-library.md) | One broken S3 object stopped the whole library |
+| [s3-rate-limit-stops-all-reads](s3-rate-limit-stops-all-reads.md) | A store's rate limit stopped all reads |
+| [s3-scan-ends-at-first-page](s3-scan-ends-at-first-page.md) | `scan` ended where a store dropped its continuation token |
+| [s3-signed-for-wrong-region](s3-signed-for-wrong-region.md) | Downloads were signed for the wrong region |
+| [salvage-takes-nothing-from-cut-database](salvage-takes-nothing-from-cut-database.md) | A database that lacked its last page, or a bit of its header, gave up no output at all |
+| [same-redo-leaves-cancelled-tasks](same-redo-leaves-cancelled-tasks.md) | The same redo did not take up a cancelled one that was to remake inputs |
+| [sample-retries-temporary-code-for-ever](sample-retries-temporary-code-for-ever.md) | A sample with a temporary exit code never ended |
+| [scan-after-lost-answer-hides-changes](scan-after-lost-answer-hides-changes.md) | A scan whose answer was lost reported no new and no changed file |
+| [scan-drops-copy-of-second-copy](scan-drops-copy-of-second-copy.md) | `scan` dropped the first copy of a file that was known only by its second |
+| [scan-fails-where-the-manual-runs-it](scan-fails-where-the-manual-runs-it.md) | The manual ran `scan` with a bundle that lacks its token |
+| [scan-is-silent-on-empty-folders](scan-is-silent-on-empty-folders.md) | `scan` said nothing of empty folders |
+| [scan-lists-another-xrootd-folder](scan-lists-another-xrootd-folder.md) | `scan` listed the files of `q` under `q?x` |
+| [scan-skips-dead-folder-with-exit-0](scan-skips-dead-folder-with-exit-0.md) | `scan` exited 0 without a folder on a dead mount |
+| [scan-skips-failing-dav-folder-with-exit-0](scan-skips-failing-dav-folder-with-exit-0.md) | `scan` exited 0 without a WebDAV member that had the status 503 |
+| [scan-stops-at-first-page](scan-stops-at-first-page.md) | `scan` took the first page of a bucket for all of it |
+| [scan-takes-snapshots-and-links-twice](scan-takes-snapshots-and-links-twice.md) | `scan` took snapshots and links for further files |
+| [scratch-too-long-for-sockets](scratch-too-long-for-sockets.md) | `TMPDIR` was too long for a socket in a batch job's scratch |
+| [scrub-never-returns-to-old-outputs](scrub-never-returns-to-old-outputs.md) | While a node took in over 50 MB/s, its scrub never came back to old outputs |
+| [second-library-is-ignored](second-library-is-ignored.md) | `second_library` was ignored without `second_cartridge` |
+| [second-map-runs-old-globals](second-map-runs-old-globals.md) | Reading a map's results froze the globals of the caller's classes |
+| [second-recopy-supersedes-the-step](second-recopy-supersedes-the-step.md) | Taking up a cancelled redo of `NAME.shared` superseded every good output of the step |
+| [second-renewal-stops-nodes](second-renewal-stops-nodes.md) | A second renewal gave only what was left of the first one's overlap |
+| [sent-file-is-dropped-within-its-day](sent-file-is-dropped-within-its-day.md) | A sent file was dropped within its day |
+| [sent-file-revives-old-script](sent-file-revives-old-script.md) | After `amend --send`, a step's redo remade inputs with a script that had been replaced |
+| [sent-files-fill-every-coordinator](sent-files-fill-every-coordinator.md) | One owner's sent files filled every coordinator's disk, for good |
+| [sent-module-loses-to-standard-one](sent-module-loses-to-standard-one.md) | A sent module lost to a standard one of its name |
+| [sourced-file-ends-strict-mode](sourced-file-ends-strict-mode.md) | A sourced file's `set +e` let every later failure of a script pass |
+| [sourced-file-goes-on-after-error](sourced-file-goes-on-after-error.md) | A script goes on after an error in arithmetic under `source` or `eval` |
+| [staged-files-take-the-last-inode](staged-files-take-the-last-inode.md) | Staged files took every inode, so no output could be stored and none of them was released |
+| [stale-scratch-copy-passes-for-corrected](stale-scratch-copy-passes-for-corrected.md) | The HPSS script served a copy from before a correction |
+| [stalled-productions-fill-the-buffer](stalled-productions-fill-the-buffer.md) | Productions that stalled one after another filled the buffer |
+| [status-fails-during-assign](status-fails-during-assign.md) | `status` failed just after a queued campaign was assigned to nobody |
+| [steering-ends-pause-between-retries](steering-ends-pause-between-retries.md) | An `amend` that mended nothing ended the pause between retries |
+| [step-on-sample-never-ends](step-on-sample-never-ends.md) | A step that read a step's sample never ended after a redo |
+| [step-stays-abandoned-after-file-returns](step-stays-abandoned-after-file-returns.md) | A `with_raw` step's task stayed abandoned after its retired file had come back |
+| [submit-confirms-a-guess-at-env](submit-confirms-a-guess-at-env.md) | A submission told whether a guess at another's hidden `env` was right |
+| [supplier-stays-in-old-pool](supplier-stays-in-old-pool.md) | `amend STEP --pools` did not reach `STEP.shared` |
+| [suspended-pilot-commits-cut-output](suspended-pilot-commits-cut-output.md) | A pilot that was suspended and resumed committed a cut output |
+| [suspended-step-loses-retried-output](suspended-step-loses-retried-output.md) | A suspended `with_raw` step lost the output of a task that was retried meanwhile |
+| [suspended-sum-is-split](suspended-sum-is-split.md) | A sum that was suspended during a redo came back as two tasks |
+| [tee-before-head-commits-half](tee-before-head-commits-half.md) | `reco \| tee out \| head` committed a file that was cut off |
+| [third-copy-replaces-the-second](third-copy-replaces-the-second.md) | A third copy's listing replaced the second copy |
+| [timeout-that-runs-out-commits](timeout-that-runs-out-commits.md) | A `timeout` that ran out was excused, and so was a stage that ended itself |
+| [tiny-staged-files-stop-dispatch](tiny-staged-files-stop-dispatch.md) | Staged files far smaller than a block made their nodes call themselves full, for good |
+| [token-is-logged-with-a-bad-header](token-is-logged-with-a-bad-header.md) | A header that could not be parsed was logged, with its token |
+| [total-row-becomes-a-file](total-row-becomes-a-file.md) | The total under a listing became a file |
+| [tracing-cuts-pipe-writes](tracing-cuts-pipe-writes.md) | Tracing cut a write to a pipe short, and the output committed |
+| [twin-fills-a-second-share](twin-fills-a-second-share.md) | A refused twin got its node's whole share whenever the node had no link |
+| [two-commands-get-one-revision](two-commands-get-one-revision.md) | One `amend` could give two commands the same revision |
+| [two-lost-manifests-pass-for-one](two-lost-manifests-pass-for-one.md) | Two lost manifests in a row passed for one |
+| [unarchived-output-has-no-alarm](unarchived-output-has-no-alarm.md) | An output waited five days for tape with no alarm |
+| [unreadable-program-commits-cut-output](unreadable-program-commits-cut-output.md) | A program that the worker may not read committed a cut output after a TERM |
+| [unseen-ends-commit](unseen-ends-commit.md) | A failed `zcat` passed under a parent that ignores CHLD, or after an earlier `>(head)` |
+| [unshared-folder-takes-last-copies](unshared-folder-takes-last-copies.md) | With `drop`, outputs went to a folder on one node's own disk |
+| [upgrade-reopens-old-deliveries](upgrade-reopens-old-deliveries.md) | An upgrade reopened ended campaigns of a cluster that 0.3.0 had restored |
+| [upgraded-manifests-omit-standing-outputs](upgraded-manifests-omit-standing-outputs.md) | After an upgrade and a change of `path`, the manifests left out most standing outputs |
+| [verify-stops-at-a-bad-sector](verify-stops-at-a-bad-sector.md) | `library verify` ended at the first read error, and named no cartridge |
+| [xrootd-redirect-takes-the-token](xrootd-redirect-takes-the-token.md) | Delivery by `root://` took the token wherever it was redirected |
+| [xrootd-takes-no-file-of-authorities](xrootd-takes-no-file-of-authorities.md) | XRootD refused a proxy if `authorities` was a PEM file |

@@ -20,10 +20,16 @@ class BugShows(Exception):
     pass
 
 
+def expected_to_fail(script):
+    """Only those in `known` show their bug at any speed of the machine."""
+    strict = script.parent.name == "known"
+    mark = pytest.mark.xfail(strict=strict, raises=BugShows, reason="a known issue")
+    return pytest.param(script, id=script.stem, marks=mark)
+
+
 @pytest.mark.open_bug
 @pytest.mark.timeout(LIMIT_S + 60)
-@pytest.mark.xfail(strict=True, raises=BugShows, reason="a known issue")
-@pytest.mark.parametrize("script", SCRIPTS, ids=lambda path: path.stem)
+@pytest.mark.parametrize("script", list(map(expected_to_fail, SCRIPTS)))
 def test_the_promise_holds(script):
     if os.geteuid():
         pytest.skip("a script needs root, for a network and mounts of its own")
@@ -37,5 +43,5 @@ def test_the_promise_holds(script):
 
 
 def test_the_readme_lists_each_script():
-    issues = (HERE.parents[1] / "docs/known-issues.md").read_text()
+    issues = (HERE.parents[1] / "README.md").read_text()
     assert [script.stem for script in SCRIPTS if f"`{script.stem}`" not in issues] == []
