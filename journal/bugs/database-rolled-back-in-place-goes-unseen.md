@@ -11,6 +11,6 @@ A file whose time of change goes back, while the clock does not, counts as repla
 
 **Not chosen.** `PRAGMA data_version` sees nothing unless the `-shm` file is rolled back too. A counter in the database would need a write at the upgrade, on a disk that may be full. The sum alone misses a steady flow of outputs of one size.
 
-**Tests.** The last two of `tests/storage/test_scrub.py`.
+**Tests.** The two in `tests/storage/test_scrub.py` about a rollback and an old database.
 
 **Cost.** One small query a second.

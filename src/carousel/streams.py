@@ -180,14 +180,15 @@ def drop_cache(descriptor: int) -> None:
     os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def read_back(path: Path) -> tuple[bytes | None, str]:
+def read_back(path: Path, *, flushed: bool = False) -> tuple[bytes | None, str]:
     """Give a file's SHA-256 and its `stamp`, as the disk has it. This is the test of a copy for
     which others may go, so only a regular file has a sum. A link is no copy of what it leads to.
     """
     if not stat.S_ISREG(path.lstat().st_mode):
         return None, ""
     with open(os.open(path, os.O_RDONLY | os.O_NOFOLLOW), "rb") as file:
-        os.fsync(file)
+        if not flushed:  # a disk that has turned read-only refuses even a needless fsync
+            os.fsync(file)
         drop_cache(file.fileno())
         return hashlib.file_digest(file, "sha256").digest(), stamp(file.fileno())
 

@@ -1,6 +1,7 @@
 """What changes on a node's disk while the node runs is found."""
 
 import asyncio
+import errno
 import hashlib
 import os
 import random
@@ -126,3 +127,12 @@ async def test_an_old_database_that_is_put_under_the_present_log_is_noticed(area
     shutil.copy2(old, area.layout.database)
     with pytest.raises(Damaged):
         await asyncio.wait_for(area.watch(), 30)
+
+
+async def test_a_copy_on_a_disk_that_has_turned_read_only_is_good(area, monkeypatch):
+    def refuse(_):
+        raise OSError(errno.EROFS, "Read-only file system")
+
+    await store(area, KEY.attempt, LARGE)
+    monkeypatch.setattr(os, "fsync", refuse)
+    assert await area.missing([KEY], deep=True) == []

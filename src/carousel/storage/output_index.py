@@ -195,7 +195,7 @@ class Layout:
         path = self.file(output.attempt)
         try:
             whole = path.stat().st_size == output.size
-            return whole and streams.read_back(path)[0] == output.sha256
+            return whole and streams.read_back(path, flushed=True)[0] == output.sha256
         except FileNotFoundError:
             return False
 

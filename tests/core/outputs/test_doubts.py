@@ -51,7 +51,7 @@ async def restarted(cluster, name: str, incarnation: int) -> None:
 async def test_a_read_error_that_passes_loses_no_copy(cluster, monkeypatch, long):
     await cluster.commit(LARGE)
     with monkeypatch.context() as spell:
-        spell.setattr(streams, "read_back", lambda _: fail(errno.EIO))
+        spell.setattr(streams, "read_back", lambda *_, **__: fail(errno.EIO))
         fail_to_send_files(spell)
         for task in LARGE:
             for name in ("s1", "s2"):
