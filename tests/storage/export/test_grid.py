@@ -17,6 +17,7 @@ from carousel.storage.export import grid_server
 from carousel.storage.export.dav import Dav
 from carousel.storage.export.xrootd import Xrootd
 from tests.support.clusters import Shell, write_files
+from tests.support.expected_failures import known, need
 from tests.support.exports import LARGE, SMALL, arrived, deliver, packed, parcel, standing, tree
 from tests.support.exports import rig as rig
 from tests.support.s3_servers import Valve
@@ -307,3 +308,20 @@ def test_a_campaign_is_delivered_redone_collected_and_restored(tmp_path, grid):
         shell(*redo)
         shell("wait", "copy")
     assert list(standing(grid.out / "reco").values()).count(b"good\n") == 1
+
+
+@known("journal/bugs/late-write-replaces-delivered-file.md")
+async def test_a_late_move_at_a_redirector_leaves_the_delivered_file_alone(rig, grid, monkeypatch):
+    def late(self, old, new, *more, move=Dav.move):
+        if new.endswith("/a"):
+            delivered.write_bytes(SMALL)  # by the other holder, after this one's last look
+            inodes.append(delivered.stat().st_ino)
+        return move(self, old, new, *more)
+
+    delivered, inodes = grid.out / "1-id/a", []
+    monkeypatch.setattr(Dav, "move", late)
+    monkeypatch.setattr(Dav, "is_redirector", lambda *_: True)
+    port = grid.enter_context(grid.server())
+    url, its = grid.add_endpoint(rig.site.folder, port), await parcel(rig, 1, {"a": SMALL}, OWN)
+    need(arrived(await rig.ask(lambda token: m.DeliverOutputs(token, url, "", [its]))) and inodes)
+    assert inodes == [delivered.stat().st_ino]
