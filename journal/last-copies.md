@@ -29,4 +29,4 @@ A standing order also yields to a missing successor, to a removed destination, a
 | A note of consent, after which a node makes the mark | The operator's `mkdir` may leave a folder in which the nodes cannot write |
 | **A random mark that names the old one** | chosen |
 
-Only a family that has work at the folder takes the change up. To fill it again for every ended campaign would undo an owner's move of old results to an archive.
+At first only the family that met the new folder took the change up, so that an owner's move of old results would not be undone. That [lost data](bugs/replaced-folder-parent-drops-last-copies.md), and now all do.

@@ -11,6 +11,9 @@ from carousel.protocol.worker import OutputFile
 
 MANIFESTS = ".carousel-manifests"  # the folder of all manifests at a destination
 MARKS = ".carousel-folder"  # the folder of the marks that tell one folder from another
+REPLACES = (
+    "-replaces-"  # in the mark of a folder that has taken another's place, before the old one
+)
 
 # `forgotten`: a restore has lost its commit. `collected` is the tombstone, and is final.
 Event = Literal["delivered", "superseded", "collected", "forgotten", "reinstated"]
@@ -159,6 +162,7 @@ class ReadManifests(Message):
     after: int
     # Otherwise it is for a restore, which gets intents too, and of manifests only the first files.
     whole: bool = False
+    past_gaps: bool = False  # the reader can do without manifests that are lost
 
 
 class RemoveFiles(Message):

@@ -179,3 +179,30 @@ def test_the_last_manifest_may_be_declared_lost(carousel):
     last.rename(last.with_name(f"{last.name.partition('-')[0]}.lost")).write_text("")
     carousel.client.save_deliveries("gap", seen := carousel.folder / "seen.jsonl", "0")
     assert seen.read_text().count("\n") == sum(it.read_text().count("\n") for it in sound)
+
+
+def mark_anew(carousel, name: str) -> None:
+    """A redo meets the folder, and the operator does as its alarm says."""
+    redo(carousel, name, "echo 2 > out")
+    cure = re.search("`(mkdir [^`]*)`", outage(carousel, f"{name}-fix"))
+    subprocess.run(cure[1], shell=True, check=True)
+    carousel("wait", name)
+
+
+def test_a_new_disk_also_gets_the_outputs_of_campaigns_that_had_no_work_there(carousel):
+    for name in "idle", "busy":
+        run(carousel, name, "echo 1 > out", folder := carousel.folder / "common")
+    shutil.rmtree(folder)
+    folder.mkdir()
+    mark_anew(carousel, "busy")
+    carousel("wait", "idle")
+    assert len(tree(folder / "idle")) == FILES
+
+
+def test_a_folder_that_was_copied_without_its_mark_can_be_collected(carousel):
+    folder = carousel.folder / "copied"
+    run(carousel, "copied", "echo 1 > out", folder, path="{output_id}", drop=True)
+    shutil.rmtree(folder / ".carousel-folder")
+    mark_anew(carousel, "copied")
+    carousel("collect", "copied", "--yes")
+    assert list(tree(folder).values()) == [b"2\n"] * FILES

@@ -75,6 +75,7 @@ class Clerk:
         self._tombstones: list[Entry] = []  # at the destination, while their files may still be
         self._passed_at: int | None = None  # the inventory's edition when the last pass began
         self._pass: int | None = None  # the manifest that the present pass has come to
+        self._past_gaps = False  # that pass only learns what is there
         self._of_the_pass = False  # whether the tombstones are
         self.ledger_trouble = ""
         self.look_again()
@@ -146,7 +147,8 @@ class Clerk:
                 where = self._outlet.url, self._outlet.mark, self._campaign.root.manifest_folder
                 after = self._pass
                 self.runner.send(
-                    lambda token: ReadManifests(token, *where, after, True), self._page
+                    lambda token: ReadManifests(token, *where, after, True, self._past_gaps),
+                    self._page,
                 )
         elif self._sought:
             if self.runner.free:
@@ -183,8 +185,11 @@ class Clerk:
         )
         moves = self._passed_at != edition and parcels.may_move(campaign)
         unlisted = elsewhere(campaign, np.array([it.task for it in commits], np.int64))
-        if (moves and any(map(_is_tombstone, entries))) or (self._returned and unlisted.any()):
-            self._passed_at, self._pass, self._returned = edition, 0, False
+        if self._returned and unlisted.any():
+            self._pass, self._returned, self._past_gaps = 0, False, True
+            self._rested()
+        elif moves and any(map(_is_tombstone, entries)):
+            self._passed_at, self._pass, self._past_gaps = edition, 0, False
             self._rested()
         elif sought := list(filter(self._is_to_seek, packed)):
             self._sought = [replace(it, templates=self._early, detour="") for it in sought]

@@ -20,9 +20,10 @@ from msgspec.structs import replace
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign, Facts
 from carousel.core.context import Context
-from carousel.core.outputs import recap, redirect
+from carousel.core.outputs import recap
 from carousel.core.outputs.order_runner import Listeners, OrderRunner
 from carousel.core.outputs.parcels import is_unique
+from carousel.core.outputs.replacement import Replacement
 from carousel.protocol import delivery as m
 from carousel.protocol.commands import Destination
 from carousel.protocol.location import is_folder, place_of
@@ -245,9 +246,8 @@ class Outlet:
 
     def _note_replacement(self, place: str, mark: str) -> None:
         self._replaced.discard(place)
-        if self._marks().get(place, "") not in ("", mark):
-            for record in redirect.replace_folder(self._context.now, self.root, place, mark):
-                self._context.record(record)
+        if (old := self._marks().get(place, "")) not in ("", mark):
+            Replacement(self._context, place, old, mark).begin(self.root)
 
     def _marks(self) -> dict[str, str]:
         """Give the known marks by place. A route may lead to the destination's own."""

@@ -10,6 +10,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import COMMITTED
 from carousel.protocol.commands import Destination
+from carousel.protocol.delivery import REPLACES
 from carousel.protocol.location import is_grid, place_of
 
 Rows = NDArray[Any] | slice
@@ -67,9 +68,10 @@ def _is_early(there: Destination) -> bool:
 
 
 def has_returned(campaign: Campaign) -> bool:
-    """Tell whether its place has manifests from before it was last away."""
+    """Tell whether its place may have manifests from before it was last away, or replaced."""
     places = [place_of(there.url) for there in campaign.destinations]
     away = set(places[places.index(campaign.place) :]) != {campaign.place}
+    away |= REPLACES in campaign.facts.folder_mark
     return away and campaign.place in campaign.root.facts.manifests
 
 

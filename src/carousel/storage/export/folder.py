@@ -16,7 +16,7 @@ from pathlib import Path
 from carousel import files, own_files, streams
 from carousel.errors import Conflict, Corrupt, Unavailable
 from carousel.lane import Lane
-from carousel.protocol.delivery import MANIFESTS, MARKS
+from carousel.protocol.delivery import MANIFESTS, MARKS, REPLACES
 from carousel.protocol.paths import is_reserved
 from carousel.storage.export import mounts
 from carousel.storage.export.place import Draft, Replaced, Write
@@ -246,7 +246,7 @@ class Folder:
 
 def _replacing(mark: str) -> str:
     """Give the end of any mark that replaces this one."""
-    return f"-replaces-{mark.partition('-')[0]}"
+    return REPLACES + mark.partition("-")[0]
 
 
 @contextlib.contextmanager

@@ -105,12 +105,16 @@ def read_page(place: Place, order: ReadManifests, answer: OrderDone) -> None:
     names = _names(place, order.folder, order.after, not order.whole)
     numbers, weight = {name.number for name in names}, 0
     answer.lost = [name.number for name in names if name.kind == "lost"]
-    for stub in _names(place, _stubs(order.folder), order.after, False) if answer.lost else ():
+    for stub in (
+        _names(place, _stubs(order.folder), order.after, False)
+        if answer.lost and not order.past_gaps
+        else ()
+    ):
         if stub.number in answer.lost and order.after < stub.previous not in numbers:
             raise _missing(order.folder, stub.previous)
     answer.latest = max((name.number for name in names if name.kind == "jsonl"), default=0)
     for name in [name for name in names if name.kind != "lost"][:READ_MANIFESTS]:
-        gap = name.previous > order.after and name.previous not in numbers
+        gap = not order.past_gaps and name.previous > order.after and name.previous not in numbers
         if ((intent := name.kind == "intent") or gap) and answer.through:
             break
         if gap:
