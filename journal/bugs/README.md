@@ -651,6 +651,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [held-requests-fill-the-buffer](held-requests-fill-the-buffer.md) | One owner's failed requests took the whole buffer |
 | [held-task-keeps-step-deferred](held-task-keeps-step-deferred.md) | After `resume`, one held task of the parent kept a whole group without claims |
 | [hold-hides-the-second-copy](hold-hides-the-second-copy.md) | A hold hid a second copy in the same library |
+| [hold-turns-to-a-bad-second-copy](hold-turns-to-a-bad-second-copy.md) | Undoing a hold did not free files whose second copies had failed |
 | [ingest-killed-in-clean-up-bars-all-ingests](ingest-killed-in-clean-up-bars-all-ingests.md) | An ingest that was killed as it cleaned up barred all later ones |
 | [intermediate-passes-group-outputs](intermediate-passes-group-outputs.md) | A group kept many times its `--outputs` beside a step that only failed |
 | [killed-ingest-answers-for-another-folder](killed-ingest-answers-for-another-folder.md) | A killed ingest answered for another folder |
@@ -663,6 +664,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [link-of-redo-removes-standing-links](link-of-redo-removes-standing-links.md) | `outputs REDO --link` removed the links of outputs that the redo had not touched |
 | [link-removes-users-own-links](link-removes-users-own-links.md) | `outputs --link` removed links that its user had made |
 | [links-pass-for-delivered-files](links-pass-for-delivered-files.md) | Symbolic links counted as delivered files, and the nodes dropped their copies |
+| [lobby-pushes-out-one-submits-own-files](lobby-pushes-out-one-submits-own-files.md) | Open: one submit's sent files can push each other out |
 | [logs-gives-older-attempt-by-clock](logs-gives-older-attempt-by-clock.md) | `logs` gave an earlier attempt when leaders' clocks differed |
 | [lone-backup-needs-witnesses](lone-backup-needs-witnesses.md) | A single coordinator that had restarted gave no backup without its witnesses |
 | [lone-coordinator-commits-onto-broken-log](lone-coordinator-commits-onto-broken-log.md) | A single coordinator knew that its log was damaged, and went on acknowledging entries |
@@ -695,6 +697,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [owner-writes-anothers-manifests](owner-writes-anothers-manifests.md) | An owner could deliver files as another campaign's manifests |
 | [owners-share-nothing-without-a-group](owners-share-nothing-without-a-group.md) | Owners shared nothing until a group existed |
 | [parent-outruns-step-with-shared](parent-outruns-step-with-shared.md) | A parent freed files before its `with_raw` step with `shared` had claimed them |
+| [parents-redo-writes-under-a-closed-endpoint](parents-redo-writes-under-a-closed-endpoint.md) | A former member wrote under a closed endpoint by a redo of her step's parent |
 | [partial-results-hide-failed-fetch](partial-results-hide-failed-fetch.md) | Partial results silently left out those that could not be fetched |
 | [passing-error-makes-archived-output-lost](passing-error-makes-archived-output-lost.md) | A passing error of `archiveinfo` made outputs lost that the site had |
 | [path-reaches-under-a-closed-endpoint](path-reaches-under-a-closed-endpoint.md) | A `path` reached under an endpoint that was closed to its owner |
@@ -704,6 +707,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [pilots-wait-with-no-reason](pilots-wait-with-no-reason.md) | Pilots that Slurm would never start waited with no reason shown |
 | [quorum-alert-ends-after-a-day](quorum-alert-ends-after-a-day.md) | With two clusters in one Prometheus, `CarouselQuorumLost` ended after a day without a leader |
 | [raw-step-gets-shared-file-twice](raw-step-gets-shared-file-twice.md) | A `with_raw` step got a file twice if it was both a raw file and a shared one |
+| [read-only-disk-strikes-good-copies](read-only-disk-strikes-good-copies.md) | On a disk that had turned read-only, `audit` struck out every sound large copy |
 | [readers-large-json-deposes-the-leader](readers-large-json-deposes-the-leader.md) | A reader's large JSON body cost the leader its term |
 | [readers-plans-block-every-submit](readers-plans-block-every-submit.md) | A reader's plans held up every submission and delivery |
 | [readers-upload-stalls-the-leader](readers-upload-stalls-the-leader.md) | An upload with very many row groups stalled the leader |
@@ -728,9 +732,11 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [requests-take-every-seat](requests-take-every-seat.md) | Requests for a held cartridge took all 200 seats |
 | [rest-500-for-one-file-holds-neighbours](rest-500-for-one-file-holds-neighbours.md) | One file that broke a stage held its neighbours |
 | [restore-before-nodes-are-up-forgets-redo](restore-before-nodes-are-up-forgets-redo.md) | A restore before the storage nodes were up held no campaign for a forgotten redo |
+| [restore-believes-a-rolled-back-witness](restore-believes-a-rolled-back-witness.md) | Open: a restore believes a rolled-back witness |
 | [restore-deletes-outputs-that-were-saved](restore-deletes-outputs-that-were-saved.md) | Seconds after a restore, outputs that their owner had saved were removed as intermediate |
 | [restore-is-dropped-by-plain-up](restore-is-dropped-by-plain-up.md) | A restore was dropped in silence if its coordinator started half a second late |
 | [restore-takes-written-for-on-tape](restore-takes-written-for-on-tape.md) | After a restore, outputs that were only written passed for archived |
+| [resubmit-after-upgrade-is-refused](resubmit-after-upgrade-is-refused.md) | A repeat of a 0.4.0 campaign with `files` can be refused |
 | [resume-step-claims-late](resume-step-claims-late.md) | After `resume` of a suspended parent, its step got its claims a plan later |
 | [retired-witness-bars-the-restart](retired-witness-bars-the-restart.md) | A witness that the next start needed was called `drained` |
 | [retry-after-date-is-ignored](retry-after-date-is-ignored.md) | `Retry-After` as a date was ignored |
@@ -774,12 +780,14 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [steering-ends-pause-between-retries](steering-ends-pause-between-retries.md) | An `amend` that mended nothing ended the pause between retries |
 | [step-on-sample-never-ends](step-on-sample-never-ends.md) | A step that read a step's sample never ended after a redo |
 | [step-stays-abandoned-after-file-returns](step-stays-abandoned-after-file-returns.md) | A `with_raw` step's task stayed abandoned after its retired file had come back |
+| [stop-overwrites-the-folder-put-back](stop-overwrites-the-folder-put-back.md) | A stopping coordinator overwrote the current log that had been put back |
 | [submit-confirms-a-guess-at-env](submit-confirms-a-guess-at-env.md) | A submission told whether a guess at another's hidden `env` was right |
 | [supplier-stays-in-old-pool](supplier-stays-in-old-pool.md) | `amend STEP --pools` did not reach `STEP.shared` |
 | [suspended-pilot-commits-cut-output](suspended-pilot-commits-cut-output.md) | A pilot that was suspended and resumed committed a cut output |
 | [suspended-step-loses-retried-output](suspended-step-loses-retried-output.md) | A suspended `with_raw` step lost the output of a task that was retried meanwhile |
 | [suspended-sum-is-split](suspended-sum-is-split.md) | A sum that was suspended during a redo came back as two tasks |
 | [tee-before-head-commits-half](tee-before-head-commits-half.md) | `reco \| tee out \| head` committed a file that was cut off |
+| [third-copy-listing-is-refused](third-copy-listing-is-refused.md) | A listing with a lone third copy was refused whole |
 | [third-copy-replaces-the-second](third-copy-replaces-the-second.md) | A third copy's listing replaced the second copy |
 | [timeout-that-runs-out-commits](timeout-that-runs-out-commits.md) | A `timeout` that ran out was excused, and so was a stage that ended itself |
 | [tiny-staged-files-stop-dispatch](tiny-staged-files-stop-dispatch.md) | Staged files far smaller than a block made their nodes call themselves full, for good |
@@ -793,6 +801,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [unreadable-program-commits-cut-output](unreadable-program-commits-cut-output.md) | A program that the worker may not read committed a cut output after a TERM |
 | [unseen-ends-commit](unseen-ends-commit.md) | A failed `zcat` passed under a parent that ignores CHLD, or after an earlier `>(head)` |
 | [unshared-folder-takes-last-copies](unshared-folder-takes-last-copies.md) | With `drop`, outputs went to a folder on one node's own disk |
+| [up-waits-at-half-of-the-witnesses](up-waits-at-half-of-the-witnesses.md) | `up` waited for a leader with just half of the witnesses |
 | [upgrade-reopens-old-deliveries](upgrade-reopens-old-deliveries.md) | An upgrade reopened ended campaigns of a cluster that 0.3.0 had restored |
 | [upgraded-manifests-omit-standing-outputs](upgraded-manifests-omit-standing-outputs.md) | After an upgrade and a change of `path`, the manifests left out most standing outputs |
 | [verify-stops-at-a-bad-sector](verify-stops-at-a-bad-sector.md) | `library verify` ended at the first read error, and named no cartridge |

@@ -2,6 +2,7 @@
 
 import builtins
 import errno
+import shutil
 from pathlib import Path
 
 import pytest
@@ -83,3 +84,17 @@ async def test_a_read_only_disk_gives_a_backup(tmp_path: Path, monkeypatch) -> N
         monkeypatch.setattr("io.open", read_only)
         manifest, _ = await backup.copy_from_disk(cluster.site, "c1", data, tmp_path / "all.tar")
         assert manifest.sequence == 1
+
+
+async def test_another_log_that_is_put_in_its_place_is_no_damage(tmp_path: Path) -> None:
+    async with started(tmp_path, 1) as cluster:
+        await cluster.write(3)
+        await cluster.stop("c1")
+        other = shutil.copytree(data := cluster.site.data("c1"), tmp_path / "other")
+        cluster.start("c1")
+        await cluster.write(1)
+        data.rename(tmp_path / "aside")
+        other.rename(data)
+        seed = (data / "consensus/seed").read_bytes()
+        await cluster.stop("c1")
+        assert (data / "consensus/seed").read_bytes() == seed

@@ -123,3 +123,13 @@ async def test_assign_ends_the_former_owners_hooks_and_no_others(tmp_path, monke
         await client.command(replace(hook, name="operators"))
         await client.command(c.SetOwner(campaign="reco", owner=None))
         assert {hook.name for hook in await client.hooks()} == {"done", "operators"}
+
+
+async def test_a_redo_takes_the_right_to_the_endpoints_of_the_owners_steps(tmp_path):
+    async with as_ann(tmp_path) as (client, ann):
+        step = {"name": "step", "command": ["true"], "inputs": {"outputs_of": "done"}}
+        await client.submit(step | {"destination": {"url": OFFICIAL}})
+        for name in "done", "step":
+            await client.command(c.SetOwner(campaign=name, owner="ann"))
+        with pytest.raises(Forbidden, match="credentials"):
+            await ann.command(REDO)

@@ -3,9 +3,11 @@
 import itertools
 
 import polars as pl
+import pyarrow.parquet as pq
 import pytest
 
 from carousel.config import TapeConfig
+from carousel.coordinator import tables
 from carousel.errors import Conflict
 from carousel.inputs import comparison, inventory
 from carousel.inputs.archive import Archive
@@ -28,6 +30,8 @@ class Entry:
 
     def take(self, listing, **options):
         """Return whether anything changed."""
+        pq.write_table(listing, upload := self._path.with_name("upload"))
+        listing = tables.read_upload(upload)
         changed = list(filter(len, comparison.compare(self.archive, listing, **options)))
         for table in changed:
             table = comparison.placed(table, SHAPE)

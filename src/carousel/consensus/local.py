@@ -42,6 +42,7 @@ class LocalLog:
         self._running = asyncio.Event()
         self._term: _LocalTerm | None = None
         self._obstacle = "its log to be read"
+        self._condemned = False  # a witness has shown its log to be an old copy
 
     def routes(self) -> list[web.RouteDef]:
         return [backup.route(self._cluster, self._history, self.blobs)]
@@ -71,6 +72,8 @@ class LocalLog:
             await self._scrub()
 
     async def _scrub(self) -> None:
+        if self._condemned:  # the current log may have been put back meanwhile
+            return
         try:
             await self._read()
         except (CarouselError, OSError) as error:
@@ -99,7 +102,7 @@ class LocalLog:
 
     def _condemn(self, error: lone_marks.OldDisk) -> None:
         log.error("waiting for %s", error)
-        self._obstacle = str(error)
+        self._obstacle, self._condemned = str(error), True
         self._running.clear()
         if self._term:
             self._term.end("its disk is an old copy")

@@ -38,6 +38,7 @@ class Segments:
         self._writing = threading.RLock()
         self._trimming = threading.Lock()
         self._descriptor = -1
+        self._opened: os.stat_result | None = None  # the file that it last opened
         self._head = EMPTY  # until the first term
         self._base: Base | None = None
         self._links: list[bytes] = []
@@ -113,6 +114,8 @@ class Segments:
         is_whole = not found.unreadable and found.history and written <= found.history.head
         if is_whole or written == EMPTY:
             return found
+        if not self._is_own_folder():
+            raise Corrupt(f"{self._folder.path} is not the folder that this process began with")
         log.error("the log is damaged, and is written anew", extra={"path": self._folder.path})
         with self._writing:
             self._close()  # no entry may follow the damage, even if this fails
@@ -120,6 +123,13 @@ class Segments:
             self._rewrite([*history.frames()])
             self._roll(history.base_sequence)
         return self._folder.salvage()
+
+    def _is_own_folder(self) -> bool:
+        """Say whether no other log has been put here, which may be the current one."""
+        try:
+            return not self._opened or os.path.samestat(self._opened, self._path.stat())
+        except FileNotFoundError:
+            return False
 
     def _rewrite(self, seed: list[bytes]) -> None:
         """The log is written anew before the old files go."""
@@ -132,7 +142,7 @@ class Segments:
         descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o666)
         self._close()
         self._closed[self._path] = self._head.sequence
-        self._path, self._descriptor = path, descriptor
+        self._path, self._descriptor, self._opened = path, descriptor, os.fstat(descriptor)
         files.sync(self._folder.live)
 
     def _require_open(self) -> None:

@@ -15,7 +15,9 @@ from msgspec.structs import replace
 from carousel.config import Endpoint, Site, closed_endpoint, endpoint_of
 from carousel.coordinator import webhooks
 from carousel.core.campaigns.signer import Signature
+from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import lacking
+from carousel.core.catalog.records import Phase
 from carousel.core.catalog.state import Catalog
 from carousel.core.outputs.redirect import destinations_after
 from carousel.core.people.groups import check_priority
@@ -57,8 +59,21 @@ def check_command(request: web.Request, catalog: Catalog, site: Site, command: c
             is_new |= command.priority > campaign.facts.priority
     if is_new:
         _require_member(request, catalog, catalog.group_of(campaign), "ask one")
+    if isinstance(command, c.Redo) or _changes_payload(command):
+        places += _own_steps_destinations(request, catalog, campaign.root)
     for place in set(filter(None, places)):
         _check_destination(request, catalog, site, place)
+
+
+def _own_steps_destinations(
+    request: web.Request, catalog: Catalog, root: Campaign
+) -> Iterator[c.Destination | None]:
+    """Yield where the caller's steps would deliver what they make of this campaign's outputs."""
+    for step in [root.supplies] if root.supplies else root.readers:
+        if step.facts.phase != Phase.CANCELLED:
+            if catalog.owner_of(step) == request[http.IDENTITY].person:
+                yield step.destination
+            yield from _own_steps_destinations(request, catalog, step)
 
 
 def _changes_payload(amend: c.Amend) -> bool:

@@ -54,7 +54,9 @@ async def secured(
                 attachment = await blobs.read(its.sha256)
             except CarouselError:
                 raise NotFound(
-                    f"the cluster does not have the file {name}: send it again"
+                    f"the cluster does not have the file {name}: send it again. If it was only "
+                    "just sent, later ones have pushed it out: submit fewer campaigns at once, or "
+                    "make room on the coordinators' disks"
                 ) from None
             if len(attachment) != its.size or not attachment.startswith(attachments.MAGIC):
                 raise BadInput(f"{name} is not what was uploaded to {attachments.PATH}")

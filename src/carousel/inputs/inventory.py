@@ -35,7 +35,7 @@ SCHEMA = pa.schema(
 # another. A table has these columns, after the others, only if some file has a value there.
 ORDERS = ("order", "second_order")
 WITH_ORDERS = pa.schema([*SCHEMA, *(pa.field(name, pa.int64()) for name in ORDERS)])
-# A listing's last column, if it gives some file only as a copy after the second.
+# A listing's last column, with 1 for each file that it gives only as a copy after the second.
 SPARE = "spare"
 _STATED_BASES: dict[str, values.Base] = {"adler32_hex": 16, "adler32_decimal": 10}
 _OFFSET_BITS = 41  # of an order that stands for SECTION+OFFSET: a section may have 2 TB
@@ -139,7 +139,7 @@ def _from_cells(path: Path, source: Source, cells: pl.DataFrame) -> pa.Table:
     files = layout.one_row_a_file(copies)
     spare = (files["copy"] > 2).fill_null(False)
     table = _to_arrow(files)
-    table = table.append_column(SPARE, spare.to_arrow()) if spare.any() else table
+    table = table.append_column(SPARE, spare.cast(pl.Int8).to_arrow()) if spare.any() else table
     return table.replace_schema_metadata(_ESTIMATED) if ordinal else table
 
 
@@ -437,7 +437,7 @@ def compare(
     other = ~stays[both["id"].to_numpy()]
     if SPARE in offered.column_names:
         both = _without_spares(
-            both, pl.Series(offered[SPARE]).filter(ids != ABSENT) & pl.Series(~other)
+            both, (pl.Series(offered[SPARE]) > 0).filter(ids != ABSENT) & pl.Series(~other)
         )
     both = unplaced.with_known_places(both, correct, is_named)
     if correct:
@@ -558,7 +558,7 @@ def is_estimated(offered: pa.Table) -> bool:
 
 def require_columns(offered: pa.Table) -> None:
     names = [*SCHEMA.names, *(name for name in ORDERS if name in offered.column_names)]
-    spare = [pa.field(SPARE, pa.bool_())] * (SPARE in offered.column_names)
+    spare = [pa.field(SPARE, pa.int8())] * (SPARE in offered.column_names)
     if not offered.schema.equals(pa.schema([*map(WITH_ORDERS.field, names), *spare])):
         wanted = ", ".join(f"{field.name} {field.type}" for field in SCHEMA)
         raise BadInput(f"an uploaded inventory must have exactly these columns: {wanted}")

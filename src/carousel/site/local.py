@@ -106,9 +106,9 @@ class LocalCluster:
                 time.sleep(2 * POLL_S)
 
     def has_majority(self) -> bool:
-        """Of the coordinators, and the half of the witnesses that they need."""
+        """Say whether most coordinators run, and most of any witnesses."""
         members, witnesses = self.site.cluster.coordinator, self.site.cluster.witnesses
-        if 2 * sum(self.pid(name) is not None for name in witnesses) < len(witnesses):
+        if witnesses and 2 * sum(self.pid(it) is not None for it in witnesses) <= len(witnesses):
             return False
         return 2 * sum(self.pid(node.name) is not None for node in members) > len(members)
 

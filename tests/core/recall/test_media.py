@@ -65,3 +65,15 @@ def test_moves_of_other_files_give_a_bad_one_no_further_tries():
         site._ask(site.engine.add_files, None, (f"move {number}", FileBatch(moved)), None)
         site.wait(50)
     assert site.catalog.campaign("all").state[2] == TaskState.UNREADABLE
+
+
+def test_the_end_of_a_hold_frees_files_whose_second_copies_have_failed():
+    site = Site(inventory([0] * 5, seconds=["copy"] * 5))
+    site.command(HoldCartridge(cartridge="T0"))
+    site.nodes.tape.bad_files = set(range(5))
+    site.submit("all", each(range(5)))
+    site.wait(50_000)
+    site.nodes.tape.bad_files = set()
+    site.command(HoldCartridge(cartridge="T0", held=False))
+    site.wait(1)
+    assert TaskState.UNREADABLE not in site.catalog.campaign("all").state

@@ -220,6 +220,9 @@ class Media:
             if cartridge in held or self._files.cartridge.item(file) in released:
                 del self.detours[file]
                 self.rerouted = True
+        if released:  # what failed at its second copy meanwhile may now come from its first
+            failing = self.failing.files()
+            self.failing.forget(failing[among(self._files.cartridge[failing], released)])
         if self._files.has_seconds:
             self._unchecked.update(held, self.unreadable)
 
