@@ -63,3 +63,12 @@ async def test_a_draft_whose_name_another_order_has_taken_is_not_linked(rig, tmp
     monkeypatch.setattr(folder, "_write_and_read_back", write)
     answer = await deliver(rig, out := tmp_path / "out", await parcel(rig, 1, {"a": SMALL}))
     assert not (arrived(answer) or answer.absent or (out / "a").exists())
+
+
+@pytest.mark.parametrize("kind", ["symlink_to", "hardlink_to"])
+async def test_the_reserve_is_written_through_no_link(rig, tmp_path, kind):
+    ((out := tmp_path / "out") / m.MANIFESTS).mkdir(parents=True)
+    (theirs := tmp_path / "theirs").write_bytes(SMALL)
+    getattr(out / m.MANIFESTS / ".reserve", kind)(theirs)
+    assert arrived(await deliver(rig, out, await parcel(rig, 1, {"a": SMALL})))
+    assert theirs.read_bytes() == SMALL

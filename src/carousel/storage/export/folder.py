@@ -21,7 +21,7 @@ from carousel.protocol.paths import is_reserved
 from carousel.storage.export import mounts
 from carousel.storage.export.place import Draft, Replaced, Write
 
-RESERVE, RESERVE_BYTES = f"{MANIFESTS}/.reserve", 1 << 18  # room for tombstones on a full disk
+RESERVE, RESERVE_BYTES = ".reserve", 1 << 18  # room for tombstones on a full disk
 FULL = (errno.ENOSPC, errno.EDQUOT)
 OPEN = "/proc/self/fd"
 STRETCH_BYTES = 4 * streams.CHUNK_BYTES
@@ -103,16 +103,20 @@ class Folder:
             )
 
     def keep_reserve(self) -> None:
-        """Raise if the disk is full and the reserve is not whole, so no file takes its room."""
+        """Raise if the disk is full and the reserve is not whole, so no file takes its room.
+        It is only ever written as a new file, since what has its name may be a link.
+        """
+        reserve = self._target(MANIFESTS) / RESERVE
         try:
-            with (self.root / RESERVE).open("ab") as file:
-                file.write(os.urandom(max(0, RESERVE_BYTES - file.tell())))
+            if not (os.path.lexists(reserve) and reserve.lstat().st_size >= RESERVE_BYTES):
+                reserve.unlink(missing_ok=True)
+                streams.write_new(str(reserve), os.urandom(RESERVE_BYTES))
         except OSError as error:
             if error.errno in FULL:
                 raise
 
     def give_up_reserve(self) -> None:
-        (self.root / RESERVE).unlink(missing_ok=True)
+        (self._target(MANIFESTS) / RESERVE).unlink(missing_ok=True)
 
     def prove(self, mark: str) -> None:
         self.check(mark)
