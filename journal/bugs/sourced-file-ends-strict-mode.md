@@ -10,4 +10,5 @@
 
 **Not chosen.** `trap 'set -e' RETURN` would fail the sound `set +e; source FILE; probe`, and misses a function such as `conda activate`. A `DEBUG` trap would run before every command, and fill the log under `set -x`.
 
-**Left.** A script that says `set +e` itself is left to Bash's rules throughout. So is one whose `ERR` trap has been replaced.
+**Left.** A script that says `set +e` itself is left to Bash's rules throughout. So is one whose `ERR` trap has been replaced, and one with an `eval`:
+a second model tester showed that the first fix overrode a `set +e` in text that `eval` ran. All three are expected to fail in `tests/worker/test_bash_rules.py`.

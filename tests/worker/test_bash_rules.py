@@ -37,6 +37,9 @@ def old_env(tmp_path):
         OCTAL + "source ./s",
         OCTAL + 'eval "$(cat s)"',
         "set +e; set -e; echo 'set +e' > s; source ./s; zcat {input}",
+        "trap : ERR; echo 'set +'e > s; source ./s; zcat {input}",
+        "eval :; echo 'set +'e > s; source ./s; zcat {input}",
+        "exec 3> {output}/o; while echo a >&3; do echo a; done | head -n 1",
     ],
 )
 async def test_a_script_stops_at_any_failure(bench, lines):

@@ -344,6 +344,7 @@ async def test_a_sourced_file_cannot_make_a_script_go_on_after_a_failure(bench, 
         "set -x +ue; false",
         "set +o errexit; source $SET_UP; false",
         "shopt -uo errexit; false",
+        'eval "$(cat $SET_UP)"',
     ],
 )
 async def test_a_failure_that_a_script_or_its_sourced_file_expects_is_none(bench, tmp_path, lines):

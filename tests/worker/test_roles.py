@@ -103,6 +103,7 @@ BROKEN = [
     " timeout 60 sh s | sort",
     "seq 500000 | tee $CAROUSEL_OUTPUT/all | head -n 1",
     "{ seq 500000 | tee -a all; } | head -n 1",
+    "seq 500000 | awk '{ print | \"gzip > all\"; print }' | head -n 50000",
     "exec 3> all; seq 500000 | tee /dev/fd/3 | head -n 1",
     "exec 3> all; { seq 500000 | tee /dev/stderr; } 2>&1 >&3 | head -n 1",
     "bash -c 'seq 500000 | tee >(gzip > all) | head -n 1'",
@@ -155,6 +156,9 @@ SOUND = [
     "exec 3> list; { yes | cat; } | head -n 1 >&3",
     "seq 500000 > n; xz -0 < n | xz -d | head -n 1; cat n | tac | head -n 1; cat <> n | head -n 1",
     "seq 500000 | sort -S 100k | head -n 1",
+    "g() { yes; }; f() { g 2> /dev/null; }; f 2> err | head -n 1",
+    "( flock 9; yes ) 9> lock | head -n 1",
+    '"$PYTHON" -c "$SELECTS" | head -n 1',
     "{ yes; cat absent > o; } | head -n 1",
     "mkfifo f; for n in 1 2; do yes; done > f & head -n 1 f; wait",
     "mkfifo f; sh -c 'trap \"exit 1\" TERM; : > f; while :; do :; done' & cat f; kill $!; wait",
@@ -246,12 +250,25 @@ first = s.Popen(["zcat", os.environ["IN"]], stdout=s.PIPE)
 s.run(["sort"], stdin=first.stdout)
 assert first.wait() == s.run(first.args, capture_output=True).returncode == 1
 """
+SELECTS = """
+import sqlite3
+(base := sqlite3.connect("db")).executescript("pragma journal_mode = wal; create table t (x)")
+base.close()
+(base := sqlite3.connect("db")).execute("select * from t")
+while True:
+    print(1)
+"""
 
 
 @pytest.fixture
 def env(tmp_path):
     (cut := tmp_path / "cut.gz").write_bytes(CUT)
-    return {"IN": str(cut), "PYTHON": sys.executable, "CHECKS_FOR_ITSELF": CHECKS_FOR_ITSELF}
+    return {
+        "IN": str(cut),
+        "PYTHON": sys.executable,
+        "CHECKS_FOR_ITSELF": CHECKS_FOR_ITSELF,
+        "SELECTS": SELECTS,
+    }
 
 
 def command_for(shell, script):

@@ -18,7 +18,7 @@ _SAY_WHERE = (
     """ echo "the script stopped at line $LINENO: $BASH_COMMAND" >&2; """
 )
 _LIFTS_STRICTNESS = re.compile(
-    r"\bset\s[^;\n]{0,80}\+[A-Za-z]*e|\+\w*o\s+errexit|\bshopt\s.{0,80}errexit"
+    r"\bset\s[^;\n]{0,80}\+[A-Za-z]*e|\+\w*o\s+errexit|\bshopt\s.{0,80}errexit|\beval\s"
 )
 SHELLS = ("sh", "bash", "dash", "ksh", "zsh", "csh", "tcsh")
 

@@ -17,7 +17,7 @@ import time
 
 from carousel.worker.seccomp import CALLS
 
-AT_FDCWD, AT_STATX_DONT_SYNC, STATX_TYPE, STATX_MTIME = -100, 0x4000, 1, 0x40
+AT_FDCWD, AT_STATX_DONT_SYNC, STATX_TYPE, STATX_MTIME, STATX_SIZE = -100, 0x4000, 1, 0x40, 0x200
 CPUCLOCK_SCHED = 2
 STATX_BYTES, PATH_BYTES = 256, 4_096
 
@@ -136,13 +136,24 @@ def pipe_ends(pid: int, opened: dict[int, str]) -> tuple[dict[str, int], dict[st
 def is_writing(pid: int, descriptor: int, since_ns: int) -> bool:
     """Whether a descriptor is for writing to a file or to a pipe that has a reader.
 
-    A file that is open for reading too counts only if it has changed since then.
+    A file that is open for reading too counts only if it has bytes, and has changed since then.
+    One that is held for its lock does not: it is empty, or the lock is a reader's.
     """
-    access, (mode, changed_ns) = _access(pid, descriptor), _about(f"/proc/{pid}/fd/{descriptor}")
+    access = _access(pid, descriptor)
+    mode, size_bytes, changed_ns = _about(f"/proc/{pid}/fd/{descriptor}")
     if stat.S_ISFIFO(mode):
         return access == stat.S_IWUSR and not is_unread(pid, descriptor)
-    is_written = access == stat.S_IWUSR or (access != stat.S_IRUSR and changed_ns >= since_ns)
-    return stat.S_ISREG(mode) and is_written
+    if not (stat.S_ISREG(mode) and access & stat.S_IWUSR):
+        return False
+    locks = read(pid, f"fdinfo/{descriptor}").partition(b"\nlock:")[2]
+    if locks and not (size_bytes and b"WRITE" in locks):
+        return False
+    return access == stat.S_IWUSR or (size_bytes > 0 and changed_ns >= since_ns)
+
+
+def closes_at_exec(pid: int, descriptor: int) -> bool:
+    flags = read(pid, f"fdinfo/{descriptor}").partition(b"flags:")[2].split()[0]
+    return bool(int(flags, 8) & os.O_CLOEXEC)
 
 
 def is_unread(pid: int, descriptor: int) -> bool:
@@ -164,15 +175,15 @@ def mode_of(path: str) -> int:
     return _about(path)[0]
 
 
-def _about(path: str) -> tuple[int, int]:
-    """Give a file's mode, and the time of its last change in nanoseconds.
+def _about(path: str) -> tuple[int, int, int]:
+    """Give a file's mode, its size, and the time of its last change in nanoseconds.
 
     A plain `stat` may ask a FUSE server, which may be stopped and waiting for this tracer.
     """
-    about, wanted = ctypes.create_string_buffer(STATX_BYTES), STATX_TYPE | STATX_MTIME
+    about, wanted = ctypes.create_string_buffer(STATX_BYTES), STATX_TYPE | STATX_MTIME | STATX_SIZE
     _libc.syscall(CALLS.statx, AT_FDCWD, path.encode(), AT_STATX_DONT_SYNC, wanted, about)
-    mode, seconds, nanoseconds = struct.unpack_from("28xH82xqI", about)
-    return mode, seconds * 10**9 + nanoseconds
+    mode, size_bytes, seconds, nanoseconds = struct.unpack_from("28xH10xQ64xqI", about)
+    return mode, size_bytes, seconds * 10**9 + nanoseconds
 
 
 def page_faults(pid: int) -> tuple[int, int]:

@@ -113,7 +113,7 @@ class Process:
     def got_sigpipe(self) -> None:
         """It has lost its reader if its output has none, and so has each process that runs it."""
         process: Process | None = self
-        written: set[tuple[int, str]] = set()
+        written = set() if self._is_shell else self._written_by_filters()
         while process and process.runs:
             written |= process._being_written()
             if process._is_unread():
@@ -175,8 +175,19 @@ class Process:
             is_put_aside = number > USERS_DESCRIPTORS and file in self._given.values()
             if lasts and not is_put_aside and file != opened.get(2):
                 with contextlib.suppress(OSError):  # an ancestor runs on, and may have closed it
-                    if proc.is_writing(self.pid, number, self._born_ns):
+                    is_saved = self._is_shell and proc.closes_at_exec(self.pid, number)
+                    if not is_saved and proc.is_writing(self.pid, number, self._born_ns):
                         found.add((number, file))
+        return found
+
+    def _written_by_filters(self) -> set[tuple[int, str]]:
+        """Give the output of each descendant that this program feeds, as `tar` does its `gzip`."""
+        fed, found = proc.pipe_ends(self.pid, proc.links(self.pid))[1], set()
+        for pid in proc.family_of(self.pid)[1:]:
+            with contextlib.suppress(OSError):
+                to_file = proc.link(pid, 0) in fed and (file := proc.link(pid, 1))[:1] == "/"
+                if to_file and proc.is_writing(pid, 1, self._born_ns):
+                    found.add((1, file))
         return found
 
     def _is_marked(self) -> None:
