@@ -149,3 +149,16 @@ def test_an_answer_from_before_an_outage_counts_for_nothing():
     site.engine.outputs.deliveries.answered(late)
     site.settle()
     assert set(site.places[URL].files.values()) == site.winners()
+
+
+def test_what_waited_for_a_manifest_when_its_route_failed_is_delivered_again():
+    site = Moving(path=OWN, drop=True, settle=False, routes=(c.Route(files=("*",), url=OTHER),))
+    site.holds = lambda order: isinstance(order, m.DeliverOutputs)
+    site.until(lambda: len(site.orders_of("DeliverOutputs")) > 1, 20_000)
+    first, second = site.orders_of("DeliverOutputs")[:2]
+    site.engine.outputs.deliveries.answered(site.carry_out(first))
+    site.places[URL].files.clear()
+    site.engine.outputs.deliveries.answered(m.OutputsDelivered(second.token, [], outage="route"))
+    site.holds = lambda _: False
+    site.settle()
+    assert set(site.places[URL].files.values()) == site.winners()

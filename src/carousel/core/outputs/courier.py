@@ -54,6 +54,8 @@ class Courier:
         self._in_hand: set[int] = set()  # tasks: unread, being read, queued or ordered
         self._unread: list[int] = []  # their files have to be looked up in the ledger
         self._arrived: set[int] = set()  # tasks that wait for a manifest
+        self._failing: set[int] = set()  # nodes whose latest answer told of an outage
+        self._outages = 0  # that have begun. One at a route fails no manifest, so they count here
         self._reading = self._closed = False
         self._withheld = unvouched(campaign)  # it then takes nothing in hand
         self._refusals = np.zeros(0, np.bool_)
@@ -202,6 +204,8 @@ class Courier:
     def answered(self, node: LiveNode, order: DeliverOutputs, answer: OutputsDelivered) -> None:
         self.outlet.learn_mark(answer.replaced)
         self.outlet.note_mounts(answer.mounts)
+        self._outages += bool(answer.outage and order.routes and node.facts.id not in self._failing)
+        (self._failing.add if answer.outage else self._failing.discard)(node.facts.id)
         if not (fresh := self.outlet.is_fresh(order)):
             self.sweep_soon()
         sent = {parcel.key.attempt: parcel for parcel in order.parcels}
@@ -213,7 +217,8 @@ class Courier:
         if tasks := [entry.task_id for entry in entries]:
             self._arrived.update(tasks)
             self._lost.difference_update(tasks)
-            self.outlet.post(Posting(entries, self._holds, partial(self._listed, tasks)))
+            holds = partial(self._holds, self._outages)
+            self.outlet.post(Posting(entries, holds, partial(self._listed, self._outages, tasks)))
         for task in (sent[attempt].key.task for attempt in answer.archiving):
             self.archiving.add(task)
             if self._refused[task] and self._is_owed(task):  # what was in its way has gone
@@ -230,10 +235,11 @@ class Courier:
             self._needs.strike(self.campaign, np.array(tasks), node.facts.id)
             self.sweep_soon()
 
-    def _holds(self, entry: Entry) -> bool:
-        return not self._closed and self._is_owed(entry.task_id)
+    def _holds(self, outages: int, entry: Entry) -> bool:
+        return outages == self._outages and not self._closed and self._is_owed(entry.task_id)
 
-    def _listed(self, tasks: list[int], entries: list[Entry]) -> None:
+    def _listed(self, outages: int, tasks: list[int], entries: list[Entry]) -> None:
+        entries = entries if outages == self._outages else []
         self._arrived.difference_update(tasks)
         if len(entries) < len(tasks):
             self.sweep_soon()
