@@ -4,6 +4,7 @@ import pytest
 
 from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.steps import UNTOLD
+from tests.support.changing_sites import correct
 from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD, tidy
 
@@ -49,6 +50,19 @@ def test_a_group_whose_earlier_inputs_have_gone_is_held_and_gives_no_partial_sum
     site.wait(100)
     row = site.status("total")
     assert (row.state, row.committed) == ("held", 0) and "--missing-inputs" in row.why.commands[0]
+
+
+def test_a_sum_that_could_never_be_made_again_stands_and_the_rest_is_held():
+    site = two_were_abandoned(intermediate=True)
+    site.blobs = {}
+    site._answer(correct(site, tidy(6), [0], retired=True))
+    site.tell("reco", "retry", [4, 5])
+    site.finish("reco")
+    site.wait(100)
+    assert (site.status("total").state, sizes(site)) == ("held", [4])
+    site.tell("total", "retry")
+    site.settle()
+    assert sizes(site) == [2, 4]
 
 
 def test_a_committed_task_stays_if_its_group_outgrows_the_limit():

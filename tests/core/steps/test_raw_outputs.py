@@ -85,3 +85,12 @@ def test_a_shared_file_comes_once_if_the_parent_shares_it_too(second, wanted):
     site.step("reco", "calib", {"with_raw": True, "shared": ["/raw/2"]})
     site.settle()
     assert [len(paths) for paths in site.given("reco")] == wanted
+
+
+def test_a_step_that_an_earlier_release_accepted_keeps_its_inputs_in_their_places():
+    site = Works(3)
+    site.head("calib", [[0, 2], [1, 2]])
+    site.step("reco", "calib", {"with_raw": True, "shared": ["/raw/2"]})
+    site.catalog.campaign("reco").facts.declared.shares_once = False
+    site.settle()
+    assert [len(paths) for paths in site.given("reco")] == [4, 4]

@@ -187,7 +187,7 @@ class Intake:
         self, record: r.Declared, tasks: TaskBatch, signature: Signature | None
     ) -> Campaign:
         context, campaigns = self._context, self._context.catalog.campaigns
-        record.at, record.strict_braces = context.now, True
+        record.at, record.strict_braces, record.shares_once = context.now, True, True
         if record.parent is None:
             record.needs_output = not record.spec.allow_empty_output
         else:

@@ -147,6 +147,7 @@ class Declared(Record):
     strict_braces: bool = False  # see `Scope.lenient`, which a record without this field gets
     enclosed: bytes = b""  # a short task list itself. `blob` is then only its checksum
     redo_digest: bytes = b""  # for a redo: as in `StepRedone`
+    shares_once: bool = False  # without it, a step gets its parent's shared files a second time
 
 
 class TasksListed(Record):

@@ -40,6 +40,18 @@ def spent(campaign: Campaign) -> bool:
     return bool(campaign.step) and over
 
 
+def beyond_remaking(context: Context, root: Campaign, keys: Ints) -> bool:
+    """Say whether any of these outputs is lacking, and no redo could make it again."""
+    if not len(keys := keys[lacking(root, keys)]):
+        return False
+    step, files = root.step, root.tasks.inputs_of(keys)
+    if step and step.supplier:
+        files = np.r_[files, step.supplier.tasks.inputs]
+    if spent(root) or np.isin(files, context.catalog.files.retired).any():
+        return True
+    return bool(step and beyond_remaking(context, step.parent, step.sources_of(keys)[0]))
+
+
 def missing_inputs(context: Context, campaign: Campaign, keys: Ints) -> Seeds:
     """The outputs that these tasks of a step read, and that need a redo."""
     if campaign.step and not spent(campaign):

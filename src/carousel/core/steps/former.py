@@ -282,10 +282,13 @@ class Former:
             earlier = self._uncut_tasks(index, spans)
         outgrown: list[int] = []
         for span in spans:
-            if span.start in earlier and self._may_join(earlier[span.start], self._groups[span]):
-                outgrown += earlier[span.start]
-            else:
+            tasks = earlier.get(span.start)
+            if not (tasks and self._may_join(tasks, self._groups[span])):
                 self._close(span, COMPLETE)
+            elif self._are_irreplaceable(tasks):
+                self._hold_apart(span)
+            else:
+                outgrown += tasks
         if outgrown:
             context, campaign, keys = self._context, self._campaign, np.sort(outgrown)
             why = f"their groups have gained outputs of {self._step.parent.name}"
@@ -293,6 +296,22 @@ class Former:
                 cascade.supersede(context, [(campaign, keys)], "a larger group", {}, remakes=False)
             )
             cascade.dissolve(context, campaign, self._step, self._step.row.values[keys], why)
+
+    def _are_irreplaceable(self, tasks: list[int]) -> bool:
+        """Say whether one of these tasks has an output that could never be made again."""
+        step, keys = self._step, np.array(tasks)
+        made = keys[self._campaign.versions.states(keys) == TaskState.COMMITTED]
+        return cascade.beyond_remaking(self._context, step.parent, step.sources_of(made)[0])
+
+    def _hold_apart(self, span: Span) -> None:
+        """The group can only have a second task, which runs if its owner asks for it."""
+        self._record()
+        self._close(span, COMPLETE)
+        first = self._step.count
+        self._record()
+        if len(rows := np.arange(first, self._step.count)):
+            why = "each has only a part of its group, whose other inputs cannot be made again"
+            self._context.set_tasks(self._campaign.id, rows, TaskState.DEFERRED, why)
 
     def _uncut_tasks(self, index: _Index, spans: list[Span]) -> dict[int, list[int]]:
         """Return the spans' tasks by first label, but for spans that were rightly cut in parts."""

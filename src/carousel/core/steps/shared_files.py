@@ -111,7 +111,8 @@ class SharedFiles:
 
     def _is_inherited(self, file: int) -> bool:
         step = self.supplier.supplies
-        if not (step and step.reads_tape and file in step.inputs(0)):
+        once = step and step.reads_tape and step.facts.declared.shares_once
+        if not (step and once and file in step.inputs(0)):
             return False
         tasks = head_of(step).tasks
         return bool(np.count_nonzero(tasks.inputs == file) == tasks.count)
