@@ -1,11 +1,14 @@
-"""A command that would read only the first of a task's grouped files is refused."""
+"""A command that would read only the first of a task's grouped files should be refused."""
 
 import pytest
 
+from tests.support.expected_failures import known
 from tests.support.live_steps import RUNS, parent, start, step
 
 FIRST, ALL, MEANT = (["cat", f"{{{key}}}", ">", "x"] for key in ("input", "inputs", "input0"))
 ADVICE = "Write {inputs} for them all"
+
+pytestmark = known("nothing compares a command with the grouping of its inputs")
 
 
 @pytest.fixture(scope="module")

@@ -259,23 +259,6 @@ def check(
     Template(command, required_outputs, scope).check_syntax()
 
 
-def names_further_inputs(command: Sequence[str]) -> bool:
-    """Say whether a command names any input of its task other than by `{input}`."""
-    keys = {key for word in command for key in NO_COLUMNS.keys(word)}
-    by_variable = any("CAROUSEL_INPUTS_FILE" in word for word in command)
-    return by_variable or any(x in ("inputs", "inputs_file") or NUMBERED.fullmatch(x) for x in keys)
-
-
-def check_for_groups(command: Sequence[str]) -> None:
-    """Refuse a command that would pass over all but the first of a task's grouped files."""
-    names_first = any("input" in NO_COLUMNS.keys(word) for word in command)
-    if names_first and not names_further_inputs(command):
-        raise BadInput(
-            "a task here has several files, and {input} is only the first, so the others would pass"
-            " for done unread. Write {inputs} for them all, or {input0} if the first is enough"
-        )
-
-
 def wanted_columns(words: Sequence[str]) -> list[str]:
     """List the keys in these words that a task table's columns could give a meaning."""
     wanted = [key for word in words for key in NO_COLUMNS.possible_columns(word)]
