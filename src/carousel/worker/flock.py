@@ -105,7 +105,7 @@ class Flock:
                 self._weigh()
                 self._look_at_disk()
                 # Its other processes may wait for ever for the one that has failed.
-                if now + order.linger_s < self._deadline and self._cannot_commit(order):
+                if now + order.linger_s < self._deadline and self._may_hang(order):
                     self._given_up, self._deadline = True, now + order.linger_s
             while self._tether.wants_log():
                 self._tether.send(LogEnd(self._printed.end(LIVE_TAIL_BYTES)))
@@ -129,9 +129,10 @@ class Flock:
         rest_s = max(WEIGH_REST_FACTOR * (time.thread_time() - began_s), WEIGH_S)
         self._weigh_at = time.monotonic() + rest_s
 
-    def _cannot_commit(self, order: Order) -> bool:
+    def _may_hang(self, order: Order) -> bool:
+        """Whether it cannot commit, for more than a stage whose reader sees it end."""
         failed = verdict.failures(self._ends(), excuses.parse(order.may_fail))
-        return bool(failed or self._signalled())
+        return bool(self._signalled()) or any(end.crashed or end.role != "stage" for end in failed)
 
     def _ends(self) -> list[End]:
         return self._tracer.ends() or list(self._orphans)
