@@ -13,6 +13,7 @@ from functools import partial
 import aiohttp
 import msgspec
 from aiohttp import web
+from aiohttp.http_exceptions import LineTooLong
 from aiohttp.typedefs import Handler
 from zlib_ng import zlib_ng
 
@@ -106,6 +107,8 @@ class Connection(web.RequestHandler):
         if status != BadInput.http_status:
             return super().handle_error(request, status, exc, message)
         cause = type(exc).__name__  # its message quotes the request, and so perhaps the token
+        if isinstance(exc, LineTooLong):
+            cause = f"its address or a header is longer than {self.max_line_size} bytes"
         log.info("a request cannot be read", extra={"peer": request.remote, "cause": cause})
         response = error_response(BadInput(f"the request cannot be read: {cause}"))
         response.force_close()
