@@ -189,9 +189,10 @@ def test_results_leave_the_callers_classes_alone_and_bring_their_own(client):
 def test_a_helper_with_a_cache_is_sent(client):
     @functools.cache
     def factorial(n):
-        return n * factorial(n - 1) if n else 1
+        return n * factorial(n - 1) if n else getattr(factorial, "scale", 1)
 
-    assert client.map(lambda _: factorial(5), files="*000.dat", retries=0).results() == [120]
+    factorial.scale = 2
+    assert client.map(lambda _: factorial(5), files="*000.dat", retries=0).results() == [240]
 
 
 def test_results_are_in_the_order_of_a_list_of_files(client):

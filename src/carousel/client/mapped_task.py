@@ -26,7 +26,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             value.__module__ == "__main__" or "<" in getattr(value, "__qualname__", "<")
         ):
             parts = value.__wrapped__, value.cache_parameters()
-            return (lambda function, keys: functools.lru_cache(**keys)(function)), parts
+            own = {name: it for name, it in vars(value).items() if name != "cache_parameters"}
+            return (lambda function, keys: functools.lru_cache(**keys)(function)), parts, own
         return super().reducer_override(value)
 
 
