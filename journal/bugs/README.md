@@ -599,6 +599,8 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [collect-skips-offline-files](collect-skips-offline-files.md) | `collect` left offline files on tape, and called them collected |
 | [companion-is-not-beside-its-file](companion-is-not-beside-its-file.md) | An input's index or log was not beside it on the worker |
 | [container-hides-open-output](container-hides-open-output.md) | In a container, a function's open output went unnoticed and committed cut |
+| [copied-folder-disables-collect](copied-folder-disables-collect.md) | `collect` left the files of a folder that had been copied to a new disk without its mark |
+| [copies-two-and-three-keep-one](copies-two-and-three-keep-one.md) | A file that is listed as copies 2 and 3 keeps only the second |
 | [correct-adds-a-twin](correct-adds-a-twin.md) | `inventory correct` added a file again under its other spelling |
 | [crashed-store-leaves-cut-files-in-the-way](crashed-store-leaves-cut-files-in-the-way.md) | A cut-off file that a killed rclone left held its campaign |
 | [ctrl-c-is-ignored-after-submit](ctrl-c-is-ignored-after-submit.md) | Ctrl-C did not end a wait in a process that had submitted |
@@ -608,6 +610,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [cut-upload-removes-delivered-file](cut-upload-removes-delivered-file.md) | At rclone, a broken upload removed the file that the other holder had delivered |
 | [database-rolled-back-in-place-goes-unseen](database-rolled-back-in-place-goes-unseen.md) | A database that was rolled back under a running node went unseen, and its outputs passed for safe |
 | [dead-rack-bars-restart-with-five-witnesses](dead-rack-bars-restart-with-five-witnesses.md) | A power cut that one of three racks does not survive needs an operator |
+| [dead-route-is-listed-and-dropped](dead-route-is-listed-and-dropped.md) | Outputs were listed and dropped after their route was known to be dead |
 | [defer-loses-its-sweep-in-failover](defer-loses-its-sweep-in-failover.md) | The sweep that `defer` gives was lost in a failover |
 | [delete-across-restore-takes-unfetched](delete-across-restore-takes-unfetched.md) | `--fetch --delete` across a restore deleted outputs that it had never fetched |
 | [detail-tells-of-uncommitted-campaign](detail-tells-of-uncommitted-campaign.md) | `detail` told of a campaign that never became durable |
@@ -644,6 +647,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [full-destination-cannot-be-collected](full-destination-cannot-be-collected.md) | `collect` freed nothing at a full folder |
 | [full-scratch-commits-cut-output](full-scratch-commits-cut-output.md) | A program that ignored a full disk committed its cut output |
 | [function-commits-before-finalizers](function-commits-before-finalizers.md) | A function's output committed before its writer's finalizer had run |
+| [function-commits-before-generators-finally](function-commits-before-generators-finally.md) | Open: a function's output is taken before a kept generator's `finally` |
 | [function-keeps-imports-default](function-keeps-imports-default.md) | A default that a module set at its import outranked each task's own variable |
 | [half-copied-secrets-are-taken-up](half-copied-secrets-are-taken-up.md) | A node that had got `ROLE.token` and not `ROLE.earlier` showed a token that no server knew |
 | [hand-over-stops-before-collect-ends](hand-over-stops-before-collect-ends.md) | The guide's hand-over shut the cluster down while `collect` was at work |
@@ -653,6 +657,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [hold-hides-the-second-copy](hold-hides-the-second-copy.md) | A hold hid a second copy in the same library |
 | [hold-turns-to-a-bad-second-copy](hold-turns-to-a-bad-second-copy.md) | Undoing a hold did not free files whose second copies had failed |
 | [ingest-killed-in-clean-up-bars-all-ingests](ingest-killed-in-clean-up-bars-all-ingests.md) | An ingest that was killed as it cleaned up barred all later ones |
+| [input-reads-only-the-first](input-reads-only-the-first.md) | A merge that said `{input}` read one file of each group, and all counted as done |
 | [intermediate-passes-group-outputs](intermediate-passes-group-outputs.md) | A group kept many times its `--outputs` beside a step that only failed |
 | [killed-ingest-answers-for-another-folder](killed-ingest-answers-for-another-folder.md) | A killed ingest answered for another folder |
 | [late-destination-omits-removed-outputs](late-destination-omits-removed-outputs.md) | Nothing said that a late destination would never get the removed outputs |
@@ -674,6 +679,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [many-engines-end-each-others-loops](many-engines-end-each-others-loops.md) | Many loops over leases ended each other with `TooFast` |
 | [many-owners-waits-give-up](many-owners-waits-give-up.md) | Owners' waits used up one common rate, and gave up |
 | [map-cannot-send-cached-function](map-cannot-send-cached-function.md) | `map` could not run a notebook's function that has `functools.cache` |
+| [map-drops-cached-functions-attributes](map-drops-cached-functions-attributes.md) | A cached function lost its attributes on the way to a task |
 | [map-gives-up-on-run-of-bad-files](map-gives-up-on-run-of-bad-files.md) | A run of bad files cancelled a map, or cut its partial results short |
 | [map-results-lose-the-order-of-files](map-results-lose-the-order-of-files.md) | A map's results were not in the order of its list of files |
 | [map-tasks-share-a-class](map-tasks-share-a-class.md) | A map's tasks shared what they put on a notebook's class |
@@ -705,6 +711,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [pilots-inherit-memory-of-their-factory](pilots-inherit-memory-of-their-factory.md) | Pilots took the memory of the job that submitted them |
 | [pilots-on-another-cluster-pass-max](pilots-on-another-cluster-pass-max.md) | Pilots on another Slurm cluster were taken for dead, and `--max` was passed |
 | [pilots-wait-with-no-reason](pilots-wait-with-no-reason.md) | Pilots that Slurm would never start waited with no reason shown |
+| [pipe-to-own-gzip-commits-cut](pipe-to-own-gzip-commits-cut.md) | Open: a stage that writes through its own pipe is excused before `\| head` |
 | [quorum-alert-ends-after-a-day](quorum-alert-ends-after-a-day.md) | With two clusters in one Prometheus, `CarouselQuorumLost` ended after a day without a leader |
 | [raw-step-gets-shared-file-twice](raw-step-gets-shared-file-twice.md) | A `with_raw` step got a file twice if it was both a raw file and a shared one |
 | [read-only-disk-strikes-good-copies](read-only-disk-strikes-good-copies.md) | On a disk that had turned read-only, `audit` struck out every sound large copy |
@@ -728,8 +735,11 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [repeated-retry-denies-or-acts-twice](repeated-retry-denies-or-acts-twice.md) | The second try of a `retry` said that nothing had changed, and the third acted again |
 | [replaced-folder-is-never-filled-again](replaced-folder-is-never-filled-again.md) | A campaign was `done` though its replaced folder had one output of six |
 | [replaced-folder-lists-files-it-never-had](replaced-folder-lists-files-it-never-had.md) | A new disk's manifests listed files that had gone to the old one, and the nodes dropped them |
+| [replaced-folder-parent-drops-last-copies](replaced-folder-parent-drops-last-copies.md) | A parent dropped its last copies after its step had found their folder replaced |
+| [replaced-folder-wedges-collect](replaced-folder-wedges-collect.md) | Open: `collect` stalls after a folder is replaced |
 | [request-stays-queued-after-workers-come](request-stays-queued-after-workers-come.md) | A request that came before its workers stayed queued |
 | [requests-take-every-seat](requests-take-every-seat.md) | Requests for a held cartridge took all 200 seats |
+| [reserve-is-written-through-a-link](reserve-is-written-through-a-link.md) | A link in the place of a folder's reserve made a node append to another file |
 | [rest-500-for-one-file-holds-neighbours](rest-500-for-one-file-holds-neighbours.md) | One file that broke a stage held its neighbours |
 | [restore-before-nodes-are-up-forgets-redo](restore-before-nodes-are-up-forgets-redo.md) | A restore before the storage nodes were up held no campaign for a forgotten redo |
 | [restore-believes-a-rolled-back-witness](restore-believes-a-rolled-back-witness.md) | Open: a restore believes a rolled-back witness |
@@ -742,6 +752,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [retry-after-date-is-ignored](retry-after-date-is-ignored.md) | `Retry-After` as a date was ignored |
 | [retry-after-lost-answer-runs-twice](retry-after-lost-answer-runs-twice.md) | One `retry` was carried out twice after a lost answer |
 | [retry-passes-group-campaigns](retry-passes-group-campaigns.md) | `retry` brought ended campaigns back past a group's `--campaigns` |
+| [retry-supersedes-what-cannot-be-remade](retry-supersedes-what-cannot-be-remade.md) | A `retry` superseded a good sum that could never be made again |
 | [rolled-back-rack-loses-accepted-changes](rolled-back-rack-loses-accepted-changes.md) | A rack came back on old disks, and accepted changes were lost |
 | [rolled-back-rack-passes-the-cap](rolled-back-rack-passes-the-cap.md) | After a restore, a rack on old disks could be given an absent node's share |
 | [route-to-own-folder-never-delivers](route-to-own-folder-never-delivers.md) | A route to the destination's own folder stopped all delivery, with no alarm |
@@ -771,6 +782,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [sent-file-revives-old-script](sent-file-revives-old-script.md) | After `amend --send`, a step's redo remade inputs with a script that had been replaced |
 | [sent-files-fill-every-coordinator](sent-files-fill-every-coordinator.md) | One owner's sent files filled every coordinator's disk, for good |
 | [sent-module-loses-to-standard-one](sent-module-loses-to-standard-one.md) | A sent module lost to a standard one of its name |
+| [single-serves-a-rolled-back-machine](single-serves-a-rolled-back-machine.md) | Open: a single coordinator serves a rolled-back machine |
 | [sourced-file-ends-strict-mode](sourced-file-ends-strict-mode.md) | A sourced file's `set +e` let every later failure of a script pass |
 | [sourced-file-goes-on-after-error](sourced-file-goes-on-after-error.md) | A script goes on after an error in arithmetic under `source` or `eval` |
 | [staged-files-take-the-last-inode](staged-files-take-the-last-inode.md) | Staged files took every inode, so no output could be stored and none of them was released |
@@ -803,6 +815,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [unshared-folder-takes-last-copies](unshared-folder-takes-last-copies.md) | With `drop`, outputs went to a folder on one node's own disk |
 | [up-waits-at-half-of-the-witnesses](up-waits-at-half-of-the-witnesses.md) | `up` waited for a leader with just half of the witnesses |
 | [upgrade-reopens-old-deliveries](upgrade-reopens-old-deliveries.md) | An upgrade reopened ended campaigns of a cluster that 0.3.0 had restored |
+| [upgrade-shifts-shared-inputs](upgrade-shifts-shared-inputs.md) | After the upgrade, a running `with_raw` step got another file as `{input3}` |
 | [upgraded-manifests-omit-standing-outputs](upgraded-manifests-omit-standing-outputs.md) | After an upgrade and a change of `path`, the manifests left out most standing outputs |
 | [verify-stops-at-a-bad-sector](verify-stops-at-a-bad-sector.md) | `library verify` ended at the first read error, and named no cartridge |
 | [xrootd-redirect-takes-the-token](xrootd-redirect-takes-the-token.md) | Delivery by `root://` took the token wherever it was redirected |
