@@ -110,3 +110,20 @@ def test_a_group_with_a_held_task_gets_its_claims_back():
     site.tell("calib", "retry")
     site.settle()
     assert site.reads.total() == FILES
+
+
+def test_a_parent_commits_though_its_step_cannot_be_booked_while_tape_is_away():
+    site = Works(4, shares=(400, 400, 400))
+    site.head("calib", seconds=1_000)
+    site.step("reco", "calib", WHOLE)
+    site.until(lambda: len(site.runs) == 4)
+    site.tell("calib", "abandon", [0])
+    for node in site.nodes:
+        if node.name == "tape":
+            node.disconnect()
+    site.wait(30)
+    asked_at = site.now
+    assert "tasks of reco are queued" in site.tell("calib", "retry", [0]).message
+    assert site.now < asked_at + 5
+    site.wait(1_200)
+    assert site.status("calib").committed == 3

@@ -149,9 +149,15 @@ class Entrance:
         if not self.waits(queue) or self.has_turned_away(queue):
             return False
         if (line := self._unbooked.line_of(queue)) and queue.id not in self._queues.seats:
-            return not (line in self._refused or self._admission.frozen)
+            return not (line in self._refused or self._admission.frozen or self._cannot_book())
         unseen = queue.id in self._news or queue.id in self._unindexed
         return unseen or self.indexing or self._is_planning()
+
+    def _cannot_book(self) -> bool:
+        """Say whether bookings wait for a peer that is away, and not just for a new leader."""
+        context = self._context
+        is_new = context.now < context.started_at + context.durations.tape_alarm_s
+        return not (self._admission.knows_the_buffer or self._buffer.taking_in or is_new)
 
     def lacks_a_seat(self, queue: TaskQueue) -> bool:
         return queue.id in self._unseated
