@@ -107,3 +107,17 @@ def test_a_sum_that_is_suspended_during_a_redo_stays_one_task():
     site.tell("total", "resume")
     site.settle()
     assert sizes(site) == [7]
+
+
+def test_a_committed_task_stays_if_its_files_leave_no_room_for_a_retried_output():
+    site = Works(6)
+    site.makes["reco"] = lambda _: ["a", "b"]
+    site.head("reco", fails={5: FOR_GOOD}, retries=0, intermediate=True)
+    site.step("total", "reco", ALL | {"files_per_task": 11})
+    site.until(lambda: site.status("reco").held)
+    site.tell("reco", "abandon")
+    site.settle()
+    site.nodes.farm.scripts["reco"].fails[5] = 0
+    site.tell("reco", "retry", [5])
+    site.settle()
+    assert sizes(site) == [2, 10]

@@ -19,7 +19,16 @@ from carousel.core.catalog.claims import passes_through
 from carousel.core.catalog.datasets import Datasets
 from carousel.core.catalog.files import parts_of
 from carousel.core.catalog.records import TaskState
-from carousel.core.catalog.steps import COMPLETE, CUT, NONE, UNTOLD, Column, Ints, ranges
+from carousel.core.catalog.steps import (
+    COMPLETE,
+    CUT,
+    MAX_CLOSURE,
+    NONE,
+    UNTOLD,
+    Column,
+    Ints,
+    ranges,
+)
 from carousel.core.context import Context
 from carousel.core.plan.demand import distinct
 from carousel.core.steps import cascade
@@ -270,6 +279,8 @@ class Former:
 
     def _close(self, span: Span, closure: int) -> None:
         group = self._groups.pop(span)
+        if closure == COMPLETE:
+            closure = min(COMPLETE + group.files, MAX_CLOSURE)
         self._formed.append((sorted(group.keys), 1, group.size_bytes, closure))
 
     def _finish(self, spans: list[Span]) -> None:
@@ -333,8 +344,10 @@ class Former:
         """Say whether one task may have room for all. Only a committed one's inputs are certain."""
         step, keys = self._step, np.array(tasks)
         made = keys[self._campaign.versions.states(keys) == TaskState.COMMITTED]
-        outputs, size_bytes = len(step.sources_of(made)[0]), int(step.size.values[made].sum())
-        return self._selection.fits(group.files + outputs, group.size_bytes + size_bytes)
+        told = step.closure.values[made].astype(np.int64) - COMPLETE
+        files = int(np.maximum(told, step.sources_of(made)[1]).sum())
+        size_bytes = int(step.size.values[made].sum())
+        return self._selection.fits(group.files + files, group.size_bytes + size_bytes)
 
     def _complete(self, last: bool) -> list[Span]:
         """Return the groups that need not wait for the end of the parent."""
