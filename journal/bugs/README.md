@@ -751,6 +751,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [retired-witness-bars-the-restart](retired-witness-bars-the-restart.md) | A witness that the next start needed was called `drained` |
 | [retry-after-date-is-ignored](retry-after-date-is-ignored.md) | `Retry-After` as a date was ignored |
 | [retry-after-lost-answer-runs-twice](retry-after-lost-answer-runs-twice.md) | One `retry` was carried out twice after a lost answer |
+| [retry-dissolves-a-full-group](retry-dissolves-a-full-group.md) | A `retry` superseded a good merge, for a join that could not fit |
 | [retry-passes-group-campaigns](retry-passes-group-campaigns.md) | `retry` brought ended campaigns back past a group's `--campaigns` |
 | [retry-supersedes-what-cannot-be-remade](retry-supersedes-what-cannot-be-remade.md) | A `retry` superseded a good sum that could never be made again |
 | [rolled-back-rack-loses-accepted-changes](rolled-back-rack-loses-accepted-changes.md) | A rack came back on old disks, and accepted changes were lost |
@@ -798,6 +799,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [suspended-pilot-commits-cut-output](suspended-pilot-commits-cut-output.md) | A pilot that was suspended and resumed committed a cut output |
 | [suspended-step-loses-retried-output](suspended-step-loses-retried-output.md) | A suspended `with_raw` step lost the output of a task that was retried meanwhile |
 | [suspended-sum-is-split](suspended-sum-is-split.md) | A sum that was suspended during a redo came back as two tasks |
+| [tape-outage-stops-parents-commits](tape-outage-stops-parents-commits.md) | While the tape service was down, one `retry` stopped all of a parent's commits |
 | [tee-before-head-commits-half](tee-before-head-commits-half.md) | `reco \| tee out \| head` committed a file that was cut off |
 | [third-copy-listing-is-refused](third-copy-listing-is-refused.md) | A listing with a lone third copy was refused whole |
 | [third-copy-replaces-the-second](third-copy-replaces-the-second.md) | A third copy's listing replaced the second copy |
