@@ -199,4 +199,5 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [racks-at-the-gate](racks-at-the-gate.md) | Racks at the start gate, and a generation for every start |
 | [resuming-cut-calls](resuming-cut-calls.md) | The tracer finishes a system call that it has cut short |
 | [steps-behind](steps-behind.md) | A parent waits for its step's claims |
+| [testing-the-fixes-of-0.4.0](testing-the-fixes-of-0.4.0.md) | Testing 0.4.0 and its fixes: the rate of finds, and what the fixes cost |
 | [the-lobby](the-lobby.md) | Sent files wait in a lobby until a campaign names them |

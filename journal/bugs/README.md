@@ -623,6 +623,8 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [ended-campaign-passes-max-priority](ended-campaign-passes-max-priority.md) | An ended campaign carried its priority past a group's highest |
 | [ended-campaigns-keep-their-seats](ended-campaigns-keep-their-seats.md) | Campaigns that ended with an abandoned task kept their seats |
 | [ended-sample-comes-back](ended-sample-comes-back.md) | An ended sample of a step came back to life during a redo |
+| [error-file-counts-as-cut](error-file-counts-as-cut.md) | A saved stderr counted as a cut output |
+| [eval-of-hook-loses-its-set-plus-e](eval-of-hook-loses-its-set-plus-e.md) | An evaluated hook lost its `set +e` |
 | [even-witnesses-serve-old-catalog](even-witnesses-serve-old-catalog.md) | With an even number of witnesses, coordinators on old disks served the old catalog |
 | [extra-line-in-queue-kills-pilots](extra-line-in-queue-kills-pilots.md) | A line in the queue's listing that was no job killed `carousel pilots` |
 | [failed-release-passes-staged-bytes](failed-release-passes-staged-bytes.md) | A refused release stopped counting, and was never made again |
@@ -645,10 +647,12 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [from-disk-needs-a-writable-disk](from-disk-needs-a-writable-disk.md) | `backup --from-disk` failed on a disk that was mounted read-only |
 | [front-404-leaks-pins](front-404-leaks-pins.md) | A front's 404 passed for the site's word |
 | [full-destination-cannot-be-collected](full-destination-cannot-be-collected.md) | `collect` freed nothing at a full folder |
+| [full-folder-reserve-goes-to-dead-intents](full-folder-reserve-goes-to-dead-intents.md) | Intents of manifests that did not fit used up a full folder's reserve |
 | [full-scratch-commits-cut-output](full-scratch-commits-cut-output.md) | A program that ignored a full disk committed its cut output |
 | [function-commits-before-finalizers](function-commits-before-finalizers.md) | A function's output committed before its writer's finalizer had run |
 | [function-commits-before-generators-finally](function-commits-before-generators-finally.md) | Open: a function's output is taken before a kept generator's `finally` |
 | [function-keeps-imports-default](function-keeps-imports-default.md) | A default that a module set at its import outranked each task's own variable |
+| [given-up-attempt-loses-temporary-code](given-up-attempt-loses-temporary-code.md) | An attempt was ended before it could exit with its temporary code |
 | [half-copied-secrets-are-taken-up](half-copied-secrets-are-taken-up.md) | A node that had got `ROLE.token` and not `ROLE.earlier` showed a token that no server knew |
 | [hand-over-stops-before-collect-ends](hand-over-stops-before-collect-ends.md) | The guide's hand-over shut the cluster down while `collect` was at work |
 | [held-cartridge-stops-other-requests](held-cartridge-stops-other-requests.md) | Requests for a held cartridge stopped their owner's others |
@@ -657,6 +661,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [hold-hides-the-second-copy](hold-hides-the-second-copy.md) | A hold hid a second copy in the same library |
 | [hold-turns-to-a-bad-second-copy](hold-turns-to-a-bad-second-copy.md) | Undoing a hold did not free files whose second copies had failed |
 | [ingest-killed-in-clean-up-bars-all-ingests](ingest-killed-in-clean-up-bars-all-ingests.md) | An ingest that was killed as it cleaned up barred all later ones |
+| [inherited-descriptor-before-head-commits-cut](inherited-descriptor-before-head-commits-cut.md) | Open: a loop that writes through an inherited descriptor is excused before `\| head` |
 | [input-reads-only-the-first](input-reads-only-the-first.md) | A merge that said `{input}` read one file of each group, and all counted as done |
 | [intermediate-passes-group-outputs](intermediate-passes-group-outputs.md) | A group kept many times its `--outputs` beside a step that only failed |
 | [killed-ingest-answers-for-another-folder](killed-ingest-answers-for-another-folder.md) | A killed ingest answered for another folder |
@@ -670,6 +675,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [link-removes-users-own-links](link-removes-users-own-links.md) | `outputs --link` removed links that its user had made |
 | [links-pass-for-delivered-files](links-pass-for-delivered-files.md) | Symbolic links counted as delivered files, and the nodes dropped their copies |
 | [lobby-pushes-out-one-submits-own-files](lobby-pushes-out-one-submits-own-files.md) | Open: one submit's sent files can push each other out |
+| [lock-file-counts-as-cut](lock-file-counts-as-cut.md) | A lock file counted as a cut output |
 | [logs-gives-older-attempt-by-clock](logs-gives-older-attempt-by-clock.md) | `logs` gave an earlier attempt when leaders' clocks differed |
 | [lone-backup-needs-witnesses](lone-backup-needs-witnesses.md) | A single coordinator that had restarted gave no backup without its witnesses |
 | [lone-coordinator-commits-onto-broken-log](lone-coordinator-commits-onto-broken-log.md) | A single coordinator knew that its log was damaged, and went on acknowledging entries |
@@ -683,6 +689,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [map-gives-up-on-run-of-bad-files](map-gives-up-on-run-of-bad-files.md) | A run of bad files cancelled a map, or cut its partial results short |
 | [map-results-lose-the-order-of-files](map-results-lose-the-order-of-files.md) | A map's results were not in the order of its list of files |
 | [map-tasks-share-a-class](map-tasks-share-a-class.md) | A map's tasks shared what they put on a notebook's class |
+| [map-tasks-share-class-state](map-tasks-share-class-state.md) | A `map`'s tasks shared the state of a class |
 | [missing-inputs-misses-waiting-outputs](missing-inputs-misses-waiting-outputs.md) | `redo --missing-inputs` left out gone outputs that waited for their group |
 | [missing-settings-strike-good-copies](missing-settings-strike-good-copies.md) | A missing cluster.toml had sound copies struck out |
 | [moved-tape-api-is-never-found-again](moved-tape-api-is-never-found-again.md) | A Tape REST API that moved was never found again |
@@ -698,6 +705,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [one-listing-spells-a-file-thrice](one-listing-spells-a-file-thrice.md) | One listing made three entries of one file |
 | [open-campaigns-new-files-crash-the-leader](open-campaigns-new-files-crash-the-leader.md) | New files of an open campaign crashed the leader |
 | [other-redo-passes-for-a-repeat](other-redo-passes-for-a-repeat.md) | A different redo under a used name passed for a repeat |
+| [own-err-trap-ends-strictness](own-err-trap-ends-strictness.md) | Open: a script's own `ERR` trap lets a sourced `set +e` hold |
 | [owner-delivers-into-moved-data-folder](owner-delivers-into-moved-data-folder.md) | Outputs were delivered into a coordinator's data folder |
 | [owner-delivers-into-the-archive](owner-delivers-into-the-archive.md) | Outputs were delivered into the archive |
 | [owner-writes-anothers-manifests](owner-writes-anothers-manifests.md) | An owner could deliver files as another campaign's manifests |

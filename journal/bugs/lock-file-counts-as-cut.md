@@ -1,0 +1,5 @@
+# A lock file counted as a cut output
+
+Found by a model tester, on real processes.
+
+A sound stage before `| head` failed, since [the rule for a lost reader](tee-before-head-commits-half.md) took its lock for an output. That entry has the fix and its test.
