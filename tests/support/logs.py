@@ -197,7 +197,10 @@ class Rig:
 
     async def all_wait_for(self, words: str) -> None:
         await self.until(lambda: all(words in (why or "") for why in self.waiting().values()))
-        assert not any(keeper.term or keeper.catalog for keeper in self.keepers.values())
+        keepers = self.keepers.values()
+        assert not any(keeper.term and not keeper.term.over for keeper in keepers)
+        await self.until(lambda: not any(keeper.term for keeper in keepers))  # they have heard
+        assert not any(keeper.catalog for keeper in keepers)
 
     def copy_disk(self, name: str) -> None:
         """Of a node that is down."""

@@ -7,6 +7,7 @@ Three coordinators doubt a restarted rack here; one does not (C13). In the contr
 import subprocess
 import time
 
+import _kit  # noqa: F401  (it finds the rig)
 import rig
 
 
