@@ -13,3 +13,5 @@
 **What failed, and wrong guesses.** At first quick probes counted only while an untried task was staged. Scouts start only once they are spent, and the simulation showed 70 s with no hope in between. No longer patience would do, since a mount or a task can take any time. If all 16 scouts fail, or there is no room for one, the campaign needs its owner, and the wait ends with files unread.
 
 **Cost.** A map in which every task fails is cancelled only after its probes: up to 16 runs and 16 mounts later.
+
+**Open again.** The script held when this fix went in. With all the other fixes it shows in four of four runs: 30 of 48 results come, and the campaign commits no more in the next 90 s. The cause has not been looked for.
