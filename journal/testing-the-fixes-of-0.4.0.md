@@ -20,7 +20,7 @@ So 19 of the 30 later finds were made by fixes, each of which had passed its tes
 
 - **A script counted a refusal as a cure,** [again](bugs/third-copy-listing-is-refused.md).
 - **Mending by itself is dangerous.** A log that is rewritten from memory [destroyed the current one](bugs/stop-overwrites-the-folder-put-back.md), and a group that is formed again [superseded a good sum](bugs/retry-dissolves-a-full-group.md).
-- **Nine suites at once prove little.** At a load of 200, with half of the CPU stolen by the host, 12 trials met pytest's 300 s, and that crashed pytest. One of them took 113 and 121 CPU-seconds on the two releases, side by side, so nothing had slowed. Trials now have 1,500 s. Their own limits, seeds and workloads are in virtual time, and did not change.
+- **Nine suites at once prove little.** At a load of 200, with half of the CPU stolen by the host, 12 trials met pytest's 300 s, and that crashed pytest. One of them took 113 and 121 CPU-seconds on the two releases, side by side, so nothing had slowed. The limit was raised to 1,500 s for two full runs, and then put back.
 
 ## What the scheduler's fixes cost
 

@@ -22,9 +22,6 @@ for _number in signal.SIGHUP, signal.SIGINT, signal.SIGQUIT:
     if signal.getsignal(_number) == signal.SIG_IGN:
         signal.signal(_number, signal.SIG_DFL)
 
-# A trial keeps its limits in virtual time. This one only ends a hang, however crowded the host is.
-TRIAL_HANG_S = 1_500
-
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
@@ -32,9 +29,6 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
 
     xdist gives each process an equal stretch of the list.
     """
-    for item in items:
-        if item.path.parent.name == "trials":
-            item.add_marker(pytest.mark.timeout(TRIAL_HANG_S))
     takers = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "0")) // 2
     trials = [item for item in items if item.path.parent.name == "trials"] if takers else []
     stretch = len(items) / max(takers, 1)
