@@ -184,3 +184,32 @@ async def test_a_file_with_no_row_that_turns_up_late_is_used(cluster, tmp_path):
     await until(lambda: cluster.outputs.lost(0))
     (tmp_path / "away").rename(cluster.site.data("s1") / salvage.ASIDE)
     await cluster.healthy([0])
+
+
+@pytest.mark.parametrize("fault", ["fits_on_disk", "take_over", "take_nameless"])
+async def test_last_copies_that_cannot_be_taken_over_yet_are_not_called_lost(cluster, fault):
+    def read_only(*_, **__):
+        raise OSError("the disk takes no writes")
+
+    await cluster.commit(range(TASKS))
+    await cluster.take_away("s1", "s2")
+    cluster.wipe("s2")
+    if fault == "take_nameless":
+        with closing(output_index.connect(layout_of(cluster), "rw")) as db:
+            db.execute("DELETE FROM outputs WHERE data IS NULL")
+    await asyncio.to_thread(salvage.set_aside, layout_of(cluster))
+    ever_lost, step = set(), cluster.engine.step
+    cluster.engine.step = lambda now: (step(now), ever_lost.add(cluster.outputs.lost(0)))[0]
+    with pytest.MonkeyPatch.context() as spell:
+        if fault == "fits_on_disk":
+            spell.setattr(Outputs, fault, lambda *_: False)
+        else:
+            spell.setattr(OutputIndex, fault, read_only)
+        await cluster.start("s1", "s2")
+        await until(lambda: cluster.outputs.out_of_reach(0) or cluster.outputs.lost(0))
+        cluster.command(ChangeNode(node="s1", verb="drain"))
+        await cluster.settled()
+        assert any("outputs.damaged on s1" in it.message for it in cluster.outputs.alarms())
+        assert cluster.outputs.holds_outputs(cluster.live("s1").facts.id)
+    await cluster.healthy(range(TASKS))
+    assert ever_lost == {0}

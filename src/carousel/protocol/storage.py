@@ -198,6 +198,7 @@ class OutputSpace(Message):
     output_limit_bytes: int
     full: bool
     cramped: bool = False  # it has lately had no room for an output, which may be a large one
+    salvaging: bool = False  # it has outputs beside a damaged database that it cannot take in yet
 
 
 class PaceOutputs(Message):

@@ -84,6 +84,7 @@ class Outputs:
         self._disk_bytes = math.inf  # the outputs' bytes, and the free ones, when last measured
         self._free_files = math.inf  # less one for each large output that has begun since
         self._cramped_until = 0.0
+        self._salvaging = False
         self._told: OutputSpace | None = None
         self._small = Batcher[Output](lambda rows: self.write(lambda shelf: shelf.add_small(rows)))
         self._large = Batcher[tuple[Output, str]](
@@ -157,7 +158,13 @@ class Outputs:
 
     def space(self) -> OutputSpace:
         cramped = time.monotonic() < self._cramped_until
-        return OutputSpace(self.used_bytes, self.limit_bytes, self._full, cramped)
+        return OutputSpace(self.used_bytes, self.limit_bytes, self._full, cramped, self._salvaging)
+
+    def set_salvaging(self, salvaging: bool) -> None:
+        """The leader hears at once, and so before any listing that leaves such outputs out."""
+        if salvaging != self._salvaging:
+            self._salvaging = salvaging
+            self.tell_space()
 
     def set_disk(self, room_bytes: int, free_files: float, full: bool) -> None:
         self._disk_bytes, self._free_files, self._disk_full = room_bytes, free_files, full

@@ -22,7 +22,7 @@ from typing import Any
 import msgspec
 
 from carousel import files, streams, waits
-from carousel.errors import CarouselError
+from carousel.errors import CarouselError, NoRoom
 from carousel.protocol.base import Message
 from carousel.protocol.storage import OutputKey, OutputsFound
 from carousel.storage import leaves, output_index
@@ -67,8 +67,9 @@ def folders_aside(layout: Layout) -> list[Path]:
     return sorted(layout.folder.parent.glob(f"{ASIDE}*"))
 
 
-async def salvage(outputs: Outputs) -> None:
-    """Take over all that can be read now."""
+async def salvage(outputs: Outputs) -> bool:
+    """Take over all that can be read now. Say whether nothing but damage has kept any back."""
+    is_done = True
     for folder in await waits.in_thread(partial(folders_aside, outputs.layout)):
         try:
             old = Layout(folder)
@@ -76,6 +77,8 @@ async def salvage(outputs: Outputs) -> None:
                 await _close_gaps(old, UNREAD_PAGES, partial(_read_leaves, old, gaps), outputs)
         except (OSError, sqlite3.DatabaseError, CarouselError) as error:
             log.warning("cannot take outputs over yet", extra={"from": folder, "cause": str(error)})
+            is_done = False
+    return is_done
 
 
 async def salvage_for_ever(
@@ -87,12 +90,13 @@ async def salvage_for_ever(
     pause_s, own_in_doubt = 0.0, True
     while True:
         began, found = time.monotonic(), list[OutputKey]()
-        await salvage(outputs)
+        is_done = await salvage(outputs)
         asides = await waits.in_thread(partial(folders_aside, outputs.layout))
         sources = [*[outputs.layout] * own_in_doubt, *map(Layout, asides)]
         own_in_doubt = not all([await _take_nameless(outputs, it, found) for it in sources])
         if found and searched.is_set():
             send(OutputsFound(found[:BATCH]))
+        outputs.set_salvaging(own_in_doubt or not is_done)
         searched.set()
         took_s = time.monotonic() - began
         await asyncio.sleep(max(pause_s := SECOND_LOOK.following(pause_s), took_s / DISK_FRACTION))
@@ -106,12 +110,13 @@ async def _take_nameless(outputs: Outputs, source: Layout, found: list[OutputKey
             attempts = await waits.in_thread(partial(source.attempts_in, number))
             attempts = await outputs.read(partial(OutputIndex.lacking, attempts=attempts))
             for start in range(0, len(attempts), PAGE):
-                if source is outputs.layout or outputs.used_bytes < outputs.limit_bytes:
-                    some = attempts[start : start + PAGE]
-                    take = partial(OutputIndex.take_nameless, attempts=some, source=source)
-                    keys, failures = await outputs.write(take)
-                    found += keys
-                    errors += failures
+                if source is not outputs.layout:
+                    _check_room(outputs)
+                some = attempts[start : start + PAGE]
+                take = partial(OutputIndex.take_nameless, attempts=some, source=source)
+                keys, failures = await outputs.write(take)
+                found += keys
+                errors += failures
         except (OSError, CarouselError) as error:
             errors.append(error)
     if count := len(found) - before:
@@ -121,14 +126,20 @@ async def _take_nameless(outputs: Outputs, source: Layout, found: list[OutputKey
     return not errors
 
 
+def _check_room(outputs: Outputs, copied_bytes: int = 0) -> None:
+    if outputs.used_bytes >= outputs.limit_bytes:
+        raise NoRoom("the output area is full")
+    if copied_bytes and not outputs.fits_on_disk(copied_bytes):
+        raise NoRoom("the disk is full")
+
+
 async def _close_gaps(
     old: Layout, name: str, read: Callable[[list[Gap]], Finds], outputs: Outputs
 ) -> list[Gap]:
     """Read the gaps that this file lists until that gains nothing, and return what is left."""
     gaps = await waits.in_thread(partial(_gaps, old.folder / name))
-    while gaps and gaps != (left := await _take_over(old, gaps, read(gaps), outputs)):
-        listed = msgspec.json.encode(gaps := left)
-        await waits.in_thread(partial(files.write_atomic, old.folder / name, listed))
+    while gaps and gaps != (left := await _take_over(old, name, gaps, read(gaps), outputs)):
+        gaps = left
     return gaps
 
 
@@ -139,22 +150,33 @@ def _gaps(path: Path) -> list[Gap]:
         return [(-1, MAX_ATTEMPT)]
 
 
-async def _take_over(old: Layout, gaps: list[Gap], finds: Finds, outputs: Outputs) -> list[Gap]:
-    """Take what one reading of the gaps finds, and return what is left of them."""
+async def _take_over(
+    old: Layout, name: str, gaps: list[Gap], finds: Finds, outputs: Outputs
+) -> list[Gap]:
+    """Take what one reading of the gaps finds. Save and return what is left of them."""
     left, count = list[Gap](), 0
+
+    async def save(unread: list[Gap]) -> list[Gap]:
+        if count:
+            log.warning("took over %d outputs from %s", count, old.folder)
+        if (unread := list(dict.fromkeys(unread))) != gaps:
+            listed = msgspec.json.encode(unread)
+            await waits.in_thread(partial(files.write_atomic, old.folder / name, listed))
+        return unread
+
     while batch := await waits.in_thread(lambda: list(itertools.islice(finds, BATCH))):
         found = [output for _, output in batch if output]
-        copied_bytes = sum(output.size for output in found if output.data is not None)
-        if outputs.used_bytes >= outputs.limit_bytes or not outputs.fits_on_disk(copied_bytes):
+        try:
+            if found:
+                _check_room(outputs, sum(len(output.data or b"") for output in found))
+            taken = await outputs.take_over(found, old)
+        except CarouselError:
             (reached, _), _ = batch[0]
-            left += [(max(after, reached), last) for after, last in gaps if last > reached]
-            break
-        taken = await outputs.take_over(found, old)
+            await save(left + [(max(at, reached), last) for at, last in gaps if last > reached])
+            raise
         left += [gap for gap, output in batch if not (output and output.key in taken)]
         count += len(taken)
-    if count:
-        log.warning("took over %d outputs from %s", count, old.folder)
-    return list(dict.fromkeys(left))
+    return await save(left)
 
 
 def _read(old: Layout, gaps: list[Gap]) -> Finds:

@@ -145,13 +145,10 @@ async def test_a_damaged_database_is_set_aside_and_its_outputs_are_copied_back(
     cluster.launch("s1")
     await until((data / "outputs.damaged").exists)
     await until(lambda: cluster.live("s1").facts.incarnation != incarnation)
+    await until(lambda: sum(len(cluster.on_disk(name)) for name in cluster.names) == 2 * TASKS)
     await cluster.healthy(range(TASKS))
-    large = set(range(0, TASKS, 10))  # their files need no row, so a repair may make a third copy
-    copies = Counter(task for name in cluster.names for task in cluster.on_disk(name))
-    assert all(2 <= count <= 2 + (task in large) for task, count in copies.items())
-    assert large <= set(cluster.on_disk("s1"))
     kept = Layout(data / "outputs.damaged").database.read_bytes()
-    assert kept == damaged
+    assert kept[PAGE_BYTES:] == damaged[PAGE_BYTES:]  # opening it counts a change in the header
 
 
 async def test_a_rolled_back_disk_loses_only_what_it_lacks(cluster, tmp_path):

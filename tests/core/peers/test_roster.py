@@ -237,3 +237,33 @@ def test_a_twin_gets_no_share_that_the_older_disk_may_hold(incarnation):
     assert "carousel node destroyed s1" in alarm.message
     core.command(ChangeNode(node="s1", verb="destroyed"))
     assert gets_in(core, "twin", incarnation) and shares(core) == [300, 300, 300]
+
+
+@pytest.mark.parametrize("new_leader", [False, True])
+@pytest.mark.parametrize("away_s", [None, 5, 2 * GRACE_S])
+def test_a_new_disk_at_a_new_address_does_not_pass_for_a_move(away_s, new_leader, monkeypatch):
+    core = Harness()
+    core.submit("reco", [[0]])
+    if away_s:
+        core.leave("s1")
+        core.wait(away_s)
+    if new_leader:
+        monkeypatch.setattr(Harness, "join", lambda *_: None)
+        core = Harness(core.catalog, epoch=2)
+    assert not gets_in(core, "twin", 2)
+    (alarm,) = (it for it in peers.alarms(core.context, []) if it.kind == "node_runs_twice")
+    assert "at twin" in alarm.message and "carousel node destroyed s1" in alarm.message
+    if (older := core.context.nodes[0].peer) is not None:
+        core.engine.gone(core.now, older)
+    core.command(ChangeNode(node="s1", verb="destroyed"))
+    assert gets_in(core, "twin", 2)
+
+
+def test_a_node_may_move_with_its_disk_or_get_a_new_one_where_it_is():
+    core = Harness()
+    core.submit("reco", [[0]])
+    core.leave("s1")
+    core.connect("s1", StorageHello("s1", "moved", 2, 600, 0, b"", [], 0, 100, 300))
+    assert core.catalog.site.nodes[0].url == "moved"
+    core.leave("s1")
+    assert gets_in(core, "moved", 3) and shares(core) == [300, 300, 300]

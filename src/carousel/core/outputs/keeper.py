@@ -87,7 +87,7 @@ class OutputKeeper:
         elif isinstance(message, m.OutputsFound):
             self._needs.note_unreadable(node.facts.id, message.keys, [])
             if any(key.campaign == m.NAMELESS for key in message.keys):
-                self._reconciler.start(peer, check=False)
+                self._reconciler.search_again(peer)
             for found in verdicts.of_keys(self._context.catalog, message.keys):
                 self._repair.adopt(node, found.campaign, found.winners())
 
@@ -310,6 +310,7 @@ class OutputKeeper:
         return self._needs.total(Need.STRANDED, Need.MISSING) > 0 and (
             self._needs.losses != self._losses_seen
             or self._reconciler.is_listing(node)
+            or node.salvaging
             or self._repair.expects(node)
         )
 

@@ -114,6 +114,12 @@ class Losses:
                 f"Bring back {' or '.join(away[:MAX_NAMED])}, which may have the only copies. If "
                 "a disk is gone for good, say so with `carousel node destroyed`"
             )
+        if full := sorted(node.facts.name for node in nodes if node.salvaging):
+            return (
+                f"The only copies may be in outputs.damaged on {' or '.join(full[:MAX_NAMED])}, "
+                "which cannot take them over yet: make room on its disk and in its output area, "
+                "or see its log"
+            )
         if self._suspects and not any(map(self._is_unsearched, nodes)):
             return "Spare copies, or the destination, are being read"
         return "The nodes are being searched for spare copies"

@@ -47,6 +47,7 @@ class _Pass:
     check: bool = False  # these two are wanted, and have not begun
     listing: bool = False
     checking: bool = False
+    is_outdated: bool = False  # the listing under way, by files that were found meanwhile
     campaigns: dict[int, None] = field(default_factory=dict)  # to be listed, if not all are
 
 
@@ -68,7 +69,14 @@ class Reconciler:
 
     def has_searched(self, node: LiveNode) -> bool:
         """Say whether the node has listed all its outputs since one last lost its copies."""
-        return node.peer is not None and self._searched.get(node.peer) == self._needs.losses
+        is_listed = node.peer is not None and self._searched.get(node.peer) == self._needs.losses
+        return is_listed and not node.salvaging
+
+    def search_again(self, peer: Peer) -> None:
+        """The node has found files that no listing so far has had."""
+        self._searched.pop(peer, None)
+        self._pass(peer).is_outdated = True
+        self.start(peer, check=False)
 
     def start(self, peer: Peer, check: bool) -> None:
         """List the node's outputs. With `check`, first look for those it should have."""
@@ -132,18 +140,18 @@ class Reconciler:
             if not current.listing:
                 some = self._take_some(current.campaigns)
                 if (yield from self._find_extra(node, peer, some)):
-                    yield from self._find_missing(node, some)
+                    yield from self._find_missing(node, peer, some)
                 yield None
                 continue
             if current.check:
                 current.check, current.checking = False, True
-                yield from self._find_missing(node)
+                yield from self._find_missing(node, peer)
                 current.checking = False
-            current.listing = current.check
+            current.listing, current.is_outdated = current.check, False
             current.campaigns.clear()
             # A winner whose row has a damaged key passes for a loser, and has to be missed.
             if (yield from self._find_extra(node, peer)) and not current.check:
-                yield from self._find_missing(node)
+                yield from self._find_missing(node, peer)
 
     def _take_some(self, waiting: dict[int, None]) -> list[int]:
         """Remove and return the first campaign, and as many more as fit on a page beside it."""
@@ -156,17 +164,45 @@ class Reconciler:
             del waiting[number]
         return some
 
-    def _find_missing(self, node: LiveNode, only: list[int] | None = None) -> Steps:
+    def _find_missing(self, node: LiveNode, peer: Peer, only: list[int] | None = None) -> Steps:
+        """Strike out what the node lacks. A file that lacks only its row is first named and read
+        through, or a repair would make a third copy.
+        """
         context, mine, every = self._context, node.facts.id, self._context.catalog.campaigns
         campaigns = [every[n] for n in only] if only else context.catalog.with_outputs()
+        nameless: set[int] | None = None
+        unnamed: list[OutputKey] = []
         for bundle in held_by(campaigns, mine, PAGE_OUTPUTS):
-            if bundle:
-                answer = yield CheckOutputs(context.new_id(), keys_in(bundle))
-                for campaign, tasks in among(bundle, answer.missing):
-                    self._needs.strike(campaign, tasks, mine)
+            if (
+                bundle
+                and (answer := (yield CheckOutputs(context.new_id(), keys_in(bundle)))).missing
+            ):
+                if nameless is None:
+                    nameless = yield from self._list_nameless()
+                keys = keys_in(among(bundle, answer.missing))
+                unnamed += [key for key in keys if key.attempt in nameless]
+                self._strike(node, [key for key in keys if key.attempt not in nameless])
             yield None
+        for start in range(0, len(unnamed), PAGE_OUTPUTS):
+            keys = unnamed[start : start + PAGE_OUTPUTS]
+            for found in verdicts.of_keys(context.catalog, keys):
+                yield from self._name(node, peer, found.campaign, found.winners())
+            bad = set((yield CheckOutputs(context.new_id(), keys, deep=True)).missing)
+            self._strike(node, [key for key in keys if key.attempt in bad])
         if not only:
             self._doubts.vouch(node)
+
+    def _list_nameless(self) -> Generator[Question, Any, set[int]]:
+        attempts = [-1]
+        while True:
+            page = yield ListOutputs(self._context.new_id(), attempts[-1], PAGE_OUTPUTS, [NAMELESS])
+            attempts += page.attempts
+            if len(page.attempts) < PAGE_OUTPUTS:
+                return set(attempts[1:])
+
+    def _strike(self, node: LiveNode, keys: list[OutputKey]) -> None:
+        for found in verdicts.of_keys(self._context.catalog, keys):
+            self._needs.strike(found.campaign, found.winners(), node.facts.id)
 
     def _find_extra(
         self, node: LiveNode, peer: Peer, only: list[int] | None = None
@@ -190,7 +226,7 @@ class Reconciler:
             if len(page.attempts) < PAGE_OUTPUTS:
                 if nameless:
                     kept += yield from self._identify(node, peer, nameless)
-                if not only:
+                if not (only or self._passes[peer].is_outdated):
                     context.forgotten[node.facts.id] = kept
                     self._searched[peer] = losses
                 return losers

@@ -36,11 +36,13 @@ class LiveNode:
     output_limit_bytes: int = 0
     output_full: bool = False
     output_cramped: bool = False
+    salvaging: bool = False  # as in OutputSpace
     # No delete from an earlier connection is in doubt: it has passed a barrier since, or they have
     # been written off.
     fenced: bool = False
     predecessor: int | None = None  # the incarnation that a newer one last took over from
     twin_refused_at: float = -math.inf
+    twin_url: str = ""  # of the process that was refused then
     waits: dict[int, Wait] = field(default_factory=dict)  # by the token of a barrier that it owes
 
     @property

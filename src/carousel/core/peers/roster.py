@@ -50,15 +50,16 @@ class Roster:
         if hello.name not in self._context.catalog.node_ids:
             return False
         facts = (node := self.node(hello.name)).facts
-        if not facts.twin or facts.standing == "destroyed":
+        if facts.standing == "destroyed":
             return False
-        incarnation, url = facts.twin
-        if url != facts.url:
-            refused = hello.url == url
-        else:  # it may have been a restart, and the older hello only late
-            refused = hello.incarnation == incarnation and node.peer is not None
+        if hello.url == facts.url:  # it may have been a restart, and the older hello only late
+            refused = facts.twin == (hello.incarnation, hello.url) and node.peer is not None
+        else:  # a node that has moved brings its disk, which remembers a share
+            is_in_use = bool(facts.url and self._context.catalog.campaigns)
+            is_known = facts.twin is not None and facts.twin[1] == hello.url
+            refused = is_known or (is_in_use and _has_new_disk(hello))
         if refused:
-            node.twin_refused_at = self._context.now
+            node.twin_refused_at, node.twin_url = self._context.now, hello.url
         return refused
 
     def hello(self, peer: Peer, hello: StorageHello) -> None:
@@ -140,6 +141,7 @@ class Roster:
         self._changed |= node.output_full != space.full
         node.output_bytes, node.output_limit_bytes = space.output_bytes, space.output_limit_bytes
         node.output_full, node.output_cramped = space.full, space.cramped
+        node.salvaging = space.salvaging
 
     def disk_room(self, peer: Peer, room: DiskRoom) -> None:
         node = self._context.node_at[peer]
@@ -288,6 +290,10 @@ class Roster:
     def _ask_again(self, node: LiveNode) -> None:
         self._told.pop(node.facts.id, None)
         self._changed = True
+
+
+def _has_new_disk(hello: StorageHello) -> bool:
+    return hello.last_share_bytes is None and not (hello.staged or hello.output_bytes)
 
 
 def _as_joined(facts: Node) -> tuple[int, str, int, str, bool]:

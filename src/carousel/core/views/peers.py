@@ -50,11 +50,13 @@ def alarms(context: Context, workers: Iterable[Presence]) -> Iterator[Alarm]:
     for node in context.nodes:
         if alarm := _of_node(context, node, before):
             yield alarm
-        if (facts := node.facts).twin and node.twin_refused_at > before:
+        if node.twin_refused_at > before:
+            facts = node.facts
             message = (
                 f"storage node {facts.name} runs twice. The older process, at {facts.url}, is "
-                f"used, and the newer, at {facts.twin[1]}, is refused: stop it. To use the newer "
-                f"instead, stop the older and give `carousel node destroyed {facts.name}`"
+                f"used, and the newer, at {node.twin_url}, is refused: stop it. To use the newer "
+                "instead, stop the older, if its machine is not gone, and give "
+                f"`carousel node destroyed {facts.name}`"
             )
             yield Alarm("node_runs_twice", facts.name, message, HELPS)
         if node.disk_bytes < (share_bytes := min(node.granted_bytes, node.target_bytes)):
