@@ -429,3 +429,16 @@ def test_no_repack_correction_or_new_cartridge_changes_a_fixed_order():
     correct(site, table, moved[:10], 3 * FILE_BYTES)
     site.wait(30)
     assert orders() == before
+
+
+@pytest.mark.parametrize("planning_s", [0, 5])
+def test_a_campaign_that_fits_only_without_a_drained_node_starts_by_itself(planning_s):
+    table = inventory([0] * 17, [135] * 16 + [806])
+    site = Site(table, shares=(2, 2), planning_s=planning_s)
+    for name in "s3", "s4", "s5":
+        add_node(site, name, 2)
+    site.wait(60)
+    site.command(ChangeNode(node="s5", verb="drain"))
+    site.wait(60)
+    site.submit("reco", [[file, 16] for file in range(16)])
+    site.until(lambda: site.fates["reco", "committed"] == 16, within_s=5_000)

@@ -267,6 +267,11 @@ class Replanner:
         split = shares.targets(self._context.settings, self._catalog, with_draining=draining)
         return self._limited(split, limit_bytes)
 
+    def _spare_shares(self) -> tuple[int, ...]:
+        """Return the split if all nodes came back into service, unless that is the present one."""
+        spare = self._nominal_shares(draining=True, limit_bytes=self._context.settings.cap_bytes)
+        return () if sorted(spare) == sorted(self._buffer.shares) else spare
+
     def _limited(self, split: shares.Shares, limit_bytes: int | None = None) -> tuple[int, ...]:
         if limit_bytes is None:
             limit_bytes = self._catalog.site.buffer_limit_bytes
@@ -312,7 +317,6 @@ class Replanner:
         if detours := self._media.detours:
             cartridge, position = cartridge.copy(), position.copy()
             cartridge[list(detours)], position[list(detours)] = zip(*detours.values(), strict=True)
-        spare = self._nominal_shares(draining=True, limit_bytes=self._context.settings.cap_bytes)
         # A node keeps its old share until it has shrunk, which one that is away cannot do.
         lent = any(n.away and n.facts.share_bytes > n.target_bytes for n in self._context.nodes)
         aside, stills = copy_snapshot.aside(self._buffer), Stills()
@@ -323,7 +327,7 @@ class Replanner:
             position=position,
             shares=self._buffer.shares,
             drives=self._drives(),
-            spare_shares=() if sorted(spare) == sorted(self._buffer.shares) else spare,
+            spare_shares=self._spare_shares(),
             on_disk=self._buffer.files(),
             leaving=np.r_[self._unstaged(), aside if lent else aside[:0]],
             barred=admission.requests.barred_files(),
@@ -485,6 +489,8 @@ class Replanner:
             self.replan()
         else:
             sharing.keep(plan)
+            if self.entrance.left_out and self._spare_shares() != plan.demand.spare_shares:
+                self.replan()  # the split that is now recorded stays, whichever node comes back
             if sharing.settled:  # as things were when the plan was begun
                 self.review_split()
 
