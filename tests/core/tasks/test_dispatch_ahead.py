@@ -2,7 +2,9 @@
 
 import pytest
 
-from tests.support.scheduler import FOR_GOOD, Site, each, tidy
+from carousel.core.tasks.attempts import NOT_STARTED
+from carousel.protocol.commands import HoldCartridge, SetGroup
+from tests.support.scheduler import FOR_GOOD, Site, each, inventory, tidy
 
 
 def busy_site():
@@ -28,3 +30,25 @@ def test_a_failing_campaign_is_probed_beside_one_that_fills_the_slots():
     fill_the_slots(site)
     site.nodes.farm.scripts["sick"].fails = [0] * 20
     site.until(lambda: site.fates["sick", "committed"], within_s=2_000)
+
+
+def lengthen_a_waiting_task(site, which):
+    runs = [run for (run,) in site.engine.scheduler.queues.all[0].runs.values()]
+    waiting = [run.task for run in runs if run.started == NOT_STARTED]
+    site.nodes.farm.scripts["bulk"].seconds[waiting[which]] = 50_000
+
+
+@pytest.mark.parametrize("which", range(3))
+@pytest.mark.parametrize("files", [[0], [0, 19]], ids=["first task", "after its first has ended"])
+def test_a_group_with_no_slot_does_not_wait_behind_one_long_task(files, which):
+    site = Site(inventory([99, *(n // 20 for n in range(1, 400))]), (120,), pools={"grid": (3, 1)})
+    site.command(SetGroup(name="calibration", share=0.9))
+    fill_the_slots(site)
+    site.command(HoldCartridge(cartridge="T0"))
+    site.submit("flats", each(files), seconds=400, group="calibration")
+    if len(files) > 1:
+        site.until(lambda: any(run.script.name == "flats" for run in site.runs))
+        site.command(HoldCartridge(cartridge="T0", held=False))
+    site.until(lambda: site.reads[files[-1]])
+    lengthen_a_waiting_task(site, which)
+    site.until(lambda: site.fates["flats", "committed"] == len(files), within_s=1_500)

@@ -3,8 +3,8 @@ first the tasks that have pinned the buffer longest.
 """
 
 import math
-from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from itertools import islice
 
@@ -144,10 +144,10 @@ class Dispatcher:
             self._offer(pool, [queue for queue in queues if may_start(queue)])
 
     def _may_wait(self, pool: Pool, queues: list[TaskQueue], urgency: Urgency) -> list[TaskQueue]:
-        """Those whose attempts may wait on a busy worker. Tasks with needs and probes may not, so
-        no less urgent one may take the next free slot from them that way.
+        """Return those whose attempts may wait on a busy worker. If one needs a free slot, no less
+        urgent one may take the next from it that way.
         """
-        plain = [queue for queue in queues if not (queue.has_needs or queue.breaker.tripped)]
+        plain = [queue for queue in queues if not _needs_a_free_slot(pool, queue)]
         if len(plain) in (0, len(queues)):
             return plain
         now, blocked = self._context.now, self.outputs_blocked
@@ -259,7 +259,11 @@ class Dispatcher:
                 self._queues.requeue(queue, task, run.worker.host.name)
 
     def rebalance(self) -> None:
-        """Take back attempts that wait on busy workers while others have free slots."""
+        """Take back attempts that wait on busy workers while others have free slots, or while their
+        owner has no slot.
+        """
+        parked = _of_owners_with_no_slot(self._queues.running.values())
+        self._workforce.cancel(parked, only_waiting=True)
         self.place_outlasting()
         for queue in [queue for queue in self._queues.running.values() if queue.appeals]:
             self._place_appeals(queue)
@@ -281,8 +285,7 @@ class Dispatcher:
                 for worker in other.workers.values()
                 if worker.load > worker.slots
                 for run in worker.runs.values()
-                if run.started == NOT_STARTED and pool.name in run.queue.pools
-                if not (run.is_appeal or run.task in run.queue.least_s)
+                if _is_movable(run) and pool.name in run.queue.pools
             ]
             self._workforce.cancel(waiting[:free], only_waiting=True)
 
@@ -451,6 +454,28 @@ class Dispatcher:
         worker.take(attempt - len(chosen), queue, chosen)
         context.next_id = queue.last_served = attempt
         return attempts
+
+
+def _needs_a_free_slot(pool: Pool, queue: TaskQueue) -> bool:
+    """Say whether its tasks must not wait on a worker, where a long one may be in front of them."""
+    return queue.has_needs or queue.breaker.tripped or not pool.holdings[queue.parties[1]].attempts
+
+
+def _of_owners_with_no_slot(queues: Iterable[TaskQueue]) -> list[Run]:
+    """Return the attempts that wait on busy workers, of the owners who have no other there."""
+    runs = (run for q in queues if q.lacks_slots for runs in q.runs.values() for run in runs)
+    waiting = [run for run in runs if _is_movable(run) and _waits_for_a_slot(run)]
+    counts = Counter(run.owner for run in waiting)
+    return [run for run in waiting if counts[run.owner] == run.owner.attempts]
+
+
+def _is_movable(run: Run) -> bool:
+    return run.started == NOT_STARTED and not (run.is_appeal or run.task in run.queue.least_s)
+
+
+def _waits_for_a_slot(run: Run) -> bool:
+    earlier = (other.in_slot for other in run.worker.runs.values() if other.attempt < run.attempt)
+    return run.in_slot and sum(earlier) >= run.worker.slots
 
 
 def _takes(worker: Worker, queue: TaskQueue, now: float) -> bool:

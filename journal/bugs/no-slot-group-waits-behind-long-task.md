@@ -1,0 +1,13 @@
+# A group with no slot had its task parked behind another group's long one
+
+Found by a model tester, on real processes.
+
+**How it showed.** 128 slots went to a production in 30 s, and none to a group with half of the site and one ready task.
+
+**Cause.** The task was sent to wait on a busy worker, behind a task that had just begun. It then counted as a slot held, and was taken back only if a slot stood idle.
+
+**Fix.** The tasks of an owner who has no attempt in a pool go only to free slots, as tasks with needs do, and less urgent tasks are not sent ahead meanwhile. If all of an owner's attempts are left waiting, the next round takes them back.
+
+**Test.** `test_a_group_with_no_slot_does_not_wait_behind_one_long_task`, in `tests/core/tasks/test_dispatch_ahead.py`. One case of each half failed without the fix.
+
+**Cost, and what else was considered.** Workers fetch less ahead while such an owner waits. Attempts that already wait on workers keep their places: taking them all back would cancel an eighth of a pool for each request, and waste the inputs that they had fetched.
