@@ -109,6 +109,7 @@ class Visit(Row):
     visit: int
     cartridge: str
     reads: list[Read]  # queued or under way
+    last: bool = False  # as its latest Recall said
 
 
 class Drive(Row):

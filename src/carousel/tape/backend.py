@@ -30,14 +30,14 @@ class Backend(Protocol):
 def hello_of(
     timing: Timing,
     drives: list[Drive],
-    live: dict[int, str],
+    live: dict[int, tuple[str, bool]],
     reads: Iterable[tuple[int, str, Read]],
     send: Send,
 ) -> TapeHello:
-    """`live` maps visits to cartridges. A copy still on its way to a node is listed even if its
-    visit has ended, or the leader would order it again; a report then says that it has.
+    """`live` gives each visit's cartridge and `last`. A copy still on its way to a node is listed
+    even if its visit has ended, or the leader would order it again; a report then says that it has.
     """
-    visits = {visit: Visit(visit, cartridge, []) for visit, cartridge in live.items()}
+    visits = {visit: Visit(visit, label, [], last) for visit, (label, last) in live.items()}
     for visit, cartridge, read in reads:
         if visit not in visits:
             visits[visit] = Visit(visit, cartridge, [])

@@ -221,7 +221,7 @@ class Drives:
         for visit in self._visits.values():
             under_way = [visit.drive.reading] if visit.drive and visit.drive.reading else []
             reads = [read for _, _, read in (*under_way, *visit.queue)]
-            rows.append(Visit(visit.id, visit.cartridge, reads))
+            rows.append(Visit(visit.id, visit.cartridge, reads, visit.last))
         return rows
 
     def _describe(self, drive: _Drive, now: float) -> Drive:

@@ -76,7 +76,7 @@ class Library(Machine):
         return hello_of(
             timing_of(self.config, self.config.time_scale, self.config.size_scale),
             self._scaled(self.drives.drives(self.now())),
-            {visit.visit: visit.cartridge for visit in self.drives.visits()},
+            {visit.visit: (visit.cartridge, visit.last) for visit in self.drives.visits()},
             ((t.visit, t.cartridge, t.read) for t in self._transfers.values()),
             self._send,
         )

@@ -3,8 +3,8 @@
 import pytest
 
 from carousel.core.catalog.records import GroupSet
-from carousel.protocol.commands import HoldCartridge, Limit
-from tests.support.scheduler import READ_S, Site, each, tidy
+from carousel.protocol.commands import HoldCartridge, Limit, SetGroup
+from tests.support.scheduler import READ_S, Site, each, inventory, tidy
 
 FILES, PER_CARTRIDGE, BUFFER = 6_000, 600, 640  # so a campaign of up to ten files is a request
 VISIT_S = 100  # allows for the end of a read, the way back, an unmount, a mount and a locate
@@ -177,3 +177,33 @@ def test_a_short_production_gets_its_mounts_in_a_stream_of_requests():
             began = site.now
     site.finish("calib")
     assert site.ends["calib"] - began < 30 * READ_S + 2 * VISIT_S
+
+
+def test_a_light_user_does_not_wait_for_the_late_requests_of_a_flood_in_his_group():
+    site = Site(inventory([*(n // 600 for n in range(FILES)), *range(10, 161)]), (BUFFER,), 4)
+    for group, share in ("production", 0.75), ("students", 0.25):
+        site.command(SetGroup(name=group, share=share))
+    site.join("ann", "students")
+    site.join("bob", "students")
+    site.submit("reco", each(range(FILES)), group="production")
+    for number in range(150):
+        site.submit_as("ann", f"f{number}", [[FILES + number]])
+    site.until(lambda: len(site.ends) > 35)
+    site.submit_as("bob", "light", [[FILES + 150]])
+    site.until(lambda: "light" in site.ends, within_s=3 * VISIT_S)
+    site.finish()
+
+
+@pytest.mark.parametrize("file", [0, 151], ids=["same cartridge", "another"])
+@pytest.mark.parametrize("fail_over", [False, True])
+def test_a_request_interrupts_a_visit_that_has_all_its_reads_on_order(file, fail_over):
+    site = Site(tidy(152, 151), (5_000,), 1)
+    site.submit("reco", each(range(1, 151)))
+    site.until(lambda: len(site.reads) > 3)
+    assert not site.engine.scheduler.visits.feeding
+    site.submit("one", [[file]])
+    if fail_over:
+        site.fail_over()
+    site.until(lambda: "one" in site.ends, within_s=2 * VISIT_S)
+    site.finish()
+    assert set(site.reads.values()) == {1} and len(site.reads) == 151

@@ -74,13 +74,17 @@ class Fairness:
 
     def places(self, late: Mapping[Lane, float]) -> dict[Lane, tuple[float, ...]]:
         """Return keys by which waiting lanes take turns: what each holds beyond its share at this
-        moment, less the turns by which it is `late`. A party is as late as its latest lane.
+        moment, less the turns by which it is `late`. A party is as late as its latest lane, but a
+        flood that has had more than its share is late only by its own doing.
         """
         latest: dict[Party, float] = {}
         for lane, turns in late.items():
             for level in LEVELS:
                 latest[lane[:level]] = max(latest.get(lane[:level], 0), turns)
-        keys = {party: self._rates.get(party, 0) - turns for party, turns in latest.items()}
+        keys = {
+            party: self._rates.get(party, 0) - turns * (not self._floods(party))
+            for party, turns in latest.items()
+        }
         return {lane: tuple([keys[lane[:level]] for level in LEVELS]) for lane in late}
 
     def lead(self, lane: Lane, other: Lane) -> float:
@@ -105,6 +109,9 @@ class Fairness:
             siblings.setdefault(_parent(party), []).append(party)
         for parties in siblings.values():
             self._fractions |= fractions(parties, shares)
+
+    def _floods(self, party: Party) -> bool:
+        return self._asked.get(party, 0) >= self._most_asked and self._excess.get(party, 0) > 0
 
     def _ahead(self, party: Party) -> float:
         turns = self._rates.get(party, 0) + min(self._asked.get(party, 0), self._most_asked)

@@ -18,7 +18,7 @@ from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints
 from carousel.core.recall.admission import Admission
 from carousel.core.recall.libraries import Library
-from carousel.core.recall.orders import MAX_READS_AHEAD, short_order_bytes
+from carousel.core.recall.orders import MAX_READS_AHEAD, has_long_order, short_order_bytes
 from carousel.core.recall.requests import toll_s
 from carousel.core.recall.stops import Due, Line
 from carousel.core.recall.turns import CLEAR_LEAD, Turns
@@ -210,7 +210,10 @@ class Errands:
             return False
         if errand := self.by_visit.get(visit.id):
             return errand.line == line or not self._may_oust(line, visit)
-        return visit.id not in self._visits.feeding
+        if visit.id in self._visits.feeding:
+            return False
+        timing = visit.library.timing
+        return not (timing and has_long_order(visit)) or _waits_anyway(timing)
 
     def _is_long(self, visit: Visit) -> bool:
         """Return whether an errand has had a fair turn, and has as much again left."""
@@ -296,6 +299,8 @@ class Errands:
         for copy in visit.pending.values():  # or its own reads would wait behind these
             self._visits.take_back(copy)
         visit.serve(errand.line.lane, on_errand=True)
+        if visit.id in self._visits.open and visit.id not in self._visits.feeding:
+            self._visits.order(visit, [])  # so that it keeps its drive
         self.by_visit[visit.id], self._moved = errand, True
         self._feed(errand)
 

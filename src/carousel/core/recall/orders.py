@@ -35,6 +35,16 @@ def short_order_bytes(timing: Timing) -> float:
     return 1.5 * FEW_MOUNTS * mount_cost_s(timing) * timing.drive_bytes_per_s
 
 
+def has_long_order(visit: Visit) -> bool:
+    """Say whether a visit of the sweep has more on order than a request should wait for."""
+    timing = visit.library.timing
+    if visit.withdrawn or visit.on_errand or visit.is_retry:
+        return False
+    if not (timing and visit.library.trusted):
+        return False
+    return visit.pending_bytes > short_order_bytes(timing) and len(visit.pending) > FEW_READS
+
+
 class Lack(Enum):
     NOTHING = auto()
     FILES = auto()  # none that may be read

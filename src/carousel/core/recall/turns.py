@@ -8,6 +8,7 @@ from carousel.core.plan.fairness import Fairness, Lane, Standing
 from carousel.core.recall.budgets import Budgets
 from carousel.core.recall.failing import mount_cost_s
 from carousel.core.recall.libraries import Library
+from carousel.core.recall.orders import has_long_order
 from carousel.core.recall.outlook import Outlook
 from carousel.core.recall.requests import Requests, toll_s
 from carousel.core.recall.stops import Line
@@ -52,6 +53,9 @@ class Turns:
                 wanted[line.lane] = self._requests.stops.counts.get(line, 0)
         for lane, drives in held.items():
             wanted[lane] = wanted.get(lane, 0) + drives * lane.of_requests
+        for visit in self._visits.open_in[self._library].values():
+            if visit.lane and has_long_order(visit):
+                wanted.setdefault(visit.lane, 0)
         mount_s, shares = mount_cost_s(timing), self._context.catalog.site.groups.shares
         rounds = ROUNDS * len(self._library.drives)
         self._fairness.set_pace(MEMORY_MOUNTS * mount_s, HORIZON_MOUNTS * mount_s, rounds)

@@ -101,7 +101,7 @@ class Visits:
             visit = known.get(row.visit) or Visit(row.visit, cartridge, library, now)
             self._revive(visit)
             visit.mounted = row.visit in mounted
-            if cartridge >= 0:
+            if cartridge >= 0 and not row.last:
                 self.feeding[visit.id] = self.feeding_in[library][visit.id] = visit
             for read in row.reads:
                 self._adopt(visit, read)

@@ -88,7 +88,7 @@ class Gateway:
         hello = hello_of(
             self._timing,
             self._turns.describe(),
-            {visit.id: visit.cartridge for visit in self._turns.visits.values()},
+            {visit.id: (visit.cartridge, visit.last) for visit in self._turns.visits.values()},
             ((job.visit.id, job.visit.cartridge, job.read) for job in self._jobs.values()),
             self._send,
         )
