@@ -43,7 +43,7 @@ class Parts:
         )
         parts = buffer, queues, visits, admission
         recall = buffer, queues, admission, self.replanner, self.errands
-        holdups = Holdups(context.catalog, recall, self.workforce, self.dispatcher)
+        self.holdups = holdups = Holdups(context.catalog, recall, self.workforce, self.dispatcher)
         self.preemption = Preemption(context, parts, self.entrance, holdups)
         self.yielding = Yielding(context, parts, holdups, self.preemption)
         self.giving_way = GivingWay(context, queues, self.workforce, self.dispatcher)

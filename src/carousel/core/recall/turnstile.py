@@ -31,6 +31,9 @@ class Turnstile:
     def holds(self, queue: TaskQueue) -> bool:
         return queue.id in self._outside
 
+    def under_way(self, group: str) -> list[TaskQueue]:
+        return [self._queues.all[it] for it, member in self._inside.items() if member[0] == group]
+
     def is_full_for(self, queue: TaskQueue) -> bool:
         """Say whether a campaign that has ended would have to wait its turn to begin again."""
         member = self._member(queue)
