@@ -5,10 +5,11 @@ import shutil
 import pytest
 
 from carousel.config import Site
-from carousel.errors import Forbidden, NotFound
+from carousel.errors import Forbidden, NotFound, Unavailable
 from carousel.net import renewal
 from carousel.protocol.storage import Address, Complaints, Directory
 from carousel.site import credentials
+from carousel.storage.channel import Channel
 from carousel.storage.client import StorageClient
 from tests.support.sites import until
 from tests.support.storage import input_of, rig_of
@@ -28,3 +29,17 @@ async def test_a_pilot_that_outlives_its_token_complains(site, tmp_path_factory,
         with pytest.raises(Forbidden):
             await pilot.fetch_into(wanted, bytearray().extend)
         await until(lambda: pilot.lookout.complaints == Complaints(["s1"], distrust=True))
+
+
+async def test_a_complaint_says_whether_the_node_can_be_connected_to(site, monkeypatch):
+    async def fails(_):
+        raise Unavailable("its disk is slow")
+
+    async with rig_of(site) as rig, StorageClient(site, "worker") as pilot:
+        pilot.lookout.watchers.append(lambda: None)
+        pilot.lookout.hear(Directory([Address("s1", pilot.url_of("s1"), 0, True, doubted=True)]))
+        await rig.stop("s1")
+        await until(lambda: pilot.lookout.complaints == Complaints(["s1"], unreached=["s1"]))
+        monkeypatch.setattr(Channel, "probe", fails)
+        await rig.start("s1")
+        await until(lambda: pilot.lookout.complaints == Complaints(["s1"]))

@@ -225,3 +225,14 @@ async def test_only_a_patrol_races_a_node_on_the_word_of_others(patrols):
     rig.lookout.patrols, rig.loses["s2"] = patrols, True
     await rig.run(10)
     assert rig.silent() == ["s2"] * patrols
+
+
+async def test_a_slow_rack_is_still_used_if_only_one_other_is_left():
+    rig = Rig()
+    racks = zip(NAMES, "aabbb", strict=True)
+    nodes = [Address(name, name, 1, True, True, False, True, False, rack) for name, rack in racks]
+    rig.lookout.hear(Directory(nodes))
+    rig.took |= {"s1": 30, "s2": 30}
+    await rig.run(20)
+    assert rig.lookout.complaints == Complaints(["s1", "s2"]) and not rig.silent()
+    rig.lookout.close()

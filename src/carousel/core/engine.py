@@ -419,6 +419,4 @@ class Engine(Generic[S]):
             self._review_peers([Kind.STORAGE])
 
     def _complaints(self, peer: Peer, complaints: storage.Complaints) -> None:
-        self.context.presences.complain(
-            peer, complaints.nodes, self.context.now, complaints.own_disk, complaints.distrust
-        )
+        self.context.presences.complain(peer, complaints, self.context.now)

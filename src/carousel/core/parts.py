@@ -35,7 +35,7 @@ class Parts:
         self.replanner = Replanner(context, (buffer, queues, visits, media, admission))
         self.entrance = self.replanner.entrance
         self.errands = Errands(context, (buffer, queues, visits, admission))
-        self.blame = Blame(context, queues)
+        self.blame = Blame(context, queues, self.mover)
         self.workforce = self.blame.workforce
         self.group_room = GroupRoom(context)
         self.dispatcher = Dispatcher(

@@ -61,6 +61,7 @@ class Complaints(Message):
     nodes: list[str]
     own_disk: bool = False  # hangs
     distrust: bool = False  # with most of those nodes, a token or a certificate is refused
+    unreached: list[str] = []  # or else those that are not merely slow: it cannot connect
 
 
 class OutOfReach(Message):

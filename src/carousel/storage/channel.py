@@ -80,7 +80,7 @@ class Channel:
 
     def __init__(self, session: aiohttp.ClientSession, name: str, url: str) -> None:
         self.url = url
-        self.closed = False
+        self.opened = self.closed = False
         self.failed_at = -math.inf
         self._name = name
         self._loop = asyncio.get_running_loop()
@@ -168,6 +168,7 @@ class Channel:
                 max_msg_size=wire.MAX_FRAME_BYTES,
                 timeout=aiohttp.ClientWSTimeout(ws_close=TICK_S),
             )
+            self.opened = True
             self._release()
             pump = self._loop.create_task(self._outbox.pump(socket))
             try:

@@ -113,6 +113,7 @@ class StorageClient:
         self._caller = Caller(Access.of(site, role), renewal.token(site, role))
         self._urls = {node.name: site.url(node) for node in site.cluster.storage}
         self._channels: dict[str, Channel] = {}
+        self._redialled: set[str] = set()  # the nodes whose first channel has closed
         self._pull_channels: dict[str, PullChannel] = {}
         self._nodes: dict[str, Address] = {}
         self._writable: list[str] = []
@@ -124,7 +125,9 @@ class StorageClient:
         self._storing: dict[int, tuple[float, list[str], Sequence[Callable[[], object]]]] = {}
         self._patience = Patience()
         races = Races(self._is_busy, self._lap)
-        self.lookout = Lookout(lambda node: self._channel(node).probe(), races.loses)
+        self.lookout = Lookout(
+            lambda node: self._channel(node).probe(), races.loses, self._is_unreached
+        )
         self._quiet_until = self._tight_until = 0.0
         # Each is called with an output and its size, again and again while it waits for room.
         self.on_cramped: list[Callable[[OutputKey, int | None], None]] = []  # as in `Cramped`
@@ -432,8 +435,16 @@ class StorageClient:
         if channel is None or channel.closed:
             if channel:
                 self.lookout.worry(node)
+                self._redialled.add(node)
             channel = self._channels[node] = Channel(self._session, node, self._url(node))
         return channel
+
+    def _is_unreached(self, node: str) -> bool:
+        """Say whether a connection to the node has failed, and none has been made since."""
+        channel = self._channels.get(node)
+        return bool(
+            channel and (channel.closed or (node in self._redialled and not channel.opened))
+        )
 
     def _ask(self, node: str, request: wire.Request) -> asyncio.Future[wire.Reply]:
         reply = self._channel(node).ask(request)

@@ -72,12 +72,18 @@ class _Node:
 class Lookout:
     """It works only while it has `watchers`. They are called when `complaints` changes."""
 
-    def __init__(self, probe: Callable[[str], Awaitable[None]], race: Race) -> None:
+    def __init__(
+        self,
+        probe: Callable[[str], Awaitable[None]],
+        race: Race,
+        is_unreached: Callable[[str], bool] = lambda _: False,
+    ) -> None:
         self.watchers: list[Callable[[], None]] = []
         self.complaints = Complaints([])
         self.patrols = False  # it probes the nodes in turn, so that a fault of an idle one is seen
         self.probe_own_disk: Callable[[], Awaitable[None]] | None = None
         self._probe, self._race, self._own_disk = probe, race, _Node()
+        self._is_unreached = is_unreached
         self._own_waits, self._stutters = deque[bool](maxlen=STUTTER_TICKS), False
         self._directory = Directory([])
         self._nodes: dict[str, _Node] = {}
@@ -101,10 +107,11 @@ class Lookout:
     def view(self) -> Directory:
         """The leader's directory, in which the nodes that are faulted here count as silent too.
 
-        Not if they are most of the nodes, or would leave too few: slow work is better than none.
+        Not if they are most of the nodes, or would leave too few failure domains: slow work is
+        better than none.
         """
         nodes, faulted = self._directory.nodes, self.complaints.nodes
-        left = [node for node in nodes if node.accepting and node.name not in faulted]
+        left = {it.domain or it.name for it in nodes if it.accepting and it.name not in faulted}
         if not faulted or is_most(len(faulted), len(nodes)) or len(left) < OUTPUT_COPIES:
             return self._directory
         unusable = {"writable": False, "accepting": False, "silent": True}
@@ -143,7 +150,9 @@ class Lookout:
             self._review(OWN_DISK, self._own_disk, doubted=True)
         faulted = self._faulted()
         distrust = 2 * sum(self._nodes[name].distrust for name in faulted) > len(faulted)
-        complaints = Complaints(faulted, self._own_disk.faulted or self._stutters, distrust)
+        own_disk = self._own_disk.faulted or self._stutters
+        unreached = [] if distrust else list(filter(self._is_unreached, faulted))
+        complaints = Complaints(faulted, own_disk, distrust, unreached)
         if complaints != self.complaints:
             self.complaints = complaints
             for tell in list(self.watchers):

@@ -18,7 +18,7 @@ from carousel.storage.outputs import Outputs
 from carousel.storage.wire import SMALL_BYTES
 from tests.support.sites import until
 from tests.support.storage import rig_of, spoil_output
-from tests.support.stored_outputs import DURATIONS, GRACE_S, cluster
+from tests.support.stored_outputs import DURATIONS, GRACE_S, TASKS, WORKER, cluster
 
 __all__ = ["cluster"]
 
@@ -92,6 +92,34 @@ async def test_an_order_that_is_never_answered_stops_no_repair(cluster, sick):
         silent = peer if sick == "target" else cluster.live("s2").peer
         cluster.engine.receive(cluster.now, silent, [m.Silence()])
     await cluster.drained("s1")
+
+
+async def test_a_disk_that_hangs_in_a_drain_stops_neither_that_nor_a_repair(cluster, monkeypatch):
+    has_hung, is_mended, insert = threading.Event(), threading.Event(), OutputIndex._insert
+
+    def hang_on_s3(index, outputs):
+        if outputs and index._layout.folder.parent.name == "s3":
+            has_hung.set()
+            is_mended.wait()
+        return insert(index, outputs)
+
+    await cluster.commit(range(TASKS))
+    await cluster.write_off("s4")
+    monkeypatch.setattr(OutputIndex, "_insert", hang_on_s3)
+    try:
+        cluster.command(ChangeNode(node="s1", verb="drain"))
+        await until(has_hung.is_set)
+        cluster.engine.receive(cluster.now, WORKER, [m.Complaints(["s3"])])
+        await cluster.start("s4")
+        await cluster.drained("s1")
+        await cluster.take_away("s2")
+        cluster.wipe("s2")
+        await cluster.start("s2")
+        await until(lambda: cluster.on_disk("s2") == cluster.on_disk("s4") == list(range(TASKS)))
+        await until(lambda: not cluster.outputs.degraded(0))
+        assert cluster.live("s3").away and cluster.live("s3").peer is not None
+    finally:
+        is_mended.set()
 
 
 async def test_a_source_that_stalls_ends_the_order(site, monkeypatch):

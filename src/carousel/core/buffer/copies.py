@@ -152,9 +152,12 @@ class Buffer(Room):
         self.used_bytes += size
         return copy
 
-    def reserve_second(self, old: Copy, failures: Counter[Store]) -> Copy | None:
+    def reserve_second(
+        self, old: Copy, failures: Counter[Store], shunned: Container[str] = ()
+    ) -> Copy | None:
         """Room for another copy: of the nodes that stay, on the emptiest that has failed least."""
         stores = [store for store in self._open if store.node.up and not store.node.departing]
+        stores = [store for store in stores if store.name not in shunned]
         stores = [store for store in stores if store.used_bytes + old.size <= store.room_bytes]
         if not stores or self.used_bytes + old.size > self._most_bytes:
             return None
@@ -172,7 +175,14 @@ class Buffer(Room):
             self._move(copy, DELETING)
 
     def adopt(
-        self, store: Store, number: int, file: int, size: int, *, whole: bool = False
+        self,
+        store: Store,
+        number: int,
+        file: int,
+        size: int,
+        *,
+        whole: bool = False,
+        moved: bool = False,
     ) -> Copy:
         """Count a copy that another leader ordered, and delete it unless it is of use."""
         store.copies[number] = copy = Copy(number, file, size, store, self._context.now)
@@ -181,7 +191,7 @@ class Buffer(Room):
         copy.whole, valid = whole, self._is_valid(copy)
         valid &= not store.node.given_up
         if valid and whole and store.node.up and (rival := self.by_file.get(file)):
-            moves = rival.store.node.departing and not store.node.departing
+            moves = (moved or rival.store.node.departing) and not store.node.departing
             if moves or not self._serves(file):
                 self._displace(rival)
         if valid and not self.counted_at[file]:
@@ -205,11 +215,12 @@ class Buffer(Room):
         arrived, rows = self._staged_as_ordered(store, rows)
         for row in rows:
             copy = copies.get(row.copy) or self.by_file.find(store, row.copy, row.file)
+            moved = copy is not None and copy.state is MOVING
             if copy is not None and copy.state in _UNAWAITED and not copy.whole:  # it is now
                 self.removed(store, [copy.id])
                 copy = None
             if copy is None:
-                copy = self.adopt(store, row.copy, row.file, row.size, whole=True)
+                copy = self.adopt(store, row.copy, row.file, row.size, whole=True, moved=moved)
             elif copy.state is ORDERED:
                 copy.whole = True
             if copy.state is ORDERED:

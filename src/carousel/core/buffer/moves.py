@@ -1,11 +1,12 @@
-"""Hot files go from a node that is draining or stopping to another, before their readers miss them.
+"""Moves staged files to another node: hot ones from a node that is draining or stopping, and any
+whose task keeps coming to workers that cannot reach its node.
 
 The old copy stays until the new one is whole, and is then a spare. No proof against gridlock counts
 the second copy, and none need: either it fails, or the first goes, whatever the tasks do.
 """
 
-from collections import Counter
-from collections.abc import Iterator
+from collections import Counter, OrderedDict
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -13,9 +14,10 @@ import numpy as np
 from carousel.core.buffer.copies import SHARED_CLAIMS, Buffer
 from carousel.core.buffer.store import DELETING, GONE, MOVING, STAGED, Copy, Store
 from carousel.core.context import Context
+from carousel.core.peers.presence import Presence
 from carousel.protocol.room import TakeCopy
 
-MAX_MOVES = 64  # from one node at once
+MAX_MOVES = 64  # at once: from one node that departs, or for workers
 STUCK_TRIES = 3  # in a row, in which every move failed
 SLOW_BYTES_PER_S = 10**7  # slower moves are begun anew, each time with twice the patience
 
@@ -40,6 +42,20 @@ class Mover:
     def __init__(self, context: Context, buffer: Buffer) -> None:
         self._context, self._buffer, self._files = context, buffer, context.catalog.files
         self._departures: dict[Store, _Departure] = {}
+        # By the nodes that workers complain of: the files that wait to leave them, and for whom.
+        self._wanted: dict[frozenset[str], OrderedDict[int, Presence]] = {}
+        self._coming: dict[int, tuple[Copy, float]] = {}  # by file: its new copy, and when due
+        self._failures = Counter[Store]()  # of those moves, in a row, by their target
+
+    def out_of_reach(self, files: Iterable[int], worker: Presence) -> list[int]:
+        """Return those that are staged on nodes which are up, and which the worker complains of."""
+        stores, holder = self._buffer.stores, self._buffer.index.holder_at
+        held = ((file, stores[holder[file] - 1]) for file in files if holder[file])
+        return [file for file, store in held if store.node.up and store.name in worker.complaints]
+
+    def bring_within_reach(self, files: list[int], worker: Presence) -> None:
+        wanted = self._wanted.setdefault(worker.complaints, OrderedDict())
+        wanted.update(dict.fromkeys(files, worker))
 
     def advance(self) -> None:
         for store in self._buffer.stores:
@@ -57,6 +73,38 @@ class Mover:
                     self._context.wake(departure.late_at)
             elif self._departures:
                 self._departures.pop(store, None)
+        if self._coming:
+            self._review_coming()
+        for shunned in list(self._wanted):
+            self._move_wanted(shunned)
+
+    def _review_coming(self) -> None:
+        for file, (new, late_at) in list(self._coming.items()):
+            if new.state is MOVING and self._context.now < late_at:
+                self._context.wake(late_at)
+                continue
+            self._buffer.give_up_second(new)
+            has_come = self._buffer.by_file.find(new.store, new.id, file) and new.state is GONE
+            self._failures[new.store] = 0 if has_come else self._failures[new.store] + 1
+            del self._coming[file]
+
+    def _move_wanted(self, shunned: frozenset[str]) -> None:
+        """In order, so that the room which comes free completes one task after another."""
+        context, wanted = self._context, self._wanted[shunned]
+        rooms = [store.room_bytes for store in self._buffer.stores if store.name not in shunned]
+        while wanted:
+            file, worker = next(iter(wanted.items()))
+            fits = self._files.size[file] <= max(rooms, default=0)
+            if fits and file not in self._coming and self.out_of_reach([file], worker):
+                if len(self._coming) >= MAX_MOVES:
+                    return
+                if not (new := self._move(self._buffer.by_file[file], self._failures, shunned)):
+                    return
+                slow_s = context.durations.move_s + MAX_MOVES * new.size / SLOW_BYTES_PER_S
+                self._coming[file] = new, context.now + slow_s
+                context.wake(context.now + slow_s)
+            del wanted[file]
+        del self._wanted[shunned]
 
     def stuck(self) -> Iterator[tuple[str, list[str]]]:
         """Yield each node whose moves keep failing, with the nodes at which they have failed."""
@@ -95,8 +143,10 @@ class Mover:
         hottest = hot[np.argsort(-claims[hot].astype(np.int64), kind="stable")[:MAX_MOVES]]
         return list(map(self._buffer.watch, hottest.tolist()))
 
-    def _move(self, old: Copy, failures: Counter[Store]) -> Copy | None:
-        new = self._buffer.reserve_second(old, failures)
+    def _move(
+        self, old: Copy, failures: Counter[Store], shunned: Container[str] = ()
+    ) -> Copy | None:
+        new = self._buffer.reserve_second(old, failures, shunned)
         if new and (peer := new.store.node.peer) is not None:
             adler32 = self._files.adler32.item(old.file)
             order = TakeCopy(new.id, old.file, old.size, adler32, old.store.name, old.id)

@@ -9,13 +9,14 @@ the observer instead.
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from enum import Enum, IntEnum, auto
+from functools import cache
 
 from carousel.core.durations import Durations
 from carousel.core.interface import Peer
-from carousel.protocol.storage import OUTPUT_COPIES, is_most
+from carousel.protocol.storage import OUTPUT_COPIES, Complaints, is_most
 from carousel.protocol.tape import MAIN
 
 
@@ -52,10 +53,12 @@ class Presence:
     silent: bool = False  # it keeps its connection, and does not answer the leader
     unheard_since: float = math.inf  # with no connection, or silent
     complaints: frozenset[str] = frozenset()  # its own, of storage nodes
+    unreached: frozenset[str] = frozenset()  # those of them to which it cannot connect
     disk_hangs: bool = False  # by its own word
     distrust: bool = False  # it says that a refused token or certificate causes its complaints
     complaining_since: float = math.inf
     cut_off: bool = False  # it complains of most of them, or of its own disk
+    cannot_store: bool = False  # a worker that reaches too few of the failure domains that are up
     standby: bool = False  # a tape service that is not on duty
     restarting: bool = False  # a storage node that has stopped in good order
     restarted_at: float = -math.inf
@@ -94,6 +97,7 @@ class Presences:
         self._hurried = True
         self.due_at = dict.fromkeys(Kind, math.inf)
         self._excused: Collection[str] = ()
+        self._domains: Mapping[str, str] = {}
         self._complainers: dict[Presence, None] = {}
         # The workers that something is, or lately was, against. A review leaves the rest alone.
         self._in_question: dict[Presence, None] = {}
@@ -107,6 +111,11 @@ class Presences:
     def excuse(self, names: Collection[str]) -> None:
         """These storage nodes may rightly be switched off."""
         self._excused = names
+        self.reconsider(Kind.STORAGE)
+
+    def set_domains(self, domains: Mapping[str, str]) -> None:
+        """Note the failure domain of each storage node that outputs belong on."""
+        self._domains = domains
         self.reconsider(Kind.STORAGE)
 
     def price_a_mount(self, seconds: float, library: str = MAIN) -> None:
@@ -166,7 +175,7 @@ class Presences:
 
     def gone(self, peer: Peer, now: float) -> None:
         if presence := self.at.get(peer):
-            self.complain(peer, (), now)
+            self.complain(peer, Complaints([]), now)
             self.miss(peer, ())
             presence.peer, presence.unheard_since = None, min(presence.unheard_since, now)
             del self.at[peer]
@@ -180,16 +189,14 @@ class Presences:
             )
             self._question(presence)
 
-    def complain(
-        self,
-        peer: Peer,
-        nodes: Collection[str],
-        now: float,
-        own_disk: bool = False,
-        distrust: bool = False,
-    ) -> None:
-        caller = self.at[peer]
-        caller.distrust = distrust
+    def complain(self, peer: Peer, complaints: Complaints, now: float) -> None:
+        caller, nodes, own_disk = self.at[peer], complaints.nodes, complaints.own_disk
+        caller.distrust = complaints.distrust
+        if caller.unreached != (
+            unreached := frozenset(nodes if caller.distrust else complaints.unreached)
+        ):
+            caller.unreached = unreached
+            self._question(caller)
         if (caller.complaints, caller.disk_hangs) != (frozenset(nodes), own_disk):
             most = own_disk or is_most(len(nodes), len(self.of[Kind.STORAGE]))
             if caller.cut_off and not most:
@@ -234,7 +241,7 @@ class Presences:
     ) -> list[tuple[Presence, State]]:
         """Return the peers whose state has changed, each with its earlier one."""
         changes: list[tuple[Presence, State]] = []
-        for kind in [kind for kind in kinds if self.due_at[kind] <= now]:
+        for kind in (kind for kind in kinds if self.due_at[kind] <= now):
             members, well = self._members(kind)
             self.due_at[kind] = math.inf
             unheard, faulted, leader_in_doubt = self._diagnose(kind, members, well, now)
@@ -249,6 +256,8 @@ class Presences:
                     _recover(presence, now)
                 if presence.state is not before:
                     changes.append((presence, before))
+                    if kind is Kind.STORAGE and self._complainers:
+                        self.due_at[Kind.WORKER] = -math.inf
                 if kind is not Kind.WORKER or presence in self._complainers:
                     continue
                 if presence.state is EXPIRED:
@@ -274,6 +283,8 @@ class Presences:
         leader_in_doubt = is_most(len(unheard), total := well + len(serving))
         leader_in_doubt &= kind is not Kind.TAPE or len(unheard) == total  # each site fails alone
         sick |= {each for each in unheard if not leader_in_doubt or each.state is not UP}
+        if kind is Kind.WORKER:
+            sick |= self._unable_to_store(members)
         if kind is Kind.STORAGE:
             faulted, least = self._weigh_complaints(members), OUTPUT_COPIES
         else:
@@ -286,6 +297,19 @@ class Presences:
             if not is_most(lost, total) and total - lost >= least:
                 return sick, found, leader_in_doubt
         return sick, set(), leader_in_doubt
+
+    def _unable_to_store(self, workers: list[Presence]) -> set[Presence]:
+        """Such workers can finish no task, so it loses nothing to believe any number of them."""
+        nodes = self.of[Kind.STORAGE]
+        up = {name: domain for name, domain in self._domains.items() if nodes[name].state is UP}
+
+        @cache
+        def suffice_without(names: frozenset[str]) -> bool:
+            return len({up[name] for name in up.keys() - names}) >= OUTPUT_COPIES
+
+        for each in workers:
+            each.cannot_store = suffice_without(frozenset()) and not suffice_without(each.unreached)
+        return {each for each in workers if each.cannot_store}
 
     def _on_probation(
         self, kind: Kind, members: list[Presence], faulted: set[Presence], now: float

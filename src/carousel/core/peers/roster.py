@@ -222,6 +222,8 @@ class Roster:
         )
         for node, rack, domain in drawn:
             node.rack, node.domain = rack, domain
+        staying = (node for node in self._context.nodes if domains.is_staying(node.facts))
+        self._context.presences.set_domains({node.facts.name: node.domain for node in staying})
 
     def _review_idleness(self) -> None:
         context = self._context

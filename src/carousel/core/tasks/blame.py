@@ -19,6 +19,7 @@ from dataclasses import dataclass
 from functools import cache
 
 from carousel.backoff import Backoff
+from carousel.core.buffer.moves import Mover
 from carousel.core.catalog import records as r
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
@@ -65,8 +66,8 @@ class Doubt:
 
 
 class Blame:
-    def __init__(self, context: Context, queues: TaskQueues) -> None:
-        self._context, self._queues = context, queues
+    def __init__(self, context: Context, queues: TaskQueues, mover: Mover) -> None:
+        self._context, self._queues, self._mover = context, queues, mover
         self.workforce = Workforce(context, queues, self._ended, self._died)
         self.doubts: dict[int, dict[int, list[Doubt]]] = {}  # by campaign, then by task
         self._failures: list[r.Failure] = []
@@ -242,14 +243,23 @@ class Blame:
             return
         if ended.outcome == "worker":
             self._strike_host(run, first=True)
-        self.retries.after_setback(
-            run, ended.cause or ended.outcome, for_input=ended.outcome == "input"
-        )
+        self._set_back(run, ended.cause or ended.outcome, for_input=ended.outcome == "input")
+
+    def _set_back(self, run: Run, cause: str, *, for_input: bool = False) -> None:
+        """Once that has happened so often that the task must pause, its inputs leave the nodes
+        that the worker complains of. No other worker may suit it.
+        """
+        queue, worker = run.queue, run.worker.presence
+        files = queue.campaign.inputs(run.task) if worker.complaints else ()
+        missed = self._mover.out_of_reach(files, worker)
+        self.retries.after_setback(run, cause, for_input=for_input or bool(missed))
+        if missed and run.task in queue.resting and not (worker.cut_off or worker.cannot_store):
+            self._mover.bring_within_reach(missed, worker)
 
     def _returned(self, run: Run, ended: Ended) -> None:
         queue, worker, seconds = run.queue, run.worker, ended.seconds
         if not worker.leaving:
-            self.retries.after_setback(run, ended.cause or "it was handed back")
+            self._set_back(run, ended.cause or "it was handed back")
             return
         if not seconds or (queue.times.samples and seconds < (queue.times.typical_s or 0)):
             self.workforce.run_again(run)  # most tasks would have been cut short too

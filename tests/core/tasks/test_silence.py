@@ -1,0 +1,103 @@
+"""A worker that cannot reach storage nodes keeps no task from the workers that can."""
+
+import pytest
+
+from carousel.protocol.storage import Complaints
+from carousel.protocol.worker import Ended
+from tests.support.node_faults import bring_back, complain
+from tests.support.scheduler import Site, each, groups, tidy
+
+NODES = ["s1", "s2", "s3"]
+FOR_EVER = 10**6
+
+
+def cut_off(site, workers, nodes):
+    for worker in workers:
+        worker.send(Complaints(nodes, unreached=nodes))
+    site.wait(0.1)
+
+
+def stuck_attempt(tasks=1, **spec):
+    """The first attempt never ends, like one that waits to store its output."""
+    site = Site(tidy(5), pools={"grid": (3, 1)})
+    site.submit("reco", each(range(tasks)), straggle={0: FOR_EVER}, **spec)
+    site.until(lambda: site.runs)
+    return site, site.runs[0].worker
+
+
+@pytest.mark.parametrize("estimate_s", [None, 20, 10**5])
+@pytest.mark.parametrize("max_running", [0, 1])
+def test_a_worker_that_is_cut_off_keeps_neither_a_task_nor_its_limit(max_running, estimate_s):
+    site, worker = stuck_attempt(3, max_running=max_running, estimate_s=estimate_s)
+    cut_off(site, [worker], NODES)
+    site.wait(10**5 if estimate_s == 10**5 else 200)
+    assert site.status("reco").committed == 3
+    in_turn = all(a.end_s <= b.start_s for a, b in zip(site.runs, site.runs[1:], strict=False))
+    assert in_turn or not max_running
+
+
+@pytest.mark.parametrize("max_running", [0, 1])
+def test_an_attempt_outlasts_a_cut_that_is_shorter_than_its_run_so_far(max_running):
+    site, worker = stuck_attempt(max_running=max_running)
+    site.wait(1_000)
+    cut_off(site, [worker], NODES)
+    site.wait(900)
+    assert len(site.runs) == len(worker.running) == 1
+
+
+@pytest.mark.parametrize("max_running", [0, 1])
+def test_nothing_runs_again_if_all_workers_were_cut_off(max_running):
+    site, worker = stuck_attempt(max_running=max_running)
+    cut_off(site, site.nodes.workers, NODES)
+    site.wait(1_000)
+    cut_off(site, site.nodes.workers, [])
+    site.wait(100)
+    assert len(site.runs) == len(worker.running) == 1
+
+
+def test_a_task_whose_duplicate_is_cut_off_too_comes_to_the_last_worker():
+    site, first = stuck_attempt(seconds=500)
+    cut_off(site, [first], NODES)
+    site.until(lambda: len(site.runs) == 2, 200)
+    cut_off(site, [site.runs[1].worker], NODES)
+    site.until(lambda: len({run.worker for run in site.runs}) == 3, 200)
+
+
+@pytest.mark.parametrize(("count", "is_slow"), [(1, False), (1, True), (2, False)])
+def test_a_worker_gets_no_task_if_it_misses_one_of_two_racks(count, is_slow):
+    site = Site(tidy(20), shares=[10] * 4, pools={"grid": (4, 1)})
+    for node, rack in zip(site.nodes.storage.values(), "aabb", strict=True):
+        node.kill(site.now)
+        node.rack = rack
+        bring_back(site, node)
+    unlucky = site.nodes.workers[:count]
+    complain(site, unlucky, "s1", "s2") if is_slow else cut_off(site, unlucky, ["s1", "s2"])
+    site.submit("reco", each(range(10)), seconds=200)
+    site.finish()
+    assert any(run.worker in unlucky for run in site.runs) == is_slow
+    cut_off(site, unlucky, ["s1"])
+    site.submit("more", each(range(10)), seconds=200)
+    site.until(lambda: all(worker.running for worker in unlucky))
+
+
+def hand_back_from(site, worker, node):
+    def start(a, now, really=worker._start):
+        if all(wanted.node != node for wanted in a.inputs):
+            return really(a, now)
+        names = a.attempt, a.campaign, a.task, a.revision
+        return worker._news().ended.append(Ended(*names, 0, "returned", "out of reach"))
+
+    worker._start = start
+    cut_off(site, [worker], [node])
+
+
+@pytest.mark.parametrize(
+    "tasks", [each(range(120)), groups(range(120), 4), [[0, file] for file in range(1, 120)]]
+)
+def test_a_small_pool_that_misses_one_node_gets_its_inputs_on_the_others(tasks):
+    site = Site(tidy(120), shares=(10, 10, 10), pools={"small": (1, 2), "grid": (4, 2)})
+    hand_back_from(site, site.nodes.workers[0], "s1")
+    site.submit("reco", tasks, seconds=200, pools=["small"])
+    site.finish()
+    assert set(site.reads.values()) == {1}
+    assert site.ends["reco"] < 1.2 * 200 * len(tasks) / 2
