@@ -6,7 +6,7 @@ from carousel.protocol.commands import Limit
 from carousel.protocol.room import DiskRoom
 from carousel.protocol.storage import Restarting
 from tests.support.node_faults import given_up_with_the_leader, holder, staged
-from tests.support.scheduler import FOR_GOOD, Site, each, groups, tidy
+from tests.support.scheduler import Site, each, groups, tidy
 from tests.support.tight_sites import COLUMNS, ROWS, roll_back, unheard_beside, wide_tasks_waiting
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
@@ -99,11 +99,3 @@ def test_a_paused_campaign_does_not_stop_one_that_shares_its_inputs():
     site.submit("healthy", each(range(200)))
     site.wait(20_000)
     assert site.status("healthy").committed == 200
-
-
-def test_many_failing_requests_on_an_idle_site_are_all_held():
-    site = Site(tidy(60, 60), (640,), pools={"grid": (4, 1)})
-    for file in range(30):
-        site.submit(f"r{file}", [[file]], fails={0: FOR_GOOD}, retries=0)
-    site.wait(5_000)
-    assert {row.state for row in site.status().campaigns} == {"held"}

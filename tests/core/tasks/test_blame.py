@@ -2,14 +2,11 @@
 
 import pytest
 
-from carousel.core.tasks.blame import QUICK_FAILURE_S
+from carousel.core.tasks.attempts import QUICK_FAILURE_S
+from carousel.core.tasks.breaker import MAX_PARDONS
 from carousel.core.tasks.workforce import MOST_HOSTS_TRIED
 from tests.support.failing_pilots import fail_at_once
 from tests.support.scheduler import FOR_GOOD, Site, each, tidy
-
-BELIEVED_IF_SLOW = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bad-hosts.md"
-)
 
 
 def spoil_four(site):
@@ -78,9 +75,7 @@ def test_a_tiny_campaign_with_no_success_finds_the_one_sound_host(sound, tasks):
     assert site.fates["tiny", "failed"] <= tasks * MOST_HOSTS_TRIED
 
 
-@pytest.mark.parametrize(
-    "after_s", [QUICK_FAILURE_S / 2, pytest.param(20 * QUICK_FAILURE_S, marks=BELIEVED_IF_SLOW)]
-)
+@pytest.mark.parametrize("after_s", [QUICK_FAILURE_S / 2, 20 * QUICK_FAILURE_S])
 def test_a_lone_task_outlives_four_bad_hosts_however_slowly_they_fail(after_s):
     site = Site(tidy(6), pools={"grid": (5, 1)})
     site.submit("long", each([5]), seconds=10 * after_s)
@@ -113,3 +108,38 @@ def test_the_sound_host_stays_spared_if_all_its_attempts_end_just_before_a_revie
     site.until(lambda: site.fates["all", "committed"])
     site.wait(0.01)
     assert len(site.nodes.workers[3].running) == 4
+
+
+@pytest.mark.parametrize("good_tasks", [0, 1])
+@pytest.mark.parametrize("retries", [0, 3])
+@pytest.mark.parametrize(("requests", "hosts", "slots"), [(30, 4, 1), (133, 4, 10), (40, 12, 1)])
+def test_many_failing_requests_on_an_idle_site_are_all_held(
+    requests, hosts, slots, retries, good_tasks
+):
+    site = Site(tidy(200, 200), (640,), pools={"grid": (hosts, slots)})
+    for file in range(requests):
+        site.offer(f"r{file}", [[file]] * (1 + good_tasks), fails={0: FOR_GOOD}, retries=retries)
+    site.until(lambda: len(site.replies) == requests)
+    site.until(lambda: not any(it.facts.counts[0] for it in site.catalog.campaigns), 5_000)
+    assert {row.state for row in site.status().campaigns} == {"held"}
+    assert max(site.fates.values()) <= 1 + retries + MAX_PARDONS + MOST_HOSTS_TRIED
+
+
+@pytest.mark.parametrize("retries", [0, 3])
+@pytest.mark.parametrize("requests", [1, 30])
+def test_sound_requests_outlive_a_dozen_bad_hosts_beside_a_busy_one(requests, retries):
+    site = Site(tidy(40, 40), (640,), pools={"grid": (13, 1)})
+    site.submit("long", each([39]), seconds=5_000)
+    site.until(lambda: site.runs)
+    site.wait(2 * QUICK_FAILURE_S)
+    for worker in site.nodes.workers:
+        if not worker.running:
+            fail_at_once(worker, campaign=None)
+    if not retries:  # then only a host that has failed others is doubted
+        for file in range(80):
+            site.offer(f"early{file}", [[39]], retries=0)
+        site.wait(100)
+    for file in range(requests):
+        site.offer(f"r{file}", [[file]], retries=retries)
+    site.wait(10_000)
+    assert [site.fates[f"r{file}", "committed"] for file in range(requests)] == [1] * requests

@@ -28,6 +28,7 @@ FRESH_FRACTION = (
     0.9  # unless the pilot has this much of its life ahead, and so no like one has more
 )
 MAX_GROWTHS = 20
+QUICK_FAILURE_S = 60  # a host that lacks something fails so soon, and another try costs little
 PATIENCE = 4  # times as long as the slowest that is known, for a task or for a mount and a read
 NOT_STARTED = -math.inf
 MENDS_NOTHING = ("max_running", "keep_logs", "intermediate", "discard_unread")  # of the settings
@@ -372,6 +373,15 @@ class Worker:
         if not self.lasts(queue.times.typical_s or 0, now):
             return False
         return not queue.has_needs or self.has(queue.needs)
+
+    def works(self, queue: TaskQueue, now: float) -> bool:
+        """Whether a success on its host, or a lasting attempt of another queue, speaks for it."""
+        if self.host.breaker.is_failing:
+            return False
+        return bool(self.host.breaker.won) or any(
+            run.queue is not queue and NOT_STARTED < run.started < now - QUICK_FAILURE_S
+            for run in self.runs.values()
+        )
 
     def lasts(self, seconds: float, now: float) -> bool:
         """Whether it should be given a task that takes so long, or somewhat longer."""

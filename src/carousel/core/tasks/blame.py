@@ -12,6 +12,7 @@ host which is running its tasks and has not failed. Afterwards the hosts that fa
 until they succeed, and cannot trip it again. A task that has failed only on hosts that keep failing
 is not given up. It gets an appeal: one more attempt, on a host that is known to work. If its
 campaign has had no success, and it fails quickly, it is tried on a few hosts that have not failed.
+Bad tasks can also make every host seem bad, so a host is blamed for one task only a few times.
 """
 
 import math
@@ -23,12 +24,19 @@ from carousel.core.buffer.moves import Mover
 from carousel.core.catalog import records as r
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
-from carousel.core.tasks.attempts import FRESH_FRACTION, NOT_STARTED, Host, Run, TaskQueue
+from carousel.core.tasks.attempts import (
+    FRESH_FRACTION,
+    NOT_STARTED,
+    QUICK_FAILURE_S,
+    Host,
+    Run,
+    TaskQueue,
+)
 from carousel.core.tasks.breaker import Strike
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.retries import Retries
 from carousel.core.tasks.suspects import SUSPECT_DEATHS
-from carousel.core.tasks.workforce import Workforce
+from carousel.core.tasks.workforce import MOST_HOSTS_TRIED, Workforce
 from carousel.protocol.worker import Ended
 from carousel.units import duration
 
@@ -45,7 +53,6 @@ MAX_BAR_RUNS = 64
 # out for ever, and a cure goes unnoticed for little of the time that was lost anyway.
 PROBE_AGE_FRACTION = 1 / 64
 PATIENCE_RUNS = 4  # how long a host may take to show that it works
-QUICK_FAILURE_S = 60  # a host that lacks something fails so soon, and another try costs little
 OUTLASTED = "outlasted its worker"  # this and the next are causes that `carousel failures` shows
 DIED = "its worker died"
 DIED_ADVICE = (
@@ -63,6 +70,7 @@ class Doubt:
     final: bool = False  # by its exit code: if it is the task's own doing, no retry will help
     is_appeal: bool = False  # on a host that was known to work
     is_quick: bool = False
+    is_weak: bool = False  # its host was failing everything, or nothing spoke for it
 
 
 class Blame:
@@ -305,10 +313,13 @@ class Blame:
         first = not queue.suspect_at[task]
         spec = queue.campaign.spec
         final = ended.exit_code in spec.final_exit_codes
-        is_appeal = run.is_appeal and host.name in breaker.proven
+        works = run.worker.works(queue, now := self._context.now)
+        is_appeal = run.is_appeal and (host.name in breaker.proven or bool(breaker.won and works))
+        may_be_cured = bool(spec.retries) and not (final or ended.exceeded)
+        is_weak = host.breaker.is_failing or (may_be_cured and not works)
         is_quick = ended.seconds < QUICK_FAILURE_S and not ended.exceeded
         doubts.append(
-            Doubt(run.attempt, host, self._context.now, ended.cause, final, is_appeal, is_quick)
+            Doubt(run.attempt, host, now, ended.cause, final, is_appeal, is_quick, is_weak)
         )
         if not self._strike(run, ended.seconds):
             self._strike_host(run, first=first)
@@ -398,6 +409,8 @@ class Blame:
         for task in list(doubts):
             left = [doubt for doubt in doubts[task] if host not in (None, doubt.host)]
             if len(left) < len(doubts[task]):
+                if host and not queue.breaker.pardon(task):
+                    continue
                 doubts[task] = left
                 self._unpark(queue, task)
             if not left:
@@ -413,7 +426,14 @@ class Blame:
         overdue = now - PATIENCE_RUNS * self._run_s(queue)
         charged: list[int] = []
         causes: dict[int, Doubt] = {}
-        has_judge = cache(lambda: bool(self.workforce.fit_for_appeals(queue)))
+        judges = cache(lambda: self.workforce.fit_for_appeals(queue))
+        has_better = cache(lambda: any(worker.works(queue, now) for worker in judges()))
+
+        def may_appeal(its: list[Doubt]) -> bool:
+            if self._is_unproven(queue, its) and judges():
+                return True
+            return all(doubt.is_weak and not doubt.is_appeal for doubt in its) and has_better()
+
         for task, its in list(doubts.items()):
             spread = len({doubt.host for doubt in its}) > 1
             left = [
@@ -428,7 +448,7 @@ class Blame:
             if campaign.state_at[task]:
                 left = []
                 queue.unpark(task)
-            elif len(left) < len(its) and self._is_unproven(queue, its) and has_judge():
+            elif len(left) < len(its) and may_appeal(its):
                 left = its
                 if task in queue.parked and task not in queue.appeals:
                     left, queue.appeals[task] = its[:-1], None  # in place of its last attempt
@@ -460,6 +480,7 @@ class Blame:
         """
         breaker = queue.breaker
         are_cheap = all(doubt.is_quick and not doubt.final for doubt in doubts)
+        are_cheap &= len(breaker.losses) < MOST_HOSTS_TRIED
         if not (breaker.won or (are_cheap and queue.campaign.spec.retries)):
             return False
         return all(

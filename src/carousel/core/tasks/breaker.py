@@ -6,6 +6,7 @@ from dataclasses import dataclass
 # proves nothing while most of those attempts are still running.
 FAILED_FRACTION = 2 / 3
 MAX_STREAK = 100_000
+MAX_PARDONS = 8  # of one task, with no success of its campaign in between
 MAX_LAPSES = 4  # once so many spared hosts have failed a new attempt, the hosts are not the cause
 
 
@@ -21,9 +22,9 @@ class Breaker:
     """Attempt ids rise with time. A success speaks only for the attempts assigned before it."""
 
     __slots__ = (
-        "accused", "doubted", "failed", "failed_on", "lapses", "losses", "pause_s", "probe_at",
-        "probes", "proven", "quick_probes", "scout", "scout_has_room", "spared", "streak",
-        "tripped", "tripped_at", "trust_from", "won", "won_on",
+        "accused", "doubted", "failed", "failed_on", "lapses", "losses", "pardons", "pause_s",
+        "probe_at", "probes", "proven", "quick_probes", "scout", "scout_has_room", "spared",
+        "streak", "tripped", "tripped_at", "trust_from", "won", "won_on",
     )  # fmt: skip
 
     def __init__(self) -> None:
@@ -50,7 +51,18 @@ class Breaker:
         # with its attempt. A host may lack what one campaign needs, and do well with all others.
         self.losses: dict[str, dict[int, int]] = {}
         self.proven: set[str] = set()  # the hosts on which it has ever succeeded
+        self.pardons: dict[int, int] = {}  # by task: how often a host was blamed in its place
         self.pause_s = self.probe_at = self.tripped_at = 0.0
+
+    @property
+    def is_failing(self) -> bool:
+        """Whether it has tripped, and no later attempt has succeeded."""
+        return self.tripped and self.won < self.trust_from
+
+    def pardon(self, task: int) -> bool:
+        """Say whether a host may once more be blamed for a task. Bad tasks can trip every host."""
+        self.pardons[task] = self.pardons.get(task, 0) + 1
+        return self.pardons[task] <= MAX_PARDONS
 
     def strike(self, strike: Strike) -> None:
         if self.streak and self.streak[0].attempt < self.won:
@@ -83,7 +95,8 @@ class Breaker:
 
     def note_success(self, host: str) -> None:
         self.proven.add(host)
-        if self.doubted or self.losses:
+        if self.doubted or self.losses or self.pardons:
+            self.pardons.clear()
             self.doubted.discard(host)
             self.losses.pop(host, None)
 
@@ -97,4 +110,5 @@ class Breaker:
     def set(self, *, tripped: bool, next_attempt: int) -> None:
         self.tripped, self.trust_from = tripped, next_attempt
         self.streak, self.probes, self.scout = [], 0, None
+        self.pardons = {}
         self.failed_on, self.spared, self.lapses, self.losses = set(), set(), 0, {}

@@ -335,18 +335,22 @@ class Workforce:
 
     def fit_for_appeals(self, queue: TaskQueue) -> list[Worker]:
         """Return the workers for the queue on whose hosts it has succeeded and not failed since, or
-        else those of the host with its last success. With no success, any untried host will do.
+        else those of the host with its last success. With no success, a few untried hosts will do.
+        The last resort is an untried host on which other campaigns do well.
         """
-        now, workers = self._context.now, self._by_name.values()
+        now, workers, breaker = self._context.now, self._by_name.values(), queue.breaker
         able = [
             w for w in workers if w.usable and w.pool.name in queue.pools and w.suits(queue, now)
         ]
-        if not queue.breaker.won:
-            tried = queue.breaker.losses
-            return [w for w in able if len(tried) < MOST_HOSTS_TRIED and w.host.name not in tried]
-        hosts = queue.breaker.proven - queue.breaker.losses.keys() - queue.breaker.doubted
-        sound = [worker for worker in able if worker.host.name in hosts]
-        return sound or [worker for worker in able if worker.host.name == queue.breaker.won_on]
+        untried = [worker for worker in able if worker.host.name not in breaker.losses]
+        if breaker.won:
+            hosts = breaker.proven - breaker.doubted
+            fit = [worker for worker in untried if worker.host.name in hosts]
+            fit = fit or [worker for worker in able if worker.host.name == breaker.won_on]
+        else:
+            fit = untried if len(breaker.losses) < MOST_HOSTS_TRIED else []
+        sound = [worker for worker in fit if not worker.host.breaker.is_failing]
+        return sound or [worker for worker in untried if worker.works(queue, now)] or fit
 
     def recall_passed(self, pool: Pool) -> None:
         for worker in list(pool.passed):
