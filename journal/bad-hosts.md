@@ -33,5 +33,5 @@ A typo is the likelier cause, so this is done only while failures take under a m
 Going by a host's success with other campaigns was not built, for the reason in the table's second row.
 
 **Limit.** No number of tries tells a bad command from a pool whose hosts are nearly all bad. The tasks are held if the first eight hosts all fail them, or fail them slowly. `retry` frees them.
-A test that is expected to fail shows the slow case. A cure would run every slow typo on eight hosts, not four.
+They are [no longer held](bugs/bad-hosts-hold-a-lone-task.md) if nothing speaks for those hosts, and another works.
 With `retries = 0` one failure holds such a task, and that is no defect: the owner asked for no further attempt, and nothing speaks against the host.

@@ -1,9 +1,14 @@
-# Open: many failing requests on an idle site are not all held
+# Many failing requests on an idle site ran for ever, and were not held
 
-Found by a model in the simulator, while it wrote a test for [another bug](held-requests-fill-the-buffer.md). It has not been run on real processes.
+Found by a model in the simulator, while it wrote a test for [another bug](held-requests-fill-the-buffer.md).
 
-**How it shows.** Of 133 requests with one failing task and no retries, on four hosts, 26 were held. 51 ran and failed without end.
+**How it showed.** Of 133 requests with one failing task and no retries, on four hosts, 26 were held. 51 ran and failed without end.
 
-**Cause, by reading.** A host's breaker trips after four failures in a row, of any campaigns. Each further failure there is then forgiven, and the host barred for a while. With no success on any host the breakers never reset, and each bar ends before the campaign's last host has failed, if the tasks must queue for slots. With 60 requests on those 40 slots, all were held.
+**Cause.** A host's breaker trips after four failures in a row, of any campaigns. Each further failure there was forgiven, and the host barred for a while. With no success the breakers never reset, and each bar ended before the campaign's last host had failed.
 
-**Tried.** Nothing yet. `test_many_failing_requests_on_an_idle_site_are_all_held` is expected to fail.
+**Fix.** Hosts are blamed for one task at most eight times between two successes of its campaign. After that its failures count.
+That alone would hold sound tasks beside many bad hosts and a busy sound one, so they get [an appeal](bad-hosts-hold-a-lone-task.md) there.
+
+**Tests.** The last two of `tests/core/tasks/test_blame.py`.
+
+**Cost.** If every host is bad for long, small campaigns are held and need `retry`. Nothing tells that from bad tasks. A campaign of eight tasks or more trips its breaker instead, as before.

@@ -13,3 +13,8 @@ is not chosen as a source, and a drain waits for a staying holder that is away b
 holds, with its trigger and without.
 
 **Cost.** An output may be copied twice, which leaves a spare.
+
+**Later.** The script says BUG again, though all its outputs are copied. It wants s1 to be `drained`, and s1 is one of a single coordinator's two witnesses.
+That coordinator [cannot start without it](retired-witness-bars-the-restart.md), so `drained`, which means that the node may be stopped, was a wrong answer. The manual has always said that a needed witness stays `draining`.
+To start with one witness of two [serves an old catalog](even-witnesses-serve-old-catalog.md), so no rule satisfies both scripts.
+`test_a_disk_that_hangs_in_a_drain_stops_neither_that_nor_a_repair` takes its place, with each of its steps on real nodes. It asks that nothing counts on s1 any more, and that both sound nodes have every output.

@@ -14,4 +14,4 @@ Found by a model tester, on real processes.
 
 **Tests.** The last of `tests/core/peers/test_roster.py`. Three there asked for the twin to be let in, one of them as an expected failure, and now ask for the opposite.
 
-**Cost.** To move to the twin takes a command. A twin is only known once both have run together. Before that it looks like a move, and what the old disk holds is outside the count.
+**Cost.** To move to the twin takes a command. A twin was only known once both had run together, and [until then passed for a move](twin-passes-for-a-move.md).
