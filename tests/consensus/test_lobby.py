@@ -29,6 +29,24 @@ async def test_a_flood_pushes_out_only_its_senders_own_unnamed_files(tmp_path, m
     assert sum(path.is_file() for path in tmp_path.rglob("*")) == 7
 
 
+async def test_the_files_of_one_submission_fit_on_a_small_disk(tmp_path, monkeypatch):
+    usage = lobby.shutil.disk_usage(tmp_path)
+
+    def stored() -> int:
+        return sum(path.is_file() for path in tmp_path.rglob("*"))
+
+    free = lambda _: usage._replace(free=(16 - stored()) * lobby.LEAST_BYTES)  # noqa: E731
+    monkeypatch.setattr("shutil.disk_usage", free)
+    store = BlobStore(tmp_path)
+    sent = [await offer(store, number) for number in range(9)]
+    assert [name for name in sent if await store.find(name)] == sent[1:]
+    await store.secure(sent[1:5], 1)
+    assert stored() == 8
+    monkeypatch.setattr(lobby, "FRESH_S", -1)
+    store.clear_scratch()
+    assert [name for name in sent if await store.find(name)] == [*sent[1:5], sent[-1]]
+
+
 async def test_a_file_goes_after_its_day_with_no_checkpoint(tmp_path):
     store = BlobStore(tmp_path)
     old, new = await offer(store, 0), await offer(store, 1)

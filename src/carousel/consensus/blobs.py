@@ -128,6 +128,7 @@ class BlobStore:
         if waiting := self._lobby.path(name):
             with suppress(Corrupt, OSError):
                 await self.receive(name, read_files([waiting]))
+                self._lobby.note_copied(name)
                 return True
         return False
 

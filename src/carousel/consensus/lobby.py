@@ -6,7 +6,7 @@ coordinator removes them by itself, at any time.
 
 import shutil
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Container
 from contextlib import suppress
 from pathlib import Path
@@ -19,6 +19,8 @@ from carousel.waits import in_thread
 
 KEEP_S = 24 * 3_600
 MAX_BYTES, MAX_DISK_FRACTION = 2 * 10**9, 1 / 8  # of what would be free without them
+# The files of one submission must all be here at once, so those just sent may take more of it.
+FRESH_S, FRESH_DISK_FRACTION = 600, 1 / 2
 LEAST_BYTES = 2**16  # a file counts as at least this, which bounds their number too
 
 
@@ -26,17 +28,14 @@ class _File(NamedTuple):
     sent_at: float
     path: Path  # its name, a dot, and its sender's
     size_bytes: int
-
-    @property
-    def sender(self) -> str:
-        return self.path.name.partition(".")[2]
+    sender: str
 
 
 class Lobby:
     def __init__(self, folder: Path, in_use: Container[str]) -> None:
         self._folder, self._in_use = folder, in_use
         self._files: dict[str, _File] = {}  # the oldest first
-        self._sent_bytes = Counter[str]()  # by sender
+        self._size_bytes = 0
         for file in sorted(map(_listed, folder.glob("*.*"))):
             self._enter(file)
 
@@ -61,25 +60,46 @@ class Lobby:
             await in_thread(lambda: files.sync(self._folder))
 
     def trim(self, but: str = "") -> None:
-        """Remove those that have had their day. While the rest take too much room, the sender who
-        has the most loses the oldest, so one who floods the lobby pushes out nobody else.
-        """
-        expired = []
+        """Remove those that have had their day, and those for which there is no room."""
+        now, expired = time.time(), []
         for name, file in self._files.items():
-            if file.sent_at > time.time() - KEEP_S:
+            if file.sent_at > now - KEEP_S:
                 break
             expired += [name] * (name not in self._in_use and name != but)
         for name in expired:
             self._remove(name)
-        if not (shares := +self._sent_bytes):
-            return
-        room_bytes = shares.total() + shutil.disk_usage(self._folder.parent).free
-        while shares and self._sent_bytes.total() > min(MAX_BYTES, MAX_DISK_FRACTION * room_bytes):
+        if self._is_crowded():
+            stale = {name: it for name, it in self._files.items() if it.sent_at < now - FRESH_S}
+            self._fit(stale, self._room_bytes(MAX_DISK_FRACTION), but)
+            self._fit(dict(self._files), self._room_bytes(FRESH_DISK_FRACTION), but)
+
+    def note_copied(self, name: str) -> None:
+        """Give up a file that is among the blobs now, if room is short."""
+        if name in self._files and self._is_crowded():
+            self._remove(name)
+
+    def _is_crowded(self) -> bool:
+        return self._size_bytes > self._room_bytes(MAX_DISK_FRACTION)
+
+    def _room_bytes(self, fraction: float) -> float:
+        free_bytes = self._size_bytes + shutil.disk_usage(self._folder.parent).free
+        return min(MAX_BYTES, fraction * free_bytes)
+
+    def _fit(self, among: dict[str, _File], room_bytes: float, but: str) -> None:
+        """While these take more room, the sender who has the most loses the oldest. So one who
+        floods the lobby pushes out nobody else.
+        """
+        shares, spare = Counter[str](), defaultdict[str, list[str]](list)
+        for name, file in reversed(among.items()):
+            shares[file.sender] += file.size_bytes
+            spare[file.sender] += [name] * (name not in self._in_use and name != but)
+        excess_bytes = shares.total() - room_bytes
+        while shares and excess_bytes > 0:
             ((sender, _),) = shares.most_common(1)
-            theirs = (name for name, file in self._files.items() if file.sender == sender)
-            if oldest := next((it for it in theirs if it not in self._in_use and it != but), None):
-                shares[sender] -= self._files[oldest].size_bytes
-                self._remove(oldest)
+            if spare[sender]:
+                self._remove(oldest := spare[sender].pop())
+                shares[sender] -= among[oldest].size_bytes
+                excess_bytes -= among[oldest].size_bytes
             else:
                 del shares[sender]
 
@@ -88,16 +108,16 @@ class Lobby:
         if name in self._files:
             self._remove(name, but=file.path)
         self._files[name] = file
-        self._sent_bytes[file.sender] += file.size_bytes
+        self._size_bytes += file.size_bytes
 
     def _remove(self, name: str, but: Path | None = None) -> None:
         file = self._files.pop(name)
-        self._sent_bytes[file.sender] -= file.size_bytes
+        self._size_bytes -= file.size_bytes
         if file.path != but:
             with suppress(OSError):  # the next start finds it again
                 file.path.unlink()
 
 
 def _listed(path: Path) -> _File:
-    facts = path.stat()
-    return _File(facts.st_mtime, path, max(facts.st_size, LEAST_BYTES))
+    facts, sender = path.stat(), path.name.partition(".")[2]
+    return _File(facts.st_mtime, path, max(facts.st_size, LEAST_BYTES), sender)
