@@ -1,5 +1,14 @@
-# A file that is listed as copies 2 and 3 keeps only the second
+# A file that was listed as copies 2 and 3 kept only the second
 
 Found by a model tester, on real processes.
 
-It follows from [the fix for third copies](third-copy-replaces-the-second.md), and is left as a break. With both places kept, a later listing of copy 1 would replace copy 2, and the order of listings would matter again.
+**How it showed.** The entry had one place, where 0.4.0 gave it both.
+
+**Cause.** [The fix for third copies](third-copy-replaces-the-second.md) dropped them as a listing was read, before anybody knew whether the entry had a first copy.
+
+**Fix.** The listing keeps its lowest two. The leader leaves the third out only if the entry has a first copy elsewhere, and that second or none.
+
+**Tests.** `tests/inputs/test_inventory_copies.py`.
+
+**Cost, and what else was considered.** An entry does not store its copies' numbers. So copy 1, listed after 2 and 3, takes the place of 2 and not of 3, as in 0.4.0. Both places are true ones.
+Storing copy 3 as the first would avoid that, but it would then be the one that is read.

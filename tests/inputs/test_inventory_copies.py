@@ -65,11 +65,25 @@ def test_a_repack_moves_the_copy_in_its_own_library(entry, second):
     assert entry.add(",B,1,") and entry.places == ("B", "east:E2")
 
 
-@pytest.mark.parametrize("listings", [*itertools.permutations("123"), ("1", "23"), ("32", "1")])
+@pytest.mark.parametrize("listings", [*itertools.permutations("123"), ("1", "23"), ("1", "32")])
 def test_copies_after_the_second_are_left_out_in_any_order(entry, listings):
     for changes in (True, False):
         added = [entry.add(*(f",T{n},1,{n}" for n in copies)) for copies in listings]
         assert any(added) == changes and entry.places == ("T1", "T2")
+
+
+@pytest.mark.parametrize("listings", [["23"], ["32"], ["2", "23"], ["234"], ["34"]])
+def test_a_file_whose_first_copy_is_gone_keeps_its_lowest_two(entry, listings):
+    lowest = tuple(f"T{n}" for n in sorted(listings[-1])[:2])
+    for changes in (True, False):
+        added = [entry.add(*(f",T{n},1,{n}" for n in copies)) for copies in listings]
+        assert any(added) == changes and entry.places == lowest
+
+
+def test_such_a_file_follows_a_repack_and_takes_a_new_first_copy(entry):
+    for second, third in ("BC", "EC", "ED"):
+        assert entry.add(f",{second},1,2", f",{third},1,3") and entry.places == (second, third)
+    assert entry.add(",A,1,1") and entry.places == ("A", "D")
 
 
 def test_a_third_copy_still_shows_another_content(entry):

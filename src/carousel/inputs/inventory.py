@@ -35,7 +35,7 @@ SCHEMA = pa.schema(
 # another. A table has these columns, after the others, only if some file has a value there.
 ORDERS = ("order", "second_order")
 WITH_ORDERS = pa.schema([*SCHEMA, *(pa.field(name, pa.int64()) for name in ORDERS)])
-# A listing's last column, with 1 for each file that it gives only as a copy after the second.
+# A listing's last column: a file's lowest `copy`, up to 3, if it has a copy over 2 and no first.
 SPARE = "spare"
 _STATED_BASES: dict[str, values.Base] = {"adler32_hex": 16, "adler32_decimal": 10}
 _OFFSET_BITS = 41  # of an order that stands for SECTION+OFFSET: a section may have 2 TB
@@ -137,9 +137,11 @@ def _from_cells(path: Path, source: Source, cells: pl.DataFrame) -> pa.Table:
     if copies["at"].has_nulls():
         copies = _with_write_order(path, source, copies)
     files = layout.one_row_a_file(copies)
-    spare = (files["copy"] > 2).fill_null(False)
+    lowest = files["copy"].fill_null(1).clip(upper_bound=3).cast(pl.Int8)
+    spare = (lowest > 2) | ((lowest == 2) & files.select(unplaced.has_two_copies("")).to_series())
     table = _to_arrow(files)
-    table = table.append_column(SPARE, spare.cast(pl.Int8).to_arrow()) if spare.any() else table
+    if spare.any():
+        table = table.append_column(SPARE, (lowest * spare.cast(pl.Int8)).to_arrow())
     return table.replace_schema_metadata(_ESTIMATED) if ordinal else table
 
 
@@ -436,9 +438,8 @@ def compare(
     stays = listed(known)
     other = ~stays[both["id"].to_numpy()]
     if SPARE in offered.column_names:
-        both = _without_spares(
-            both, (pl.Series(offered[SPARE]) > 0).filter(ids != ABSENT) & pl.Series(~other)
-        )
+        lowest = pl.Series(offered[SPARE]).filter(ids != ABSENT).fill_null(0)
+        both = _without_spares(both, lowest.set(pl.Series(other), 0))
     both = unplaced.with_known_places(both, correct, is_named)
     if correct:
         other |= both.select(_rewritten()).to_series().to_numpy()
@@ -461,11 +462,21 @@ def compare(
     return Changes(_to_arrow(new), _with_ids(moved), _with_ids(corrected, retired=False))
 
 
-def _without_spares(both: pl.DataFrame, spare: pl.Series) -> pl.DataFrame:
-    """Give the `spare` rows the places of their entries, unless they show another content."""
+def _without_spares(both: pl.DataFrame, lowest: pl.Series) -> pl.DataFrame:
+    """Keep copies after the second from displacing others, unless they show another content.
+
+    A row of such copies alone gets the places of its entry. One that begins with copy 2 tells only
+    of that, if its entry has a first copy elsewhere, and that second or none.
+    """
     summed = pl.min_horizontal("adler32", "old_adler32") != NO_CHECKSUM
-    same = (pl.col("size") == pl.col("old_size")) & spare.fill_null(False)
+    same = pl.col("size") == pl.col("old_size")
     same &= ~summed | (pl.col("adler32") == pl.col("old_adler32"))
+    second = pl.col("cartridge")
+    has_first = (pl.col("old_cartridge") != second) & (
+        pl.col("old_second_cartridge").fill_null(second) == second
+    )
+    both = both.with_columns(unplaced.take("second_", "", same & has_first & (lowest == 2)))
+    same &= lowest > 2
     return both.with_columns(
         column for copy in unplaced.COPIES for column in unplaced.take(copy, f"old_{copy}", same)
     )

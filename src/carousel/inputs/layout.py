@@ -87,9 +87,6 @@ def one_row_a_file(copies: pl.DataFrame) -> pl.DataFrame:
     cartridges can be added in either order.
     """
     copies = copies.with_row_index("row")
-    if (copies["copy"] > 2).any():  # none of these may pass a second copy off as the first
-        lowest = pl.col("copy").fill_null(1).min().over("file")
-        copies = copies.filter((lowest < 2) | (pl.col("copy") == lowest))
     several = repeated(copies["file"])
     later = pl.col("copy") > 1
     place = pl.col("^(cartridge|at|order)$")
