@@ -1,7 +1,15 @@
-# A repeat of a 0.4.0 campaign with `files` can be refused
+# A repeat of a 0.4.0 campaign with `files` was refused after the upgrade
 
 Found by a model tester, on real processes.
 
-**Cause.** [Tasks now follow the order of `files`](map-results-lose-the-order-of-files.md), so the same file gives other task numbers.
+**How it showed.** The unchanged file was refused as having other tasks.
 
-**Decision.** It is left as a break, with its upgrade step. Taking the same files in another order for a repeat would let `map` pair old results with the new order, in silence. The refusal is loud, and changes nothing.
+**Cause.** [The fix for a map's order](map-results-lose-the-order-of-files.md) renumbered the tasks of every campaign with `files`.
+
+**Fix.** Only `map` asks for that order, by `Rules.as_named`. Other campaigns number their tasks as in 0.4.0.
+
+**What failed.** It was first written down as a break. Taking the same files in another order for a repeat would have let `map` pair old results with the new order.
+
+**Test.** `tests/inputs/test_document_everyday.py` expects the order of 0.4.0 again.
+
+**Cost.** None.

@@ -62,7 +62,7 @@ def test_one_name_in_two_scopes_is_two_files(run, path, listed, message):
         ('rucio = "in.txt"\npath = "*/{name}"', "any:run2.root", [1]),
         ('datasets = ["spring survey"]', "", [0, 1]),
         ('datasets = ["spring\u00a0s*", "caf\u00e9"]', "", [0, 1, 2]),
-        ('files = ["/raw/my dir/*"]', "", [4, 3]),
+        ('files = ["/raw/my dir/*"]', "", [3, 4]),
         ('tasks = "in.txt"', "task,file,out,note\na,/raw/run2.root,/results/a.txt,fine", [1]),
         ('tasks = "in.txt"', "task,file,seconds\n,,[s]\na,/raw/run2.root,5", [1]),
     ],

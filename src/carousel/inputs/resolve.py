@@ -340,12 +340,12 @@ def _expand(
 
 
 def _as_named(rules: Rules, rows: pl.DataFrame, archive: Archive, ids: Ids) -> Ids:
-    """Order the files that these rows match. Whole names that each make a task keep their order."""
-    if rules.kind == "patterns" and len(ids) and not _groups(rules):
-        named = archive.rows_of(rows["name"])
-        if ABSENT not in named:
-            return _first_mentions(named)
-    return _ordered(rules, ids, archive)
+    """Order the files that these rows match."""
+    if not (rules.as_named and rules.kind == "patterns" and len(ids)) or _groups(rules):
+        return _ordered(rules, ids, archive)
+    if ABSENT in (named := archive.rows_of(rows["name"])):
+        return grouping.in_order_of_names(ids, archive, by_dataset=False)
+    return _first_mentions(named)
 
 
 def _groups(rules: Rules) -> bool:
@@ -354,7 +354,7 @@ def _groups(rules: Rules) -> bool:
 
 def _ordered(rules: Rules, ids: Ids, archive: Archive) -> Ids:
     """Files are grouped by name rather than by place, so that a repack does not regroup them."""
-    if _groups(rules) or rules.kind == "patterns":
+    if _groups(rules):
         return grouping.in_order_of_names(ids, archive, by_dataset=rules.kind == "datasets")
     return ids
 

@@ -50,13 +50,17 @@ class Rules(Strict, frozen=True, kw_only=True):
     shared: list[str] = []  # inputs of every task
     shared_place: str = ""  # where the campaign names them
     open: bool = False  # the patterns also take files that are added later
+    as_named: bool = False  # tasks of one file keep the order of whole names, or else go by name
 
 
 def pack(rules: Rules, rows: pl.DataFrame) -> pa.Table:
     """`rows` has `name` and `line`, and may have a `scope`, `size` and `adler32`. A task table has
     `task`, and may have `other_cells`, and columns named FIELD + a placeholder.
     """
-    table = rows.to_arrow(compat_level=pl.CompatLevel.oldest())
+    return with_rules(rows.to_arrow(compat_level=pl.CompatLevel.oldest()), rules)
+
+
+def with_rules(table: pa.Table, rules: Rules) -> pa.Table:
     metadata = {_VERSION_KEY: str(VERSION).encode(), _RULES_KEY: msgspec.json.encode(rules)}
     return table.replace_schema_metadata(metadata)
 
