@@ -26,3 +26,10 @@ A restore carries those lines on, so a second restore, of the same backup or of 
 **Rerun.** The tester's script passes as soon as `restore` names the redo, so it was run without that excuse. It shows the bug before the fix, and holds after it, as does its control.
 
 **Cost.** Up to eight names and some 700 bytes in each append and each mark. A held campaign goes on running, and its good outputs wait with the bad until `resume`. With over 64 campaigns redone since the backup, every campaign needs one.
+
+## Why the redo cannot come back by itself
+
+Take two clusters with the same backup. Each then gets a redo of the same name, over other tasks and with another sent script, and loses every coordinator's disk before a task of it has run.
+What is left differs only in the digest in the marks, from which no request can be had. So no restore can give each its own redo.
+The witnesses would have to keep the entries and their bulk files, and those of every earlier change that the redo builds on. They would be coordinators, and the same holds when their disks are lost.
+Where the old log survives, a replay would be wrong too: a restore is the only way to take a mistaken redo back.

@@ -1,9 +1,11 @@
 """A restore holds the campaigns whose redos it forgets, and all of them if nothing can tell."""
 
+import asyncio
 from pathlib import Path
 
 import pytest
 
+from carousel.consensus import forgotten
 from carousel.consensus.interface import ANY_CAMPAIGN, Entry, Restored
 from tests.support.logs import Rig, answering, carousel, needs_etcd, started
 
@@ -61,3 +63,31 @@ async def test_witnesses_that_are_behind_the_backup_vouch_for_nothing(tmp_path) 
         await answering(cluster, cluster.witnesses)
         report = await carousel(cluster.site, "restore", path, "--yes")
         assert not report["exact"] and await held(cluster) == {ANY_CAMPAIGN}
+
+
+@sizes
+@pytest.mark.parametrize("comes", [True, False])
+async def test_a_restarted_witness_does_not_speak_for_a_late_one(
+    tmp_path, monkeypatch, size, comes
+) -> None:
+    monkeypatch.setattr(forgotten, "LATE_S", 600 * comes, raising=False)
+    path = tmp_path / "backup.tar"
+    async with started(tmp_path, size) as cluster:
+        await cluster.stop("s2")
+        leader = await cluster.write(1)  # so that both others have the backup's last mark
+        await carousel(cluster.site, "backup", path)
+        await cluster.stop("s3")
+        cluster.copy_disk("s1")
+        cluster.start("s2")
+        await leader.term.append(Entry(len(leader.catalog) + 1, b"redo", redone=[REDONE]))
+        await cluster.stop_all()
+        for name in cluster.coordinators:
+            cluster.wipe(name)
+        cluster.roll_back("s1")
+        await carousel(cluster.site, "restore", path, "--yes")
+        cluster.start("s1", "s3")
+        holds = asyncio.create_task(held(cluster))
+        if comes:
+            await cluster.until(lambda: holds.done() or "s2 to say" in str(cluster.waiting()))
+            cluster.start("s2")
+        assert await holds == {REDONE if comes else ANY_CAMPAIGN}

@@ -4,13 +4,15 @@ import asyncio
 import shutil
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 
 from carousel.consensus import room
+from carousel.consensus.rules import UNSHOWN
 from carousel.consensus.witness import Ask, Witness
 from carousel.net import ports
 from carousel.site import init
-from tests.support.logs import OLD, Rig, carousel, rig, started
+from tests.support.logs import OLD, Rig, carousel, rig, serve_old_copy, started
 
 
 async def leave_old_copy(cluster: Rig) -> None:
@@ -33,20 +35,46 @@ async def test_it_begins_no_term_until_half_of_the_witnesses_have_answered(tmp_p
         await cluster.all_wait_for(OLD)
 
 
+async def test_it_waits_for_the_last_witness_if_another_may_have_gone_back_with_it(tmp_path):
+    async with started(tmp_path, 1) as cluster:
+        await cluster.stop("s3")
+        for name in "c1", "s1":  # as when they share a machine
+            cluster.copy_disk(name)
+        await cluster.write(3)
+        await cluster.stop_all()
+        for name in "c1", "s1":
+            cluster.roll_back(name)
+        cluster.start("c1", "s1", "s3")
+        await cluster.until(lambda: cluster.keepers["c1"].term or UNSHOWN in str(cluster.waiting()))
+        assert str(cluster.waiting()["c1"]).startswith("the witnesses s2: ")
+        cluster.start("s2")
+        await cluster.all_wait_for(OLD)
+
+
+@pytest.mark.parametrize("cure", ["an empty disk", "gone_witnesses"])
+async def test_it_gets_over_a_power_cut_that_destroys_a_witness(tmp_path, cure) -> None:
+    async with started(tmp_path, 1) as cluster:
+        await cluster.stop_all()
+        cluster.wipe("s2")
+        cluster.start("c1", "s1", "s3")
+        await cluster.all_wait_for("the witnesses s2: ")
+        if cure == "an empty disk":
+            cluster.start("s2")
+        else:
+            await cluster.stop("c1")
+            fewer = replace(cluster.site.cluster, witnesses=["s1", "s3"], gone_witnesses=["s2"])
+            init.save(cluster.site.folder, fewer)
+            cluster.start("c1")
+        await cluster.settled()
+
+
 async def test_a_fork_that_has_grown_longer_is_still_an_old_copy(tmp_path: Path) -> None:
     async with started(tmp_path, 1) as cluster:
-        await cluster.stop("s1")
-        for name in "c1", "s2":  # as when they share a machine
-            cluster.copy_disk(name)
-        await cluster.write(5)
-        await cluster.stop("c1", "s2", "s3")
-        for name in "c1", "s2":
-            cluster.roll_back(name)
-        cluster.start("c1", "s1", "s2")
+        await serve_old_copy(cluster, lost=5)
         await cluster.write(20)
         await cluster.stop("c1")
         cluster.start("c1", "s3")
-        await cluster.all_wait_for("has seen another entry 6")
+        await cluster.all_wait_for("has seen another entry 7")
 
 
 async def test_a_longer_log_from_before_a_restore_is_an_old_copy(tmp_path: Path) -> None:

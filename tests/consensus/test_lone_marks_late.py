@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from tests.support.logs import OLD, Rig, started
+from tests.support.logs import OLD, Rig, all_marking, serve_old_copy, started
 
 
 async def checkpoint_and_restart(cluster: Rig) -> None:
@@ -14,14 +14,7 @@ async def checkpoint_and_restart(cluster: Rig) -> None:
 
 async def test_it_still_tells_an_old_copy(tmp_path: Path) -> None:
     async with started(tmp_path, 1) as cluster:
-        await cluster.stop("s1")
-        for name in "c1", "s2":  # as when they share a machine
-            cluster.copy_disk(name)
-        await cluster.write(1)
-        await cluster.stop("c1", "s2", "s3")
-        for name in "c1", "s2":
-            cluster.roll_back(name)
-        cluster.start("c1", "s1", "s2")
+        await serve_old_copy(cluster, lost=1)
         await checkpoint_and_restart(cluster)
         cluster.start("s3")
         await cluster.all_wait_for(OLD)
@@ -33,6 +26,7 @@ async def test_it_still_tells_an_old_copy(tmp_path: Path) -> None:
 async def test_it_finds_no_fault_with_a_sound_log(tmp_path: Path) -> None:
     async with started(tmp_path, 1) as cluster:
         for _ in range(2):  # the second time, its mark is past the first absence
+            await all_marking(cluster)
             await cluster.stop("c1", "s3")
             cluster.start("c1")
             await checkpoint_and_restart(cluster)

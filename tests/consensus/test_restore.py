@@ -22,8 +22,15 @@ async def restart(cluster: Rig) -> None:
 
 
 async def restore_unheard(cluster: Rig, path: Path) -> None:
+    """As if the witnesses were down on other machines."""
     await cluster.stop(*cluster.witnesses)
+    for name in cluster.witnesses:
+        cluster.copy_disk(name)
+        cluster.wipe(name)
     await carousel(cluster.site, "restore", path, "--name", "c1", "--yes")
+    for name in cluster.witnesses:
+        cluster.site.data(name).mkdir()
+        cluster.roll_back(name)
     cluster.start(*cluster.witnesses)
 
 
@@ -116,6 +123,21 @@ async def test_the_others_wait_for_a_restore_that_the_witnesses_know_of(tmp_path
         await cluster.kill(*cluster.coordinators)
         cluster.start("c2", "c3")
         await cluster.settled()
+
+
+@needs_etcd
+async def test_a_restore_tells_the_stopped_witnesses_on_its_machine(tmp_path) -> None:
+    path = tmp_path / "backup.tar"
+    async with started(tmp_path) as cluster:
+        await carousel(cluster.site, "backup", path)
+        await cluster.kill(*cluster.coordinators, *cluster.witnesses)
+        await carousel(cluster.site, "restore", path, "--name", "c1", "--yes")
+        cluster.start("c2", "c3", *cluster.witnesses)
+        await cluster.until(lambda: "a restore" in (cluster.waiting()["c2"] or "a restore"))
+        assert cluster.waiting()["c2"]
+        cluster.start("c1")
+        await cluster.settled()
+        assert b"restored" in (await cluster.leader()).catalog
 
 
 @needs_etcd

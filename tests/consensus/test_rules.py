@@ -45,6 +45,17 @@ def test_a_single_coordinator_loses_nothing_by_a_roll_back(witnesses: int) -> No
     assert Model(1, witnesses, 2).explore() > 20
 
 
+@pytest.mark.parametrize(
+    "model",
+    [Model(1, 3, 1), Model(1, 5, 1, rack=2), Model(1, 3, 1, changes=(("0", "3"),))],
+    ids=repr,
+)
+def test_a_single_coordinator_loses_nothing_if_a_rack_goes_back_with_it(model: Model) -> None:
+    assert model.explore() > 20
+    with pytest.raises(Violation, match="is lost in"):
+        replace(model, doubt_restarts=False).explore()
+
+
 @pytest.mark.parametrize("model", [TO_OTHER_WITNESSES, THERE_AND_ON, TO_ONE_COORDINATOR], ids=repr)
 def test_nothing_is_lost_by_a_change_of_roster_so_long_as_it_is_handed_over(model: Model) -> None:
     assert model.explore() > 20

@@ -65,6 +65,9 @@ async def test_a_change_waits_until_the_former_witnesses_hear_of_it(change: Chan
     await change.to(size, SECOND, *cluster.coordinators[:size])
     await refuse(cluster, "2 of the former witnesses to hear of the change (s2, s3 not")
     cluster.start("s2")
+    if size == 1:  # s2 has restarted, and may have gone back with c1
+        await refuse(cluster, "the witnesses s3: ")
+        cluster.start("s3")
     await cluster.settled()
 
 

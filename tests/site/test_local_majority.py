@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from carousel.site import local
+from tests.support.clusters import Shell
 
 
 @pytest.mark.parametrize(
@@ -16,3 +17,13 @@ def test_half_of_the_witnesses_are_too_few(witnesses, running, enough):
     pids = dict.fromkeys(["c1", *names[:running]], 1)
     nodes = SimpleNamespace(site=SimpleNamespace(cluster=cluster), pid=pids.get)
     assert local.LocalCluster.has_majority(nodes) == enough
+
+
+def test_a_single_coordinators_nodes_can_be_started_again_one_by_one(tmp_path):
+    carousel = Shell(tmp_path)
+    carousel.init("--coordinators", 1, "--cap", "1MB")
+    with local.LocalCluster(carousel.site):
+        assert "is ready" in carousel("up", "c1", "s1", "s2")
+        carousel("down")
+        assert "waits for the witnesses s3" in carousel("up", "c1", "s1", "s2")
+        assert "is ready" in carousel("up", "s3")

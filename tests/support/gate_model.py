@@ -6,8 +6,8 @@ entry that an earlier one acknowledges at any time, and that the gate opens when
 etcd is trusted within one generation: it has one log, whose tip commits once a majority has stored
 it. Nothing stops an old leader, so it may mark and acknowledge at any later time. The first
 minority of the coordinators, and the witnesses of the first rack, may come back any number of times
-with an empty disk or with any earlier head at all. A single coordinator, or with `all_old` each of
-several, may do so in place of that rack.
+with an empty disk or with any earlier head at all. A single coordinator may do so as well. With
+`all_old` each of several may, in place of that rack.
 
 A model may have other rosters. Each meeting at the gate then has any one of them in its
 cluster.toml, so a change can be made, cut short, or taken back at any time.
@@ -100,8 +100,9 @@ class Model:
     @cached_property
     def unsound(self) -> frozenset[int]:
         """The witnesses that may come back with an old or empty disk."""
-        count = 0 if self.single or self.all_old else min(self.rack, self.witnesses)
-        return frozenset(range(count))
+        if self.all_old or (self.single and self.rack >= self.roster.marks_needed):
+            return frozenset()  # or no disk that has an entry need be left
+        return frozenset(range(min(self.rack, self.witnesses)))
 
     def explore(self) -> int:
         """Returns the number of states, or raises Violation with a shortest way to it."""
@@ -307,7 +308,11 @@ def _obstacle(model: Model, digest: str, disks: Disks, heard: Heard) -> str | No
         str(who): said if model.doubt_restarts else replace(said, current=True)
         for who, said in heard
     }
-    return rules.obstacle(model.rosters[digest], _named(disks), testimonies)
+    roster = model.rosters[digest]
+    obstacle = rules.obstacle(roster, _named(disks), testimonies)
+    if len(roster.coordinators) == 1:
+        return obstacle or rules.lone_obstacle(roster, _freshest(disks), testimonies)
+    return obstacle
 
 
 def _named(disks: Disks) -> dict[str, Disk]:

@@ -296,3 +296,27 @@ def chain(datas: list[bytes], epoch: int = 1, generation: int = 1) -> list[bytes
 def datas_in(*contents: bytes) -> list[bytes]:
     history = piece_together(contents).history
     return [frames.decode_link(link).item.data for link in history.links] if history else []
+
+
+async def all_marking(cluster: Rig) -> None:
+    """Return once every witness has taken a mark since it started."""
+    count = len(cluster.witnesses)
+    async with Peers(cluster.site) as peers, asyncio.timeout(PATIENCE_S):
+        while sum(it.current for it in (await peers.testimonies()).values()) < count:
+            await asyncio.sleep(0.05)
+
+
+async def serve_old_copy(cluster: Rig, lost: int) -> None:
+    """Take c1 and s2 back to just after a restore, which needs no third witness. Only s3 knows."""
+    await carousel(cluster.site, "backup", path := cluster.site.folder / "backup.tar")
+    await cluster.stop("c1")
+    await carousel(cluster.site, "restore", path, "--yes")
+    await cluster.stop("s1")
+    for name in "c1", "s2":  # as when they share a machine
+        cluster.copy_disk(name)
+    cluster.start("c1")
+    await cluster.write(lost)
+    await cluster.stop("c1", "s2", "s3")
+    for name in "c1", "s2":
+        cluster.roll_back(name)
+    cluster.start("c1", "s1", "s2")

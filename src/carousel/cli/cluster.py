@@ -15,6 +15,7 @@ from carousel.errors import BadInput
 
 if TYPE_CHECKING:
     from carousel.config import Cluster, CommandsConfig
+    from carousel.protocol.status import Status
     from carousel.site.local import LocalCluster
 
 MAX_COORDINATORS = 7
@@ -193,8 +194,7 @@ def up(
     with files.locked(site.folder / RUN_FOLDER):  # two at once would both start each node
         started = local.start(*nodes or ())
     try:
-        # A few nodes alone may have no majority to join.
-        status = None if nodes and not local.has_majority() else local.wait_ready()
+        status = _ready_if_enough(local) if nodes else local.wait_ready()
     except (CarouselError, KeyboardInterrupt) as error:
         if started and isinstance(error, Stragglers) and not foreground:
             common.warn(f"The cluster has a leader, so these run on: {', '.join(started)}.")
@@ -210,6 +210,17 @@ def up(
     common.emit({"started": started, "pids": pids}, as_json, "\n".join(lines))
     if foreground:
         _stay(local, started)
+
+
+def _ready_if_enough(local: "LocalCluster") -> "Status | None":
+    """Wait for a leader, unless the nodes that have been started so far are too few for one."""
+    from carousel.site.local import TooFew
+
+    try:
+        return local.wait_ready() if local.has_majority() else None
+    except TooFew as error:
+        common.warn(str(error))
+        return None
 
 
 def _stay(local: "LocalCluster", started: list[str]) -> None:

@@ -8,12 +8,14 @@ from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from carousel.consensus import frames
+from carousel.consensus import frames, rules
 from carousel.consensus.frames import Head, Redone
 from carousel.consensus.history import History
 from carousel.consensus.interface import ANY_CAMPAIGN, Restored
 from carousel.consensus.rules import Roster
 from carousel.consensus.witness import Testimony
+
+LATE_S = 10  # that a start waits for witnesses who may spare it the hold of every campaign
 
 
 def redone_in(heads: Sequence[Head], saved: Head) -> tuple[Redone, ...]:
@@ -53,9 +55,9 @@ def can_tell(roster: Roster, heard: Mapping[str, Testimony], saved: Head, origin
     handovers = (said.handover.generation for said in heard.values() if said.handover)
     if any(last.generation <= generation < origin for generation in handovers):
         return False  # the log went on with other witnesses
-    own = Roster(roster.coordinators, last.witnesses or roster.witnesses)
+    own = roster.of(last)
     told = sum(marks[name].roster == last.roster for name in own.witnesses if name in marks)
-    return told >= own.answers_needed > 0
+    return told >= own.answers_needed > 0 and not rules.missed(own, heard)
 
 
 def is_behind(mark: Head, saved: Head) -> bool:
@@ -63,14 +65,23 @@ def is_behind(mark: Head, saved: Head) -> bool:
     return mark < saved and mark.sequence + 1 < saved.sequence
 
 
-def is_unsettled(history: History) -> bool:
-    """Say whether this log ends with a restore that has yet to hear the witnesses."""
+def last_restore(history: History) -> Restored | None:
+    """Return the restore with which this log ends, if it ends with one."""
     last = frames.decode_link(history.links[-1]).item if history.links else None
-    return isinstance(last, Restored) and last.unvouched is not None
+    return last if isinstance(last, Restored) else None
+
+
+def awaited(history: History, roster: Roster, heard: Mapping[str, Testimony]) -> str | None:
+    """Say which witnesses are worth `LATE_S`, since every campaign is held without them."""
+    restored = last_restore(history)
+    holds_all = restored and restored.unvouched and ANY_CAMPAIGN in restored.redone
+    if holds_all and (late := rules.missed(roster, heard)):
+        return f"the witnesses {', '.join(late)} to say what was redone, for up to {LATE_S} s"
+    return None
 
 
 def settled(history: History, roster: Roster, heard: Mapping[str, Testimony]) -> History:
-    """Return the log that a start begins with. Any that is not unsettled stays as it is."""
+    """Return the log that a start begins with, once a restore has heard the witnesses."""
     link = frames.decode_link(history.links[-1]) if history.links else None
     if not (link and isinstance(link.item, Restored) and link.item.unvouched):
         return history

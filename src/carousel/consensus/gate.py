@@ -247,6 +247,9 @@ class Gate:
         settle_s = COLD_SETTLE_S if is_cold else SETTLE_S
         if len(disks) < len(roster.coordinators) and now - self._company_at < settle_s:
             raise Unavailable("any others that are starting")
+        late = self._histories and forgotten.awaited(self._histories[0], roster, heard)
+        if late and now - self._turns_at < forgotten.LATE_S:
+            raise Unavailable(late)
 
     async def _secure(self) -> History:
         """This disk's log, from the newest checkpoint whose blobs are still to be had."""

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import secrets
+import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -135,12 +136,19 @@ class LocalLog:
         """Waits until enough witnesses have answered, and have found no fault with this log."""
         roster, usual = self._peers.roster, self._obstacle
         head = None if history.head == EMPTY else history.head
+        enough_at = time.monotonic()
         while True:
             heard = await self._peers.testimonies(head, seal, sealer)
             if head is None:  # no log names the former witnesses, if there are any
                 heard |= await self._peers.bystanders()
             await self._check(history, heard)
-            if not (obstacle := rules.witnesses_obstacle(roster, head, heard)):
+            if obstacle := rules.witnesses_obstacle(roster, head, heard):
+                enough_at = time.monotonic()
+            elif not forgotten.last_restore(history):  # which is the operator's word for the log
+                obstacle = rules.lone_obstacle(roster, head, heard)
+            elif not seal and time.monotonic() < enough_at + forgotten.LATE_S:
+                obstacle = forgotten.awaited(history, roster, heard)
+            if not obstacle:
                 self._obstacle = usual
                 return heard
             if obstacle != self._obstacle:
@@ -163,7 +171,7 @@ class LocalLog:
             await self._term.resign()
         found = await self._with_room(self._segments.read)
         generation, heard = await self._seal(found)
-        others = await self._peers.bystanders() if forgotten.is_unsettled(found) else {}
+        others = await self._peers.bystanders() if forgotten.last_restore(found) else {}
         history = await self._with_room(partial(self._begin, generation, heard, others))
         if history.base and history.base_sequence > after:
             await self.blobs.secure(history.base.checkpoint.blobs, history.base_sequence)

@@ -20,7 +20,7 @@ from carousel.consensus.history import History
 from carousel.consensus.interface import Restored
 from carousel.consensus.peers import Peers, poll
 from carousel.consensus.rules import Unsealed
-from carousel.consensus.witness import Ask, Testimony
+from carousel.consensus.witness import Ask, Testimony, tell_stopped
 from carousel.errors import Conflict, Corrupt
 from carousel.protocol.base import EPOCH_SHIFT
 from carousel.waits import in_thread
@@ -102,11 +102,18 @@ async def restore(
             seed = History(history.base, [*history.links, link], head)
             note = Unsealed(generation, max(known.knew, max(heads).generation), time.time())
             await in_thread(lambda: _plant(site, folder, path, seed, note))
-            seal = Ask(generation, restores=True)
-            sealed, _ = await poll(roster.witnesses, lambda witness: peers.ask(witness, seal))
-            if len(roster.witnesses) - len(sealed) < roster.marks_needed:
-                folder.record_unsealed(None)  # whoever forms a generation will hear of this one
+            await _announce(peers, folder, generation)
     return report
+
+
+async def _announce(peers: Peers, folder: Folder, generation: int) -> None:
+    """Tell the witnesses, who then make the other coordinators wait for the restored one."""
+    seal, roster = Ask(generation, restores=True), peers.roster
+    _, silent = await poll(roster.witnesses, lambda witness: peers.ask(witness, seal))
+    for name in silent:
+        await tell_stopped(peers.site, name, seal)
+    if len(silent) < roster.marks_needed:
+        folder.record_unsealed(None)  # whoever forms a generation will hear of this one
 
 
 def _shows_redos(roster: rules.Roster, known: _Evidence, saved: Head, generation: int) -> bool:

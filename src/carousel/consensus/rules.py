@@ -8,7 +8,7 @@ names meets one.
 """
 
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from hashlib import sha256
@@ -18,6 +18,8 @@ from msgspec.structs import replace
 
 from carousel.consensus.frames import Head
 from carousel.consensus.witness import Handover, Testimony
+
+UNSHOWN = ": nothing else can show that "  # follows the names of nodes without which none can lead
 
 
 class Unsealed(msgspec.Struct, frozen=True):
@@ -65,6 +67,18 @@ class Roster:
     def answers_needed(self) -> int:
         """How many witnesses a start must hear, so that one of them has had the last mark."""
         return len(self.witnesses) - self.marks_needed + 1 if self.witnesses else 0
+
+    def outlasts(self, heard: Collection[str], restarted: Iterable[str], blank: int = 0) -> bool:
+        """Say whether every acknowledged mark must be on one of the witnesses `heard`. Those of one
+        domain that have restarted may all be on old disks, and `blank` of them have no mark.
+        """
+        doubted = Counter(self.domains.get(name, name) for name in restarted)
+        silent = len(self.witnesses) - len(heard)
+        return silent + max([blank, *doubted.values()]) < self.marks_needed
+
+    def of(self, head: Head) -> "Roster":
+        """Returns this roster with the witnesses that had the marks of that log."""
+        return Roster(self.coordinators, head.witnesses or self.witnesses, self.gone, self.domains)
 
     def stamp(self, head: Head) -> Head:
         """Returns the head as that of a log which these coordinators and witnesses keep."""
@@ -193,7 +207,7 @@ def obstacle(
     if not vouch(roster, testimonies):
         others = f", or for the witnesses {silent}" if silent else ""
         return (
-            f"{absent}{others}: nothing else can show that the logs here are not old copies. "
+            f"{absent}{others}{UNSHOWN}the logs here are not old copies. "
             "Start a coordinator whose disk is gone for good on an empty one, or replace it"
         )
     return None
@@ -243,16 +257,31 @@ def witnesses_obstacle(
     return None
 
 
+def lone_obstacle(
+    roster: Roster, head: Head | None, testimonies: Mapping[str, Testimony]
+) -> str | None:
+    """Says what else a single coordinator must wait for. No other disk can speak for its log."""
+    lacking = missed(roster.of(head), testimonies) if head else []
+    if awaited := _names(name for name in lacking if name not in roster.gone):
+        return (
+            f"the witnesses {awaited}{UNSHOWN}the log here is not an old copy. "
+            "Start them, on empty disks if theirs are gone, or move any that are lost for good "
+            "from `witnesses` to `gone_witnesses`"
+        )
+    return None
+
+
+def missed(roster: Roster, testimonies: Mapping[str, Testimony]) -> list[str]:
+    """Names the silent witnesses, if they alone may have the last acknowledged mark."""
+    silent = [name for name in roster.witnesses if name not in testimonies]
+    return [] if vouch(roster, testimonies) else silent
+
+
 def vouch(roster: Roster, testimonies: Mapping[str, Testimony]) -> bool:
-    """Whether every acknowledged mark must be on one of these witnesses. Those of one domain that
-    have restarted may all be on old disks.
-    """
-    silent = len(roster.witnesses) - len(testimonies)
-    blank = sum(said.mark is None for said in testimonies.values())
-    restarted = Counter(
-        roster.domains.get(name, name) for name, said in testimonies.items() if not said.current
-    )
-    return silent + max([blank, *restarted.values()]) < roster.marks_needed
+    """Says whether every acknowledged mark must be on one of the witnesses among these."""
+    heard = {name: testimonies[name] for name in roster.witnesses if name in testimonies}
+    restarted = (name for name, said in heard.items() if not said.current)
+    return roster.outlasts(heard, restarted, sum(said.mark is None for said in heard.values()))
 
 
 def _first_start(best: Disk, absent: str) -> str | None:

@@ -5,6 +5,7 @@ import os
 import secrets
 import struct
 import zlib
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -15,8 +16,10 @@ from carousel import files
 from carousel.config import Site
 from carousel.consensus.calls import Scribe, procedure
 from carousel.consensus.frames import Head
+from carousel.errors import CarouselError
 
 PATH = "/v1/witness"
+FOLDER = "witness"  # in a storage node's data folder
 # Two slots, written in turn, so that a torn write leaves the one before.
 SLOT_BYTES = 4_096
 _SLOT_HEADER = struct.Struct("<II")  # the body's size and its CRC-32
@@ -133,4 +136,13 @@ def _read(data: bytes) -> _Slot:
 
 def routes(site: Site, data: Path) -> list[web.RouteDef]:
     """For every storage node to serve, with the role `node`."""
-    return [procedure(PATH, Ask, Witness(data / "witness", site.cluster.id).answer)]
+    return [procedure(PATH, Ask, Witness(data / FOLDER, site.cluster.id).answer)]
+
+
+async def tell_stopped(site: Site, name: str, ask: Ask) -> None:
+    """Put a request to a witness that has its folder on this machine, unless it is running."""
+    data = site.data(name)
+    with suppress(CarouselError, OSError):  # then it is one more that is out of reach
+        if (data / FOLDER / "mark").exists():
+            with files.locked(data):
+                await Witness(data / FOLDER, site.cluster.id).answer(ask)

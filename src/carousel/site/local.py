@@ -1,6 +1,7 @@
 """Every node of a cluster as a process on this machine."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -14,6 +15,7 @@ from typing import Self
 from carousel import files
 from carousel.client import Client
 from carousel.config import Site
+from carousel.consensus.rules import UNSHOWN
 from carousel.errors import CarouselError, Conflict, NotFound, Unavailable
 from carousel.net import http, ports, process
 from carousel.protocol.status import Status
@@ -35,6 +37,10 @@ class NodeDied(CarouselError):
 
 class Stragglers(Unavailable):
     """The cluster works, but some of its nodes have not joined."""
+
+
+class TooFew(Unavailable):
+    """The coordinators wait for nodes that do not run here."""
 
 
 class LocalCluster:
@@ -99,6 +105,8 @@ class LocalCluster:
                     missing, kind = self._missing(status), Stragglers
                 except Unavailable as error:
                     missing, kind = str(error), Unavailable
+                    if self._awaits_only_stopped(missing):
+                        raise TooFew(missing) from None
                 if not missing:
                     return status
                 if time.monotonic() > deadline:
@@ -157,6 +165,11 @@ class LocalCluster:
             raise Conflict(f"{name} is running: stop it first")
         with suppress(FileNotFoundError):
             shutil.rmtree(self.site.data(*self._known([name])))
+
+    def _awaits_only_stopped(self, refusal: str) -> bool:
+        before, found, _ = refusal.partition(UNSHOWN)
+        awaited = re.split(",? ", before.rpartition("waits for ")[2])
+        return bool(found) and not any(self.pid(name) for name in self.names if name in awaited)
 
     def _known(self, names: Sequence[str]) -> list[str]:
         for name in names:
