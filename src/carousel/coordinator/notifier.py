@@ -108,7 +108,8 @@ class Notifier:
     async def _review(self) -> None:
         with self._leader.alone("the search for hooks' news"):
             status = await self._status()
-            self._leader.feed(lambda _: self._notices.review(status))
+            unlisted = self._leader.survey.unlisted.values()
+            self._leader.feed(lambda _: self._notices.review(status, unlisted))
 
     def _keep_senders(self, group: asyncio.TaskGroup) -> None:
         hooks = self._notices.hooks

@@ -7,13 +7,14 @@ besides. In a crowd they are examined in turns, so an alarm may take a minute to
 import math
 from collections import Counter
 from collections.abc import Collection, Iterable
-from itertools import islice
+from itertools import chain, islice
 
 from msgspec.structs import replace
 
 from carousel.core.catalog import account
 from carousel.core.engine import Engine
 from carousel.core.scheduler import Scheduler
+from carousel.core.views.alarms import unlisted_stalls
 from carousel.core.views.census import Census
 from carousel.errors import NotFound
 from carousel.protocol.alarms import Alarm, AlarmKey
@@ -36,8 +37,9 @@ class Survey:
     def __init__(self, engine: Engine[Scheduler]) -> None:
         self._engine, self._catalog = engine, engine.context.catalog
         self.census = Census(self._catalog, engine.outputs.deliveries.is_behind)
-        # These three are by campaign, as of its last examination.
+        # These four are by campaign, as of its last examination.
         self._alarms: dict[int, list[Alarm]] = {}
+        self.unlisted: dict[int, Alarm] = {}  # only its own hooks hear of it
         self._blockers: dict[int, list[str]] = {}  # of one that has stalled behind others
         self._troubled: set[int] = set()
         self._latest: Status | None = None
@@ -81,7 +83,8 @@ class Survey:
         self.census.catch_up()
         engine, others = self._engine, () if self.crowded else self.census.unfinished
         # One that has ended keeps its alarms until it has been examined again.
-        ended = islice((n for n in self._alarms if n not in self.census.unfinished), TURN_CAMPAIGNS)
+        alarmed = chain(self._alarms, self.unlisted)
+        ended = islice((n for n in alarmed if n not in self.census.unfinished), TURN_CAMPAIGNS)
         ids = account.with_kin(self._catalog, [*wanted, *others, *ended])
         status = engine.scheduler.figures.status(ids)
         self._complete(status)
@@ -145,9 +148,11 @@ class Survey:
         self.census.examined(status.campaigns)
         for number in ids:
             self._alarms.pop(number, None)
+            self.unlisted.pop(number, None)
             self._blockers.pop(number, None)
             self._troubled.discard(number)
         known = self._catalog.campaign_ids
+        self.unlisted |= {known[alarm.subject]: alarm for alarm in unlisted_stalls(status)}
         for alarm in status.alarm_details:
             if alarm.kind in _OF_A_ROW and (number := known.get(alarm.subject, -1)) in ids:
                 self._alarms.setdefault(number, []).append(alarm)

@@ -336,6 +336,8 @@ class Scheduler(Observed):
             self.visits.found(files)
             if not self.awaits_workers:
                 self.queues.found(files)
+            elif not self.buffer.taking_in:  # reads are ordered before the workers are back
+                self.queues.weigh_later(self.queues.live.values())
 
     def _tape_hello(self, peer: Peer, hello: tape.TapeHello) -> None:
         self.visits.hello(peer, hello)
@@ -353,6 +355,7 @@ class Scheduler(Observed):
 
     def _decided(self, record: r.Record) -> None:
         self._preemption_due = True
+        self.figures.stalls.note(record)
         if not isinstance(record, r.Declared | r.Settled | r.Signed):
             self.errands.review()
         first = isinstance(record, r.Declared) and not self.queues.known

@@ -118,7 +118,9 @@ def test_a_sharer_with_nothing_else_to_read_fills_two_thirds_for_a_paused_campai
     site.submit("sharer", each(range(600)))
     site.wait(5_000)
     assert 80 <= site.status("sharer").committed <= 88
-    assert site.status("sharer").why.commands == ["carousel suspend paused"]
+    assert site.status("sharer").why.commands == [
+        f"carousel {it} paused" for it in ("suspend", "resume")
+    ]
     site.submit("new", each(range(600, 1_000)))
     site.until(lambda: "new" in site.ends, within_s=2_700)  # it takes 2,400 s on an empty site
     site.tell("paused", "resume")

@@ -56,6 +56,11 @@ class Holdups:
         """Return whether the campaign commits nothing, and so frees nothing."""
         return self._cannot_run(queue) or self._waits_for_a_cartridge(queue)
 
+    def stands(self, queue: TaskQueue) -> bool:
+        """Return whether most of what it pins is not about to go, nor just waits for a slot."""
+        awaits_a_slot = queue.stuck and queue.lacks_slots and self._may_start(queue)
+        return queue.standing or (self.is_halted(queue) and not awaits_a_slot)
+
     def _waits_for_a_cartridge(self, queue: TaskQueue) -> bool:
         """Return whether its half-read tasks stand still, and it needs a closed cartridge."""
         admission, account = self._admission, self._admission.budgets.accounts.get(queue.id)
@@ -67,7 +72,10 @@ class Holdups:
     def _cannot_run(self, queue: TaskQueue) -> bool:
         if queue.stalled or queue.stuck or not queue.open_tasks:
             return True
-        return not queue.runs and (queue.allowance == 0 or not self.may_store(queue))
+        return not (queue.runs or self._may_start(queue))
+
+    def _may_start(self, queue: TaskQueue) -> bool:
+        return queue.allowance != 0 and self.may_store(queue)
 
     def may_store(self, queue: TaskQueue) -> bool:
         return self._dispatcher.outputs_allowed(queue) > 0

@@ -4,7 +4,7 @@ A notice is durable before it is sent, and leaves its queue only once it has arr
 leader neither misses one nor makes it a second time.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from itertools import islice, product
 from typing import Any, get_args
@@ -140,9 +140,12 @@ class Notices:
         named = {name for hook in hooks for name in self._scope(hook.spec) or ()}
         return {*product(kinds, named), *(alarm.key for hook in hooks for alarm in hook.alarms)}
 
-    def review(self, status: Status) -> None:
-        """Call this every second or so, with a status in which redos are folded."""
-        now, alarms = self._context.now, {alarm.key: alarm for alarm in status.alarm_details}
+    def review(self, status: Status, unlisted: Iterable[Alarm] = ()) -> None:
+        """Call this every second or so, with a status in which redos are folded. Only a hook that
+        names their campaign hears of the `unlisted` alarms.
+        """
+        now, listed = self._context.now, {alarm.key: alarm for alarm in status.alarm_details}
+        alarms = listed | {alarm.key: alarm for alarm in unlisted}
         self._standing = alarms
         self._seen_since = {key: self._seen_since.get(key, now) for key in alarms}
         told = {alarm.key for hook in self.hooks.values() for alarm in hook.alarms}
@@ -153,7 +156,11 @@ class Notices:
             rows = [row for row in status.campaigns if scope is None or row.name in scope]
             ended = hook.ended
             reopened = [row.name for row in rows if row.name in ended and not row.ended]
-            news = self._news(hook, alarms, [row for row in rows if row.name not in ended])
+            news = self._news(
+                hook,
+                listed if scope is None else alarms,
+                [row for row in rows if row.name not in ended],
+            )
             notices = list(islice(news, max(0, MAX_QUEUED - len(hook.queue))))
             if notices or reopened:
                 self._context.record(r.NoticesQueued(now, name, notices, reopened))
@@ -175,7 +182,7 @@ class Notices:
     ) -> Iterator[Notice]:
         now, scope, told = self._context.now, self._scope(hook.spec), {a.key for a in hook.alarms}
         for alarm in hook.alarms:
-            if alarm.key not in alarms and now >= self._clear_at(alarm):
+            if alarm.key not in self._standing and now >= self._clear_at(alarm):
                 yield self._notice(
                     event="alarm_cleared", text=f"Cleared: {alarm.message}", alarm=alarm
                 )

@@ -143,6 +143,7 @@ class TaskQueues:
         if queue.troubled:
             self.note_trouble(queue)
         if queue.campaign.reads_tape:
+            self.weigh_later([queue])
             self.live[queue.id] = queue
             self._file(queue)
             self.let_sleep(queue)
@@ -294,7 +295,7 @@ class TaskQueues:
             return
         for queue in chosen:
             queue.missing.clear()
-        self._unweighed.update(queue for queue in chosen if queue.held)
+        self.weigh_later(chosen)
         most = self._buffer.portions.files
         inputs = sum([len(queue.campaign.tasks.inputs) for queue in chosen])
         if inputs < most and (
@@ -306,6 +307,10 @@ class TaskQueues:
             campaigns = frozenset(queue.id for queue in chosen)
             self._scans.append(_Scan(self._buffer.by_file.staged_files(most), campaigns))
             self._scan_some()
+
+    def weigh_later(self, queues: Iterable[TaskQueue]) -> None:
+        """What these campaigns' held tasks keep in the buffer may have changed."""
+        self._unweighed.update(queue for queue in queues if queue.held)
 
     def _are_requests(self, queues: list[TaskQueue]) -> bool:
         return all(queue.id in self.requests for queue in queues)

@@ -84,7 +84,7 @@ class Retries:
         for campaign, known in self._setbacks.items():
             queue = self._queues.all[campaign]
             tasks = {t: its for t, its in known.items() if not _closed(queue, t)}
-            if alarm := outlasting_alarm(queue):
+            if alarm := self.outlasting_alarm(queue):
                 yield alarm
             if stuck := [task for task, its in tasks.items() if its.count >= ALARM_SETBACKS]:
                 name, last = queue.campaign.name, tasks[stuck[-1]]
@@ -93,6 +93,12 @@ class Retries:
                     f"through no fault of the command: {last.cause}"
                 )
                 yield Alarm("tasks_restarting", name, message, (f"carousel failures {name}",))
+
+    def outlasting_alarm(self, queue: TaskQueue) -> Alarm | None:
+        """That the last worker has left, once, says nothing about its tasks."""
+        setbacks = self._setbacks.get(queue.id, {}).values()
+        is_telling = queue.slots or any(its.outlasted > 1 for its in setbacks)
+        return _outlasting_alarm(queue) if is_telling else None
 
     def _of(self, run: Run) -> Setbacks:
         return self._setbacks.setdefault(run.queue.id, {}).setdefault(run.task, Setbacks())
@@ -145,7 +151,7 @@ def pauses_anew(context: Context, queues: TaskQueues, queue: TaskQueue, task: in
     return waits
 
 
-def outlasting_alarm(queue: TaskQueue) -> Alarm | None:
+def _outlasting_alarm(queue: TaskQueue) -> Alarm | None:
     tasks = [task for task in queue.outlasting if not queue.campaign.state_at[task]]
     if not (tasks and queue.outlasted):
         return None

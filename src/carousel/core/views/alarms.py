@@ -1,13 +1,14 @@
 """The alarms that can be read off the scheduler's state."""
 
 from collections.abc import Iterator
+from typing import get_args
 
 from carousel.core.context import Context
 from carousel.core.views import libraries, peers, room
 from carousel.core.views.observed import Observed
 from carousel.core.views.why import overdue
-from carousel.protocol.alarms import Alarm
-from carousel.protocol.status import Status
+from carousel.protocol.alarms import Alarm, CampaignAlarmKind
+from carousel.protocol.status import CampaignStatus, Status
 from carousel.units import duration
 
 SAYS_WHY_IT_STALLS = (
@@ -24,7 +25,7 @@ def alarms(context: Context, of: Observed, status: Status) -> list[Alarm]:
         for a in causes
         if a.kind in ("storage_awaited", "storage_away", "node_out_of_reach")
     }
-    told = {a.subject for a in causes if a.kind in SAYS_WHY_IT_STALLS}
+    told = {a.subject for a in causes if _says_why_it_stalls(context, of, a)}
     tape_told = any(a.kind in ("tape_down", "tape_trouble") for a in causes)
     for row in status.campaigns:
         why = row.why
@@ -34,10 +35,35 @@ def alarms(context: Context, of: Observed, status: Status) -> list[Alarm]:
             or (why.limit == "buffer" and not why.blocked and nodes.intersection(why.blockers))
         )
         if row.stalled_s is not None and not known:
-            message = f"{row.name} has not advanced for {duration(row.stalled_s)}: {why.message}"
-            commands = why.commands or [f"carousel failures {row.name}", "carousel status --all"]
-            causes.append(Alarm("campaign_stalled", row.name, message, tuple(commands)))
+            causes.append(stall_alarm(row))
     return causes
+
+
+def _says_why_it_stalls(context: Context, of: Observed, alarm: Alarm) -> bool:
+    if alarm.kind == "tasks_outlast_workers":  # which does not say that no worker is left
+        return bool(of.queues.all[context.catalog.campaign_ids[alarm.subject]].slots)
+    return alarm.kind in SAYS_WHY_IT_STALLS
+
+
+def stall_alarm(row: CampaignStatus) -> Alarm:
+    since = "" if row.stalled_s is None else f" for {duration(row.stalled_s)}"
+    message = f"{row.name} has not advanced{since}: {row.why.message}"
+    commands = row.why.commands or [f"carousel failures {row.name}", "carousel status --all"]
+    return Alarm("campaign_stalled", row.name, message, tuple(commands))
+
+
+def unlisted_stalls(status: Status) -> Iterator[Alarm]:
+    """Yield an alarm for each campaign that stands still under an alarm about something else."""
+    kinds = get_args(CampaignAlarmKind)
+    named = {a.subject for a in status.alarm_details if a.kind in kinds}
+    said = (*SAYS_WHY_IT_STALLS, "campaign_stalled")
+    told = {a.subject for a in status.alarm_details if a.kind in said}
+    for row in status.campaigns:
+        if row.stalled_s is not None:
+            if told.isdisjoint([row.name, *row.redos]):
+                yield stall_alarm(row)
+        elif row.ending == "held" and row.reads and not row.ailing and row.name not in named:
+            yield stall_alarm(row)  # for what only its parent's account shows
 
 
 def _of_nodes(context: Context, of: Observed, status: Status) -> Iterator[Alarm]:

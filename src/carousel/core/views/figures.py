@@ -26,6 +26,7 @@ from carousel.core.plan.progress import Progress
 from carousel.core.recall.libraries import Library
 from carousel.core.tasks.attempts import NOT_STARTED, Pool, TaskQueue
 from carousel.core.views.alarms import alarms
+from carousel.core.views.awaited import Awaited, Wait
 from carousel.core.views.groups import GroupFigures
 from carousel.core.views.libraries import outage
 from carousel.core.views.observed import Observed, Ranking
@@ -34,7 +35,6 @@ from carousel.core.views.stalls import Stalls, committed
 from carousel.core.views.steps import stopped_by_parent
 from carousel.core.views.unknowns import why_unknown
 from carousel.core.views.wanted import WantedSlots
-from carousel.core.views.why import why
 from carousel.protocol import status as s
 from carousel.protocol.base import first_id
 from carousel.protocol.tape import Drive, is_tranche, qualified
@@ -125,8 +125,8 @@ class Figures:
         self.stalls.observe()
         self.ranking = Ranking(self._of)
         count, queues = self._counted(), [self._of.queues.all[number] for number in ids]
-        unstarted = self._unstarted(queues)
-        return [self._campaign(queue, count, unstarted[queue.id]) for queue in queues]
+        unstarted, awaited = self._unstarted(queues), Awaited(self._context, self._of)
+        return [self._campaign(it, awaited.by(it), count, unstarted[it.id]) for it in queues]
 
     def status(self, ids: Iterable[int] | None = None) -> s.Status:
         """Return the site's figures, with the rows of these campaigns or of all."""
@@ -368,21 +368,20 @@ class Figures:
         elapsed_s = self._context.now - self._marks[0].at
         return (now_count - then_count) / elapsed_s if elapsed_s > 0 else 0.0
 
-    def _campaign(self, queue: TaskQueue, count: _Count, unstarted: int) -> s.CampaignStatus:
+    def _campaign(
+        self, queue: TaskQueue, wait: Wait, count: _Count, unstarted: int
+    ) -> s.CampaignStatus:
         campaign, facts = queue.campaign, queue.campaign.facts
-        counts, done, reason = facts.counts, committed(queue), why(self._context, self._of, queue)
+        counts, done, (reason, stalled, is_held) = facts.counts, committed(queue), wait
         seen = (mark.committed[queue.id] for mark in self._marks if queue.id in mark.committed)
         is_new = facts.declared.at >= self._marks[0].at
         rate = self._rate(done, 0 if is_new else next(seen, done))
-        stalled, ended = (
-            self.stalls.stalled(queue, reason),
-            not (campaign.unfinished or queue.forming),
-        )
+        ended = not (campaign.unfinished or queue.forming)
         resting = stalled or (queue.stalled and not queue.runs)
         unknown = "" if ended else self._no_forecast(queue, reason, stalled)
         return s.CampaignStatus(
             name=campaign.name,
-            state=self._state(queue),
+            state="held" if is_held else self._state(queue),
             priority=facts.priority,
             revision=campaign.revision,
             tasks=campaign.tasks.count,
@@ -444,8 +443,8 @@ class Figures:
                 return "queued"
             if not queue.campaign.reads_tape:  # it has no later sweep
                 return "running" if queue.open_tasks or forming else "held"
-            if not queue.open_tasks and (reason := stopped_by_parent(self._of.production, queue)):
-                return "held" if reason.blocked else "running"
+            if not queue.open_tasks and (reason := stopped_by_parent(self._of, queue)):
+                return "held" if isinstance(reason, s.Why) and reason.blocked else "running"
         sweep_due = facts.counts[TaskState.DEFERRED] and not self._of.preemption.swept(queue)
         goes_on = queue.open_tasks or sweep_due or self._of.media.may_clear_soon(queue)
         return "running" if goes_on else "held"

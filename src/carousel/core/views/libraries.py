@@ -1,12 +1,22 @@
 """How each library is doing, in words and in figures."""
 
+import shlex
+
+import numpy as np
+
+from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
+from carousel.core.plan.demand import Ints
 from carousel.core.recall.libraries import Library
 from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.views.behind import MAX_BLOCKERS
 from carousel.core.views.observed import Observed
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import Why
 from carousel.units import duration
+
+MAX_TASKS_SAMPLED = 4_096
+MAX_INPUTS_SAMPLED = 2**17
 
 
 def outage(context: Context, of: Observed, library: Library) -> Why | None:
@@ -73,3 +83,48 @@ def tape_obstacle(context: Context, of: Observed, queue: TaskQueue) -> Why | Non
 def part_outage(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     """Return an outage that keeps some of the campaign's files from being read."""
     return next(filter(None, outages(context, of, queue).values()), None)
+
+
+def held_cartridges(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
+    """Name the cartridges that may not be mounted, if a campaign stands still for want of them."""
+    barred = of.admission.barred
+    if queue.at_work or not (
+        barred := barred and barred & (of.admission.cartridges_left(queue) or set())
+    ):
+        return None
+    if blocked := all_tasks_need(of, queue, barred):
+        message = "all that it still needs is on cartridges that are held"
+        if not queue.single:
+            message = "each task that is left needs a file from cartridges that are held"
+    elif of.holdups.is_halted(queue) and of.figures.stalls.has_waited_long(queue):
+        message = "its half-read tasks keep its room, and it needs cartridges that are held"
+    else:
+        return None
+    names = sorted(context.catalog.files.cartridge_names[it] for it in barred)[:MAX_BLOCKERS]
+    commands = [shlex.join(["carousel", "hold", name, "--undo"]) for name in names]
+    return Why(
+        limit="cartridge", message=message, blockers=names, commands=commands, blocked=blocked
+    )
+
+
+def all_tasks_need(of: Observed, queue: TaskQueue, cartridges: frozenset[int]) -> bool:
+    """Say whether each of a campaign's open tasks lacks a file from one of these cartridges."""
+    if queue.single:
+        left = of.admission.cartridges_left(queue)
+        account = of.admission.budgets.accounts.get(queue.id)
+        return bool(left and left <= cartridges and not (account and account.fed))
+    tasks, some = queue.campaign.tasks, some_open_tasks(queue)
+    if not len(some):
+        return False
+    files, widths = tasks.inputs_of(some), tasks.offsets[some + 1] - tasks.offsets[some]
+    lacking = np.isin(of.media.cartridges(files), list(cartridges)) & ~of.buffer.counted[files]
+    return bool(np.logical_or.reduceat(lacking, np.cumsum(widths) - widths).all())
+
+
+def some_open_tasks(queue: TaskQueue, up_to: TaskState = TaskState.OPEN) -> Ints:
+    """Return its tasks in the states up to this one, or an even sample if they are many."""
+    campaign = queue.campaign
+    width = len(campaign.tasks.inputs) / max(campaign.tasks.count, 1)
+    most = max(min(MAX_TASKS_SAMPLED, int(MAX_INPUTS_SAMPLED / max(width, 1))), 1)
+    stride = sum(campaign.facts.counts[: up_to + 1]) // most + 1
+    return (np.flatnonzero(campaign.state[::stride] <= up_to) * stride).astype(np.int32)

@@ -1,6 +1,6 @@
 """What a view may look at: the scheduler's parts, and what has been measured of them."""
 
-from functools import cached_property
+from functools import cache, cached_property
 from typing import Protocol
 
 from carousel.core.parts import Parts
@@ -12,7 +12,8 @@ class Ranking:
     """The campaigns that hold the most. One answer ranks them once, however many rows it has."""
 
     def __init__(self, of: Parts) -> None:
-        self._queues = of.queues.running.values()
+        self._of, self._queues = of, of.queues.running.values()
+        self.under_way = cache(of.entrance.turnstile.under_way)
 
     @cached_property
     def by_runs(self) -> list[TaskQueue]:
@@ -22,6 +23,18 @@ class Ranking:
     def by_pinned_bytes(self) -> list[TaskQueue]:
         holders = [it for it in self._queues if it.pinned_bytes]
         return sorted(holders, key=lambda it: -it.pinned_bytes)
+
+    @cached_property
+    def idle_bytes(self) -> dict[TaskQueue, float]:
+        """What each keeps in the buffer until somebody acts, the most first."""
+        found = (
+            (it, self._of.holdups.idle_bytes(it)) for it in self._queues if it.campaign.reads_tape
+        )
+        return dict(sorted([pair for pair in found if pair[1]], key=lambda pair: -pair[1]))
+
+    @cached_property
+    def all_idle_bytes(self) -> float:
+        return sum(self.idle_bytes.values())
 
 
 class Measurements(Protocol):

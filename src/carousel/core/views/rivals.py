@@ -23,6 +23,16 @@ def blockers(of: Observed, queue: TaskQueue) -> set[int]:
     return {progress.campaigns[column] for column in found.nonzero()[0]}
 
 
+def is_shut_out(of: Observed, queue: TaskQueue) -> bool:
+    """Whether no drive reads for it, and the filters let none of its files through."""
+    course, account = of.admission.course, of.admission.budgets.accounts.get(queue.id)
+    if not (course and account and of.visits.reading):
+        return not of.visits.reading
+    progress = course.progress
+    left = progress.by_campaign(progress.unread_by_kind * course.filters.new_visit)
+    return account.starved and bool(left[progress.column[queue.id]] < 1)
+
+
 def on_the_drives(of: Observed, queue: TaskQueue) -> tuple[float, list[TaskQueue]]:
     """Its part of what the drives are reading, and the campaigns that have most of the rest. A
     visit that is made for it reads their files too, so whom a visit is for says little.

@@ -2,17 +2,20 @@
 
 import shlex
 from collections.abc import Iterator
+from itertools import islice
 
 from carousel.core.catalog.records import Phase
 from carousel.core.context import Context
 from carousel.core.peers import shares as splitting
 from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.views.behind import Behind, claims_of, listed
 from carousel.core.views.observed import Observed
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import Why
 from carousel.units import count, size
 
 MAX_NAMED = 3
+GOOD_PART_FRACTION = 1 / 8  # of the buffer: less that stands idle explains no wait for room
 
 
 def alarms(context: Context, of: Observed) -> Iterator[Alarm]:
@@ -62,6 +65,29 @@ def stranded(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     message = out_of_use(context) + (f". Without that, {found.reason}" if found else "")
     names, commands = list(out.kept), _ways_to_more(context)
     return Why(limit="buffer", message=message, blockers=names, commands=commands, blocked=True)
+
+
+def kept_idle(of: Observed, queue: TaskQueue, need_bytes: float | None = None) -> Behind | None:
+    """It stands still, and campaigns that free no room leave it less than it needs. If its need is
+    not known, they keep a good part of the buffer.
+    """
+    if queue.at_work:
+        return None
+    idle, room_bytes = of.figures.ranking.idle_bytes, of.buffer.room_bytes
+    if not (holders := list(islice((it for it in idle if it is not queue), MAX_NAMED))):
+        return None
+    idle_bytes = min(of.figures.ranking.all_idle_bytes - idle.get(queue, 0), of.buffer.used_bytes)
+    message = (
+        f"{size(idle_bytes)} of the buffer's {size(room_bytes)} stands idle for {listed(holders)}"
+    )
+    if need_bytes is None:
+        found = claims_of(holders, "buffer", f"it gets no room, since {message}", sure=False)
+        return found if idle_bytes > GOOD_PART_FRACTION * room_bytes else None
+    if not room_bytes - idle_bytes < need_bytes <= room_bytes:
+        return None
+    sure = need_bytes - of.holdups.charge_bytes(queue) > room_bytes - idle[holders[0]]
+    message = f"it needs {size(need_bytes)} at once, and {message}"
+    return claims_of(holders[:1] if sure else holders, "buffer", message, sure=sure)
 
 
 def out_of_use(context: Context) -> str:
@@ -117,8 +143,15 @@ def _to_suspend(of: Observed) -> list[TaskQueue]:
     return ranked[:MAX_NAMED]
 
 
-def waiting(of: Observed, queue: TaskQueue) -> str:
+def for_a_plan(of: Observed, queue: TaskQueue) -> Behind:
     """Of a campaign that is queued, or has nothing left but tasks that are."""
+    idle = [it for it in of.figures.ranking.idle_bytes if it.id in of.admission.budgets.soft]
+    idle = [it for it in idle if it is not queue and of.holdups.stands(it)]
+    message = f"; part of the buffer stands idle for {listed(idle)}" * bool(idle)
+    return claims_of(idle, "buffer", _queued_until(of, queue) + message, sure=False)
+
+
+def _queued_until(of: Observed, queue: TaskQueue) -> str:
     what = "it is" if queue.campaign.facts.phase == Phase.QUEUED else "its remaining tasks are"
     message, room = f"{what} queued until ", size(sum(of.buffer.shares))
     if need_bytes := of.replanner.crowded_out.get(queue.id):

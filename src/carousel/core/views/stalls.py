@@ -9,11 +9,13 @@ import math
 from dataclasses import dataclass
 from itertools import islice
 
+from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.parts import Parts
 from carousel.core.recall.libraries import Library
+from carousel.core.recall.orders import Lack
 from carousel.core.tasks.attempts import NOT_STARTED, PATIENCE, Run, TaskQueue
 from carousel.protocol.status import Why
 
@@ -34,26 +36,55 @@ class Pulse:
 
 
 def committed(queue: TaskQueue) -> int:
-    return sum(queue.campaign.facts.counts[TaskState.COMMITTED :])
+    return _committed(queue.campaign)
+
+
+def _committed(campaign: Campaign) -> int:
+    return sum(campaign.facts.counts[TaskState.COMMITTED :])
 
 
 def has_work(queue: TaskQueue) -> bool:
     return bool(queue.campaign.unfinished or queue.campaign.waiting_tasks)
 
 
-def _steered_at(campaign: Campaign) -> float:
-    facts = campaign.facts
-    return facts.decisions[-1].at if facts.decisions else facts.declared.at
-
-
 class Stalls:
     def __init__(self, context: Context, scheduler: Parts) -> None:
         self._context, self._of = context, scheduler
-        self._commits: dict[int, Pulse] = {}
+        unfinished = context.catalog.unfinished
+        self._commits = {n: Pulse(_committed(c), context.now) for n, c in unfinished.items()}
         self._reads, self._observed_until = Pulse(0, context.now), context.now
-        # These are by earlier leaders' clocks.
-        self._steered_before = {n: _steered_at(c) for n, c in context.catalog.unfinished.items()}
-        self._found_at_work: tuple[set[str], set[str]] | None = None  # since `observe`
+        self._listed = {  # by open campaign: how many tasks it has, and with those that wait
+            n: (c.tasks.count, c.listed) for n, c in unfinished.items() if c.facts.declared.patterns
+        }
+        # By campaign: since when it has had nothing under way, after a drive was left idle.
+        self._passed_over: dict[int, float] = {}
+        self._cramped_at = -math.inf  # when a drive was last left idle for lack of room
+        self._pools_at_work: set[str] | None = None  # since `observe`
+
+    def note(self, record: r.Record) -> None:
+        """Begin a campaign's time anew if a decision gives it something new to wait for. Further
+        tasks do not, while earlier ones still wait.
+        """
+        campaigns = self._context.catalog.campaigns
+        match record:
+            case r.Declared():
+                campaign, is_new = campaigns[-1], True
+            case r.PhaseChanged() | r.Paused() | r.TasksChanged() | r.TasksRepeated():
+                campaign, is_new = campaigns[record.campaign], True
+            case r.Amended() | r.Reconfigured() | r.RevisionWithdrawn():
+                campaign = campaigns[record.campaign]
+                is_new = bool((queue := self._of.queues.all[campaign.id]).slots and queue.at_work)
+            case r.TasksListed() | r.TasksAdded():
+                campaign = campaigns[record.campaign]
+                tasks, listed = self._listed.get(campaign.id, (0, 0))
+                is_new = campaign.facts.counts[TaskState.OPEN] <= campaign.tasks.count - tasks
+                is_new &= tasks == listed or isinstance(record, r.TasksAdded)
+            case _:
+                return
+        if campaign.facts.declared.patterns:
+            self._listed[campaign.id] = campaign.tasks.count, campaign.listed
+        if is_new:
+            self._commits[campaign.id] = Pulse(_committed(campaign), self._context.now)
 
     def observe(self) -> None:
         """Call at each round, and before any question. A crowd is looked at only now and then."""
@@ -62,16 +93,37 @@ class Stalls:
         if now < self._observed_until:
             return
         self._observed_until = now + len(of.queues.running) // CAMPAIGNS_PER_LOOK_S
-        self._found_at_work = None
+        self._pools_at_work = None
         for queue in of.queues.running.values():
             self._pulse(queue)
         if len(self._commits) > 2 * len(of.queues.all) + CAMPAIGNS_PER_LOOK_S:
             self._commits = {n: it for n, it in self._commits.items() if n in of.queues.all}
+        self._note_idle_drives()
         if not of.visits.reading and any(
-            q.runs and q.campaign.reads_tape and self._working(q)
-            for q in of.queues.running.values()
+            q.runs and q.campaign.reads_tape and self.working(q) for q in of.queues.running.values()
         ):
             self._reads.at = now  # the drives wait for tasks, so their silence means nothing
+
+    def _note_idle_drives(self) -> None:
+        now, admission, before = self._context.now, self._of.admission, self._passed_over
+        self._passed_over = {
+            number: before.get(number, now)
+            for number, account in admission.budgets.accounts.items()
+            if account.starved and account.unread
+            if number in before or admission.lack is not Lack.NOTHING
+        }
+        if admission.lack is Lack.ROOM:
+            self._cramped_at = now
+
+    def is_passed_over(self, queue: TaskQueue) -> bool:
+        """Whether nothing has been read for it for long, though a drive had the time."""
+        now = self._context.now
+        is_long = now - self._passed_over.get(queue.id, now) > self._tape_patience_s()
+        return is_long and not queue.at_work and self.has_waited_long(queue)
+
+    def lacked_room_for(self, queue: TaskQueue) -> bool:
+        """Whether a drive has been idle for lack of room since it was first passed over."""
+        return self._cramped_at >= self._passed_over.get(queue.id, math.inf)
 
     def _pulse(self, queue: TaskQueue) -> Pulse:
         done, now = committed(queue), self._context.now
@@ -82,35 +134,32 @@ class Stalls:
 
     def still_s(self, queue: TaskQueue) -> float:
         """Since it last committed or was steered, as far as this leader knows."""
-        context, steered_at = self._context, _steered_at(queue.campaign)
-        if steered_at == self._steered_before.get(queue.id):
-            steered_at = -math.inf
-        return context.now - max(self._pulse(queue).at, steered_at, context.started_at)
+        return self._context.now - max(self._pulse(queue).at, self._context.started_at)
+
+    def has_waited_long(self, queue: TaskQueue) -> bool:
+        """Whether it has stood still for longer than mounts and reads explain."""
+        return self.still_s(queue) > self._tape_patience_s()
 
     def stalled(self, queue: TaskQueue, why: Why) -> bool:
-        """An owner's pause or suspension is no stall, though what it holds up may be."""
-        if why.limit in ("owner", "parent") or not has_work(queue) or self._working(queue):
+        """For one that waits for no other campaign. An owner's pause or suspension is no stall."""
+        if self.working(queue) or not (has_work(queue) or (queue.forming and why.blocked)):
             return False
-        if why.blocked or queue.runs:
-            return True
-        if self.still_s(queue) <= self._tape_patience_s():
-            return False
-        names, pools = self._at_work()
+        if why.blocked or why.limit in ("owner", "parent"):
+            return why.blocked
+        if queue.runs or not self.has_waited_long(queue):
+            return bool(queue.runs)
         if why.limit == "slots":
-            return pools.isdisjoint(queue.pools.union(why.blockers))
-        if why.limit == "campaign" and why.blockers:
-            return names.isdisjoint(why.blockers)
-        if self.tape_silent_s() is None:
-            return False
-        return self._of.visits.reading or not names
+            return self._at_work().isdisjoint(queue.pools.union(why.blockers))
+        if why.limit == "none" and self.is_passed_over(queue):
+            return True
+        return self.tape_silent_s() is not None and (self._of.visits.reading or not self._at_work())
 
-    def _at_work(self) -> tuple[set[str], set[str]]:
-        """Return the names of the campaigns that are working, and their pools."""
-        if self._found_at_work is None:
-            working = list(filter(self._working, self._of.queues.running.values()))
-            pools = {pool for queue in working for pool in queue.pools}
-            self._found_at_work = {queue.campaign.name for queue in working}, pools
-        return self._found_at_work
+    def _at_work(self) -> set[str]:
+        """Return the pools of the campaigns that are working."""
+        if self._pools_at_work is None:
+            working = filter(self.working, self._of.queues.running.values())
+            self._pools_at_work = {pool for queue in working for pool in queue.pools}
+        return self._pools_at_work
 
     def tape_silent_s(self) -> float | None:
         """How long no file has arrived, if that is longer than mounts and reads explain."""
@@ -140,7 +189,7 @@ class Stalls:
     def run_patience_s(self, queue: TaskQueue) -> float:
         return queue.patience_s(self._context.durations)
 
-    def _working(self, queue: TaskQueue) -> bool:
+    def working(self, queue: TaskQueue) -> bool:
         """Probes of a campaign whose every task fails are no work."""
         if self.still_s(queue) <= self._context.durations.stall_s:
             return True

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from carousel.core.catalog.account import is_final
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import (
     consumers,
@@ -12,27 +13,28 @@ from carousel.core.catalog.claims import (
     unfinished_supplier,
 )
 from carousel.core.catalog.records import Phase, TaskState
-from carousel.core.steps.production import Production
 from carousel.core.steps.shared_files import SharedFiles
 from carousel.core.tasks.attempts import TaskQueue
-from carousel.core.tasks.queues import TaskQueues
+from carousel.core.views.behind import Behind, Reason
+from carousel.core.views.observed import Observed
+from carousel.core.views.stalls import has_work
 from carousel.protocol.status import Why
 from carousel.units import count
 
 
-def waiting_for_parent(production: Production, queue: TaskQueue) -> Why:
+def waiting_for_parent(of: Observed, queue: TaskQueue) -> Reason:
     """For a step that is neither stopped nor short of slots."""
-    campaign, reader = queue.campaign, production.readers[queue.id]
+    campaign, reader = queue.campaign, of.production.readers[queue.id]
     name, parent, counts = campaign.name, reader.step.parent.name, campaign.facts.counts
     if reader.listings.trouble:
         return Why(limit="outputs", message=reader.listings.trouble, blocked=True)
     if queue.open_tasks and reader.feeder.lacks_shared:
-        return _for_shared_files(campaign, reader.feeder.shared)
+        return _for_shared_files(of, campaign, reader.feeder.shared)
     if reader.feeder.out_of_reach and not queue.runs:
         message = f"the outputs of {parent} that it reads are on storage nodes that are away"
         return Why(limit="outputs", message=message, commands=["carousel status"])
     if not queue.open_tasks and not campaign.facts.growing:
-        return _for_its_owner(campaign, parent)
+        return for_its_owner(campaign)
     if queue.runs and not campaign.facts.growing:
         return Why(limit="none", message="its last tasks are running")
     if not (reader.starved or queue.runs or queue.ready_tasks()):
@@ -42,43 +44,48 @@ def waiting_for_parent(production: Production, queue: TaskQueue) -> Why:
         message += f"; {gathered:,} of them wait for others of their datasets"
     if held := counts[TaskState.HELD] + counts[TaskState.UNREADABLE] + counts[TaskState.DEFERRED]:
         message += f"; {count(held, 'task')} of its own wait for `carousel retry {name}`"
-    return _at_the_pace_of(parent, message)
+    return at_the_pace_of(of, reader.step.parent, message)
 
 
-def stopped_by_parent(
-    production: Production, queue: TaskQueue, *, is_crowded: bool = False
-) -> Why | None:
+def stopped_by_parent(of: Observed, queue: TaskQueue, *, is_crowded: bool = False) -> Reason | None:
     """For a step that reads tape, and can do nothing with its files."""
-    campaign, reader = queue.campaign, production.readers.get(queue.id)
+    campaign, reader = queue.campaign, of.production.readers.get(queue.id)
     if not (reader and reader.follower) or queue.runs or queue.failing:
         return None
     parent, feeder = reader.step.parent, reader.feeder
     if unfinished_supplier(campaign):
-        return _for_shared_files(campaign, feeder.shared)
-    waits = _at_the_pace_of(parent.name)
+        return _for_shared_files(of, campaign, feeder.shared)
+    waits = at_the_pace_of(of, parent)
     if (is_crowded or not queue.open_tasks) and len(reader.follower.hopeless()):
-        return _for_its_owner(campaign, parent.name)
+        return for_its_owner(campaign)
     if not queue.open_tasks:
         return waits if (campaign.state[campaign.follows()] < TaskState.ABANDONED).any() else None
     if reader.listings.trouble or feeder.lacks_shared or feeder.out_of_reach:
-        return waiting_for_parent(production, queue)
+        return waiting_for_parent(of, queue)
     return waits if queue.parent_is_sick and queue.slots and not queue.ready_tasks() else None
 
 
-def behind_parent(queues: TaskQueues, queue: TaskQueue) -> Why | None:
+def behind_parent(of: Observed, queue: TaskQueue) -> Reason | None:
     """For a step that reads tape, and whose parent has yet to run on the files that are staged."""
     step = queue.campaign.step
-    if step and any(queues.all[member.id].at_work for member in step.parent.family):
-        return _at_the_pace_of(step.parent.name)
+    if step and any(of.queues.all[member.id].at_work for member in step.parent.family):
+        return at_the_pace_of(of, step.parent)
     return None
 
 
-def _at_the_pace_of(parent: str, more: str = "") -> Why:
-    message = f"it goes at the pace of {parent}, whose outputs it reads{more}"
-    return Why(limit="parent", message=message, blockers=[parent])
+def at_the_pace_of(of: Observed, parent: Campaign, more: str = "") -> Reason:
+    message = f"it goes at the pace of {parent.name}, whose outputs it reads{more}"
+    return Behind(Why(limit="parent", message=message, blockers=[parent.name]), _makers(of, parent))
 
 
-def _for_shared_files(campaign: Campaign, shared: SharedFiles | None) -> Why:
+def _makers(of: Observed, root: Campaign) -> list[TaskQueue]:
+    """Return the campaigns whose work will give this one further outputs."""
+    queues = (of.queues.all[member.id] for member in root.family if not member.ended)
+    found = [queue for queue in queues if has_work(queue) or queue.forming]
+    return found or (_makers(of, root.step.parent) if root.step and not is_final(root) else [])
+
+
+def _for_shared_files(of: Observed, campaign: Campaign, shared: SharedFiles | None) -> Reason:
     if shared is None:
         message = "its shared files were never asked for: submit its file again"
         return Why(limit="owner", message=message, commands=["carousel submit FILE"], blocked=True)
@@ -96,7 +103,8 @@ def _for_shared_files(campaign: Campaign, shared: SharedFiles | None) -> Why:
         return Why(limit="owner", message=message, commands=commands, blocked=True)
     message, commands = f"it waits for {name} to stage its shared files", [f"carousel why {name}"]
     message += ", and a task there is held" * (held := shared.held)
-    return Why(limit="campaign", message=message, blockers=[name], commands=commands, blocked=held)
+    why = Why(limit="campaign", message=message, blockers=[name], commands=commands, blocked=held)
+    return why if held else Behind(why, _makers(of, shared.supplier))
 
 
 def _taking_up(supplier: Campaign) -> Iterator[str]:
@@ -112,14 +120,14 @@ def _taking_up(supplier: Campaign) -> Iterator[str]:
             yield f"carousel redo {supplier.name} --name NEW --task {' --task '.join(names)}"
 
 
-def _for_its_owner(campaign: Campaign, parent: str) -> Why:
+def for_its_owner(campaign: Campaign) -> Why:
     name, facts = campaign.name, campaign.facts
     commands = [f"carousel {verb} {name}" for verb in ("failures", "retry", "abandon")]
-    if unreadable := facts.counts[TaskState.UNREADABLE]:
+    if campaign.step and (unreadable := facts.counts[TaskState.UNREADABLE]):
         message = f"{count(unreadable, 'task')} cannot run: {facts.unreadable}"
         commands[:2] = [
             f"carousel redo {name} --name NEW --missing-inputs",
-            f"carousel why {parent}",
+            f"carousel why {campaign.step.parent.name}",
         ]
     else:
         waiting = facts.counts[TaskState.HELD] + facts.counts[TaskState.DEFERRED]
@@ -127,14 +135,15 @@ def _for_its_owner(campaign: Campaign, parent: str) -> Why:
     return Why(limit="held", message=message, commands=commands, blocked=True)
 
 
-def waiting_for_readers(production: Production, queue: TaskQueue) -> Why | None:
+def waiting_for_readers(of: Observed, queue: TaskQueue) -> Reason | None:
     """For a campaign that has tasks ready, and may not start them."""
     if queue.allowance is None or queue.allowance > 0 or not queue.ready_tasks():
         return None
-    if supplier := production.awaited_suppliers.get(queue.campaign.root):
+    if supplier := of.production.awaited_suppliers.get(queue.campaign.root):
         message = f"it waits for {supplier.name}, so that its step can share its pass over tape"
-        return Why(limit="campaign", message=message, commands=[f"carousel why {supplier.name}"])
-    if production.holds_back(root := queue.campaign.root):
+        why = Why(limit="campaign", message=message, commands=[f"carousel why {supplier.name}"])
+        return Behind(why, _makers(of, supplier), sure=False)
+    if of.production.holds_back(root := queue.campaign.root):
         message = "its outputs fill their part of the output area until its destination has them"
         return Why(limit="outputs", message=message)
     if not passes_through(root):  # a redo has halted it for a moment
@@ -144,8 +153,8 @@ def waiting_for_readers(production: Production, queue: TaskQueue) -> Why | None:
         return Why(
             limit="none", message="it starts few tasks until the size of its outputs is known"
         )
-    leftovers, example = production.leftovers(root)
-    if leftovers and not queue.runs and all(production.readers[c.id].starved for c in readers):
+    leftovers, example = of.production.leftovers(root)
+    if leftovers and not queue.runs and all(of.production.readers[c.id].starved for c in readers):
         message = (
             f"{count(leftovers, 'intermediate output')} of it fill their part of the output area, "
             f"and stay for files that no step reads, such as {example!r}"
@@ -170,4 +179,5 @@ def waiting_for_readers(production: Production, queue: TaskQueue) -> Why | None:
     names = [reader.name for reader in readers]
     message = f"it goes at the pace of {', '.join(names)}, which must read its outputs to make room"
     commands = [f"carousel why {name}" for name in names] * (not queue.runs)
-    return Why(limit="campaign", message=message, blockers=names, commands=commands)
+    why = Why(limit="campaign", message=message, blockers=names, commands=commands)
+    return Behind(why, [of.queues.all[reader.id] for reader in readers])

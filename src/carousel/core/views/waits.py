@@ -10,6 +10,8 @@ from carousel.core.forecast.requests import tape_s
 from carousel.core.outputs.deletion import ways_to_room
 from carousel.core.recall.entrance import unstarted_parent
 from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.views import room
+from carousel.core.views.behind import Behind, Reason, listed, names
 from carousel.core.views.observed import Observed
 from carousel.core.views.rivals import MAX_RIVALS
 from carousel.protocol.status import Why
@@ -17,27 +19,34 @@ from carousel.protocol.tape import cartridges_text, count_places
 from carousel.units import count, duration, size
 
 
-def for_entry(context: Context, of: Observed, queue: TaskQueue) -> Why:
+def for_entry(context: Context, of: Observed, queue: TaskQueue) -> Reason:
     """Say why a campaign has no claims yet."""
     if parent := unstarted_parent(queue.campaign):
         message = f"it is queued until {parent.name} starts"
-        return Why(limit="parent", message=message, blockers=[parent.name])
+        waiting = Why(limit="parent", message=message, blockers=[parent.name])
+        return Behind(waiting, [of.queues.all[parent.id]])
     if of.entrance.turnstile.holds(queue):
         group = context.catalog.site.groups.by_name[context.catalog.group_of(queue.campaign)]
         limit = f"{group.name} may have {count(group.campaigns or 0, 'campaign')} under way"
         commands = [f"carousel group set {group.name} --campaigns N"]
-        return Why(limit="campaign", message=f"it is queued, since {limit}", commands=commands)
+        first = (others := of.figures.ranking.under_way(group.name))[:MAX_RIVALS]
+        message = f"it is queued, since {limit}"
+        return Behind(
+            Why(limit="campaign", message=message, blockers=names(first), commands=commands), others
+        )
     if of.entrance.lacks_a_seat(queue):
-        taken = count(len(of.queues.seats), "large campaign")
-        return Why(limit="campaign", message=f"it is queued until one of {taken} has ended")
-    if why := _for_its_owner(of, queue):
+        others = [of.queues.all[number] for number in sorted(of.queues.seats)]
+        message = f"it is queued until one of {count(len(others), 'large campaign')} has ended"
+        return Behind(Why(limit="campaign", message=message), others)
+    need_bytes = queue.task_bytes * queue.open_tasks
+    if why := _for_its_owner(of, queue) or room.kept_idle(of, queue, need_bytes):
         return why
     holders = _holders(of, queue)
     return Why(
         limit="buffer",
         message="it is queued until the buffer has room for all its files at once",
         blockers=[other.campaign.name for other in holders],
-        commands=_ways_to_free(holders),
+        commands=_ways_to_free(of, holders),
     )
 
 
@@ -93,17 +102,17 @@ def barred(of: Observed, queue: TaskQueue, left: set[int]) -> tuple[str, list[Ta
     culprits = [of.queues.all[c] for c in sharers.tolist() if c in over and c != queue.id]
     if not culprits:
         return None
-    names = ", ".join(other.campaign.name for other in culprits[:MAX_RIVALS])
-    names += f" and {count(len(culprits) - MAX_RIVALS, 'other')}" * (len(culprits) > MAX_RIVALS)
-    return f"its remaining files wait for {names}, which may hold no more of the buffer", culprits
+    who = listed(culprits[:MAX_RIVALS])
+    who += f" and {count(len(culprits) - MAX_RIVALS, 'other')}" * (len(culprits) > MAX_RIVALS)
+    return f"its remaining files wait for {who}, which may hold no more of the buffer", culprits
 
 
-def of_request(of: Observed, queue: TaskQueue, cartridges: list[str]) -> Why:
+def of_request(of: Observed, queue: TaskQueue, cartridges: list[str]) -> Reason:
     """Say what sets the pace of a request that has files to read on these cartridges."""
     requests = of.admission.requests
     line = requests.line_of(queue)
     if line in of.errands.cramped:
-        if why := _for_its_owner(of, queue):
+        if why := _for_its_owner(of, queue) or room.kept_idle(of, queue, queue.task_bytes):
             return why
         holders = _holders(of, queue)
         used = f"{size(of.buffer.used_bytes)} of {size(of.buffer.room_bytes)} is in use"
@@ -112,7 +121,7 @@ def of_request(of: Observed, queue: TaskQueue, cartridges: list[str]) -> Why:
             limit="buffer",
             message=f"its reads wait for room: {used if requests.room_bytes(line) > 0 else whose}",
             blockers=[other.campaign.name for other in holders],
-            commands=_ways_to_free(holders),
+            commands=_ways_to_free(of, holders),
         )
     real, tranches = count_places(cartridges)
     message = f"it has {cartridges_text(real, tranches)} left to read"
@@ -132,12 +141,12 @@ def _for_its_owner(of: Observed, queue: TaskQueue) -> Why | None:
     requests = of.admission.requests
     if not requests.is_laden(lane := requests.lane_of(queue)):
         return None
-    names = [of.queues.all[it].campaign.name for it in requests.stalled_of(lane)[:MAX_RIVALS]]
+    stalled = names(of.queues.all[it] for it in requests.stalled_of(lane)[:MAX_RIVALS])
     return Why(
         limit="buffer",
         message="its owner's held and stalled requests keep all the room that one owner's may",
-        blockers=names,
-        commands=[f"carousel suspend {name}" for name in names],
+        blockers=stalled,
+        commands=[f"carousel suspend {name}" for name in stalled],
         blocked=not queue.at_work,
     )
 
@@ -148,5 +157,7 @@ def _holders(of: Observed, queue: TaskQueue) -> list[TaskQueue]:
     return list(islice(others, MAX_RIVALS))
 
 
-def _ways_to_free(holders: list[TaskQueue]) -> list[str]:
-    return [f"carousel suspend {other.campaign.name}" for other in holders if other.standing]
+def _ways_to_free(of: Observed, holders: list[TaskQueue]) -> list[str]:
+    return [
+        f"carousel suspend {other.campaign.name}" for other in holders if of.holdups.stands(other)
+    ]

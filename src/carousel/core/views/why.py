@@ -1,10 +1,10 @@
 """What limits a campaign now, and the commands that would help."""
 
 import shlex
-from typing import Literal
 
 from msgspec.structs import replace
 
+from carousel.core.catalog.account import is_final
 from carousel.core.catalog.claims import unfinished_supplier
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
@@ -16,9 +16,16 @@ from carousel.core.peers.shortage import shortage, ways_around
 from carousel.core.recall.libraries import Library
 from carousel.core.recall.orders import Lack
 from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
-from carousel.core.tasks.retries import outlasting_alarm
 from carousel.core.views import rivals, room, steps, waits
-from carousel.core.views.libraries import from_alarm, needed, part_outage, tape_obstacle
+from carousel.core.views.behind import MAX_BLOCKERS, Behind, Reason, claims_of, listed
+from carousel.core.views.libraries import (
+    all_tasks_need,
+    from_alarm,
+    held_cartridges,
+    needed,
+    part_outage,
+    tape_obstacle,
+)
 from carousel.core.views.observed import Observed
 from carousel.core.views.peers import absence
 from carousel.core.views.rivals import MAX_RIVALS
@@ -27,76 +34,77 @@ from carousel.protocol.status import Why
 from carousel.protocol.tape import count_places
 from carousel.units import count, duration, size
 
-MAX_BLOCKERS = 20
 LASTING_RUNS = 4
 HELD_UP_FRACTION = 1 / 2
 
 
-def why(context: Context, of: Observed, queue: TaskQueue) -> Why:
-    found = _limit(context, of, queue)
+def why(context: Context, of: Observed, queue: TaskQueue) -> Reason:
+    reason = _limit(context, of, queue)
+    found, others, sure = reason if isinstance(reason, Behind) else (reason, [], False)
     if yielded := queue.campaign.facts.yielded:
         found.message += f"; it {yielded.in_words()}"
-    if found.limit in ("campaign", "buffer"):
+    if found.limit in ("campaign", "buffer") and not of.entrance.turnstile.holds(queue):
         numbers = (context.catalog.campaign_ids.get(name, -1) for name in found.blockers)
         blockers = list(filter(None, map(of.queues.live.get, numbers)))
         lefts = [of.yielding.left_s(blocker) for blocker in blockers]
         if blockers and all(map(of.yielding.is_timed, blockers)):
             left = duration(max(filter(None, lefts), default=0))
             found.message += f"; claims that hold it up for {left} more are given up"
-            found.blocked = False
+            found.blocked = sure = False
         elif None in lefts and found.limit == "campaign":
             found.message += "; `carousel limit --yield-after TIME` ends such waits unattended"
-    return found
+    return Behind(found, others, sure) if others and not queue.runs else found
 
 
-def _limit(context: Context, of: Observed, queue: TaskQueue) -> Why:
+def _limit(context: Context, of: Observed, queue: TaskQueue) -> Reason:
     if not queue.campaign.reads_tape:
         return (
             _by_barrier(context, of, queue)
             or _by_phase(context, of, queue)
-            or _by_resting(context, queue)
+            or _by_resting(context, of, queue)
             or (_by_owner(context, of, queue) if queue.failing else None)
             or _by_outputs(context, queue)
-            or steps.waiting_for_readers(of.production, queue)
+            or steps.waiting_for_readers(of, queue)
             or _by_hung(context, of, queue)
             or (_by_workers(context, of, queue) if queue.open_tasks else None)
-            or steps.waiting_for_parent(of.production, queue)
+            or steps.waiting_for_parent(of, queue)
         )
     return (
         _by_barrier(context, of, queue)
         or (None if queue.runs else room.too_large(context, of, queue))
         or _by_phase(context, of, queue)
-        or _by_resting(context, queue)
-        or steps.stopped_by_parent(
-            of.production, queue, is_crowded=queue.id in of.admission.budgets.soft
-        )
+        or _by_resting(context, of, queue)
+        or steps.stopped_by_parent(of, queue, is_crowded=queue.id in of.admission.budgets.soft)
         or _by_owner(context, of, queue)
         or _by_outputs(context, queue)
         or _by_storage(context, queue)
         or room.stranded(context, of, queue)
-        or steps.waiting_for_readers(of.production, queue)
+        or steps.waiting_for_readers(of, queue)
         or _by_hung(context, of, queue)
         or _by_workers(context, of, queue)
-        or steps.behind_parent(of.queues, queue)
+        or steps.behind_parent(of, queue)
         or tape_obstacle(context, of, queue)
+        or held_cartridges(context, of, queue)
         or _by_others(context, of, queue)
         or _by_tape(context, of, queue)
     )
 
 
-def _by_phase(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
+def _by_phase(context: Context, of: Observed, queue: TaskQueue) -> Reason | None:
     name, facts = queue.campaign.name, queue.campaign.facts
     resume = [f"carousel resume {name}"]
     if facts.phase == Phase.CANCELLED:
         return Why(limit="none", message="it was cancelled")
-    if queue.campaign.ended if queue.campaign.step else not has_work(queue):
+    if (step := queue.campaign.step) and queue.campaign.ended and not is_final(queue.campaign):
+        return steps.at_the_pace_of(of, step.parent)
+    if queue.campaign.ended if step else not has_work(queue):
         return Why(limit="none", message="it has finished")
     if facts.phase == Phase.SUSPENDED:
         return Why(limit="owner", message="it is suspended, and claims nothing", commands=resume)
     if facts.paused:
         return Why(limit="owner", message="it is paused", commands=resume)
     if facts.phase == Phase.QUEUED and unfinished_supplier(queue.campaign):
-        return steps.stopped_by_parent(of.production, queue)
+        return steps.stopped_by_parent(of, queue)
     goes_on = queue.at_work if queue.id in of.entrance.in_part else queue.open_tasks
     only_waits = queue.live and not (goes_on or queue.held) and of.entrance.waits(queue)
     if facts.phase == Phase.QUEUED or only_waits:
@@ -106,10 +114,7 @@ def _by_phase(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
             return outage
         if of.entrance.lacks_room(queue):
             return waits.for_entry(context, of, queue)
-        message = room.waiting(of, queue)
-        stalled = [of.queues.all[other] for other in sorted(of.admission.budgets.standing)]
-        message += f"; part of the buffer stands idle for {_names(stalled)}" * bool(stalled)
-        return _blocked("buffer", message, stalled)
+        return room.for_a_plan(of, queue)
     if facts.phase == Phase.ASIDE and queue.slots and not queue.breaker.tripped:
         if not of.dispatcher.outputs_allowed(queue):
             return waits.for_its_group(context, of, queue)
@@ -117,13 +122,16 @@ def _by_phase(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     return None
 
 
-def _by_resting(context: Context, queue: TaskQueue) -> Why | None:
+def _by_resting(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     all_rest = len(queue.resting) >= queue.open_tasks
-    if (all_rest or queue.failing or not queue.runs) and (alarm := outlasting_alarm(queue)):
+    alarm = of.blame.retries.outlasting_alarm(queue)
+    if alarm and (all_rest or queue.failing or not queue.runs):
         message = alarm.message.removeprefix(f"{alarm.subject}: ")
+        if not queue.slots:
+            message = f"{_no_worker(context, of, queue)[0]}; {message}"
         return Why(limit="slots", message=message, commands=list(alarm.commands), blocked=True)
     paused = [rest.until for task, rest in queue.resting.items() if task not in queue.outlasting]
-    if not (all_rest and paused):
+    if not (all_rest and paused and queue.slots):
         return None
     due = duration(max(min(paused) - context.now, 0))
     message = f"{count(len(paused), 'task')} will be tried again after a pause, the first in {due}"
@@ -278,7 +286,7 @@ def _by_workers(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         tasks = f"{count(min(len(queue.runs), queue.slots), 'task')} running"  # the rest are queued
     message = f"it has {tasks}, and {count(queue.slots, 'slot')} in {', '.join(pools)}"
     if others := rivals.in_its_pools(of, queue):
-        message += f", which it shares with {_names(others[:MAX_RIVALS])}"
+        message += f", which it shares with {listed(others[:MAX_RIVALS])}"
         message += f" and {count(len(others) - MAX_RIVALS, 'other')}" * (len(others) > MAX_RIVALS)
         message += _outranked(queue, others[:MAX_RIVALS])
     names = [other.campaign.name for other in others[:MAX_RIVALS]]
@@ -307,7 +315,7 @@ def _no_worker(context: Context, of: Observed, queue: TaskQueue) -> tuple[str, l
     return f"the workers in {where} have too little time left, or failed all its tasks", []
 
 
-def _by_others(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
+def _by_others(context: Context, of: Observed, queue: TaskQueue) -> Reason | None:
     admission = of.admission
     if admission.lack is Lack.NOTHING or queue.id in of.queues.requests:
         return None
@@ -321,44 +329,22 @@ def _by_others(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     ]
     if not blockers:
         return None
-    may_store = of.dispatcher.outputs_allowed
-    if standing := [
-        other for other in blockers if other.standing or not (other.runs or may_store(other))
-    ]:
-        message = f"its remaining files wait for {_names(standing)}, which cannot run"
-        found = _blocked("campaign", message, standing)
-        found.blocked = not of.visits.reading
-        return found
+    if standing := list(filter(of.holdups.stands, blockers)):
+        message = f"its remaining files wait for {listed(standing)}, which cannot run"
+        return claims_of(standing, "campaign", message, sure=rivals.is_shut_out(of, queue))
     if pausing := [it for it in blockers if it.resting and it.resting_bytes > it.ready_bytes]:
-        message = f"its remaining files wait for {_names(pausing)}, whose tasks are being retried"
-        return replace(_blocked("campaign", message, pausing), blocked=False)
+        message = f"its remaining files wait for {listed(pausing)}, whose tasks are being retried"
+        return claims_of(pausing, "campaign", message, sure=False)
     blockers = sorted(blockers, key=lambda other: -other.pinned_bytes)[:MAX_RIVALS]
     pools = sorted({pool for other in blockers for pool in other.pools})
-    return Why(
+    paced = Why(
         limit="slots",
-        message=f"its files are read as fast as {_names(blockers)}, with which it shares them, "
+        message=f"its files are read as fast as {listed(blockers)}, with which it shares them, "
         f"can get slots in {', '.join(pools)}",
         blockers=pools + [other.campaign.name for other in blockers],
         commands=[f"carousel worker --pool {pool}" for pool in pools],
     )
-
-
-def _names(queues: list[TaskQueue]) -> str:
-    return ", ".join(queue.campaign.name for queue in queues[:MAX_BLOCKERS])
-
-
-def _blocked(limit: Literal["buffer", "campaign"], message: str, by: list[TaskQueue]) -> Why:
-    by = by[:MAX_BLOCKERS]
-    return Why(
-        limit=limit,
-        message=message,
-        blockers=[other.campaign.name for other in by],
-        commands=[
-            f"carousel {'defer' if other.held_bytes > other.backlog_bytes else 'suspend'} "
-            f"{other.campaign.name}"
-            for other in by
-        ],
-    )
+    return Behind(paced, blockers, sure=False)
 
 
 def _lasting(context: Context, queue: TaskQueue, since: float) -> bool:
@@ -367,8 +353,8 @@ def _lasting(context: Context, queue: TaskQueue, since: float) -> bool:
     return queue.stalled or not queue.runs or context.now - since > least_s
 
 
-def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
-    admission, site, progress = of.admission, context.catalog.site, of.admission.progress
+def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Reason:
+    admission, progress = of.admission, of.admission.progress
     if progress is None:
         return Why(limit="buffer", message="the storage nodes have yet to report what they hold")
     staged = queue.ready_tasks() + len(queue.runs) >= queue.open_tasks
@@ -376,7 +362,7 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
         return Why(limit="drives", message="its files are being worked into the sweep")
     cartridges = cartridges or set()
     if not staged and (barred := waits.barred(of, queue, cartridges)):
-        return _blocked("campaign", *barred)
+        return claims_of(barred[1], "campaign", barred[0], sure=False)
     if staged or (not cartridges and not of.visits.reading):
         if not staged and progress.plan.largest_bytes > max(of.buffer.shares, default=0):
             return room.too_small(context, of, queue)
@@ -384,6 +370,7 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
     libraries = needed(of, queue)
     if outage := part_outage(context, of, queue):
         working = any(of.visits.awaits(it) for it in libraries if not it.out and it.usable_drives)
+        working &= queue.at_work or not all_tasks_need(of, queue, admission.closed)
         message = f"{outage.message}; the tasks that need no file from there go on"
         return replace(outage, message=message, blocked=False) if working else outage
     if all(library.peer is None for library in libraries):
@@ -393,15 +380,6 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
     if not of.visits.open and cartridges <= of.libraries.resting:
         for alarm in (alarm for library in libraries for alarm in library.obstacles.alarms()):
             return from_alarm(alarm)
-    if cartridges and cartridges <= admission.closed:
-        names = sorted(context.catalog.files.cartridge_names[c] for c in cartridges)[:MAX_BLOCKERS]
-        return Why(
-            limit="cartridge",
-            message="all that it still needs is on cartridges that are held",
-            blockers=names,
-            commands=[shlex.join(["carousel", "hold", name, "--undo"]) for name in names],
-            blocked=True,
-        )
     labels = [context.catalog.files.cartridge_names[cartridge] for cartridge in cartridges]
     if queue.id in of.queues.requests:
         return waits.of_request(of, queue, labels)
@@ -409,6 +387,27 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
         return room.too_small(context, of, queue)
     if admission.frozen and queue.id not in admission.exempt:
         return Why(limit="buffer", message="reads wait while the buffer drains for a new plan")
+    if found := room.kept_idle(of, queue, queue.task_bytes) or _passed_over(of, queue):
+        return found
+    return _by_pace(context, of, queue, libraries, labels)
+
+
+def _passed_over(of: Observed, queue: TaskQueue) -> Reason | None:
+    """For a campaign that does not just wait its turn for the drives."""
+    stalls = of.figures.stalls
+    if not stalls.is_passed_over(queue) or rivals.blockers(of, queue):
+        return None
+    if (idle := room.kept_idle(of, queue)) or stalls.lacked_room_for(queue):
+        return idle
+    message = "drives have had nothing to read, and yet none of its files was ordered"
+    return Why(limit="none", message=message, commands=["carousel status --all"])
+
+
+def _by_pace(
+    context: Context, of: Observed, queue: TaskQueue, libraries: list[Library], labels: list[str]
+) -> Why:
+    """For a campaign of the sweep that waits its turn for room, or for drives."""
+    admission, site = of.admission, context.catalog.site
     account = admission.budgets.accounts.get(queue.id)
     if admission.lack is Lack.ROOM or (account and account.charge > account.window):
         message = (
@@ -417,7 +416,7 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
         )
         accounts = sorted(admission.budgets.accounts.values(), key=lambda a: -a.charge)
         holders = [a.queue for a in accounts[:MAX_RIVALS] if 2 * a.charge >= accounts[0].charge]
-        message += f", most of all by {_names(holders)}" * (len(accounts) > 1)
+        message += f", most of all by {listed(holders)}" * (len(accounts) > 1)
         names = [other.campaign.name for other in holders if other is not queue]
         if unused := room.out_of_use(context):
             message += f"; {unused}"
@@ -442,7 +441,7 @@ def _outranked(queue: TaskQueue, others: list[TaskQueue]) -> str:
     """Return a clause on the campaign's priority, if that of some of these others is higher."""
     own = queue.campaign.facts.priority
     above = [other for other in others if other.campaign.facts.priority > own]
-    return f"; its priority, {own}, is below that of {_names(above)}" if above else ""
+    return f"; its priority, {own}, is below that of {listed(above)}" if above else ""
 
 
 def _whose_drives(
@@ -453,6 +452,6 @@ def _whose_drives(
     part, others = rivals.on_the_drives(of, queue)
     if not others:
         return f"it goes at the pace of {drives}", []
-    message = f"it has {part:.0%} of the reading of {drives}, which also work for {_names(others)}"
+    message = f"it has {part:.0%} of the reading of {drives}, which also work for {listed(others)}"
     message += _outranked(queue, others)
     return message, [other.campaign.name for other in others]

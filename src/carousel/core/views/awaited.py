@@ -1,0 +1,169 @@
+"""Whom each campaign waits for. Its state, its reason, its alarm and its forecast all go by this.
+
+`why.py` gives a campaign's nearest cause. If that is other campaigns, they are followed to theirs.
+The campaign can go on if any that is reached can. Nothing here affects a decision.
+"""
+
+from collections import deque
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.catalog.ties import head_of
+from carousel.core.context import Context
+from carousel.core.recall.budgets import LADEN_FACTOR
+from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.tasks.readers import WIDE_READERS
+from carousel.core.views import room, steps
+from carousel.core.views.behind import Behind, Reason
+from carousel.core.views.libraries import some_open_tasks
+from carousel.core.views.observed import Observed
+from carousel.core.views.why import why
+from carousel.protocol.status import Why
+
+
+class Wait(NamedTuple):
+    why: Why
+    stalled: bool = False
+    held: bool = False  # it has work to come, and none can start until held tasks are seen to
+
+
+class Awaited:
+    """For one moment. Each campaign's nearest cause is worked out once."""
+
+    def __init__(self, context: Context, of: Observed) -> None:
+        self._context, self._of, self._stalls = context, of, of.figures.stalls
+        self._reasons: dict[int, Reason] = {}
+
+    def by(self, queue: TaskQueue) -> Wait:
+        reason = self._reason(queue)
+        if isinstance(reason, Why):
+            stalled = self._stalls.stalled(queue, reason)
+            return Wait(reason, stalled, stalled and self._is_laden(queue, reason))
+        if not (chain := self._standing_chain(queue)):
+            return Wait(reason.why)
+        reasons = {other: self._reason(other) for other in chain}
+        ends = {other: its for other, its in reasons.items() if isinstance(its, Why)}
+        sure = all(its.sure for its in reasons.values() if isinstance(its, Behind))
+        is_circle, stalled = not ends, not any(map(self._stalls.working, chain))
+        if is_circle:  # as of a step and the parent that it paces, between two of their tasks too
+            if not stalled:
+                return Wait(reason.why)
+            ends = {it: steps.for_its_owner(it.campaign) for it in chain if _keeps_outputs(it)}
+            if not (ends and sure and self._is_whole()):
+                return Wait(reason.why, all(map(self._stalls.has_waited_long, chain)))
+        last, cause = next(iter(ends.items()))
+        message = f"it waits for {last.campaign.name}, where {cause.message}"
+        found = replace(
+            reason.why,
+            message=f"{reason.why.message}; " * (reason.why.limit != "parent") + message,
+            commands=_cures(reason.why, cause),
+            blocked=sure and all(map(_needs_a_person, ends.values())),
+        )
+        return Wait(cause if last is queue else found, stalled, is_circle and _are_kin(queue, last))
+
+    def _reason(self, queue: TaskQueue) -> Reason:
+        if queue.id not in self._reasons:
+            self._reasons[queue.id] = why(self._context, self._of, queue)
+        return self._reasons[queue.id]
+
+    def _standing_chain(self, queue: TaskQueue) -> list[TaskQueue]:
+        """Return it and all that it waits for, the nearest first, unless one of them can go on."""
+        stalls, found, due = self._stalls, {queue: None}, deque([queue])
+        while due:
+            reason = self._reason(other := due.popleft())
+            if isinstance(reason, Why):
+                has_stopped = _needs_a_person(reason) and not other.runs
+                if not (has_stopped or stalls.stalled(other, reason)):
+                    return []
+            elif not (reason.sure or stalls.has_waited_long(other)):
+                return []
+            else:
+                due += [it for it in reason.others if it not in found]
+                found |= dict.fromkeys(reason.others)
+        return list(found)
+
+    def _is_laden(self, queue: TaskQueue, reason: Why) -> bool:
+        """Say whether its held tasks pin so much that nothing will be read for its open ones."""
+        of, account = self._of, self._of.admission.budgets.accounts.get(queue.id)
+        if not (reason.limit in ("held", "cartridge") and reason.blocked and queue.open_tasks):
+            return False
+        if not (account and account.starved) or queue.at_work or not self._is_whole():
+            return False
+        # Workers may come by themselves, so what others keep for lack of them does not count.
+        kept = (
+            of.holdups.charge_bytes(it) if it.campaign.facts.paused else it.held_bytes
+            for it in of.queues.swept.values()
+        )
+        left_bytes = of.buffer.extent_bytes - min(sum(kept), of.buffer.used_bytes)
+        return queue.held_bytes > LADEN_FACTOR * left_bytes and not self._may_be_helped(queue)
+
+    def _is_whole(self) -> bool:
+        """Say whether all the room is there, and the leader has caught up with what is in it."""
+        context, of = self._context, self._of
+        if (
+            of.awaits_workers
+            or of.queues.searching
+            or of.buffer.taking_in
+            or room.out_of_use(context)
+        ):
+            return False
+        return all(node.given_up or not node.away for node in context.nodes)
+
+    def _may_be_helped(self, queue: TaskQueue) -> bool:
+        """Say whether another campaign may yet have its files read, or its held tasks yield."""
+        of, patience_s = self._of, self._context.catalog.patience_s(queue.campaign)
+        others = [it for it in of.queues.on_tape.values() if it is not queue and self._may_read(it)]
+        if of.yielding.is_timed(queue) or (others and of.yielding.left_s(queue) != patience_s):
+            return True
+        return any(self._reads_for(other, queue) for other in others)
+
+    def _may_read(self, queue: TaskQueue) -> bool:
+        facts = queue.campaign.facts
+        if facts.paused or facts.phase in (Phase.SUSPENDED, Phase.CANCELLED):
+            return False
+        if queue.id in self._of.admission.budgets.soft and not queue.at_work:
+            return self._of.yielding.is_timed(queue)
+        later = facts.counts[TaskState.DEFERRED] and not self._of.preemption.swept(queue)
+        return bool(queue.open_tasks or later)
+
+    def _reads_for(self, other: TaskQueue, queue: TaskQueue) -> bool:
+        of, progress = self._of, self._of.admission.progress
+        if of.admission.holds_up(queue.id, other.id) or not (progress and of.queues.readers):
+            return False
+        if other.id in of.admission.budgets.accounts and other.open_tasks:
+            shared = of.admission.budgets.shared
+            return bool(shared[progress.column[queue.id], progress.column[other.id]] >= 1)
+        files = np.unique(
+            other.campaign.tasks.inputs_of(some_open_tasks(other, TaskState.DEFERRED))
+        )
+        return any(
+            number == queue.id and (queue.campaign.state[tasks] == TaskState.OPEN).any()
+            for number, _, tasks in of.queues.readers.of(
+                files[~of.buffer.servable[files]], WIDE_READERS
+            )
+        )
+
+
+def _cures(nearest: Why, cause: Why) -> list[str]:
+    """A way round the cause is enough, if the cause has an alarm of its own to tell its cure."""
+    has_own = any(not command.startswith("carousel why ") for command in nearest.commands)
+    if has_own and cause.limit != "owner":
+        return nearest.commands
+    return list(dict.fromkeys(nearest.commands + cause.commands))
+
+
+def _needs_a_person(reason: Why) -> bool:
+    return reason.blocked or reason.limit == "owner"
+
+
+def _keeps_outputs(queue: TaskQueue) -> bool:
+    """Say whether it is a step with tasks that keep their inputs until its owner acts."""
+    counts = queue.campaign.facts.counts
+    return bool(queue.campaign.step) and any(counts[TaskState.HELD : TaskState.ABANDONED])
+
+
+def _are_kin(one: TaskQueue, other: TaskQueue) -> bool:
+    return head_of(one.campaign.root) is head_of(other.campaign.root)

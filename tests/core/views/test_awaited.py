@@ -1,0 +1,190 @@
+"""A campaign that cannot go on is told whom it waits for, however busy the site is."""
+
+import pytest
+from msgspec.structs import replace
+
+from carousel.coordinator.survey import Survey
+from carousel.core.campaigns.intake import Candidate
+from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.catalog.records import Patterns
+from carousel.protocol.commands import HoldCartridge, SetGroup, SetHook
+from carousel.protocol.worker import Ended, Report
+from tests.support.productions import Works
+from tests.support.scheduler import FOR_GOOD, each, groups, task_table
+
+BY_INPUT = {"group_by": "input"}
+
+
+def busy_site():
+    site = Works(700)
+    site.head("production", each(range(300, 700)), max_running=1)
+    return site
+
+
+def stall(site, name):
+    (alarm,) = [it for it in site.status().alarm_details if it.key == ("campaign_stalled", name)]
+    assert site.status(name).forecast_at is None
+    return alarm
+
+
+def laden(site, name="reco"):
+    """Every third file is bad, so held tasks come to pin over a third of the buffer."""
+    site.head(name, each(range(200)), fails=dict.fromkeys(range(2, 200, 3), FOR_GOOD), retries=0)
+
+
+def heard(site, seconds=30):
+    """Return the alarms that each hook is told of, as kinds and subjects."""
+    survey, notices = Survey(site.engine), site.engine.notices
+    for _ in range(seconds):
+        site.wait(1)
+        notices.review(survey.status(()), survey.unlisted.values())
+    return {name: [it.alarm.key for it in hook.queue] for name, hook in notices.hooks.items()}
+
+
+def add_hooks(site, campaign):
+    site.command(SetHook(name="own", program=["true"], campaign=campaign, on=["alarms"]))
+    site.command(SetHook(name="shift", program=["true"], on=["alarms"]))
+
+
+@pytest.mark.parametrize("reading", [BY_INPUT, {"with_raw": True}])
+def test_a_wait_ends_once_held_tasks_keep_all_further_files_out(reading):
+    site = Works(200)
+    laden(site)
+    site.step("skim", "reco", reading)
+    site.wait(3_000)
+    assert site.status("reco").open
+    assert [row.ending for row in site.status().campaigns] == ["held", "held"]
+    site.tell("reco", "defer")
+    assert site.status("reco").ending is None
+
+
+def test_a_new_leader_reads_nothing_for_a_campaign_that_its_held_tasks_have_stopped():
+    site = Works(200)
+    laden(site)
+    site.wait(3_000)
+    reads = site.reads.total()
+    site.fail_over()
+    site.wait(500)
+    assert site.reads.total() == reads and site.status("reco").ending == "held"
+
+
+@pytest.mark.parametrize("files", [range(150, 200), [199]])
+def test_a_wait_goes_on_while_another_campaign_may_read_its_files(files):
+    site = Works(200, shares=(30, 30, 30), pools={"grid": (3, 4), "late": (1, 4)})
+    site.set_pool("late", up=False)
+    site.command(HoldCartridge(cartridge="T9"))
+    laden(site)
+    site.wait(3_000)
+    site.head("other", each(files), pools=["late"])
+    site.wait(1_000)
+    before = site.status("reco")
+    assert before.why.limit == "held" and before.ending is None
+    site.set_pool("late", up=True)
+    site.command(HoldCartridge(cartridge="T9", held=False))
+    site.wait(3_000)
+    assert site.status("reco").committed > before.committed
+    assert site.status("reco").ending == "held"
+
+
+@pytest.mark.parametrize("verb", ["pause", "suspend"])
+def test_steps_behind_a_stopped_parent_have_stalled(verb):
+    site = busy_site()
+    site.head("reco", each(range(100)))
+    site.step("skim", "reco", BY_INPUT)
+    site.step("plots", "skim", BY_INPUT)
+    site.wait(300)
+    site.tell("reco", verb)
+    assert not site.status().alarms
+    site.wait(60)
+    for name in ("skim", "plots"):
+        assert stall(site, name).commands == ("carousel resume reco",)
+        assert site.status(name).ending is None
+    assert len(site.status().alarms) == 2
+    site.tell("reco", "resume")
+    assert not site.status().alarms
+
+
+def test_a_campaign_that_is_queued_in_its_group_has_stalled_only_if_those_before_it_have():
+    site = busy_site()
+    site.command(SetGroup(name="students", campaigns=1))
+    site.join("ann", "students")
+    site.submit_as("ann", "first", each(range(100)), max_running=1)
+    site.submit_as("ann", "second", each(range(100, 110)))
+    site.wait(1_000)
+    assert not site.status().alarms
+    site.tell("first", "pause")
+    site.wait(40)
+    assert "carousel resume first" in stall(site, "second").commands
+
+
+def test_room_that_a_paused_campaign_keeps_is_named():
+    site = Works(700)
+    site.head("skim", each(range(200)), seconds=300, max_running=1)
+    site.wait(1_000)
+    site.tell("skim", "pause")
+    site.head("production", each(range(300, 700)), max_running=1)
+    site.head("stack", groups(range(200, 296), 48))
+    site.wait(700)
+    assert {"carousel suspend skim", "carousel resume skim"} == set(stall(site, "stack").commands)
+
+
+@pytest.mark.parametrize("partners", [range(20), [0] * 20])
+def test_a_held_cartridge_is_named_if_each_task_needs_one_of_its_files(partners):
+    site = busy_site()
+    site.command(HoldCartridge(cartridge="T0"))
+    stopped = [[partner, 20 + task] for task, partner in enumerate(partners)]
+    site.head("calib", stopped + groups(range(40, 60), 2))
+    while site.status("calib").committed < 10:
+        assert not site.status().alarms
+        site.wait(10)
+    site.wait(20)
+    assert stall(site, "calib").commands == ("carousel hold T0 --undo",)
+
+
+def test_a_campaigns_own_hook_hears_of_its_stall_when_tape_is_down():
+    site = busy_site()
+    add_hooks(site, "production")
+    site.wait(100)
+    site.nodes.tape.kill(site.now)
+    site.wait(1_000)
+    assert heard(site) == {
+        "own": [("campaign_stalled", "production")],
+        "shift": [("tape_down", "")],
+    }
+
+
+def test_a_steps_own_hook_hears_that_its_parent_is_held():
+    site = Works(8)
+    site.head("reco", fails={3: FOR_GOOD}, retries=0)
+    site.step("skim", "reco")
+    add_hooks(site, "skim")
+    site.wait(1_000)
+    assert heard(site)["own"] == [("campaign_stalled", "skim")]
+
+
+def test_new_files_restart_the_time_only_of_a_campaign_that_had_nothing_to_do():
+    site = Works(40)
+    record = site.candidate("prompt", each(range(40))).record
+    record = replace(record, patterns=Patterns("files", ["*"], 1, None, []))
+    site.submit_together(Candidate(record, TaskBatch(task_table([[0]]))))
+    site.wait(1_000)
+    site.set_pool("grid", up=False)
+    site.wait(1_000)
+    for file in range(1, 10):
+        piece, campaign = TaskBatch(task_table([[file]], file)), site.catalog.campaign("prompt")
+        site.engine.extend(site.now, 0, campaign, f"piece {file}", piece)
+        site.wait(6)
+        assert bool(site.status().alarms) == (file >= 3)
+
+
+def test_the_last_worker_that_leaves_in_good_order_does_not_put_the_blame_on_its_tasks():
+    site = Works(20)
+    site.head("reco", seconds=600)
+    site.wait(200)
+    for worker in site.nodes.workers:
+        cut = [run.attempt for run in worker.running.values()]
+        ended = [Ended(it.attempt, it.campaign, it.task, it.revision, 5, "returned") for it in cut]
+        worker.send(Report(ended=ended, draining=True))
+        worker.kill(site.now)
+    site.wait(60)
+    assert len(site.status().alarms) == 1 and "no worker in grid" in stall(site, "reco").message
