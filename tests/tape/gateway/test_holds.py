@@ -333,3 +333,17 @@ async def test_an_api_that_has_moved_is_found_again(tmp_path, monkeypatch):
     monkeypatch.setattr(RestAdapter, "connect", first_at_a_dead_port)
     async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
         await rig.check_bytes(rig.recall(1, "T0"))
+
+
+async def test_an_api_whose_old_address_says_that_it_is_down_is_found_again(tmp_path, monkeypatch):
+    connect, old = RestAdapter.connect, ["/old"]
+
+    async def first_at_the_old_path(site):
+        await connect(site)
+        site._base = site._base.with_path(old.pop()) if old else site._base
+
+    monkeypatch.setattr(RestAdapter, "connect", first_at_the_old_path)
+    front = Front(monkeypatch, lambda request: 503 * request.path.startswith("/old"))
+    async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+    assert front.refused

@@ -186,6 +186,16 @@ class RestAdapter(Door):
     async def _try(
         self, method: str, url: URL, body: schema.Body | None = None, final: int = 0
     ) -> bytes:
+        """Make one call. If it must be repeated, look whether the API has moved."""
+        try:
+            return await self._send(method, url, body, final)
+        except (NotDone, ReplyLost) as failure:
+            too_fast = isinstance(failure, NotDone) and isinstance(failure.cause, TooFast)
+            if url != self._discovery and not too_fast:
+                await self._is_offered(url)
+            raise
+
+    async def _send(self, method: str, url: URL, body: schema.Body | None, final: int) -> bytes:
         """The status `final` is a refusal, whatever it would mean for another call."""
         try:
             headers, context = await self._credentials.headers(), self._credentials.context()
@@ -203,8 +213,6 @@ class RestAdapter(Door):
             ) as response:
                 data = await response.read()
         except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
-            if url != self._discovery:
-                await self._is_offered(url)  # it may have moved
             raise NotDone(http.explain(str(url.origin()), error)) from None
         except http.UNREACHABLE as error:
             raise ReplyLost(f"{method} {url} got no answer: {type(error).__name__}") from None
