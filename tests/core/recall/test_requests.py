@@ -172,3 +172,32 @@ def test_owners_share_the_slots_though_there_is_no_group():
     site.fates.clear()
     site.wait(1_500)
     assert site.fates["bob0", "committed"] > 0.4 * site.fates.total()
+
+
+@pytest.mark.parametrize("width", [1, 2])
+def test_workerless_requests_leave_the_last_room_beside_a_stalled_production(width):
+    site = new_site(production=False, pilots=(1, 100))
+    site.submit_as("pat", "reco", each(range(3_000)), 2_000, pools=["pilots"])
+    site.until(lambda: site.used_bytes > 0.88 * BUFFER * FILE_BYTES)
+    site.set_pool("pilots", False)
+    site.wait(500)
+    for number in range(20):
+        site.submit_as("ann", f"old{number}", [pair(number)[0][:width]], pools=["pilots"])
+    site.wait(2_000)
+    assert is_served(site, "bob", groups(range(5_000, 5_012), 6), pools=["grid"])
+    site.set_pool("pilots", True)
+    site.until(lambda: "old19" in site.ends, 20_000)
+
+
+@pytest.mark.parametrize("width", [1, 2])
+def test_a_request_is_served_though_a_slow_flood_that_is_past_its_limit_claims_its_files(width):
+    site = new_site(production=False, few=(1, 1))
+    site.command(Limit(drives=0))
+    for number in range(150):
+        files = range(number % 5 * PER_CARTRIDGE + number // 5, 3_000, 30)[:2]
+        site.submit_as("ann", f"old{number}", each(files), 500, pools=["few"])
+    site.submit_as("ann", "last", each([5_000, 5_001]), 500, pools=["few"])
+    site.submit_as("pat", "reco", each(range(3_000)), pools=["grid"])
+    site.command(Limit(lift=True))
+    site.until(lambda: site.engine.scheduler.admission.requests.barring)
+    assert is_served(site, "bob", groups([5_000, 5_001], width), 500, pools=["grid"])

@@ -308,6 +308,7 @@ class Budgets:
         sick = [a.queue.stalled or a.queue.id in self._outlook.slow for a in accounts]
         stuck = [a.charge if s else a.queue.held_bytes for a, s in zip(accounts, sick, strict=True)]
         self.sick_bytes = min(sum(stuck) + self._requests.stalled_bytes, self._buffer.used_bytes)
+        self._requests.note_sick(min(sum(stuck), self._buffer.used_bytes))
         self.idle_bytes = self._requests.stalled_bytes + sum(
             [its for a, its in zip(accounts, stuck, strict=True) if a.queue.single]
         )

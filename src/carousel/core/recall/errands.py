@@ -19,7 +19,7 @@ from carousel.core.plan.demand import Flags, Ints
 from carousel.core.recall.admission import Admission
 from carousel.core.recall.libraries import Library
 from carousel.core.recall.orders import MAX_READS_AHEAD, has_long_order, short_order_bytes
-from carousel.core.recall.requests import toll_s
+from carousel.core.recall.requests import CLEAN_FRACTION, toll_s
 from carousel.core.recall.stops import Due, Line
 from carousel.core.recall.turns import CLEAR_LEAD, Turns
 from carousel.core.recall.visits import FEW_READS, Visit, Visits
@@ -30,7 +30,6 @@ from carousel.protocol.tape import Read, Timing
 
 COUNT_PAUSE_S = 0.03  # for each 100 campaigns that a count goes through: twenty times their cost
 LONG_TOLLS = 2  # an errand is ended early only with so many tolls' worth left
-CLEAN_FRACTION = 1 / 8  # of the buffer: no file that a crowded campaign would keep may take this
 MAX_STOPS_PER_STEP = 256
 
 
@@ -136,7 +135,7 @@ class Errands:
         for errand in list(self.by_visit.values()) if visits.changed else ():
             if errand.visit.id not in visits.feeding:
                 self._end(errand)
-        seen = requests.barring, sweep.terms
+        seen = requests.barring, requests.barring_all, sweep.terms
         freed = bool(self.cramped) and self._buffer.used_bytes < self._used_bytes
         due = bool(self.cramped or requests.holds_any) and seen != self._seen
         if self._may_count(due) or requests.is_stale(visits.read_bytes, self._buffer.used_bytes):
@@ -318,7 +317,8 @@ class Errands:
         """Return which files would stay on disk for somebody who may have no more, or would count
         towards a proof that is not in force.
         """
-        sweep, buffer, barring = self._sweep, self._buffer, set(self._requests.barring)
+        sweep, buffer, requests = self._sweep, self._buffer, self._requests
+        barring = set(requests.barring if errand.line.stalled else requests.barring_all)
         if sweep.spare_bytes < sweep.budgets.kept_bytes + CLEAN_FRACTION * buffer.room_bytes:
             barring |= sweep.budgets.hard
         crowded = set() if errand.line.stalled else set(barring)

@@ -25,6 +25,7 @@ from carousel.protocol.listing import among
 from carousel.protocol.tape import Timing
 
 POOL_FRACTION = 1 / 2  # of the buffer: for all requests, while the sweep has a campaign
+CLEAN_FRACTION = 1 / 8  # of the buffer: no file that a crowded campaign would keep may take this
 BARRING_FACTOR = 2  # times its limit: past this, nobody reads the files of an account's requests
 # Times the pool that stalled requests leave. An owner whose own take more gets no further room.
 LADEN_FACTOR = 2
@@ -53,13 +54,15 @@ class Requests:
         self._refused = False
         self.counts = 0  # of the accounts
         self.changed = False  # there may be a stop that no drive has been offered
-        self.barring: frozenset[int] = frozenset()  # requests whose files nobody may read
+        self.barring: frozenset[int] = frozenset()  # requests whose files the sweep may not read
+        self.barring_all: frozenset[int] = frozenset()  # of those: nor may a healthy request
         self.stalled_bytes = 0.0  # that requests pin until an owner or a pool acts
         self.last_seen_at = -np.inf  # when there last was a request
         self._unlisted: tuple[dict[int, None], ...] = {}, {}  # the healthy, and the stalled
         self._awaiting_workers: dict[int, TaskQueue] = {}  # listed as stalled, though not paused
         self._charges: dict[Account, float] = {}
         self._total_bytes, self._counted_at = 0.0, (0, 0)
+        self._swept_sick_bytes = 0.0
         self._barred: set[Account] = set()
         self._stalled: dict[Account, list[int]] = {}
         self._timing: Timing | None = None
@@ -239,13 +242,22 @@ class Requests:
         """Say whether a line may take so much more room. One that holds none may pass its limits,
         but not so often that what falls sick would fill the buffer.
         """
-        if self.is_laden(line.lane):
+        if self.is_laden(line.lane) or (line.stalled and not self._sick_may_have(size)):
             return False
         if size <= self.room_bytes(line):
             return True
         left_bytes = self._buffer.room_bytes - self.stalled_bytes
         may_pass = left_bytes >= self.stalled_bytes or size <= LAST_FRACTION * left_bytes
         return may_pass and not self._charges.get(_accounts(*line)[1])
+
+    def _sick_may_have(self, size: int) -> bool:
+        """Say whether all that cannot run, in the sweep too, would still leave the clean room."""
+        sick_bytes = self._total_bytes + self._swept_sick_bytes * bool(self._queues.swept)
+        return sick_bytes + size <= (1 - CLEAN_FRACTION) * self._buffer.room_bytes
+
+    def note_sick(self, swept_bytes: float) -> None:
+        """Note what the sweep's sick campaigns hold."""
+        self._swept_sick_bytes = swept_bytes
 
     def is_laden(self, lane: Lane) -> bool:
         """Say whether its owner's stalled and held requests pin all that one owner's may."""
@@ -309,7 +321,7 @@ class Requests:
                 stalled.append((-stalled_bytes, queue.id, line.lane))
         for _, campaign, lane in sorted(stalled):
             self._stalled.setdefault(_accounts(lane, True)[1], []).append(campaign)
-        self.barring = self._find_barring()
+        self._find_barring()
 
     def _holdings(self, queue: TaskQueue) -> tuple[float, float]:
         """Return the room that a request's claims take, and how much stays until somebody acts."""
@@ -330,27 +342,34 @@ class Requests:
         """Return its owner's requests that pin room until somebody acts, the largest first."""
         return self._stalled.get(_accounts(lane, True)[1], [])
 
-    def _find_barring(self) -> frozenset[int]:
-        """Others' reads leave files on disk for a request, so past a point those must wait."""
+    def _find_barring(self) -> None:
+        """Others' reads leave files on disk for a request, so past a point those must wait. What a
+        healthy one keeps will go, so other requests may add to it until their pool is full.
+        """
         self._barred = {
             account
             for account, charge in self._charges.items()
             if charge
             > max(self._limit(account), 0) * (1 if account in self._barred else BARRING_FACTOR)
         }
+        self.barring = self.barring_all = self._in_accounts(self._barred)
+        if self._total_bytes < self._pool_bytes:
+            self.barring_all = self._in_accounts({it for it in self._barred if it.stalled})
+
+    def _in_accounts(self, accounts: set[Account]) -> frozenset[int]:
         return frozenset(
             queue.id
-            for queue in (self._queues.requests.values() if self._barred else ())
+            for queue in (self._queues.requests.values() if accounts else ())
             if queue.single
             and queue.open_tasks
-            and not self._barred.isdisjoint(
+            and not accounts.isdisjoint(
                 _accounts(lane := self.lane_of(queue), queue.stalled)
                 + _accounts(lane, True) * bool(queue.held)
             )
         )
 
     def barred_files(self) -> Ints:
-        """Return the files that nobody may read for now."""
+        """Return the files that the sweep may not read for now."""
         queues = filter(None, map(self._queues.requests.get, sorted(self.barring)))
         return distinct(np.concatenate([np.zeros(0, np.int32), *map(self.unread, queues)]))
 
