@@ -178,3 +178,13 @@ def test_the_owner_retries_held_tasks_but_not_for_ever(tmp_path):
     # Not 3 exactly: a retry of one task forgives the other's failures that are still in doubt.
     assert 1 <= summary.retried_by_owner - world.MAX_OWNER_RETRIES <= 3
     assert "held" in summary.campaigns[0].problem
+
+
+@pytest.mark.parametrize("days", [3, 9])
+def test_a_week_of_failures_is_not_stuck_if_a_retry_will_succeed(tmp_path, monkeypatch, days):
+    monkeypatch.setattr(world, "CHORES_EVERY", 1)
+    folder = write_scenario(tmp_path / "s", files=10)
+    rows, fails = pl.read_parquet(folder / "reco.parquet"), (pl.col("task") == 0) * 4
+    rows = rows.with_columns(fails=fails, seconds=days * 86_400.0, straggle=1.0)
+    rows.write_parquet(folder / "reco.parquet")
+    assert play(folder, tmp_path / "t")[0].outcome == "finished"

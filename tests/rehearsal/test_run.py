@@ -4,15 +4,21 @@ import json
 import os
 import subprocess
 import sys
+from copy import copy as shallow_copy
+from dataclasses import replace
+from itertools import count
 from pathlib import Path
 
 import polars as pl
 import pytest
 
 from carousel import eventlog
+from carousel.client import Client
 from carousel.errors import BadInput
 from carousel.rehearsal.options import Fault, Options
+from carousel.rehearsal.play import Play
 from carousel.rehearsal.run import rehearse
+from carousel.rehearsal.script import Origin
 from tests.support.rehearsals import TIME_SCALE, judge, with_east, write_scenario
 
 EVENTS = """
@@ -187,3 +193,41 @@ def test_a_wrong_output_is_caught(play):
 def test_a_bad_fault_is_refused(play, fault):
     with pytest.raises(BadInput, match="fault"):
         play([fault])
+
+
+@pytest.mark.parametrize("fault", ["30:kill:tape:1000", "30:drive-dies:tape:1000"])
+def test_a_fault_that_is_still_in_force_is_not_called_stuck(play, monkeypatch, fault):
+    follow, looks = Play._follow, count()
+
+    def look(_):
+        if next(looks) == 100:
+            raise TimeoutError
+
+    def with_no_patience_at_first(self, faults, show):
+        faults.step(self.status, 30)
+        hasty = shallow_copy(self)
+        hasty._scenario = replace(self._scenario, campaigns=[])
+        hasty._options = replace(self._options, patience_s=0)
+        hasty.origin = Origin.after(0, 1e12)  # so that no task's length is waited for
+        with pytest.raises(TimeoutError):
+            follow(hasty, faults, look)
+        faults.heal()
+        follow(self, faults, show)
+
+    monkeypatch.setattr(Play, "_follow", with_no_patience_at_first)
+    assert not play([fault], coordinators=1)[0].violations
+
+
+def test_a_deadline_is_played_at_the_rehearsals_pace(tmp_path, monkeypatch):
+    run, found = Play.run, []
+
+    def note_the_deadline(self, *arguments):
+        run(self, *arguments)
+        with Client(self._stage.site) as client:
+            found.append((client.campaign("pairs").deadline or 0) - self.origin.wall)
+
+    monkeypatch.setattr(Play, "run", note_the_deadline)
+    scenario = write_scenario(tmp_path / "scenario", "deadline_s = 9_000\n", files=20)
+    options = Options(time_scale=TIME_SCALE, trace=tmp_path / "trace", coordinators=1)
+    rehearse(scenario, options, lambda _: None)
+    assert found == [pytest.approx(9_000 / TIME_SCALE)]

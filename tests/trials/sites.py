@@ -15,8 +15,7 @@ from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.commands import CampaignSpec, Destination, Route
 from carousel.protocol.tape import MAIN, qualified
-from carousel.sim.scenario import Campaign, Event, Library, Pool, Scenario, Work
-from carousel.sim.world import spec_of
+from carousel.sim.scenario import Campaign, Event, Library, Pool, Scenario, Work, spec_of
 
 Trait = Literal[
     "joins",  # tasks read several neighbouring files

@@ -70,6 +70,7 @@ class Faults:
         self._serial = itertools.count()
         self._unrepaired: dict[str, float] = {}  # lost disks, with the time of their nodes' return
         self._next_at = 0.0
+        self._drives_back_at = 0.0  # in Unix time
         self._claims_since: dict[str, float] = {}  # by campaign: a time when its claims stood
         self._finished: set[str] = set()  # campaigns
         self.files_resurrected = 0
@@ -80,6 +81,11 @@ class Faults:
     @property
     def healed(self) -> bool:
         return not self._undos
+
+    @property
+    def in_force(self) -> bool:
+        """Whether a fault has yet to end, and so may explain why no work is done."""
+        return not self.healed or time.time() < self._drives_back_at
 
     @property
     def pending(self) -> bool:
@@ -264,6 +270,7 @@ class Faults:
         if fault.kind == "site-trouble":
             return conditions.SiteTrouble(1 + turn % 3, _TROUBLES[turn % len(_TROUBLES)])
         drive, now = turn % self._stage.site.cluster.tape_of(library).drives, time.time()
+        self._drives_back_at = max(self._drives_back_at, now + fault.seconds)
         return conditions.Outage([drive], now, now + fault.seconds, abrupt=True)
 
     def _signal_children(self, name: str, number: signal.Signals) -> None:

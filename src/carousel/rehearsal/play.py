@@ -90,12 +90,13 @@ class Play:
         files.write_atomic(self._stage.folders.origin, msgspec.json.encode(origin))
         for event in self._scenario.events:
             if event.kind == "drives_down" and event.count:
-                begin, end = (
-                    origin.wall + s / origin.time_scale for s in (event.from_s, event.to_s)
-                )
+                begin, end = self._unix_time(event.from_s), self._unix_time(event.to_s)
                 drives = self._scenario.libraries[event.library].drives
                 outage = conditions.Outage(list(range(drives - event.count, drives)), begin, end)
                 conditions.add(self._stage.cartridges(event.library), outage)
+
+    def _unix_time(self, scenario_s: float) -> float:
+        return self.origin.wall + scenario_s / self.origin.time_scale
 
     def _table(self, client: Client, part: Part) -> tuple[pa.Table, str | None]:
         """An upload tells the scheduler nothing, so it is made ahead of the campaign's start."""
@@ -122,11 +123,13 @@ class Play:
                 calls.popleft().result()
 
     def _submit(self, client: Client, part: Part, table: pa.Table, upload: str | None) -> None:
-        submitted = None
+        submitted, spec = None, part.spec
+        if spec.deadline is not None:
+            spec = msgspec.structs.replace(spec, deadline=self._unix_time(spec.deadline))
         with contextlib.suppress(NotFound):  # the upload went with its leader, or has expired
             if upload:
-                submitted = client.submit_upload(Submission(spec=part.spec, upload=upload))
-        submitted = submitted or client.submit((part.spec, table)).submitted
+                submitted = client.submit_upload(Submission(spec=spec, upload=upload))
+        submitted = submitted or client.submit((spec, table)).submitted
         if not submitted.accepted:
             raise BadInput(submitted.outcome.message)
         self._accepted[part.spec.name] = len(part.files)
@@ -166,7 +169,8 @@ class Play:
             if not faults.healed:
                 faulty_at = now + STATUS_EVERY_S
             latest = (self.percent, status.tape.read_files, status.buffer.files)
-            if latest != progress or any(self._excuses(self.origin.scenario_s(now))):
+            excused = faults.in_force or any(self._excuses(self.origin.scenario_s(now)))
+            if latest != progress or excused:
                 progress, moved_at = latest, now
             if now - moved_at > patience_s:
                 raise Stuck(

@@ -20,7 +20,7 @@ from carousel.protocol.tape import MAIN, qualified
 from carousel.rehearsal import standin
 from carousel.rehearsal.options import Options
 from carousel.rehearsal.script import BEHAVIOUR, Folders, Script
-from carousel.sim.scenario import Campaign, Scenario, Work
+from carousel.sim.scenario import Campaign, Scenario, Work, spec_of
 from carousel.site import init
 from carousel.tape import recipe, synthetic
 from carousel.tape.rest import rehearsal as tape_site
@@ -179,15 +179,8 @@ def _part(campaign: Campaign, work: Work, digests: NDArray[np.uint64], folders: 
     np.save(folders.behaviour(campaign.name), behaviour)
     files = work.tasks["files"].combine_chunks()
     sums = np.add.reduceat(digests[files.values.to_numpy()], files.offsets.to_numpy()[:-1])
-    spec = CampaignSpec(
-        name=campaign.name,
-        command=["stand-in"],
-        pools=campaign.pools,
-        priority=campaign.priority,
-        may_step_aside=campaign.may_step_aside,
-        group=campaign.group,
-    )
-    return Part(campaign, spec, files, sums, float((work.seconds * work.straggle).max()))
+    longest_s = float((work.seconds * work.straggle).max())
+    return Part(campaign, spec_of(campaign), files, sums, longest_s)
 
 
 def _processes(scenario: Scenario, works: list[Work], options: Options) -> int:

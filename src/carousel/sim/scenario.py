@@ -21,7 +21,7 @@ from carousel.inputs.document import Document
 from carousel.inputs.lookup import ABSENT, Index
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.inputs.source import Source
-from carousel.protocol.commands import Count, Name, Priority, Seconds, Strict
+from carousel.protocol.commands import CampaignSpec, Count, Name, Priority, Seconds, Strict
 from carousel.protocol.tape import MAIN, MAX_LIBRARIES, Timing
 from carousel.tape.machine import timing_of
 
@@ -305,3 +305,16 @@ def _first_fault(rows: pl.DataFrame) -> tuple[int, str] | None:
 
 def _finite_from_zero(column: str) -> pl.Expr:
     return (pl.col(column).is_finite() & (pl.col(column) >= 0)).fill_null(False)
+
+
+def spec_of(campaign: Campaign) -> CampaignSpec:
+    """Return what its owner would submit. The deadline is in the scenario's time."""
+    return CampaignSpec(
+        name=campaign.name,
+        command=["stand-in"],
+        pools=campaign.pools,
+        priority=campaign.priority,
+        may_step_aside=campaign.may_step_aside,
+        deadline=campaign.deadline_s,
+        group=campaign.group,
+    )

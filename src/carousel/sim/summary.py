@@ -43,7 +43,7 @@ def describe(summary: Summary) -> str:
     lines = [f"{label:<16}{text}" for label, text in facts.items()] + [""]
     width = max(len(campaign.name) for campaign in summary.campaigns) + 2
     for campaign in summary.campaigns:
-        fate = campaign.problem or f"done after {duration(campaign.end_s or 0)}"
+        fate = campaign.problem or f"done {duration(campaign.end_s or 0)} into the run"
         tasks = count(campaign.tasks, "task")
         lines.append(f"{campaign.name:<{width}}{campaign.committed:,} of {tasks}: {fate}")
     return "\n".join(lines)

@@ -33,7 +33,7 @@ from carousel.protocol.status import Sample, Status
 from carousel.sim.clock import Clock
 from carousel.sim.nodes import Nodes
 from carousel.sim.recorder import DriveTime, Mount, Recorder, Tally
-from carousel.sim.scenario import Campaign, Scenario
+from carousel.sim.scenario import Scenario, spec_of
 from carousel.sim.trace import TraceWriter
 from carousel.sim.workers import Script
 
@@ -48,6 +48,7 @@ MAX_SAMPLES = 1_000
 MAX_BACKLOG_BYTES = 32_000_000  # that wait to be written to the trace
 MIN_PATIENCE_S = 7 * DAY_S  # without a commit or a read, before a run is called stuck
 MAX_OWNER_RETRIES = 10  # of one held task
+MAX_TRIES = (1 + MAX_OWNER_RETRIES) * (1 + CampaignSpec(name="any", command=["any"]).retries)
 GC_THRESHOLD = 100_000  # objects
 CHORES_EVERY = 16  # steps
 
@@ -88,18 +89,6 @@ class Simulation:
 
 def feed(engine: Engine[Policy], now: float, messages: list[tuple[Peer, Message | None]]) -> None:
     engine.receive_all(now, [(peer, m if m is None else [m]) for peer, m in messages])
-
-
-def spec_of(campaign: Campaign) -> CampaignSpec:
-    return CampaignSpec(
-        name=campaign.name,
-        command=["stand-in"],
-        pools=campaign.pools,
-        priority=campaign.priority,
-        may_step_aside=campaign.may_step_aside,
-        deadline=campaign.deadline_s,
-        group=campaign.group,
-    )
 
 
 def simulate(
@@ -173,7 +162,7 @@ class _World:
         self._nodes, self._engine, self._recorder, self._tick_s = nodes, engine, recorder, tick_s
         self._scenario, self._catalog, self._plays = nodes.scenario, engine.context.catalog, plays
         self._wake_s = self._progress_s = self._last_commit_s = 0.0
-        self._reads = 0
+        self._reads = self._useful_tries = 0
         self._refusals: dict[str, str] = {}
         self._unanswered: dict[int, str] = {}  # submissions, by request
         self._samples: list[Sample] = []
@@ -317,9 +306,17 @@ class _World:
         self._next_sample_s = self._clock.now + self._sample_every_s
 
     def _hopeless(self) -> bool:
-        """Nothing has come of a week, and no attempt that is running will succeed."""
+        """Say whether no attempt, under way or since the last look, leads towards a success."""
         runs = (run for worker in self._nodes.workers for run in worker.running.values())
-        return all(run.failing for run in runs)
+        if any(run.script.fails[run.attempt.task] < MAX_TRIES for run in runs):
+            return False
+        before, self._useful_tries = self._useful_tries, 0
+        for script, _ in self._plays:
+            fails = np.asarray(script.fails, np.int64)
+            self._useful_tries += int(np.minimum(script.starts, fails)[fails < MAX_TRIES].sum())
+        if self._useful_tries > before:
+            self._progress_s = self._clock.now
+        return self._useful_tries == before
 
     def _conclude(self) -> Simulation:
         scheduler, recorder = self._engine.scheduler, self._recorder
