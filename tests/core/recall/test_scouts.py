@@ -2,6 +2,7 @@
 
 import pytest
 
+from carousel.core.catalog.records import TaskState
 from carousel.protocol.commands import HoldCartridge
 from tests.support.scheduler import FILE_BYTES, FOR_GOOD, Site, each, groups, tidy
 
@@ -81,3 +82,12 @@ def test_the_status_tells_of_probing_until_a_probe_succeeds_or_none_is_left(spoi
     site.until(lambda: site.status("reco").why.probing, within_s=10_000)
     site.until(lambda: not site.status("reco").why.probing, within_s=10_000)
     assert bool(site.status("reco").committed) == (spoilt < 100)
+
+
+@pytest.mark.parametrize("spoilt", [24, 41])
+def test_one_run_of_bad_files_hides_no_sound_task_though_only_two_scouts_have_room(spoilt):
+    site = Site(tidy(72, 72), shares=(7, 7, 7), drives=1, pools={"grid": (2, 4)})
+    fails = dict.fromkeys(range(30, 30 + spoilt), FOR_GOOD)
+    seconds = [1 if task in fails else 300 for task in range(72)]
+    site.submit("reco", each(range(72)), seconds, fails, retries=1, out_of_retries="defer")
+    site.until(lambda: site.catalog.campaign("reco").state[71] == TaskState.COMMITTED, 5_000)

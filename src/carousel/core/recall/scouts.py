@@ -8,6 +8,7 @@ import numpy as np
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog.records import TaskState
+from carousel.core.plan.demand import Ints
 from carousel.core.plan.progress import Progress
 from carousel.core.recall.budgets import Budgets
 from carousel.core.tasks.attempts import TaskQueue
@@ -60,10 +61,9 @@ class Scouts:
         while spell.scouts < MAX_SCOUTS:
             spell.scouts += 1
             tasks = np.flatnonzero(queue.campaign.state == TaskState.OPEN)
-            first = int(len(tasks) * (spell.scouts * GOLDEN_RATIO % 1))
             costs: dict[int, int] = {
                 task: _bytes(files, progress)
-                for task in tasks[first : first + CHOICE].tolist()
+                for task in _candidates(tasks, spell.scouts, queue.breaker.failed)
                 if (files := _lacking(queue, task, progress))
                 and closed.isdisjoint(progress.plan.demand.cartridge[files].tolist())
             }
@@ -77,6 +77,20 @@ class Scouts:
                     return task
                 spell.scouts = MAX_SCOUTS
         return None
+
+
+def _candidates(tasks: Ints, scout: int, failed: set[int]) -> list[int]:
+    """Return the tasks from which the scout with this number is taken, the best first.
+
+    There may be room for only one or two. So those come from the two ends, first the one that is
+    further from the failures: a run of bad files reaches both only if no task is sound.
+    """
+    if scout > 2:
+        tasks = tasks[int(len(tasks) * ((scout - 2) * GOLDEN_RATIO % 1)) :]
+    elif len(tasks):
+        fail_early = sum(failed) <= len(failed) * (int(tasks[0]) + int(tasks[-1])) / 2
+        tasks = tasks[:: -1 if fail_early == (scout == 1) else 1][: len(tasks) // MAX_SCOUTS + 1]
+    return list(tasks[:CHOICE].tolist())
 
 
 def _lacking(queue: TaskQueue, task: int, progress: Progress) -> list[int]:
