@@ -17,4 +17,4 @@ Dissolving only in the redo would have missed `retry`, and a redo of just the tw
 **Tests.** `tests/core/steps/test_former_whole_groups.py`, and the trials' rule "group split".
 
 **Cost.** A byte for each task, in `TasksFormed` and in checkpoints. A retry can now supersede a step's output.
-A task from an earlier format counts as cut if its parent's outputs are intermediate or dropped, since nothing tells. A group that is split already stays so: submit the step anew.
+Tasks from earlier formats have [an entry of their own](upgraded-group-is-split.md).

@@ -6,8 +6,10 @@ Found by a model tester, on real processes, before any release had it.
 
 **Cause.** The fix for [split groups](redo-splits-a-group.md) counted a committed task's outputs as its files. The wrong guess was that a needless join costs little.
 
-**Fix.** The byte that says why a task took no more also counts its files.
+**Fix.** `Former._weigh` counts the files in the ledger. The first fix kept the count in the byte that says why a task took no more. That stopped at 252 files, and said nothing of tasks from earlier releases.
 
 **Test.** `test_a_committed_task_stays_if_its_files_leave_no_room_for_a_retried_output`, in `tests/core/steps/test_former_whole_groups.py`.
 
-**Cost.** None. **Open:** the count stops at 252, so a larger task whose outputs have several files can still be formed again in vain.
+`test_a_task_of_hundreds_of_files_stays_if_it_has_no_room` fails with the first fix.
+
+**Cost.** A look in the ledger when a group gains outputs.

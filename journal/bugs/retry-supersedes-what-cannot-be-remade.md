@@ -11,4 +11,7 @@ Holding it failed the catalog's check, since a held task needs a failure. Refusi
 
 **Test.** `test_a_sum_that_could_never_be_made_again_stands_and_the_rest_is_held`, in `tests/core/steps/test_former_whole_groups.py`.
 
-**Cost.** The owner must `retry` or `abandon` that task. Only the group's own inputs are checked: a later step's output is still superseded if its other inputs cannot be made again.
+**Cost.** The owner must `retry` or `abandon` that task.
+
+**The first fix was too narrow,** as reading and then another model tester showed. It checked only the group's own inputs. So a later step's output was still superseded if its other inputs could not be remade or the step was cancelled,
+and so was a sum whose shared file was retired. `cascade.irreplaceable` now follows all that would be superseded. The test is `test_a_later_step_s_output_stands_if_it_could_never_be_made_again`.

@@ -2,8 +2,8 @@
 
 import pytest
 
-from carousel.core.catalog.records import TaskState
-from carousel.core.catalog.steps import UNTOLD
+from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.catalog.steps import CUT, UNTOLD
 from tests.support.changing_sites import correct
 from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD, tidy
@@ -43,8 +43,11 @@ def test_retried_outputs_join_the_group_that_had_gone_on_without_them(
     assert set(site.read_by("plot")) == {f"total/{key}/out" for key in site.kept("total")}
 
 
-def test_a_group_whose_earlier_inputs_have_gone_is_held_and_gives_no_partial_sum():
+@pytest.mark.parametrize("stored_earlier", [False, True])
+def test_a_group_whose_earlier_inputs_have_gone_is_held_and_gives_no_partial_sum(stored_earlier):
     site = two_were_abandoned(intermediate=True)
+    if stored_earlier:
+        site.catalog.campaign("total").step.closure.values[:] = UNTOLD
     site.tell("reco", "retry", [4, 5])
     site.finish("reco")
     site.wait(100)
@@ -114,10 +117,91 @@ def test_a_committed_task_stays_if_its_files_leave_no_room_for_a_retried_output(
     site.makes["reco"] = lambda _: ["a", "b"]
     site.head("reco", fails={5: FOR_GOOD}, retries=0, intermediate=True)
     site.step("total", "reco", ALL | {"files_per_task": 11})
+    one_is_retried(site, 5)()
+    site.settle()
+    assert sizes(site) == [2, 10]
+
+
+def one_is_retried(site, task):
+    """Let all end without this task, and return the call that retries it."""
     site.until(lambda: site.status("reco").held)
     site.tell("reco", "abandon")
     site.settle()
-    site.nodes.farm.scripts["reco"].fails[5] = 0
-    site.tell("reco", "retry", [5])
+    site.restart()
+    site.nodes.farm.scripts["reco"].fails[task] = 0
+    return lambda: (site.tell("reco", "retry", [task]), site.finish("reco"), site.wait(100))
+
+
+@pytest.mark.parametrize("stored_earlier", [False, True])
+def test_a_task_of_hundreds_of_files_stays_if_it_has_no_room(stored_earlier):
+    site = Works(4)
+    site.makes["reco"] = lambda _: [f"part{n}" for n in range(100)]
+    site.head("reco", fails={3: FOR_GOOD}, retries=0)
+    site.step("total", "reco", ALL | {"files_per_task": 399})
+    retry = one_is_retried(site, 3)
+    if stored_earlier:
+        site.catalog.campaign("total").step.closure.values[:] = UNTOLD
+    retry()
+    assert sizes(site) == [100, 300] and not site.catalog.campaign("total").step.dissolved
+
+
+@pytest.mark.parametrize("obstacle", ["retired", "cancelled"])
+def test_a_later_step_s_output_stands_if_it_could_never_be_made_again(obstacle):
+    site = Works(table=tidy(6).append_column("dataset", [list("aabbbb")]))
+    site.head("reco", fails={5: FOR_GOOD}, retries=0, intermediate=True)
+    site.step("total", "reco", {"group_by": "dataset"}, intermediate=True)
+    site.step("plot", "total", ALL)
+    retry = one_is_retried(site, 5)
+    if obstacle == "retired":
+        site.blobs = {}
+        site._answer(correct(site, tidy(6), [0], retired=True))
+    else:
+        site.engine.context.set_phase(site.catalog.campaign("plot").id, Phase.CANCELLED)
+    retry()
+    assert (sizes(site, "plot"), sizes(site), site.status("total").state) == ([2], [2, 3], "held")
+
+
+def split_by_an_earlier_release(reading=ALL, files=("out",)):
+    site = Works(6)
+    site.makes["reco"] = lambda _: files
+    site.head("reco", fails={5: FOR_GOOD}, retries=0)
+    site.step("total", "reco", reading)
+    retry = one_is_retried(site, 5)
+    site.catalog.campaign("total").step.closure.values[:] = CUT
+    retry()
+    site.catalog.campaign("total").step.closure.values[:] = UNTOLD
+    site.restart()
+    site.wait(100)
+    assert len(sizes(site)) == 2  # an upgrade runs nothing that has ended
+    return site
+
+
+@pytest.mark.parametrize("redone", ["reco", "total"])
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_a_redo_joins_a_group_that_an_earlier_release_split(redone, fails_over):
+    site = split_by_an_earlier_release()
+    site.redo(redone, [0])
+    if fails_over:
+        site.restart()
     site.settle()
-    assert sizes(site) == [2, 10]
+    assert sizes(site) == [6]
+
+
+@pytest.mark.parametrize("redone", ["reco", "total"])
+def test_a_redo_keeps_the_tasks_of_a_group_that_an_earlier_release_rightly_cut(redone):
+    site = split_by_an_earlier_release(ALL | {"files_per_task": 11}, ["a", "b"])
+    site.redo(redone, [0])
+    site.settle()
+    assert sizes(site) == [2, 10] and not site.catalog.campaign("total").step.dissolved
+
+
+def test_a_group_that_an_earlier_release_cut_for_room_ends_after_the_upgrade():
+    site = Works(4)
+    site.head("reco", seconds=[1, 1, 1_000, 1_000], intermediate=True)
+    site.step("total", "reco", ALL)
+    site.wait(500)
+    total = site.catalog.campaign("total")
+    site.engine.scheduler.production.readers[total.id].former.flush()
+    total.step.closure.values[:] = UNTOLD
+    site.settle()
+    assert sizes(site) == [2, 2]

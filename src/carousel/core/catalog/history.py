@@ -39,6 +39,16 @@ def changed(campaign: Campaign, record: r.TasksChanged, tasks: int) -> None:
     decided(campaign, record, f"{units.count(tasks, 'task')} {word}: {record.reason}")
 
 
+def may_have_come_back(root: Campaign) -> bool:
+    """Say whether it, or a campaign above it, may ever have redone or abandoned a task."""
+    decisions, step = root.facts.decisions, root.step
+    if len(root.family) > 1 or root.facts.counts[TaskState.SUPERSEDED]:
+        return True
+    if len(decisions) > MAX_DECISIONS or any(" abandoned: " in it.what for it in decisions):
+        return True
+    return bool(step and may_have_come_back(step.parent))
+
+
 def decided(campaign: Campaign, record: r.Record, what: str) -> None:
     facts = campaign.facts
     facts.decisions.append(Decision(record.at, what, not r.tasks_of(record)))

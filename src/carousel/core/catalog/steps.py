@@ -22,8 +22,8 @@ from carousel.core.catalog.texts import Rows, Texts
 Ints = NDArray[Any]
 NONE = -1
 # Why a task took no further output. Stored formats before 3 do not say; it was full, or there was
-# no room to wait; its group had no more. COMPLETE has the task's files added, as far as they fit.
-UNTOLD, CUT, COMPLETE, MAX_CLOSURE = 0, 2, 3, 255
+# no room to wait; its group had no more.
+UNTOLD, CUT, COMPLETE = range(3)
 
 
 class Column:

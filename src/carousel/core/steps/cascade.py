@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import Campaign, Step
-from carousel.core.catalog.claims import lacking
+from carousel.core.catalog.claims import gone, lacking
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.steps import NONE, Column, Ints, any_in_runs
 from carousel.core.catalog.ties import head_of
@@ -40,16 +40,28 @@ def spent(campaign: Campaign) -> bool:
     return bool(campaign.step) and over
 
 
-def beyond_remaking(context: Context, root: Campaign, keys: Ints) -> bool:
-    """Say whether any of these outputs is lacking, and no redo could make it again."""
-    if not len(keys := keys[lacking(root, keys)]):
+def irreplaceable(context: Context, root: Campaign, keys: Ints) -> bool:
+    """Say whether one of these outputs, or one made from them, could never be made again.
+
+    As in a redo, a trial's do not count, nor those that a cancelled step no longer has.
+    """
+    keys = keys[root.versions.states(keys) == TaskState.COMMITTED]
+    at_stake = keys[~(gone(root, keys) | root.is_sample)] if spent(root) else keys
+    return _can_never_run(context, root, at_stake) or any(
+        irreplaceable(context, *later) for later in _readers(root, keys)
+    )
+
+
+def _can_never_run(context: Context, root: Campaign, keys: Ints) -> bool:
+    """Say whether no redo could run one of these tasks again."""
+    if not len(keys):
         return False
     step, files = root.step, root.tasks.inputs_of(keys)
     if step and step.supplier:
         files = np.r_[files, step.supplier.tasks.inputs]
     if spent(root) or np.isin(files, context.catalog.files.retired).any():
         return True
-    return bool(step and beyond_remaking(context, step.parent, step.sources_of(keys)[0]))
+    return any(_can_never_run(context, *seed) for seed in missing_inputs(context, root, keys))
 
 
 def missing_inputs(context: Context, campaign: Campaign, keys: Ints) -> Seeds:

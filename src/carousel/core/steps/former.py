@@ -4,11 +4,13 @@ Only tasks are durable. Each leader finds again the outputs that wait for others
 
 After a retry or a redo of the parent, a group of `group_by` can gain outputs when it has a task
 already. That task is then dissolved, so that one task reads the whole group as in a first run.
+A group that an earlier release split is joined likewise, when its step next comes to its end.
 """
 
 from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import compress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,17 +20,9 @@ from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.claims import passes_through
 from carousel.core.catalog.datasets import Datasets
 from carousel.core.catalog.files import parts_of
+from carousel.core.catalog.history import may_have_come_back
 from carousel.core.catalog.records import TaskState
-from carousel.core.catalog.steps import (
-    COMPLETE,
-    CUT,
-    MAX_CLOSURE,
-    NONE,
-    UNTOLD,
-    Column,
-    Ints,
-    ranges,
-)
+from carousel.core.catalog.steps import COMPLETE, CUT, NONE, UNTOLD, Column, Ints, ranges
 from carousel.core.context import Context
 from carousel.core.plan.demand import distinct
 from carousel.core.steps import cascade
@@ -93,6 +87,7 @@ class Former:
         # By span and mark: a place in the index, before which all have reached that mark.
         self._awaited: dict[tuple[Span, int], int] = {}
         self._stirred: dict[Span, None] = {}  # groups that may be complete
+        self._split: list[Span] | None = None  # see `_split_spans`; None until it is asked
         self._formed: list[tuple[list[int], int, int, int]] = []  # keys, pieces, size and closure
         self._above: Former | None = None  # the parent's, if that is a step too
         self._below: list[Former] = []
@@ -179,10 +174,13 @@ class Former:
     def advance(self) -> None:
         context, campaign, parent = self._context, self._campaign, self._step.parent
         if self._datasets is not context.catalog.files.datasets:
-            self._datasets, self._sorted = context.catalog.files.datasets, None
+            self._datasets, self._sorted, self._split = context.catalog.files.datasets, None, None
             self._scatter()
+        if self._split is None and not campaign.ended:
+            self._split = self._split_spans()
         more = not all(member.ended for member in parent.family)
-        if more and not (campaign.facts.growing or self._full or cascade.spent(campaign)):
+        may_start = not (campaign.facts.growing or self._full or cascade.spent(campaign))
+        if (more or self._split) and may_start:
             context.record(r.Growing(context.now, campaign.id, True))
             self._search_again = True
         if not campaign.facts.growing:
@@ -197,9 +195,12 @@ class Former:
                 context.wake(context.now)
         last = not more and self.caught_up
         if last and not any(redo.left_undone for redo in parent.family[1:]):
+            self._groups = {span: _Group() for span in self._split or ()} | self._groups
             self._finish(list(self._groups))
         elif self._groups:
             self._finish(self._complete(last))
+        if last and self._split:
+            self._split = []
         self._record()
         if self._full or (last and not self._groups):
             context.record(r.Growing(context.now, campaign.id, False))
@@ -278,10 +279,8 @@ class Former:
             self._close(span, CUT)
 
     def _close(self, span: Span, closure: int) -> None:
-        group = self._groups.pop(span)
-        if closure == COMPLETE:
-            closure = min(COMPLETE + group.files, MAX_CLOSURE)
-        self._formed.append((sorted(group.keys), 1, group.size_bytes, closure))
+        if (group := self._groups.pop(span)).keys:
+            self._formed.append((sorted(group.keys), 1, group.size_bytes, closure))
 
     def _finish(self, spans: list[Span]) -> None:
         """Give these groups their last tasks, or first take back the tasks that they have."""
@@ -291,12 +290,15 @@ class Former:
                 return
             self._record()
             earlier = self._uncut_tasks(index, spans)
+        fitting = self._weigh([span for span in spans if span.start in earlier], earlier)
         outgrown: list[int] = []
         for span in spans:
-            tasks = earlier.get(span.start)
-            if not (tasks and self._may_join(tasks, self._groups[span])):
+            tasks = earlier.get(span.start, [])
+            if tasks and span not in fitting:
+                self._stirred[span] = None
+            elif len(tasks) + bool(self._groups[span].keys) < 2 or not fitting[span]:
                 self._close(span, COMPLETE)
-            elif self._are_irreplaceable(tasks):
+            elif cascade.irreplaceable(self._context, self._campaign, np.array(tasks)):
                 self._hold_apart(span)
             else:
                 outgrown += tasks
@@ -308,12 +310,6 @@ class Former:
             )
             cascade.dissolve(context, campaign, self._step, self._step.row.values[keys], why)
 
-    def _are_irreplaceable(self, tasks: list[int]) -> bool:
-        """Say whether one of these tasks has an output that could never be made again."""
-        step, keys = self._step, np.array(tasks)
-        made = keys[self._campaign.versions.states(keys) == TaskState.COMMITTED]
-        return cascade.beyond_remaking(self._context, step.parent, step.sources_of(made)[0])
-
     def _hold_apart(self, span: Span) -> None:
         """The group can only have a second task, which runs if its owner asks for it."""
         self._record()
@@ -321,7 +317,7 @@ class Former:
         first = self._step.count
         self._record()
         if len(rows := np.arange(first, self._step.count)):
-            why = "each has only a part of its group, whose other inputs cannot be made again"
+            why = "each has only a part of its group, whose results could not be made again"
             self._context.set_tasks(self._campaign.id, rows, TaskState.DEFERRED, why)
 
     def _uncut_tasks(self, index: _Index, spans: list[Span]) -> dict[int, list[int]]:
@@ -334,20 +330,54 @@ class Former:
         tasks = distinct(tasks[tasks != NONE])
         labels = first_labels(self._datasets, self._campaign.versions.first_files(tasks), group_by)
         closures = step.closure.values[tasks]
-        cut = (closures == CUT) | ((closures == UNTOLD) & passes_through(step.parent))
+        cut = (closures == UNTOLD) & passes_through(step.parent)  # for lack of room, maybe
+        if cut.any() and may_have_come_back(step.parent):  # an only task may pass for the whole
+            _, span, parts = np.unique(labels, return_inverse=True, return_counts=True)
+            cut &= parts[span] > 1
+        cut |= closures == CUT
         uncut, found = np.isin(labels, firsts) & ~np.isin(labels, labels[cut]), defaultdict(list)
         for label, task in zip(labels[uncut].tolist(), tasks[uncut].tolist(), strict=True):
             found[label].append(task)
         return found
 
-    def _may_join(self, tasks: list[int], group: _Group) -> bool:
-        """Say whether one task may have room for all. Only a committed one's inputs are certain."""
-        step, keys = self._step, np.array(tasks)
-        made = keys[self._campaign.versions.states(keys) == TaskState.COMMITTED]
-        told = step.closure.values[made].astype(np.int64) - COMPLETE
-        files = int(np.maximum(told, step.sources_of(made)[1]).sum())
-        size_bytes = int(step.size.values[made].sum())
-        return self._selection.fits(group.files + files, group.size_bytes + size_bytes)
+    def _weigh(self, spans: list[Span], tasks: dict[int, list[int]]) -> dict[Span, bool]:
+        """Say for a batch of these spans whether one task has room for their groups, and for all
+        that their tasks read. The rest are for a later look.
+        """
+        if self._reading or not spans:
+            return {}
+        read: dict[Span, Ints] = {}
+        for span in spans[:BATCH_OUTPUTS]:
+            keys = self._step.sources_of(np.array(tasks[span.start]))[0]
+            read[span] = keys[self._versions.states(keys) == TaskState.COMMITTED]
+        counts = np.array([len(keys) for keys in read.values()])
+        all_keys, known = np.concatenate(list(read.values())), counts == 0
+        if (now := self._listings.at_hand(all_keys, counts[~known], self._read)) is None:
+            self._reading = True
+            return {}
+        known[~known], fitting = now, {}
+        for span in compress(read, known):
+            group, commits = self._groups[span], self._listings.known
+            its = [one for key in read[span].tolist() for one in self._selection.of(commits[key])]
+            files, size_bytes = group.files + len(its), group.size_bytes + size_of(its)
+            fitting[span] = self._selection.fits(files, size_bytes)
+        self._context.wake(self._context.now)
+        return fitting
+
+    def _split_spans(self) -> list[Span]:
+        """Return the spans to which a release before format 3 may have given too many tasks."""
+        step, selection = self._step, self._selection
+        if step.raw or not selection.whole_groups or passes_through(step.parent):
+            return []
+        tasks = np.flatnonzero((step.closure.values == UNTOLD) & ~step.is_dissolved.values)
+        if len(tasks) < 2:
+            return []
+        files, width = self._campaign.versions.first_files(tasks), WIDTHS[selection.group_by]
+        labels = first_labels(self._datasets, files, selection.group_by)
+        firsts, span, parts = np.unique(labels, return_inverse=True, return_counts=True)
+        few = np.bincount(span, np.diff(step.starts.values)[tasks]) <= selection.most_files
+        small = np.bincount(span, step.size.values[tasks]) <= selection.most_bytes
+        return [range(first, first + width) for first in firsts[(parts > 1) & few & small].tolist()]
 
     def _complete(self, last: bool) -> list[Span]:
         """Return the groups that need not wait for the end of the parent."""
