@@ -10,4 +10,4 @@ Found by a model tester, on real processes.
 
 **Test.** `test_damage_is_remembered_once_the_file_is_offline` and `test_with_no_checksums_to_compare_a_file_is_read_back` in tests/storage/export/test_archive.py.
 
-**Cost, and what else was considered.** Two more requests for each file and round, and up to 75 MB of a node's memory for checksums. Not timed. Removing the file and writing it again was rejected: a paused node's late DELETE could take a good file after the drop. A flag in the catalog would be forgotten by a restore. Damage that no round can see stays unseen: after the last round at a site that hides offline files, or with the size unchanged at a site that has no checksums and evicts at once. Only a recall of each file would show that.
+**Cost, and what else was considered.** Two more requests for each file and round, and up to 75 MB of a node's memory for checksums. Not timed. Removing the file and writing it again was rejected: a paused node's late DELETE could take a good file after the drop. A flag in the catalog would be forgotten by a restore. Damage that no round can see [takes a recall](on-tape-damage-before-eviction.md).

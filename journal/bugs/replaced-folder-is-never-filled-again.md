@@ -8,4 +8,4 @@ A model tester found it on real processes. The nodes had all six, and `outputs -
 
 **Test.** `tests/storage/export/test_folder.py`, `test_a_new_disk_gets_all_that_the_nodes_still_have`.
 
-**Cost.** One new record. Nothing is noticed until some campaign has work at that folder. A folder that already got the old mark cannot be told from the old one.
+**Cost.** One new record. At first [nothing was noticed](new-campaign-hides-replaced-folder.md) until some campaign had work at that folder. A folder that already got the old mark cannot be told from the old one.

@@ -130,7 +130,7 @@ class Moving(Restorable):
 
     def carry_out(self, order):
         self.place, self.down = self.places[order.url], order.url in self.dead
-        return super().carry_out(order)
+        return self.place.refusal(order) or super().carry_out(order)
 
     def amend(self, name="reco", **change):
         return self.command(c.Amend(campaign=name, destination=c.DestinationChange(**change)))

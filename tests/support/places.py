@@ -25,7 +25,8 @@ def _at(route: str, path: str) -> str:
 class Place:
     """Its `files` include those at its routes."""
 
-    def __init__(self) -> None:
+    def __init__(self, mark: str = "") -> None:
+        self.mark = mark
         self.files: dict[str, int] = {}
         self.manifests: defaultdict[str, dict[int, list[m.Entry]]] = defaultdict(dict)
         self.intents: defaultdict[str, dict[int, list[m.Entry]]] = defaultdict(dict)
@@ -33,6 +34,16 @@ class Place:
         self.waiting: set[str] = set()  # the paths of files that are to go to tape
         self.firsts: dict[tuple[str, str], str] = {}  # by URL and name, the folder that claimed it
         self.taped: set[str] = set()
+
+    def refusal(self, order: m.Order) -> m.OrderDone | m.OutputsDelivered | None:
+        """Give the answer to an order that is meant for another folder."""
+        replaces = self.mark.endswith(m.replacing(order.mark))
+        if order.mark in ("", self.mark) or (replaces and isinstance(order, m.OpenDestination)):
+            return None
+        failure = {"outage": "it is another folder", "replaced": order.url * replaces}
+        if isinstance(order, m.DeliverOutputs):
+            return m.OutputsDelivered(order.token, [], **failure)
+        return m.OrderDone(order.token, **failure)
 
     def deliver(
         self, order: m.DeliverOutputs, parcel: m.Parcel, answer: m.OutputsDelivered
@@ -80,7 +91,7 @@ class Place:
 
     def run_order(self, order: m.Order) -> m.OrderDone:
         """A reading gives one manifest at a time."""
-        answer = m.OrderDone(order.token)
+        answer = m.OrderDone(order.token, mark=self.mark, mount="/" * bool(self.mark))
         if isinstance(order, m.OpenDestination):
             name = order.folder.partition("/")[0]
             first = self.firsts.setdefault((order.url, name), order.folder)

@@ -141,8 +141,9 @@ class GridSite(contextlib.ExitStack):
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_GET(self):
                 sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-                body = json.dumps(answer(json.loads(sent or "null"))).encode()
-                self.send_response(200)
+                said = answer(json.loads(sent or "null"))
+                body = json.dumps(said).encode()
+                self.send_response(404 if said is None else 200)
                 self.send_header("Content-Length", str(len(body)))
                 self.end_headers()
                 self.wfile.write(body)
@@ -181,16 +182,26 @@ class GridSite(contextlib.ExitStack):
             finally:
                 server.kill()
 
-    def with_tape(self) -> dict[str, dict]:
-        """Offer `archiveinfo`. It says DISK, unless the result answers for that name or path."""
+    def with_tape(self, recalls: list[str] | None = None) -> dict[str, dict]:
+        """Offer `archiveinfo`. It says DISK, unless the result answers for that name or path.
+        With `recalls`, offer `stage` too, and note its paths there.
+        """
 
         def describe(path: str) -> dict:
             there = (self.folder / f"disk{path}").is_file()
             usual = {"locality": "DISK"} if there else {"error": "no such file"}
             return {"path": path} | said.get(path.rpartition("/")[2], said.get(path, usual))
 
+        def answer(sent: dict) -> object:
+            if "paths" in sent:
+                return list(map(describe, sent["paths"]))
+            if recalls is None:
+                return None
+            recalls.extend(file["path"] for file in sent["files"])
+            return {"requestId": "1"}
+
         said: dict[str, dict] = {}
-        api = {"uri": self.serve_json(lambda sent: list(map(describe, sent["paths"])))}
+        api = {"uri": self.serve_json(answer)}
         found = {"sitename": "helix", "endpoints": [api | {"version": "v1"}]}
         (self.folder / "disk/.well-known").mkdir()
         (self.folder / "disk/.well-known/wlcg-tape-rest-api").write_text(json.dumps(found))

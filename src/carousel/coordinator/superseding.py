@@ -302,6 +302,13 @@ async def delete(leading: LeaderContext, command: DeleteOutputs, caller: Caller)
     outputs = await caller.awaits(
         leading.offload.run(pages.rows, _outputs, pages, ids, through - floor)
     )
+
+    def check_folders(now: float, request: int) -> None:
+        deletion.check_folders(leading.engine.at(now).context, request, members)
+
+    is_fetched_or_old = command.keep_unreplaced or command.superseded
+    if not (is_fetched_or_old or command.dry_run or key in leading.catalog.site.people.deletes):
+        await leader.ask(check_folders)
     async with leading.redo_lock:  # a redo counts on the inputs that it has found
         if key in leading.catalog.site.people.deletes:
             message = "nothing to change: this delete was carried out. Another needs a new dry run"

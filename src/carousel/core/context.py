@@ -23,6 +23,8 @@ from carousel.protocol.worker import Report, Result
 
 T = TypeVar("T")
 
+Heard = Callable[[str], None]  # hears why a look has failed, or else ""
+
 
 class Part(Protocol):
     """A part of the core that keeps soft state. The engine makes one for each term."""
@@ -121,6 +123,8 @@ class Context:
         self.forgotten: dict[
             int, int
         ] = {}  # by node id: outputs that a restore left, as last listed
+        # Has a node look at the folders that a campaign has delivered to. False if there are none.
+        self.look_at_folders: Callable[[Campaign, Heard], bool] = lambda *_: False
         self.timers = Timers()
 
     def new_id(self) -> int:

@@ -19,6 +19,11 @@ REPLACES = (
 Event = Literal["delivered", "superseded", "collected", "forgotten", "reinstated"]
 
 
+def replacing(mark: str) -> str:
+    """Give the end of any mark that replaces this one."""
+    return REPLACES + mark.partition("-")[0]
+
+
 class ListedFile(msgspec.Struct, gc=False):
     """One file of an output, as a manifest gives it."""
 
@@ -163,6 +168,7 @@ class ReadManifests(Message):
     # Otherwise it is for a restore, which gets intents too, and of manifests only the first files.
     whole: bool = False
     past_gaps: bool = False  # the reader can do without manifests that are lost
+    past_replacement: bool = True  # or at least without those of a folder that this one replaced
 
 
 class RemoveFiles(Message):

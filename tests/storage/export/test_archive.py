@@ -105,6 +105,32 @@ async def test_with_no_checksums_to_compare_a_file_is_read_back(rig, grid, deliv
     assert (await deliver(its)).arrived
 
 
+@pytest.mark.parametrize(("checksums", "hides"), [(True, True), (False, False)])
+@pytest.mark.parametrize("archived", [SMALL, SMALL[::-1]], ids=["sound", "damaged"])
+async def test_a_file_that_cannot_be_checked_offline_is_recalled(
+    rig, grid, deliver, hides, archived
+):
+    said, its = grid.with_tape(recalls := []), await parcel(rig, 1, {"a": SMALL}, OWN)
+    await deliver(its)
+    overwrite(file := grid.out / "1-id/a", archived)
+    said["a"] = {"locality": "TAPE"}
+    if hides:
+        file.unlink()
+    for _ in range(2):
+        assert (await deliver(its)).archiving == [1] and recalls == ["/out/1-id/a"]
+    file.write_bytes(archived)
+    said["a"] = BOTH
+    answer = await deliver(its)
+    assert answer.arrived if archived == SMALL else answer.refused
+
+
+async def test_no_file_is_recalled_whose_checksum_the_site_shows(rig, grid, deliver):
+    said, its = grid.with_tape(recalls := []), await parcel(rig, 1, FILES, OWN)
+    await deliver(its)
+    said |= {name: {"locality": "TAPE"} for name in "ab"}
+    assert (await deliver(its)).arrived and not recalls
+
+
 async def test_a_file_that_the_site_has_emptied_is_written_again(rig, grid, deliver):
     said, its = grid.with_tape(), await parcel(rig, 1, {"a": SMALL}, OWN)
     await deliver(its)

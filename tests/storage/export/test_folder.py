@@ -8,6 +8,7 @@ import subprocess
 import pytest
 
 from carousel.client import Client
+from carousel.storage.export.folder import Folder
 from tests.support.clusters import Shell, write_files
 from tests.support.exports import standing, tree
 from tests.support.folders import RAW, outage, sh
@@ -206,3 +207,9 @@ def test_a_folder_that_was_copied_without_its_mark_can_be_collected(carousel):
     mark_anew(carousel, "copied")
     carousel("collect", "copied", "--yes")
     assert list(tree(folder).values()) == [b"2\n"] * FILES
+
+
+def test_two_nodes_that_mark_a_folder_at_once_give_it_one_mark(tmp_path, monkeypatch):
+    late, marks = Folder(tmp_path), []
+    monkeypatch.setattr(late, "_is_empty", lambda: marks.append(Folder(tmp_path).mark(True, True)))
+    assert [late.mark(True, True)] == marks == [it.name for it in tmp_path.glob("*/*")]

@@ -97,3 +97,17 @@ async def test_each_of_several_lost_in_a_row_is_named(rig, tmp_path):
         assert f"{number:019}.lost" in (await read(rig, url, 1)).outage
         lost.with_name(f"{number:019}.lost").touch()
     assert (await read(rig, url, 0)).numbers == [1, 5]
+
+
+@pytest.mark.parametrize("lenient", [True, False])
+async def test_those_that_went_with_a_replaced_folder_are_no_gap(rig, tmp_path, lenient):
+    (tmp_path / "out" / m.MARKS / (mark := "new" + m.replacing("old"))).mkdir(parents=True)
+    for number in 2, 3:
+        await write(rig, url := str(tmp_path / "out"), number, previous=number - 1)
+
+    def order(token):
+        return m.ReadManifests(token, url, mark, "r/1", 0, True, past_replacement=lenient)
+
+    assert (await rig.ask(order)).through == 3 * lenient
+    min(tmp_path.glob("out/*/r/1/*.jsonl")).unlink()
+    assert "2-*.jsonl is missing" in (await rig.ask(order)).outage

@@ -113,7 +113,7 @@ class Sealing:
         self.outputs, self.output_bytes = 0, ByHolders()
         self.use: defaultdict[Party, Counter[str]] = defaultdict(Counter)
         self.peaks: defaultdict[Party, Counter[int]] = defaultdict(Counter)  # by `peak_bytes`
-        self.mounted_places = Counter[str]()  # the folders that they have delivered to
+        self.folders = Counter[tuple[str, str]]()  # that they have delivered to: place and mark
         self.sums_edition = 0  # it rises whenever those change
         self._listeners: dict[type, Callable[[Campaign], None]] = {}
 
@@ -344,9 +344,9 @@ class Sealing:
         elif label.kept_bytes:
             del self._keeping[party][bisect_left(self._keeping[party], _rank(campaign), key=_rank)]
         if campaign.facts.folder_mark:
-            self.mounted_places[place := campaign.place] += times
-            if not self.mounted_places[place]:
-                del self.mounted_places[place]
+            self.folders[folder := (campaign.place, campaign.facts.folder_mark)] += times
+            if not self.folders[folder]:
+                del self.folders[folder]
         self.sums_edition += 1
 
 

@@ -1,6 +1,7 @@
 """`outputs --delete`: the owner's word that committed outputs are no longer wanted on the nodes."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,7 +13,8 @@ from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context
 from carousel.core.outputs import retention
 from carousel.core.outputs.needs import count_removed
-from carousel.core.outputs.owed import owed
+from carousel.core.outputs.owed import SETTLED, owed
+from carousel.errors import Conflict
 from carousel.protocol.commands import DeleteOutputs, Outcome
 from carousel.units import count, size
 
@@ -21,12 +23,45 @@ Outputs = tuple[int, Tasks, NDArray[np.int64]]  # a campaign, some of its tasks,
 
 DROPPED = np.uint8(TaskFlag.DROPPED)
 MAX_NAMED = 3
+LOOKS = 3  # at a folder, each by the next node
 PART_OUTPUTS = 1 << 19
 
 
 def scope(campaign: Campaign) -> list[Campaign]:
     """A root's outputs include those of its redos."""
     return campaign.family if campaign is campaign.root else [campaign]
+
+
+def check_folders(
+    context: Context, request: int, members: list[Campaign], tries: int = LOOKS
+) -> None:
+    """Answer once the folders have been seen to which the outputs on the nodes were delivered."""
+
+    def heard(trouble: str) -> None:
+        if not trouble:
+            check_folders(context, request, members[1:])
+        elif tries > 1:
+            context.timers.set(
+                context.now, partial(check_folders, context, request, members, tries - 1)
+            )
+        else:
+            refusal = Conflict(
+                f"nothing is deleted, since the nodes may have the last copies of what "
+                f"{members[0].name} delivered ({trouble}). If you have moved or removed those "
+                f"files, first `carousel amend {members[0].name} --no-destination`"
+            )
+            context.ready.replies.append((request, refusal))
+
+    while members:
+        if _keeps_delivered(members[0]) and context.look_at_folders(members[0], heard):
+            return
+        members = members[1:]
+    context.ready.replies.append((request, Outcome(changed=False, message="")))
+
+
+def _keeps_delivered(member: Campaign) -> bool:
+    kept = member.flags & int(SETTLED) == TaskFlag.DELIVERED
+    return bool((kept & (member.state == TaskState.COMMITTED)).any())
 
 
 def delete(context: Context, command: DeleteOutputs, outputs: Sequence[Outputs]) -> Outcome:

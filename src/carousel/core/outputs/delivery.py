@@ -6,6 +6,7 @@ derived from the catalog, so a new leader needs nothing from the old one.
 
 Each campaign with a destination has a `Courier`, for its files, and a `Clerk`, for what becomes of
 them later. Both write to the manifests through the `Outlet` of the campaign's family there.
+A `Lookout` looks at its folders before delivered outputs leave the nodes.
 """
 
 import shlex
@@ -15,9 +16,11 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskFlag
 from carousel.core.catalog.succession import unvouched
-from carousel.core.context import Context
+from carousel.core.context import Context, Heard
+from carousel.core.outputs import replacement
 from carousel.core.outputs.clerk import Clerk
 from carousel.core.outputs.courier import COLLECTED, Courier
+from carousel.core.outputs.lookout import Lookout
 from carousel.core.outputs.needs import Need, Needs
 from carousel.core.outputs.order_runner import Listeners
 from carousel.core.outputs.outlet import Outlet
@@ -35,14 +38,15 @@ _MILD = ("none", "drives", "slots", "buffer")  # limits that trouble with a dest
 OWN_PATHS = "{campaign}/{task}/{output_id}/{file}"
 REVIEW_EVERY_S = 1.0  # all backlogs are weighed so often, since other outputs come and go
 
-_Part = Courier | Clerk | Outlet | Reading
+_Part = Courier | Clerk | Lookout | Outlet | Reading
 
 
 class Deliveries:
     def __init__(self, context: Context, needs: Needs) -> None:
         self._context, self._needs = context, needs
-        self._couriers: dict[int, Courier] = {}  # these two by campaign
+        self._couriers: dict[int, Courier] = {}  # these three by campaign
         self._clerks: dict[int, Clerk] = {}
+        self._lookouts: dict[int, Lookout] = {}
         self._outlets: dict[tuple[int, str], Outlet] = {}  # by root and place
         self._readings: list[Reading] = []
         self._listeners: Listeners = {}
@@ -50,14 +54,15 @@ class Deliveries:
         self._owing: set[Campaign] = set()  # roots with `drop` whose outputs wait to be delivered
         self._review_at = context.now
         self._sealed: dict[Campaign, None] = {}  # their parts go once those have nothing in hand
-        catalog = context.catalog
+        catalog, context.look_at_folders = context.catalog, self._look_at_folders
         catalog.sealing.listen(Deliveries, self._sealed.setdefault)
         used = [c for c in catalog.unsealed() if c.facts.folder_mark]
         self._unknown_mounts = {c.place for c in used if not c.root.facts.mount_known}
         self._unknown_mounts -= {c.place for c in used if c.root.facts.mount_known}
-        self._unknown_mounts -= catalog.sealing.mounted_places.keys()
+        self._unknown_mounts -= {place for place, _ in catalog.sealing.folders}
         for campaign in catalog.unsealed():
             self._open(campaign)
+        replacement.resume(context)
 
     def _reopen(self, campaign: Campaign) -> None:
         """It may have been sealed, and then has no parts."""
@@ -69,11 +74,13 @@ class Deliveries:
         places = {(campaign.id, place_of(there.url)) for there in campaign.destinations}
         outlets = [self._outlets[key] for key in places if key in self._outlets]
         clerk = self._clerks.get(campaign.id)
-        if not all(it.idle for it in outlets) or (clerk and not clerk.idle):
+        busy = clerk and not (clerk.idle and self._lookouts[campaign.id].idle)
+        if busy or not all(it.idle for it in outlets):
             return False
         if clerk:
             self._couriers.pop(campaign.id).close()
             self._clerks.pop(campaign.id).close()
+            del self._lookouts[campaign.id]
         for key in places:
             self._outlets.pop(key, None)
         return True
@@ -83,12 +90,14 @@ class Deliveries:
         if former := self._couriers.pop(number, None):
             former.close()
             self._clerks.pop(number).close()
+            self._lookouts.pop(number).close()
             self._stir(former)
         if destination := campaign.destination:
             outlet = self._outlet(campaign.root, destination.url)
             courier = Courier(context, listeners, self._needs, campaign, outlet, self._stir)
             clerk = Clerk(context, listeners, campaign, outlet, self._stir)
             self._couriers[number], self._clerks[number] = courier, clerk
+            self._lookouts[number] = Lookout(context, listeners, campaign, outlet, self._stir)
             outlet.users += [courier.stir, clerk.look_again]
             self._stir(outlet)
 
@@ -100,6 +109,15 @@ class Deliveries:
 
     def _stir(self, part: _Part) -> None:
         self._stirred[part] = None
+
+    def _look_at_folders(self, campaign: Campaign, then: Heard) -> bool:
+        self._reopen(campaign)
+        self._sealed[campaign] = None
+        if not ((lookout := self._lookouts.get(campaign.id)) and lookout.folders()):
+            return False
+        lookout.look(then)
+        self._context.wake(self._context.now)
+        return True
 
     def applied(self, record: r.Record) -> None:
         couriers, campaigns = self._couriers, self._context.catalog.campaigns
@@ -141,8 +159,9 @@ class Deliveries:
     def gone(self, node: LiveNode) -> None:
         for courier in self._couriers.values():
             courier.senders.gone(node.facts.id)
-        for clerk in self._clerks.values():
+        for number, clerk in list(self._clerks.items()):
             clerk.runner.gone(node)
+            self._lookouts[number].runner.gone(node)
         for outlet in self._outlets.values():
             outlet.runner.gone(node)
         for reading in self._readings:
@@ -307,6 +326,11 @@ class Deliveries:
             message = f"deliveries of {name} to {url} fail, and are being tried again ({outage})"
             ways_out = f"{amend} --destination URL", f"{amend} --no-destination"
             alarms.append(Alarm("delivery_failing", name, message, ways_out))
+        elif outage := self._lookouts[courier.campaign.id].outage:
+            message = (
+                f"the nodes keep what {name} has delivered, until its folder is seen ({outage})"
+            )
+            alarms.append(Alarm("delivery_failing", name, message, (f"{amend} --no-destination",)))
         if overdue := courier.archiving.overdue():
             message = (
                 f"{' or '.join(courier.destination.tape_urls)} has had the output of task "

@@ -240,14 +240,14 @@ class Outlet:
         context = self._context
         if marked:
             context.record(r.RouteMarked(context.now, self.root.id, place, answer.mark))
-        self._note_replacement(place, answer.mark)
+        self.note_replacement(place, answer.mark)
         self.note_mounts([answer.mount])
         self._note_claim(place, claim, answer.namesake)
 
-    def _note_replacement(self, place: str, mark: str) -> None:
+    def note_replacement(self, place: str, mark: str) -> None:
         self._replaced.discard(place)
-        if (old := self._marks().get(place, "")) not in ("", mark):
-            Replacement(self._context, place, old, mark).begin(self.root)
+        if self._marks().get(place, "") not in ("", mark):
+            Replacement(self._context, place, mark).begin(self.root)
 
     def _marks(self) -> dict[str, str]:
         """Give the known marks by place. A route may lead to the destination's own."""
@@ -274,7 +274,7 @@ class Outlet:
 
     def _open(self, answer: m.OrderDone) -> None:
         context, site = self._context, self._context.catalog.site
-        self._note_replacement(self.place, answer.mark)
+        self.note_replacement(self.place, answer.mark)
         self._opened, self._wanted, self._seen_mark = True, False, answer.mark
         self._unknown_mounts.discard(self.place)
         if answer.mount and not (answer.mount in site.mounts and self.root.facts.mount_known):

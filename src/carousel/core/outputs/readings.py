@@ -19,10 +19,10 @@ from carousel.core.catalog.state import COMMITTED
 from carousel.core.context import Context
 from carousel.core.outputs.order_runner import Listeners, OrderRunner
 from carousel.core.outputs.outlet import Outlet
-from carousel.core.outputs.owed import flagged
+from carousel.core.outputs.owed import elsewhere, flagged
 from carousel.errors import CarouselError, Conflict, Unavailable
 from carousel.protocol.commands import Outcome
-from carousel.protocol.delivery import Entry, ManifestPage, OrderDone, ReadManifests
+from carousel.protocol.delivery import REPLACES, Entry, ManifestPage, OrderDone, ReadManifests
 
 TRIES = 3
 
@@ -87,7 +87,9 @@ class Reading:
             return
         self._tries += 1
         where = outlet.url, outlet.mark, self._root.manifest_folder, self._since
-        self.runner.send(lambda token: ReadManifests(token, *where, whole=True), self._read)
+        strict = REPLACES in outlet.mark and any(map(_has_unlisted_at_routes, self._root.family))
+        order = partial(ReadManifests, whole=True, past_replacement=not strict)
+        self.runner.send(lambda token: order(token, *where), self._read)
 
     def _read(self, answer: OrderDone) -> None:
         self._tries, last = 0, self._lasts[outlet := self._to_read.pop()]
@@ -121,6 +123,12 @@ def _is_left_behind(member: Campaign) -> bool:
             listed & (member.state != COMMITTED) & ~flagged(member, slice(None), TaskFlag.RETRACTED)
         ).any()
     )
+
+
+def _has_unlisted_at_routes(member: Campaign) -> bool:
+    """Tell whether a route may have files that only a replaced folder's manifests listed."""
+    routed = any(there.routes for there in member.destinations)
+    return routed and bool((elsewhere(member, slice(None)) & (member.state == COMMITTED)).any())
 
 
 def _seals(root: Campaign) -> list[str]:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
 from carousel.core.outputs.redirect import replace_folder
+from carousel.protocol.delivery import REPLACES, replacing
 from carousel.protocol.location import place_of
 
 TURN_CAMPAIGNS, TURN_EVERY_S = 200, 0.05  # of the sealed ones, which may be very many
@@ -15,24 +16,23 @@ TURN_CAMPAIGNS, TURN_EVERY_S = 200, 0.05  # of the sealed ones, which may be ver
 class Replacement:
     context: Context
     place: str
-    old_mark: str
     new_mark: str
 
     def begin(self, finder: Campaign) -> None:
         """No standing order removes a sealed campaign's outputs, so those can wait their turn."""
         self._record(finder)
         self._take_up(self.context.catalog.unsealed())
-        self._turn(0)
+        self.turn(0)
 
-    def _turn(self, first: int) -> None:
+    def turn(self, first: int) -> None:
         context, end = self.context, first + TURN_CAMPAIGNS
         self._take_up(context.catalog.campaigns[first:end])
         if end < len(context.catalog.campaigns):
-            context.timers.set(context.now + TURN_EVERY_S, self._turn, end)
+            context.timers.set(context.now + TURN_EVERY_S, self.turn, end)
 
     def _take_up(self, campaigns: Iterable[Campaign]) -> None:
         for campaign in campaigns:
-            if self._mark_of(campaign) == self.old_mark:
+            if (mark := self._mark_of(campaign)) and self.new_mark.endswith(replacing(mark)):
                 self._record(campaign.root)
 
     def _mark_of(self, campaign: Campaign) -> str:
@@ -45,3 +45,12 @@ class Replacement:
     def _record(self, root: Campaign) -> None:
         for record in replace_folder(self.context.now, root, self.place, self.new_mark):
             self.context.record(record)
+
+
+def resume(context: Context) -> None:
+    """Take the turns again, if the last leader has not finished them."""
+    marks = (it for c in context.catalog.unsealed() for it in c.facts.earlier_marks.items())
+    for place, mark in sorted({(place, mark) for place, mark in marks if REPLACES in mark}):
+        known = (old for its_place, old in context.catalog.sealing.folders if its_place == place)
+        if mark.endswith(tuple(map(replacing, known))):
+            context.timers.set(context.now, Replacement(context, place, mark).turn, 0)

@@ -8,6 +8,7 @@ past a somewhat larger share, and the attempts that are left waiting give their 
 """
 
 import math
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -60,6 +61,8 @@ class Turnover:
     ) -> None:
         self._context, self._queues, self.root, self._readers = context, queues, root, readers
         self._due: list[Ints] = []  # keys of outputs that may no longer be needed
+        self._safe: list[Ints] = []  # keys of outputs whose folders have just been seen
+        self._looks = 0  # at those folders, for which others wait
         self._cursor: int | None = 0
         self._kept: int | None = None  # valid outputs on the nodes; None until counted again
         self._unwanted = 0  # of those: those that no step claimed when none could go on
@@ -122,6 +125,9 @@ class Turnover:
         if self._due:
             keys, self._due = np.unique(np.concatenate(self._due)), []
             self._remove_unclaimed(keys)
+        if self._safe:
+            keys, self._safe = np.unique(np.concatenate(self._safe)), []
+            self._remove_unclaimed(keys, safe=True)
         if self._doubtful and not self._reading:
             self._remove_if_all_read()
 
@@ -135,8 +141,10 @@ class Turnover:
         steps = consumers(self.root, self.root.facts.onlookers)
         return [(self._readers[c.id], consumed_by(c, step, keys)) for c, step in steps]
 
-    def _remove_unclaimed(self, keys: Ints, all_read: bool = False) -> None:
-        """`all_read`: none of these has a file that the steps which read it have left out."""
+    def _remove_unclaimed(self, keys: Ints, all_read: bool = False, safe: bool = False) -> None:
+        """`all_read`: none of these has a file that the steps which read it have left out.
+        `safe`: the folders to which they were delivered have just been seen.
+        """
         context, root = self._context, self.root
         read, whole = np.zeros(len(keys), np.bool_), np.full(len(keys), all_read)
         for reader, its in self._consumed(keys):
@@ -155,12 +163,20 @@ class Turnover:
                 self._doubtful.append(keys[at][doubtful])
             if not (going := going & ~doubtful).any():
                 continue
+            if not safe and context.look_at_folders(member, partial(self._seen, keys[at][going])):
+                self._looks += 1
+                continue
             tasks, kept = r.pack(rows[going]), self._kept
             if destination:
                 context.record(r.OutputsFlagged(context.now, member.id, tasks, TaskFlag.DROPPED))
             else:
                 context.record(r.OutputsDeleted(context.now, member.id, tasks, intermediate=True))
             self._kept = None if kept is None else kept - int(going.sum())
+
+    def _seen(self, keys: Ints, trouble: str) -> None:
+        self._looks -= 1
+        (self._due if trouble else self._safe).append(keys)
+        self._context.wake(self._context.now)
 
     def _remove_if_all_read(self) -> None:
         """An output goes whole, so one stays if it has a file that no step's patterns match."""
@@ -232,7 +248,7 @@ class Turnover:
 
         drained = starved and not gathered
         waiting = any(reader.queue.open_tasks for reader in readers)  # if drained: in a redo
-        if drained and not (awaited or self._doubtful) and (not waiting or stuck()):
+        if drained and not (awaited or self._doubtful or self._looks) and (not waiting or stuck()):
             self._unwanted = max(kept - len(self._held_for(readers)) - self.leftovers, 0)
         if drained and waiting and stuck() and not self._outage():
             drained = not self._regroup(readers)
@@ -276,6 +292,7 @@ class Turnover:
         """
         nodes, grace_s = self._context.nodes, self._context.durations.storage_grace_s
         awaited = any(node.away and node.facts.absent_s < grace_s for node in nodes)
+        awaited |= self._looks > 0
         return awaited or not domains.are_enough(node for node in nodes if node.accepting)
 
     def _held_for(self, readers: list[Reader]) -> Ints:

@@ -85,6 +85,9 @@ class Dav:
     def locate(self, paths: list[str]) -> list[Whereabouts]:
         return self._archive.locate(paths)
 
+    def recall(self, paths: list[str]) -> bool:
+        return self._archive.recall(paths)
+
     def _move(self, old: str, new: str, literal: bool, overwrite: bool = False) -> Answer:
         target = self.url_of("") + new if literal else self.url_of(new)
         headers = {"Destination": target, "Overwrite": "T" if overwrite else "F"}

@@ -8,6 +8,7 @@ import hashlib
 import os
 import secrets
 import shlex
+import shutil
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 from io import FileIO
@@ -16,7 +17,7 @@ from pathlib import Path
 from carousel import files, own_files, streams
 from carousel.errors import Conflict, Corrupt, Unavailable
 from carousel.lane import Lane
-from carousel.protocol.delivery import MANIFESTS, MARKS, REPLACES
+from carousel.protocol.delivery import MANIFESTS, MARKS, replacing
 from carousel.protocol.paths import is_reserved
 from carousel.storage.export import mounts
 from carousel.storage.export.place import Draft, Replaced, Write
@@ -60,7 +61,7 @@ class Folder:
         folders that may take files, goes without.
         """
         with contextlib.suppress(FileNotFoundError, NotADirectoryError, ValueError):
-            return min(mark.name for mark in self._marks.iterdir() if mark.is_dir())
+            return self._first_mark()
         mark = secrets.token_hex(8)
         if bare := mounts.bare_mount(self.root, self._known_mounts):
             raise self._strange(f"is under {bare}, on which nothing is mounted", mark)
@@ -69,12 +70,26 @@ class Folder:
         elif self._is_empty() and not (first and may_be_empty):
             raise self._strange("is empty, though outputs went there", mark)
         try:
-            files.make_folder(self._marks / mark)
+            self._offer_mark(mark)
         except OSError as error:
             if error.errno not in _UNWRITABLE or self._is_empty():
                 raise
             return ""
-        return mark
+        return self._first_mark()
+
+    def _first_mark(self) -> str:
+        return min(mark.name for mark in self._marks.iterdir() if mark.is_dir())
+
+    def _offer_mark(self, mark: str) -> None:
+        """Give it this mark, unless another node has just given it one."""
+        files.make_folder((draft := self.root / f"{MARKS}-{mark}") / mark)
+        try:
+            draft.rename(self._marks)
+        except OSError as error:
+            shutil.rmtree(draft)
+            if error.errno not in (errno.ENOTEMPTY, errno.EEXIST):
+                raise
+        files.sync(self.root)
 
     def check(self, mark: str) -> None:
         if not (mark and self.root.is_dir()) and self._is_empty():
@@ -82,7 +97,7 @@ class Folder:
         if mark and not (self._marks / mark).is_dir():
             if self.present_mark(mark) != mark:
                 raise Replaced(f"{self.root} has been replaced")
-            new = secrets.token_hex(8) + _replacing(mark)
+            new = secrets.token_hex(8) + replacing(mark)
             raise self._strange("is not the folder that earlier outputs went to", new)
         for point in list(self.other_mounts):
             self._require_mounted(point)
@@ -91,7 +106,7 @@ class Folder:
         """Give this mark, unless it is gone, and an operator has made one that replaces it."""
         with _absence():
             if mark not in (names := os.listdir(self._marks)):
-                return min((it for it in names if it.endswith(_replacing(mark))), default=mark)
+                return min((it for it in names if it.endswith(replacing(mark))), default=mark)
         return mark
 
     def confirm(self, mark: str, seen_by: str) -> None:
@@ -246,11 +261,6 @@ class Folder:
 
     def _part(self, draft: Draft) -> Path:
         return (self.root / draft.path).with_name(f".carousel-{draft.attempt}-{draft.node}.part")
-
-
-def _replacing(mark: str) -> str:
-    """Give the end of any mark that replaces this one."""
-    return REPLACES + mark.partition("-")[0]
 
 
 @contextlib.contextmanager

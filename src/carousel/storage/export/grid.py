@@ -168,6 +168,9 @@ class GridFolder:
     def locate(self, paths: list[str]) -> list[Whereabouts]:
         return self._server.locate(list(map(self._whole, paths)))
 
+    def recall(self, paths: list[str]) -> bool:
+        return self._server.recall(list(map(self._whole, paths)))
+
     def facts(self, path: str) -> Facts | None:
         return self._server.facts(self._whole(path), True)
 

@@ -108,6 +108,9 @@ class GridServer(Protocol):
 
     def locate(self, paths: list[str]) -> list[Whereabouts]: ...
 
+    def recall(self, paths: list[str]) -> bool:
+        """Have these files brought from tape to its disk. The answer is False if it will not."""
+
 
 def parent(path: str) -> str:
     return path.rpartition("/")[0]

@@ -5,11 +5,13 @@ restored leader of a manifest that may still be on its way. See journal/bugs/lat
 
 Each name has the number of the manifest before it, so a reading notices one that the site has lost.
 An empty *stub* of the same name lies in another folder. It tells what came before a lost one.
+In a folder that has replaced another, a manifest with no stub went with the old one, and is no gap.
 """
 
 import hashlib
 import re
 from collections.abc import Callable, Iterator
+from functools import cache
 from typing import NamedTuple
 from urllib.parse import quote
 
@@ -20,6 +22,7 @@ from carousel.errors import Corrupt, Unavailable
 from carousel.protocol import destination
 from carousel.protocol.delivery import (
     MANIFESTS,
+    REPLACES,
     Entry,
     OpenDestination,
     OrderDone,
@@ -105,16 +108,24 @@ def read_page(place: Place, order: ReadManifests, answer: OrderDone) -> None:
     names = _names(place, order.folder, order.after, not order.whole)
     numbers, weight = {name.number for name in names}, 0
     answer.lost = [name.number for name in names if name.kind == "lost"]
-    for stub in (
-        _names(place, _stubs(order.folder), order.after, False)
-        if answer.lost and not order.past_gaps
-        else ()
-    ):
-        if stub.number in answer.lost and order.after < stub.previous not in numbers:
-            raise _missing(order.folder, stub.previous)
+
+    @cache
+    def stubs() -> dict[int, int]:
+        return {
+            it.number: it.previous for it in _names(place, _stubs(order.folder), order.after, False)
+        }
+
+    def is_missing(number: int) -> bool:
+        if order.past_gaps or number <= order.after or number in numbers:
+            return False
+        return not (order.past_replacement and REPLACES in order.mark) or number in stubs()
+
+    for lost in answer.lost:
+        if is_missing(previous := stubs().get(lost, 0)):
+            raise _missing(order.folder, previous)
     answer.latest = max((name.number for name in names if name.kind == "jsonl"), default=0)
     for name in [name for name in names if name.kind != "lost"][:READ_MANIFESTS]:
-        gap = not order.past_gaps and name.previous > order.after and name.previous not in numbers
+        gap = is_missing(name.previous)
         if ((intent := name.kind == "intent") or gap) and answer.through:
             break
         if gap:

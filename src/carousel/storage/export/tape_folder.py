@@ -2,6 +2,7 @@
 
 A file is looked at each time that the site is asked about it, since a site may hide it once it is
 offline. Damage is marked at the site, where every node sees it, even after a restore.
+An offline file for which the site shows no checksum is recalled, if the site allows that.
 """
 
 from collections.abc import Callable
@@ -25,6 +26,10 @@ class _Seen(NamedTuple):
     path: str
     said: Whereabouts
     shown: Facts | None
+
+    @property
+    def can_be_checked(self) -> bool:
+        return bool(self.shown and (self.said.on_disk or self.shown.adler32 != NO_CHECKSUM))
 
 
 class TapeFolder:
@@ -52,6 +57,13 @@ class TapeFolder:
             raise Conflict(f"{damaged[0].path} is {where}, with other content")
         if not final:
             raise NotOnTapeYet("the site has yet to archive it")
+        unseen = [
+            it.path
+            for it, write in zip(files, writes, strict=True)
+            if write.size and not it.can_be_checked
+        ]
+        if unseen and self._folder.recall(unseen):
+            raise NotOnTapeYet("the site has yet to recall it, so that it can be checked")
         sums = list(map(self._sum, writes))
         for write in writes:
             self._sums.pop(write.sha256, None)

@@ -147,6 +147,9 @@ class Xrootd:
     def locate(self, paths: list[str]) -> list[Whereabouts]:
         raise Unavailable("only a WebDAV destination can say what is on tape")
 
+    def recall(self, paths: list[str]) -> bool:
+        return False
+
     def _if_there(self, verb: str, path: str) -> Any:
         try:
             return self._call(verb, path)

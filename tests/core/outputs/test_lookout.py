@@ -1,0 +1,72 @@
+"""No delivered output leaves the nodes unless its folder is still the one that it went to."""
+
+import pytest
+
+from carousel.core.outputs import deletion, replacement
+from carousel.errors import Conflict
+from carousel.protocol.commands import Destination, Outcome
+from tests.support.deliveries import OWN, Moving
+from tests.support.places import Place
+
+FOLDER, BLESSED = "/out", "new-replaces-old"
+
+
+def site_with_a_folder() -> Moving:
+    site = Moving()
+    site.places[FOLDER] = Place("old")
+    return site
+
+
+def check_folders(site: Moving):
+    members = [site.catalog.campaign("calib")]
+    return site._answer(
+        site._ask(lambda now, n: deletion.check_folders(site.engine.at(now).context, n, members))
+    )
+
+
+@pytest.mark.parametrize("drop", [True, False], ids=["drop", "intermediate"])
+@pytest.mark.parametrize("cure", ["mounted again", "marked"])
+def test_outputs_that_a_step_has_read_stay_while_their_folder_is_another(drop, cure):
+    site = site_with_a_folder()
+    site.head("calib", destination=Destination(url=FOLDER, drop=drop), intermediate=not drop)
+    site.step("skim", "calib", seconds=1_000)
+    site.until(lambda: site.status("calib").delivered == 4)
+    old, site.places[FOLDER] = site.places[FOLDER], Place("new")
+    for _ in range(2):
+        site.settle()
+        (alarm,) = site.engine.outputs.deliveries.alarms()
+        assert len(site.kept("calib")) == 4 and "another folder" in alarm.message
+        site.restart()
+    site.places[FOLDER] = Place(BLESSED) if cure == "marked" else old
+    site.wait(200)
+    assert len(site.places[FOLDER].files) == 4 and not site.kept("calib")
+    assert not site.engine.outputs.deliveries.alarms()
+
+
+def test_a_delete_is_refused_while_the_folder_is_another():
+    site = site_with_a_folder()
+    site.head("calib", destination=Destination(url=FOLDER))
+    site.settle()
+    site.restart()
+    assert isinstance(check_folders(site), Outcome)
+    site.places[FOLDER] = Place("new")
+    assert isinstance(check_folders(site), Conflict)
+    site.places[FOLDER] = Place(BLESSED)
+    assert isinstance(check_folders(site), Outcome)
+    site.settle()
+    assert len(site.places[FOLDER].files) == 4
+
+
+def test_a_new_leader_finishes_a_replacement(monkeypatch):
+    monkeypatch.setattr(replacement, "TURN_CAMPAIGNS", 1)
+    monkeypatch.setattr(replacement, "TURN_EVERY_S", 100)
+    site = site_with_a_folder()
+    for name, seconds in ("ended", 1), ("running", [1, 1, 2_000, 5_000]):
+        site.head(name, seconds=seconds, destination=Destination(url=FOLDER, path=OWN))
+        site.wait(1_000)
+    assert site.catalog.campaign("ended").sealed
+    site.places[FOLDER] = Place(BLESSED)
+    site.until(lambda: site.places[FOLDER].files)
+    site.restart()
+    site.settle()
+    assert len(site.places[FOLDER].files) == 8
