@@ -28,7 +28,7 @@ The parent then goes on, and the answer says that the step's tasks are queued, w
 Commands wait in `Intake.when_claims_bind`, through which `submit`, `resume`, `retry`, `redo` and corrections all pass. Their fence now covers the steps' files too.
 
 **Cost.** A parent's commits pause for one plan each time that its step asks for claims. After a failover, the parent of a step with deferred or abandoned tasks commits only once those have been indexed and looked at.
-If they wait for room, that takes a plan, and so the tape service.
+If they wait for room, that takes a plan, for which a tape service is awaited for 10 s.
 
 ## The two exceptions for shared files
 

@@ -12,4 +12,5 @@ Found by a model tester, on real processes, before any release had it.
 
 **Cost.** Files that the parent frees meanwhile are read again, and the answer says that the step is queued.
 
-**Open.** If the step needs a plan, and the leader has never heard from the tape service, the parent still waits for that.
+**The same with a plan.** A step that needs a plan still stopped its parent under a leader that had never heard from the tape service. The same 10 s now hold there.
+The test is `test_a_parent_commits_under_a_new_leader_that_has_no_tape_service_to_plan_with`.

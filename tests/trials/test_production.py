@@ -130,7 +130,7 @@ def test_no_parent_outruns_its_step_though_plans_are_slow(seed):
 
 def test_a_group_whose_task_is_never_formed_again_is_caught(monkeypatch):
     with monkeypatch.context() as patch, pytest.raises(Violation, match="group split"):
-        patch.setattr(Former, "_may_join", lambda *_: False)
+        patch.setattr(Former, "_weigh", lambda _, spans, __: dict.fromkeys(spans, False))
         for seed in range(MAX_SEEDS):
             GroupTrial(seed).run()
     assert GroupTrial(seed).run()["whole groups"]

@@ -162,3 +162,14 @@ def test_what_waited_for_a_manifest_when_its_route_failed_is_delivered_again():
     site.holds = lambda _: False
     site.settle()
     assert set(site.places[URL].files.values()) == site.winners()
+
+
+def test_a_collect_begins_with_so_few_tombstones_that_a_full_folders_reserve_takes_them():
+    """An intent whose manifest finds no room would stay, and keep the reserve for itself."""
+    site = Moving(tasks=100, path=OWN)
+    site.redo("reco", range(100))
+    site.settle()
+    site.orders.clear()
+    site.collect()
+    batches = [len(it.entries) for it in site.orders_of("WriteManifest") if it.intent]
+    assert batches == [16, 32, 52]

@@ -127,3 +127,19 @@ def test_a_parent_commits_though_its_step_cannot_be_booked_while_tape_is_away():
     assert site.now < asked_at + 5
     site.wait(1_200)
     assert site.status("calib").committed == 3
+
+
+def test_a_parent_commits_under_a_new_leader_that_has_no_tape_service_to_plan_with():
+    site = production(seconds=1_000)
+    site.until(lambda: len(site.runs) == FILES)
+    site.tell("calib", "abandon", [0])
+    site.planning_s = 500
+    site.tell("calib", "retry", [0])
+    tape = next(node for node in site.nodes if node.name == "tape")
+    site.planning_s, tape.alive = 0, False
+    site.restart()
+    site.wait(1_500)
+    assert site.status("calib").committed == FILES - 1
+    tape.alive = True
+    site.dial()
+    site.settle()

@@ -49,7 +49,9 @@ from carousel.protocol.delivery import (
 )
 
 REMOVED_FILES = 1_000  # an order ends with the output that passes this
-SHRINKAGE = 16  # of a batch that has met an outage: its tombstones must fit a full folder's reserve
+# A `collect` begins with a batch whose tombstones fit a full folder's reserve. Each batch makes room
+# for one that is twice as large. One that meets an outage shrinks.
+FIRST_FILES, SHRINKAGE = 16, 16
 
 
 class Clerk:
@@ -68,7 +70,7 @@ class Clerk:
         self._replaced = had_replacing_redo(campaign.root)
         self._early, self._sure = early_templates(campaign)
         self._returned = has_returned(campaign)  # until a pass has begun
-        self._batch_files = MANIFEST_FILES
+        self._batch_files = min(FIRST_FILES, MANIFEST_FILES)
         self._sought: list[Parcel] = []  # dropped before there were manifests, at an unknown path
         self._cursor: int | None = None  # the next task to look at
         self._busy = self._closed = False
@@ -83,7 +85,7 @@ class Clerk:
     def changed(self, record: r.Record) -> None:
         """Look again if the manifests may have to hear of this record."""
         if isinstance(record, r.OutputsFlagged) and record.flags & TaskFlag.DOOMED:
-            self._passed_at = None
+            self._passed_at, self._batch_files = None, min(self._batch_files, FIRST_FILES)
             self.look_again()
         elif isinstance(record, r.TasksChanged) and record.state == r.TaskState.SUPERSEDED:
             self.look_again()

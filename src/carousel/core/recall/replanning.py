@@ -99,8 +99,14 @@ class Replanner:
         self._admission.review(recount=True)
 
     def _is_planning(self) -> bool:
-        """Say whether a plan is due that will weigh the campaigns which wait."""
-        return self.busy or self._stale or not self._tape_known
+        """Say whether a plan is due that will weigh the campaigns which wait.
+        A new leader's first such plan needs a tape service, which may stay away.
+        """
+        context, libraries = self._context, self._visits.libraries
+        is_new = context.now < context.started_at + context.durations.tape_alarm_s
+        if not self._tape_known:
+            return is_new or any(library.peer is not None for library in libraries)
+        return self.busy or self._stale
 
     def advance(self) -> None:
         admission = self._admission
