@@ -10,6 +10,9 @@
 
 **Test.** In tests/client/test_mapping.py, `test_a_forked_process_submits_though_its_parent_has`.
 
-**What failed, and wrong guesses.** A refusal would be shorter, but the manual allows such a child. A fork from before `carousel.client` is imported is not noticed.
+**What failed, and wrong guesses.** A refusal would be shorter, but the manual allows such a child.
 
 **Cost.** There, each such call starts a Python, and takes no callback.
+
+**A fork before the import** of the client still hung, since no hook had been registered. The module now asks Linux whether its process is a fork (`PF_FORKNOEXEC`).
+The test is `test_a_process_submits_that_was_forked_after_polars_and_before_the_clients_import`.

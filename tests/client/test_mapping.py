@@ -7,6 +7,8 @@ import functools
 import multiprocessing
 import os
 import signal
+import subprocess
+import sys
 import threading
 import time
 from dataclasses import dataclass
@@ -120,7 +122,6 @@ def test_another_version_of_python_is_named_and_never_runs_the_function(client, 
         client.map(str, files="*000.dat", retries=0).results()
 
 
-@pytest.mark.xfail(strict=True, raises=Incomplete, reason="pickle finds a function by its name")
 def test_a_helper_of_the_caller_can_be_given_to_a_pool(client, monkeypatch):
     def square(number):
         return number**2
@@ -259,3 +260,38 @@ def test_a_forked_process_submits_though_its_parent_has(client):
     child.join(PATIENCE_S)
     child.kill()
     assert child.exitcode == 0 and "f000.dat" in Path("forked.csv").read_text()
+
+
+def test_a_process_submits_that_was_forked_after_polars_and_before_the_clients_import(client):
+    program = """if True:
+        import os, signal, sys, polars
+        polars.select(n=polars.int_range(1_000_000)).sort("n", descending=True)
+        if os.fork():
+            sys.exit(bool(os.wait()[1]))
+        signal.alarm(120)
+        from carousel.client import Client
+        with Client("ann") as client:
+            assert client.map(lambda _: 7, files="*000.dat").results() == [7]
+    """
+    subprocess.run([sys.executable, "-c", program], check=True)
+
+
+@pytest.mark.parametrize("start", ["fork", "spawn"])
+def test_a_function_gives_the_callers_other_functions_to_a_pool(client, start):
+    @dataclass
+    class Hit:
+        size: int
+
+    def begin(factor):
+        settings["factor"] = factor
+
+    def scale(hit):
+        return Hit(hit.size * settings["factor"])
+
+    def in_parallel(_):
+        with multiprocessing.get_context(start).Pool(2, begin, [10]) as pool:
+            return pool.map(scale, [Hit(1), Hit(2)])
+
+    settings = {"factor": 1}
+    job = client.map(in_parallel, files=["*000.dat", "*001.dat", "*002.dat"], retries=0)
+    assert job.results() == [[Hit(10), Hit(20)]] * 3

@@ -4,17 +4,20 @@ Polars would wait for them for ever, so there each such call is made by a new Py
 """
 
 import asyncio
+import contextlib
 import functools
 import os
 import pickle
 import sys
 from collections.abc import Callable, Coroutine
+from pathlib import Path
 from typing import Any, TypeVar, cast
 
 from carousel.errors import BadInput, CarouselError
 
 Call = TypeVar("Call", bound=Callable[..., Coroutine[Any, Any, Any]])
 
+PF_FORKNOEXEC = 0x40
 _lacks_threads = False
 
 
@@ -23,7 +26,17 @@ def _note_fork() -> None:
     _lacks_threads = "polars" in sys.modules
 
 
+def _was_forked() -> bool:
+    """Ask Linux whether this process is a fork that has started no other program since."""
+    with contextlib.suppress(FileNotFoundError):
+        flags = Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[6]
+        return bool(int(flags) & PF_FORKNOEXEC)
+    return False
+
+
 os.register_at_fork(after_in_child=_note_fork)
+if _was_forked():  # before this module was imported
+    _note_fork()
 
 
 def uses_polars(call: Call) -> Call:

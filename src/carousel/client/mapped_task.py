@@ -7,7 +7,9 @@ import functools
 import io
 import pickle
 import sys
+from multiprocessing.reduction import ForkingPickler
 from pathlib import Path
+from types import FunctionType
 from typing import Any
 
 import cloudpickle
@@ -16,15 +18,21 @@ from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID as KNOWN_CLASSE
 FUNCTION, RESULT = "function.pickle", "result.pickle"
 PYTHON = f"{sys.version_info.major}.{sys.version_info.minor}"
 _CACHED = type(functools.lru_cache(int))
+_PARTS: dict[int, Any] = {}  # the sent functions and classes, by their places in the pickle
+
+
+def _cannot_be_imported(value: Any) -> bool:
+    """Tell whether this is a function or class of a script, a notebook or another function."""
+    return issubclass(type(value), (type, FunctionType, _CACHED)) and (
+        value.__module__ == "__main__" or "<" in getattr(value, "__qualname__", "<")
+    )
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Also sends a function that has `functools.cache` and cannot be imported, with no cache."""
 
     def reducer_override(self, value: Any) -> Any:
-        if type(value) is _CACHED and (
-            value.__module__ == "__main__" or "<" in getattr(value, "__qualname__", "<")
-        ):
+        if type(value) is _CACHED and _cannot_be_imported(value):
             parts = value.__wrapped__, value.cache_parameters()
             own = {name: it for name, it in vars(value).items() if name != "cache_parameters"}
             return (lambda function, keys: functools.lru_cache(**keys)(function)), parts, own
@@ -79,10 +87,34 @@ def unpack(sent: Path) -> Any:
             "give `map` a `container`, or an `env` whose PATH leads to the same version"
         )
     KNOWN_CLASSES.clear()  # or it would get the last task's classes again
-    return pickle.loads(function)
+    loaded = (reader := pickle.Unpickler(io.BytesIO(function))).load()
+    _PARTS.clear()
+    classes = set(map(id, KNOWN_CLASSES.values()))
+    for number, part in reader.memo.copy().items():
+        if id(part) in classes or _cannot_be_imported(part):
+            _PARTS[number] = part
+    return loaded
+
+
+def _load(sent: Path) -> Any:
+    """Unpack the function, and let `multiprocessing` pass its parts to children by their numbers.
+    By value, each would get globals of its own, and not those that a pool's initializer has set.
+    """
+    function = unpack(sent)
+    calls = {id(part): (_part, (sent, number)) for number, part in _PARTS.items()}
+    pickler: Any = ForkingPickler
+    pickler.reducer_override = lambda _, value: calls.get(id(value), NotImplemented)
+    return function
+
+
+def _part(sent: Path, number: int) -> Any:
+    """Give a child process one of the sent functions or classes. A fork has them already."""
+    if not _PARTS:
+        _load(sent)
+    return _PARTS[number]
 
 
 def run(task: Any) -> None:
-    result = unpack(task.sent)(*task.inputs, **task.columns)
+    result = _load(task.sent)(*task.inputs, **task.columns)
     with open(task.output / RESULT, "wb") as file:
         _Pickler(file).dump(result)
