@@ -6,7 +6,7 @@ Found by a model tester, on real processes.
 
 **Cause.** The first batch had up to 10,000 files. Its intent fitted the reserve, its manifest did not, and the intent stayed.
 
-**Fix.** A `collect` begins with 16 files, and doubles its batches as they free room.
+**Fix.** A `collect` begins with 16 files, and doubles its batches as they free room. The reserve also has five empty files, for a disk that is out of inodes.
 
 **Test.** tests/core/outputs/test_places.py, `test_a_collect_begins_with_so_few_tombstones_that_a_full_folders_reserve_takes_them`.
 

@@ -38,7 +38,8 @@ class Place:
     def refusal(self, order: m.Order) -> m.OrderDone | m.OutputsDelivered | None:
         """Give the answer to an order that is meant for another folder."""
         replaces = self.mark.endswith(m.replacing(order.mark))
-        if order.mark in ("", self.mark) or (replaces and isinstance(order, m.OpenDestination)):
+        same = order.mark in ("", self.mark) or not self.mark
+        if same or (replaces and isinstance(order, m.OpenDestination)):
             return None
         failure = {"outage": "it is another folder", "replaced": order.url * replaces}
         if isinstance(order, m.DeliverOutputs):

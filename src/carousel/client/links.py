@@ -20,7 +20,7 @@ from carousel.client.answers import Linked
 from carousel.client.fetching import INPUT_PLACEHOLDERS, MAX_PROBLEMS, Layout, rows_of
 from carousel.errors import Conflict
 from carousel.protocol import destination, paths
-from carousel.protocol.delivery import MANIFESTS, Entry
+from carousel.protocol.delivery import MANIFESTS, MARKS, REPLACES, Entry
 from carousel.storage.export import manifests
 from carousel.storage.export.folder import Folder
 
@@ -84,7 +84,7 @@ class _Listed:
         )
         self.deliveries: dict[int, list[dict[str, str]]] = {}  # by attempt: paths by their names
         self._targets: dict[str, tuple[Entry, str]] = {}  # each with its file's name
-        self._gone = set(places)  # those in which its manifests are no longer to be found
+        self._gone = set(places)  # those that no longer have its manifests, or were replaced
         # One series of numbers runs through the manifests of all places.
         found = heapq.merge(*(_manifests(place, folder) for place in places), key=itemgetter(0))
         for _, place, entries in found:
@@ -98,6 +98,8 @@ class _Listed:
         if not self._targets:  # then nothing has moved: the share is away
             self._gone.clear()
         for place in places:
+            if any(REPLACES in mark for mark in Folder(place).names(MARKS, "")):
+                self._gone.add(place)
             for _, _, entries in _earlier_namesakes(place, folder):
                 for entry in entries:
                     self._take_in(place, replace(entry, event="forgotten"))

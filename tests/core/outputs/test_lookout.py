@@ -70,3 +70,13 @@ def test_a_new_leader_finishes_a_replacement(monkeypatch):
     site.restart()
     site.settle()
     assert len(site.places[FOLDER].files) == 8
+
+
+def test_a_collect_goes_on_at_a_copy_of_its_folder():
+    site = site_with_a_folder()
+    site.head("calib", destination=Destination(url=FOLDER, path=OWN))
+    site.settle()
+    site.redo("calib", range(4))
+    site.settle()
+    site.places[FOLDER].mark = BLESSED
+    assert site.collect("calib").tasks == 4 == len(site.places[FOLDER].files)

@@ -213,3 +213,14 @@ def test_two_nodes_that_mark_a_folder_at_once_give_it_one_mark(tmp_path, monkeyp
     late, marks = Folder(tmp_path), []
     monkeypatch.setattr(late, "_is_empty", lambda: marks.append(Folder(tmp_path).mark(True, True)))
     assert [late.mark(True, True)] == marks == [it.name for it in tmp_path.glob("*/*")]
+
+
+def test_links_into_a_replaced_folder_are_brought_up_to_date(carousel):
+    folder, links = carousel.folder / "died", carousel.folder / "died-links"
+    run(carousel, "died", "echo 1 > out", folder, drop=True)
+    carousel.client.link("died", links)
+    shutil.rmtree(folder)
+    folder.mkdir()
+    mark_anew(carousel, "died")
+    carousel.client.link("died", links)
+    assert list(tree(links).values()) == [b"2\n"] * FILES

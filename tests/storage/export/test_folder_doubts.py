@@ -1,6 +1,7 @@
 """A node writes no file where it would be hidden, or be taken for the cluster's own."""
 
 import errno
+from pathlib import Path
 
 import pytest
 
@@ -51,6 +52,7 @@ async def test_only_tombstones_take_the_reserve_of_a_full_folder(rig, tmp_path, 
     kept = list((out / m.MANIFESTS).iterdir())
     monkeypatch.setattr(folder, "_write_and_read_back", write)
     assert await outage("delivered") and not await outage("collected")
+    assert len(kept) > 3 and not any(map(Path.exists, kept))  # an intent, a stub, a draft, a link
 
 
 async def test_a_draft_whose_name_another_order_has_taken_is_not_linked(rig, tmp_path, monkeypatch):

@@ -49,7 +49,7 @@ from carousel.protocol.delivery import (
 )
 
 REMOVED_FILES = 1_000  # an order ends with the output that passes this
-# A `collect` begins with a batch whose tombstones fit a full folder's reserve. Each batch makes room
+# A `collect` begins with a batch whose tombstones fit a full folder's reserve. Each makes room
 # for one that is twice as large. One that meets an outage shrinks.
 FIRST_FILES, SHRINKAGE = 16, 16
 

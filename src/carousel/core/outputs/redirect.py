@@ -10,7 +10,7 @@ from carousel.core.catalog.state import COMMITTED
 from carousel.core.catalog.succession import forgotten_redo
 from carousel.core.outputs.listings import OF_THE_PLACE
 from carousel.core.outputs.needs import Tasks
-from carousel.core.outputs.owed import SETTLED, elsewhere, flagged, owed, to_collect
+from carousel.core.outputs.owed import SETTLED, Mask, elsewhere, flagged, owed, to_collect
 from carousel.errors import BadInput, Conflict
 from carousel.protocol.commands import Destination, DestinationChange
 from carousel.protocol.location import check_fit, place_of
@@ -103,7 +103,8 @@ def replace_folder(now: float, root: Campaign, place: str, mark: str) -> list[r.
             dropped = int(np.count_nonzero(flags == SETTLED))
             records += _taken_back(now, member, np.flatnonzero(flags == DELIVERED))
             if place == place_of(latest.url):
-                records += _leave(now, member, r.TaskFlag.LISTED | r.TaskFlag.DELIVERED)
+                settled = ~to_collect(member, slice(None))  # the others' files may have been copied
+                records += _leave(now, member, r.TaskFlag.LISTED | r.TaskFlag.DELIVERED, settled)
         records.append(r.FolderReplaced(now, member.id, place, mark, dropped))
     return records
 
@@ -119,12 +120,14 @@ def _end_collection(now: float, member: Campaign) -> list[r.Record]:
     return [r.OutputsUnflagged(now, member.id, tasks, r.TaskFlag.DOOMED)] if tasks else []
 
 
-def _leave(now: float, member: Campaign, arrived: r.TaskFlag) -> list[r.Record]:
+def _leave(
+    now: float, member: Campaign, arrived: r.TaskFlag, which: Mask | bool = True
+) -> list[r.Record]:
     """Forget what the manifests of its place say. Outputs that have `arrived` went there."""
     records: list[r.Record] = []
     if len(rows := np.flatnonzero(flagged(member, slice(None), arrived))):
         records.append(r.OutputsFlagged(now, member.id, r.pack(rows), ONCE_DELIVERED))
-    if len(rows := np.flatnonzero(flagged(member, slice(None), OF_THE_PLACE))):
+    if len(rows := np.flatnonzero(flagged(member, slice(None), OF_THE_PLACE) & which)):
         records.append(r.OutputsUnflagged(now, member.id, r.pack(rows), OF_THE_PLACE))
     return records
 

@@ -23,6 +23,7 @@ from carousel.storage.export import mounts
 from carousel.storage.export.place import Draft, Replaced, Write
 
 RESERVE, RESERVE_BYTES = ".reserve", 1 << 18  # room for tombstones on a full disk
+SPARES = [f"{RESERVE}-{number}" for number in range(5)]  # empty files, for their inodes
 FULL = (errno.ENOSPC, errno.EDQUOT)
 OPEN = "/proc/self/fd"
 STRETCH_BYTES = 4 * streams.CHUNK_BYTES
@@ -124,14 +125,17 @@ class Folder:
         reserve = self._target(MANIFESTS) / RESERVE
         try:
             if not (os.path.lexists(reserve) and reserve.lstat().st_size >= RESERVE_BYTES):
-                reserve.unlink(missing_ok=True)
+                self.give_up_reserve()
+                for name in SPARES:
+                    streams.write_new(str(reserve.with_name(name)), b"")
                 streams.write_new(str(reserve), os.urandom(RESERVE_BYTES))
         except OSError as error:
             if error.errno in FULL:
                 raise
 
     def give_up_reserve(self) -> None:
-        (self._target(MANIFESTS) / RESERVE).unlink(missing_ok=True)
+        for name in (RESERVE, *SPARES):
+            (self._target(MANIFESTS) / name).unlink(missing_ok=True)
 
     def prove(self, mark: str) -> None:
         self.check(mark)
