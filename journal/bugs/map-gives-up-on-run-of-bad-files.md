@@ -14,4 +14,6 @@
 
 **Cost.** A map in which every task fails is cancelled only after its probes: up to 16 runs and 16 mounts later.
 
-**Open again.** The script held when this fix went in. With all the other fixes it shows in four of four runs: 30 of 48 results come, and the campaign commits no more in the next 90 s. The cause has not been looked for.
+**It showed again,** in four of four runs, and the wrong guess was that a later fix had broken it. It also showed in three of three at the commit of its own fix, where it had held by luck.
+A buffer of 20 files has room for two scouts, and both fell among the bad files. The first two now come from the campaign's ends, which one run of bad files reaches both of only if no task is sound.
+The test is `test_one_run_of_bad_files_hides_no_sound_task_though_only_two_scouts_have_room`.
