@@ -57,9 +57,9 @@ class Holdups:
         return self._cannot_run(queue) or self._waits_for_a_cartridge(queue)
 
     def stands(self, queue: TaskQueue) -> bool:
-        """Return whether most of what it pins is not about to go, nor just waits for a slot."""
-        awaits_a_slot = queue.stuck and queue.lacks_slots and self._may_start(queue)
-        return queue.standing or (self.is_halted(queue) and not awaits_a_slot)
+        """Return whether most of what it pins would stay, however many slots it got."""
+        is_held_back = not (queue.runs or self._may_start(queue))
+        return queue.standing or is_held_back or self._waits_for_a_cartridge(queue)
 
     def _waits_for_a_cartridge(self, queue: TaskQueue) -> bool:
         """Return whether its half-read tasks stand still, and it needs a closed cartridge."""

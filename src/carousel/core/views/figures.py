@@ -86,8 +86,8 @@ class Figures:
         self._totals: tuple[int, Ints] = (-1, np.zeros(0, np.int64))
         self._groups = GroupFigures(context, scheduler)
         self._wanted = WantedSlots(context, scheduler)
-        self.ranking = Ranking(scheduler)
         self.stalls = Stalls(context, scheduler)
+        self.ranking = Ranking(scheduler, self.stalls)
         self.forecaster = Forecaster(context, scheduler)
         self.mark()
 
@@ -123,7 +123,7 @@ class Figures:
 
     def campaigns(self, ids: Iterable[int]) -> list[s.CampaignStatus]:
         self.stalls.observe()
-        self.ranking = Ranking(self._of)
+        self.ranking = Ranking(self._of, self.stalls)
         count, queues = self._counted(), [self._of.queues.all[number] for number in ids]
         unstarted, awaited = self._unstarted(queues), Awaited(self._context, self._of)
         return [self._campaign(it, awaited.by(it), count, unstarted[it.id]) for it in queues]

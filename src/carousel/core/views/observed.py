@@ -11,8 +11,8 @@ from carousel.core.views.stalls import Stalls
 class Ranking:
     """The campaigns that hold the most. One answer ranks them once, however many rows it has."""
 
-    def __init__(self, of: Parts) -> None:
-        self._of, self._queues = of, of.queues.running.values()
+    def __init__(self, of: Parts, stalls: Stalls) -> None:
+        self._holdups, self._stalls, self._queues = of.holdups, stalls, of.queues.running.values()
         self.under_way = cache(of.entrance.turnstile.under_way)
 
     @cached_property
@@ -27,14 +27,21 @@ class Ranking:
     @cached_property
     def idle_bytes(self) -> dict[TaskQueue, float]:
         """What each keeps in the buffer until somebody acts, the most first."""
+        holdups = self._holdups
         found = (
-            (it, self._of.holdups.idle_bytes(it)) for it in self._queues if it.campaign.reads_tape
+            (it, holdups.idle_bytes(it) if holdups.stands(it) or self._hangs(it) else it.held_bytes)
+            for it in self._queues
+            if it.campaign.reads_tape
         )
         return dict(sorted([pair for pair in found if pair[1]], key=lambda pair: -pair[1]))
 
     @cached_property
     def all_idle_bytes(self) -> float:
         return sum(self.idle_bytes.values())
+
+    def _hangs(self, queue: TaskQueue) -> bool:
+        """One that has had no result for long may just have waited for a slot."""
+        return queue.stuck and bool(self._stalls.hung(queue))
 
 
 class Measurements(Protocol):

@@ -317,7 +317,12 @@ def _no_worker(context: Context, of: Observed, queue: TaskQueue) -> tuple[str, l
 
 def _by_others(context: Context, of: Observed, queue: TaskQueue) -> Reason | None:
     admission = of.admission
-    if admission.lack is Lack.NOTHING or queue.id in of.queues.requests:
+    if queue.id in of.queues.requests:
+        return None
+    is_shut_out = rivals.is_shut_out(of, queue)
+    if admission.lack is Lack.NOTHING and not (
+        is_shut_out or of.figures.stalls.is_passed_over(queue)
+    ):
         return None
     indirect = set() if queue.runs else rivals.blockers(of, queue)
     blockers = [
@@ -331,7 +336,7 @@ def _by_others(context: Context, of: Observed, queue: TaskQueue) -> Reason | Non
         return None
     if standing := list(filter(of.holdups.stands, blockers)):
         message = f"its remaining files wait for {listed(standing)}, which cannot run"
-        return claims_of(standing, "campaign", message, sure=rivals.is_shut_out(of, queue))
+        return claims_of(standing, "campaign", message, sure=is_shut_out)
     if pausing := [it for it in blockers if it.resting and it.resting_bytes > it.ready_bytes]:
         message = f"its remaining files wait for {listed(pausing)}, whose tasks are being retried"
         return claims_of(pausing, "campaign", message, sure=False)
