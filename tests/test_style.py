@@ -87,3 +87,13 @@ def test_no_invariant_rests_on_assert():
         if isinstance(node, ast.Assert)
     ]
     assert found == []
+
+
+def test_nothing_calls_what_the_python_of_conda_forge_lacks():
+    users = [
+        path.name
+        for path, tree in modules("src").items()
+        for node in ast.walk(tree)
+        if getattr(node, "attr", "") == "memfd_create" and ast.unparse(node.value) == "os"
+    ]
+    assert users == []

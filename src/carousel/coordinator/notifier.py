@@ -21,6 +21,7 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
+from carousel import files
 from carousel.backoff import Backoff
 from carousel.consensus import die_with_parent
 from carousel.coordinator import webhooks
@@ -179,7 +180,7 @@ class Notifier:
             program = shutil.which(self._cwd / name if "/" in name else name)
             if program is None:
                 raise _Refused(f"the leader has no program {name}")
-            with tempfile.TemporaryFile() as errors, open(os.memfd_create("notice"), "wb") as given:
+            with tempfile.TemporaryFile() as errors, open(files.in_memory("notice"), "wb") as given:
                 given.write(msgspec.json.encode(notice) + b"\n")
                 given.seek(0)
                 await last_check()

@@ -2,7 +2,7 @@
 
 import pytest
 
-from carousel.protocol.commands import Limit
+from carousel.protocol.commands import ChangeNode, Limit
 from carousel.protocol.storage import Delete
 from tests.support.node_faults import bring_back, given_up_with_the_leader, holder, stage_one_file
 from tests.support.scheduler import Site, each, groups, tidy
@@ -91,3 +91,16 @@ def test_no_copy_is_recorded_as_gone_while_a_node_that_may_have_got_it_is_away()
     site.dial()
     site.wait(5)
     assert site.catalog.site.copies_listed is not listed
+
+
+def test_a_new_leader_does_not_wait_for_a_node_that_has_no_share():
+    site = Site(tidy(20))
+    site.command(Limit(drives=0))
+    site.command(ChangeNode(node="s3", verb="drain"))
+    site.submit("reco", each(range(20)))
+    site.until(lambda: not site.catalog.site.nodes[2].share_bytes)
+    site.nodes.storage["s3"].kill(site.now)
+    site.fail_over()
+    site.command(Limit(lift=True))
+    site.wait(1)
+    assert site.engine.scheduler.buffer.by_file

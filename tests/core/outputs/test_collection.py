@@ -2,6 +2,7 @@
 
 import pytest
 
+from carousel.core.catalog.records import OwnerChanged
 from carousel.errors import Conflict
 from carousel.protocol import commands as c
 from carousel.protocol import delivery as m
@@ -89,3 +90,18 @@ def test_a_campaign_that_has_delivered_all_costs_a_step_nothing(monkeypatch):
     monkeypatch.setattr(deliveries, "_review_backlog", pytest.fail)
     site.head("other")
     site.settle()
+
+
+def test_neither_a_redo_nor_its_collect_takes_the_files_of_another_owners_step():
+    site = Delivering(path=f"reco/{OWN}")
+    site.step("skim", "reco", destination=c.Destination(url=URL, path=f"skim/{OWN}", drop=True))
+    for number, owner in enumerate(("alice", "bob")):
+        site.engine.context.record(OwnerChanged(site.now, number, owner))
+    site.settle()
+    before, setting = site.place.files.copy(), site.catalog.campaign("skim").destination
+    site.redo("reco", [0, 1, 2, 3])
+    site.settle()
+    site.collect(unreplaced=True)
+    gone = before.keys() - site.place.files.keys()
+    assert gone == {path for path in before if "skim/" not in path} and 0 < len(gone) < len(before)
+    assert site.catalog.campaign("skim").destination == setting

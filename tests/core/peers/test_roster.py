@@ -267,3 +267,12 @@ def test_a_node_may_move_with_its_disk_or_get_a_new_one_where_it_is():
     assert core.catalog.site.nodes[0].url == "moved"
     core.leave("s1")
     assert gets_in(core, "moved", 3) and shares(core) == [300, 300, 300]
+
+
+@known("journal/bugs/twin-passes-for-a-move.md")
+def test_a_copy_of_an_absent_nodes_folder_does_not_pass_for_a_move():
+    core = Harness()
+    core.submit("reco", [[0]])
+    core.say("s1", Silence())
+    core.connect("s1", StorageHello("s1", "copy", 2, 600, 0, b"", [], 0, 100, 300))
+    assert core.catalog.site.nodes[0].url != "copy"

@@ -224,3 +224,35 @@ def test_links_into_a_replaced_folder_are_brought_up_to_date(carousel):
     mark_anew(carousel, "died")
     carousel.client.link("died", links)
     assert list(tree(links).values()) == [b"2\n"] * FILES
+
+
+async def test_a_redo_is_delivered_though_the_store_refuses_to_read_the_old_files(carousel):
+    """As it does once its lifecycle has moved them to tape."""
+
+    def play():
+        run(carousel, "cold", "echo bad > out", "s3://results/cold", path="{task}/{file}")
+        bucket.unreadable = {f"cold/{task}/out" for task in range(FILES)}
+        redo(carousel, "cold", "echo fix > out")
+        carousel("wait", "cold", "--timeout", 60)
+
+    async with (bucket := carousel.bucket).up():
+        await asyncio.to_thread(play)
+    assert [bucket.objects[key] for key in bucket.unreadable] == [b"bad\n"] * FILES
+    assert list(bucket.objects.values()).count(b"fix\n") == FILES
+
+
+def test_a_file_that_two_outputs_share_outlasts_their_redo_in_an_outage(carousel):
+    folder = carousel.folder / "common"
+    run(carousel, "common", "echo same > calib", folder, path="{file}", drop=True)
+    away = folder.rename(carousel.folder / "common-away")
+    redo(
+        carousel,
+        "common",
+        "if [ $CAROUSEL_TASK = 0 ]; then echo 0 > own; else echo same > calib; fi",
+    )
+    assert outage(carousel, "common-fix")
+    away.rename(folder)
+    carousel("wait", "common")
+    carousel("collect", "common", "--yes")
+    assert set(standing(folder).values()) == {b"0\n", b"same\n"}
+    assert (folder / "calib").read_bytes() == b"same\n"
