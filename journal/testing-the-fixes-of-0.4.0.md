@@ -54,4 +54,4 @@ The testers read each change to an older test in their part. These ask for less,
 ## Scripts that give no verdict now
 
 Four can no longer set their scenes up, and each has been ported to a test that its entry names: `cut-upload-removes-delivered-file`, `even-witnesses-serve-old-catalog`, `repairs-fill-the-disk-and-node-cannot-start` and `partial-results-hide-failed-fetch`.
-The older `hung-disk-stops-all-repair` now fails, though its repair works: it wants a needed witness to be `drained`. It has not been ported.
+The older `hung-disk-stops-all-repair` now fails, though its repair works: it wants a needed witness to be `drained`. It has [been ported](bugs/hung-disk-stops-all-repair.md) too.

@@ -75,7 +75,7 @@ class Barriers:
         node.waits = {
             token: wait
             for token, wait in node.waits.items()
-            if not (fenced if wait.fence else node.given_up)
+            if not (fenced if wait.fence else node.has_no_news)
         }
 
     def _write_off_deletes(self, node: LiveNode) -> None:

@@ -64,6 +64,12 @@ class LiveNode:
         return self.presence.state >= DOWN
 
     @property
+    def has_no_news(self) -> bool:
+        """Nothing counts on it, or it has yet to say hello and has no share to hold a copy in."""
+        has_share = self.facts.share_bytes > 0 or not self.facts.share_known
+        return self.given_up or not (self.presence.heard or has_share)
+
+    @property
     def departing(self) -> bool:
         return self.facts.draining or self.presence.restarting
 
