@@ -1,11 +1,9 @@
 """What keeps coordinators waiting, or should. The known issues describe each."""
 
-import shutil
 from pathlib import Path
 
 import pytest
 
-from carousel.consensus import room
 from tests.support.logs import needs_etcd, started
 
 known = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
@@ -31,17 +29,3 @@ async def test_three_racks_outlast_a_blackout_that_one_does_not_survive(tmp_path
         stuck = "nothing else can show"
         await cluster.until(lambda: not (why := cluster.waiting()["c2"]) or stuck in why)
         assert cluster.waiting()["c2"] is None
-
-
-@known
-async def test_a_single_coordinator_returns_at_16_mb_whatever_its_log(tmp_path, monkeypatch):
-    async with started(tmp_path, 1) as cluster:
-        leader = await cluster.leader()
-        for _ in range(8):
-            await leader.append(bytes(10**6))
-        await cluster.stop("c1")
-        usage = shutil.disk_usage(tmp_path)._replace(free=17 * 10**6)
-        monkeypatch.setattr(room.shutil, "disk_usage", lambda _: usage)
-        cluster.start("c1")
-        await cluster.until(lambda: cluster.keepers["c1"].term or "room" in str(cluster.waiting()))
-        assert cluster.keepers["c1"].term

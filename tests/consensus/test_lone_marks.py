@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from carousel.consensus import room
+from carousel.consensus import frames
+from carousel.consensus.interface import Entry
 from carousel.consensus.rules import UNSHOWN
 from carousel.consensus.witness import Ask, Witness
 from carousel.net import ports
@@ -174,15 +175,34 @@ async def test_it_runs_no_etcd_whatever_the_file_says(tmp_path: Path) -> None:
         assert not list(cluster.site.data("c1").rglob("*.wal"))
 
 
-async def test_it_names_the_room_that_its_log_needs(tmp_path, monkeypatch) -> None:
+@pytest.mark.parametrize("torn", [slice(0), slice(20), slice(500), slice(-9), slice(500, None)])
+async def test_it_returns_at_16_mb_whatever_its_log(tmp_path, monkeypatch, torn) -> None:
+    usage = shutil.disk_usage(tmp_path)
+
+    def leave_free(free_bytes: int) -> None:
+        monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=free_bytes))
+
     async with started(tmp_path, 1) as cluster:
-        leader = await cluster.leader()
+        leader, folder = await cluster.leader(), cluster.site.data("c1") / "consensus"
         for _ in range(8):
             await leader.append(bytes(10**6))
+        head = leader.term.head
         await cluster.stop("c1")
-        usage = shutil.disk_usage(tmp_path)._replace(free=20 * 10**6)
-        with monkeypatch.context() as patch:
-            patch.setattr(room.shutil, "disk_usage", lambda _: usage)
+        link = frames.encode_link(head.digest, Entry(head.sequence + 1, bytes(1_000)))
+        head = replace(head, sequence=head.sequence + 1, digest=frames.digest_of(link))
+        with max((folder / "live").iterdir()).open("ab") as file:
+            file.write((link + frames.encode_head(head))[torn])
+        leave_free(15 * 10**6)
+        cluster.start("c1")
+        await cluster.all_wait_for("it needs 16 MB free")
+        leave_free(17 * 10**6)
+        for checkpoints in (False, True):
+            leader = await cluster.write(2)
+            if checkpoints:
+                await leader.checkpoint()
+            await cluster.write(2)
+            await cluster.stop("c1")
             cluster.start("c1")
-            await cluster.all_wait_for("it needs 24 MB free")
-        await cluster.settled()
+            await cluster.settled()
+        kept = [*folder.glob("seed"), *folder.glob("live/*")]
+        assert sum(path.stat().st_size for path in kept) < 10**6

@@ -6,6 +6,7 @@ is written anew whenever the files turn out to be damaged.
 
 import logging
 import os
+import shutil
 import threading
 from pathlib import Path
 
@@ -55,7 +56,10 @@ class Segments:
             head = roster.stamp(replace(old, generation=generation, epoch=epoch, origin=origin))
             kept = found if history is found.histories[-1] else history
             seed = [*kept.frames(), frames.encode_head(head)]
-            self._rewrite(seed)
+            if kept is found and old != EMPTY and not self._has_room_for(seed):
+                self._go_on(history.base_sequence, head)
+            else:
+                self._rewrite(seed)
             self._base, self._links, self._head = history.base, [*history.links], head
             self._folder.unmark_founder()
             self._folder.record_unsealed(None)
@@ -131,6 +135,21 @@ class Segments:
         except FileNotFoundError:
             return False
 
+    def _has_room_for(self, seed: list[bytes]) -> bool:
+        return shutil.disk_usage(self._folder.path).free >= ROOM_BYTES + sum(map(len, seed))
+
+    def _go_on(self, base_sequence: int, head: Head) -> None:
+        """Begin a term on the files as they are. Its head outranks whatever a torn append left."""
+        folder = self._folder
+        room.require(folder.path, ROOM_BYTES)
+        files.make_folder(folder.live, 0o700)
+        found = [path for path in (folder.seed, *folder.live.rglob("*")) if path.is_file()]
+        for path in found:  # the last writer may have died before its fsync
+            files.sync(path)
+        self._roll(base_sequence)
+        self._closed = dict.fromkeys({*found} - {self._path}, head.sequence)
+        self._write(frames.encode_head(head))
+
     def _rewrite(self, seed: list[bytes]) -> None:
         """The log is written anew before the old files go."""
         room.require(self._folder.path, ROOM_BYTES + sum(map(len, seed)))
@@ -142,6 +161,7 @@ class Segments:
         descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o666)
         self._close()
         self._closed[self._path] = self._head.sequence
+        self._closed.pop(path, None)
         self._path, self._descriptor, self._opened = path, descriptor, os.fstat(descriptor)
         files.sync(self._folder.live)
 
