@@ -89,12 +89,10 @@ def _files(
         if coverage is not None and query.uncovered:
             ids = ids[coverage[ids] < DONE]
         files = archive.take(ids[: query.limit] if query.by == "file" else ids, columns)
-        if query.by == "file":
-            files = unplaced.as_listed(files).drop(inventory.ORDERS)
         if coverage is not None:
             words = pl.Series(COVERAGES).gather(coverage[ids[: files.height]])
             files = files.with_columns(coverage=words)
-        yield files
+        yield unplaced.as_listed(files).drop(inventory.ORDERS) if query.by == "file" else files
 
 
 def _chosen(archive: Archive, query: InventoryQuery) -> Spans:

@@ -67,6 +67,7 @@ COLUMNS = Columns(
         "second_cartridge": ("secondcartridge",),
         "second_position": ("secondposition",),
         "second_order": ("secondorder",),
+        unplaced.ESTIMATED: ("positionestimated",),
     },
     required=("file", "size"),
     unchecked=("dataset",),
@@ -122,6 +123,7 @@ def _from_cells(path: Path, source: Source, cells: pl.DataFrame) -> pa.Table:
     copies = _copies(source, cells, "order" if ordinal else "position")
     if not ordinal and "order" in cells.columns:
         _refuse_contrary_order(source, copies.head(cells.height), cells["order"])
+    rough = _estimated_lines(source, cells)
     for column in cells.columns:
         cells.drop_in_place(column)
     _refuse_totals(source, copies)
@@ -131,7 +133,8 @@ def _from_cells(path: Path, source: Source, cells: pl.DataFrame) -> pa.Table:
         hint = "" if ordinal else "; if positions only give an order, call the column 'order'"
         return f"{_overlap(row)} ({source.place(row['line_before'])}){hint}"
 
-    source.refuse(layout.clashes(copies, ordinal), pl.lit(True), cause)
+    exact = copies.join(rough, "line", "anti", maintain_order="left") if rough.height else copies
+    source.refuse(layout.clashes(exact, ordinal), pl.lit(True), cause)
     if ordinal:
         copies = copies.with_columns(layout.offsets_from_order(copies), order="at")
     if copies["at"].has_nulls():
@@ -142,7 +145,16 @@ def _from_cells(path: Path, source: Source, cells: pl.DataFrame) -> pa.Table:
     table = _to_arrow(files)
     if spare.any():
         table = table.append_column(SPARE, (lowest * spare.cast(pl.Int8)).to_arrow())
-    return table.replace_schema_metadata(_ESTIMATED) if ordinal else table
+    return table.replace_schema_metadata(_ESTIMATED) if ordinal or rough.height else table
+
+
+def _estimated_lines(source: Source, cells: pl.DataFrame) -> pl.DataFrame:
+    """Return each `line` that says that its positions are estimates, as `inventory list` does."""
+    if unplaced.ESTIMATED not in cells.columns:
+        return pl.DataFrame()
+    return cells.select("line").filter(
+        values.whole(source, cells, unplaced.ESTIMATED, optional=True) > 0
+    )
 
 
 def _refuse_totals(source: Source, copies: pl.DataFrame) -> None:
@@ -444,10 +456,10 @@ def compare(
     if correct:
         other |= both.select(_rewritten()).to_series().to_numpy()
     dataset = pl.when(pl.col("dataset") != "").then("dataset").otherwise("old_dataset")
-    corrected = both.filter(other).with_columns(dataset)
+    corrected = _with_known_orders(both.filter(other)).with_columns(dataset)
     corrected = corrected.select("id", *WITH_ORDERS.names, gained=pl.lit(False))
     both = _matched(both.filter(~other) if corrected.height else both)
-    moved = _moves(both, correct)
+    moved = _moves(_with_known_orders(both), correct)
     if not (correct or unchanged):
         _refuse_unproven(both.filter(pl.col("old_adler32") == NO_CHECKSUM))
     del offered, offer, both
@@ -597,17 +609,20 @@ def _checked(offered: pa.Table) -> pl.DataFrame:
     )
 
 
-def _moves(both: pl.DataFrame, correct: bool) -> pl.DataFrame:
-    facts, kept = WITH_ORDERS.names[1:], []
-    # A row that gives a known place by its offset, as `inventory list` does, leaves its order.
-    both = both.with_columns(
+def _with_known_orders(both: pl.DataFrame) -> pl.DataFrame:
+    """Give a known place its order if a row has only its offset, as from `inventory list`."""
+    return both.with_columns(
         pl.col(f"{copy}order").fill_null(
             pl.when(_same_place(copy, f"old_{copy}"), ~unplaced.is_guessed(f"old_{copy}")).then(
                 f"old_{copy}order"
             )
         )
-        for copy in ("", "second_")
+        for copy in unplaced.COPIES
     )
+
+
+def _moves(both: pl.DataFrame, correct: bool) -> pl.DataFrame:
+    facts, kept = WITH_ORDERS.names[1:], []
     for column, absent in layout.FIXED.items():
         now, old = pl.col(column), pl.col(f"old_{column}")
         clash = both.filter((now != old) & (now != absent) & (old != absent))

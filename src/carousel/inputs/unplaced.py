@@ -18,6 +18,7 @@ from carousel.inputs.source import Source, shown
 from carousel.protocol.tape import MAIN, TRANCHE, TRANCHE_NAME
 
 GUESSED = -1
+ESTIMATED = "position_estimated"  # a column, with 1 in each row whose positions may overlap others
 COPIES = ("", "second_")  # before the names of each copy's columns
 PLACE = ("cartridge", "position", "order")
 # A tranche holds as much as a cartridge, so those that are open reach one or more for each drive.
@@ -64,6 +65,11 @@ def in_tranche(cartridge: str) -> pl.Expr:
 
 def is_guessed(copy: str) -> pl.Expr:
     return pl.col(f"{copy}order").eq_missing(GUESSED)
+
+
+def is_from_order(copy: str) -> pl.Expr:
+    """Say whether a copy's position is an estimate, made from its order on the cartridge."""
+    return pl.col(f"{copy}order").is_not_null() & ~is_guessed(copy)
 
 
 def has_two_copies(entry: str) -> pl.Expr:
@@ -203,8 +209,10 @@ class Guesser:
 
 
 def as_listed(files: pl.DataFrame) -> pl.DataFrame:
-    """Take the guessed positions out of entries. A tranche keeps its name."""
-    return files.with_columns(pl.when(~is_guessed(c)).then(f"{c}position") for c in COPIES)
+    """Take guessed positions out of entries, and mark estimated ones. A tranche keeps its name."""
+    positions = (pl.when(~is_guessed(c)).then(f"{c}position") for c in COPIES)
+    estimated = pl.any_horizontal(map(is_from_order, COPIES))
+    return files.with_columns(*positions, estimated.cast(pl.Int8).alias(ESTIMATED))
 
 
 def unnumbered(labels: pl.Series) -> pl.Series:
