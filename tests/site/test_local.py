@@ -92,3 +92,17 @@ def test_a_witness_is_not_drained_until_it_can_be_spared(tmp_path: Path) -> None
         local.stop("c1")
         local.start("c1")
         eventually(lambda: seen() == ("drained", False))
+
+
+def test_a_node_whose_number_cannot_be_recorded_does_not_run_on(tmp_path, monkeypatch) -> None:
+    def full(_, text: str) -> None:
+        pids.append(text.split()[0])
+        raise OSError("no space")
+
+    pids: list[str] = []
+    with LocalCluster(make_site(tmp_path)) as local:
+        local.add("idle", ["cat"])
+        monkeypatch.setattr(Path, "write_text", full)
+        with pytest.raises(OSError, match="no space"):
+            local.start("idle")
+        assert not Path("/proc", *pids).exists()

@@ -193,7 +193,12 @@ class LocalCluster:
                 env=os.environ | ({} if self._detached else {process.LIFELINE: "1"}),
                 start_new_session=True,
             )
-        self._pid_file(name).write_text(f"{child.pid} {_birth(child.pid)}\n")
+        try:
+            self._pid_file(name).write_text(f"{child.pid} {_birth(child.pid)}\n")
+        except BaseException:  # nothing else could ever find it
+            child.kill()
+            self._forget(name)
+            raise
 
     def _signal(self, name: str, number: signal.Signals) -> None:
         if pid := self.pid(name):
