@@ -141,6 +141,8 @@ async def test_each_command_of_one_step_answers_its_repeat_alike_and_acts_once(t
         c.Amend(campaign="reco", priority=3, command=["other"]),
         c.Limit(drives=1),
         c.HoldCartridge(cartridge="T3"),
+        c.DrainWorker(host="elsewhere"),
+        *(c.ChangeNode(node="s1", verb=it) for it in ("drain", "undrain")),
         c.SetGroup(name="students"),
         c.IssueToken(name="ann", role="owner", sha256="0" * 64),
         c.SetOwner(campaign="reco", owner="ann"),
@@ -156,9 +158,47 @@ async def test_each_command_of_one_step_answers_its_repeat_alike_and_acts_once(t
             tries = iter([f"{number:016}.1", f"{number:016}.2"])
             first = await client._post_to(f"{url}/v1/commands", c.Outcome, command, tries)
             second = await client._post_to(f"{url}/v1/commands", c.Outcome, command, tries)
-            assert second.message.endswith(f"was lost: {first.message}")
+            advice = ". No worker there is connected now"
+            assert second.message.endswith(f"was lost: {first.message.removesuffix(advice)}")
             assert msgspec.structs.replace(second, message=first.message) == first
         assert len(await client.decisions()) == before + len(commands)
+
+
+async def test_each_command_of_several_steps_answers_its_repeat_alike_and_acts_once(tmp_path):
+    async with small(tmp_path) as (rig, client):
+        await client.submit(
+            {"name": "open", "command": ["true"], "inputs": {"files": ["/raw/0"], "open": True}}
+        )
+        through = (await client.delete_outputs("done", dry_run=True)).through
+        commands = [
+            c.Redo(campaign="done", name="one", tasks=["0"]),
+            c.DeleteOutputs(campaign="done", through=through, at_most=4, keep_unreplaced=True),
+            c.DeleteOutputs(campaign="done", through=through + 10**6, superseded=True),
+            c.Redo(campaign="done", name="all", revision=1, command=["new"]),
+            c.ChangeCampaign(campaign="open", verb="close"),
+        ]
+        url, before = rig.site.url(rig.site.coordinator("c1")), len(await client.decisions())
+        for number, command in enumerate(commands):
+            tries = iter([f"{number:016}.{copy}" for copy in (1, 2, 3)])
+            first = await client._post_to(f"{url}/v1/commands", c.Outcome, command, tries)
+            for _ in range(2):
+                again = await client._post_to(f"{url}/v1/commands", c.Outcome, command, tries)
+                assert msgspec.structs.replace(again, message=first.message) == first
+        assert len(await client.decisions()) == before + len(commands)
+
+
+async def test_a_delete_that_is_cut_short_counts_what_both_copies_took(tmp_path, monkeypatch):
+    def cut_short(outputs):
+        monkeypatch.undo()
+        ((number, tasks, sizes),) = outputs
+        yield number, tasks[:2], sizes[:2]
+        raise Unavailable("the lead is lost between two parts")
+
+    async with small(tmp_path) as (_, client):
+        agreed = await client.delete_outputs("done", dry_run=True)
+        monkeypatch.setattr(superseding.deletion, "in_parts", cut_short)
+        outcome = await client.delete_outputs("done", through=agreed.through)
+        assert (outcome.tasks, outcome.freed_bytes) == (5, agreed.freed_bytes)
 
 
 def test_the_oldest_answers_make_room_for_the_latest():

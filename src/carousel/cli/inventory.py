@@ -21,7 +21,8 @@ if TYPE_CHECKING:
 
 SHOWN_ROWS = 20
 DIFFERING_FILE = "differing.parquet"  # in the cluster's folder
-UNSHOWN = ("position", "adler32", "second_cartridge", "second_position")  # --json has them
+# Columns that only --json and --to give.
+UNSHOWN = ("position", "adler32", "second_cartridge", "second_position", "position_estimated")
 SPREAD = ("cartridges", "datasets")  # two rows may count the same one
 
 ListingArgument = Annotated[

@@ -502,9 +502,12 @@ async def _command(leading: LeaderContext, request: web.Request) -> object:
     await calls.begin(leading, request, access.command_signature(request, command), check)
     if isinstance(command, SetHook):
         notifier.check(command)
-    repeat = await calls.answer_repeat(leading, command)
+    if repeat := await calls.answer_repeat(leading, command):
+        return repeat
     async with sent.secured(leading.blobs, getattr(command, "settings", None)):
-        return repeat or await changes.command(leading, command, Caller(request))
+        return calls.of_all_copies(
+            leading, await changes.command(leading, command, Caller(request))
+        )
 
 
 async def _audit(leading: LeaderContext, request: web.Request) -> object:

@@ -167,6 +167,14 @@ def first_answer(leading: LeaderContext, kind: type[Answer]) -> Answer | None:
     return msgspec.convert(fields | {"changed": True, "message": message}, kind)
 
 
+def of_all_copies(leading: LeaderContext, outcome: c.Outcome) -> c.Outcome:
+    """Say that the call has changed something, if an earlier copy has left this one nothing."""
+    if outcome.changed or not first_answer(leading, c.Outcome):
+        return outcome
+    message = f"it was carried out, and its first answer was lost. Now: {outcome.message}"
+    return msgspec.structs.replace(outcome, changed=True, message=message)
+
+
 async def answer_repeat(leading: LeaderContext, command: c.Command) -> c.Outcome | None:
     """The answer, if an earlier copy of the call has carried the command out. To do so again would
     undo whatever has come since.

@@ -12,9 +12,10 @@ import pyarrow as pa
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from carousel.coordinator import tables
+from carousel.coordinator import calls, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
+from carousel.coordinator.leader import SIGNATURE
 from carousel.coordinator.ledger import Pages
 from carousel.core.campaigns import reach
 from carousel.core.campaigns.controls import require_at_most
@@ -310,28 +311,39 @@ async def delete(leading: LeaderContext, command: DeleteOutputs, caller: Caller)
     if not (is_fetched_or_old or command.dry_run or key in leading.catalog.site.people.deletes):
         await leader.ask(check_folders)
     async with leading.redo_lock:  # a redo counts on the inputs that it has found
+        first = calls.first_answer(leading, Outcome)
         if key in leading.catalog.site.people.deletes:
             message = "nothing to change: this delete was carried out. Another needs a new dry run"
-            outcome = Outcome(changed=False, message=message, through=through)
+            outcome = first or Outcome(changed=False, message=message, through=through)
         else:
             if command.at_most is not None:
-                effect = await _delete(leading, replace(command, dry_run=True), outputs)
+                effect = await _delete(leading, replace(command, dry_run=True), outputs, first)
                 require_at_most(command.at_most, effect.tasks, "output")
-            outcome = await _delete(leading, command, outputs)
+            outcome = await _delete(leading, command, outputs, first)
             if not command.dry_run and through <= latest:  # one that lies ahead means "all, now"
-                leader.feed(lambda now: leading.engine.context.record(DeleteEnded(now, *key)))
+                leader.feed(lambda now: _end_delete(leading, DeleteEnded(now, *key), outcome))
     await leader.confirm()
     return outcome
 
 
+def _end_delete(leading: LeaderContext, record: DeleteEnded, outcome: Outcome) -> None:
+    """Record its end with its whole answer, since a part that takes nothing records none."""
+    with leading.engine.signer.signing(SIGNATURE.get() if outcome.changed else None):
+        leading.engine.context.record(record)
+
+
 async def _delete(
-    leading: LeaderContext, command: DeleteOutputs, outputs: list[deletion.Outputs]
+    leading: LeaderContext,
+    command: DeleteOutputs,
+    outputs: list[deletion.Outputs],
+    first: Outcome | None,
 ) -> Outcome:
-    parts = [
-        await leading.leader.ask(leading.engine.delete_outputs, command, [part])
-        for part in deletion.in_parts(outputs)
-    ]
-    return deletion.together(command, parts)
+    """`first` tells what an earlier copy of the call has taken. What that kept is counted anew."""
+    taken = [replace(first, undelivered=0, unread=0, unreplaced=0)] if first else []
+    outcome = deletion.together(command, taken)
+    for part in deletion.in_parts(outputs):
+        outcome = await leading.leader.ask(leading.engine.delete_outputs, command, [part], outcome)
+    return outcome
 
 
 def _outputs(pages: Pages, campaigns: Sequence[int], through: int | None) -> list[deletion.Outputs]:

@@ -272,10 +272,18 @@ class Engine(Generic[S]):
             self.redos.in_place(request, redo, parts)
 
     def delete_outputs(
-        self, now: float, request: int, command: DeleteOutputs, outputs: list[deletion.Outputs]
+        self,
+        now: float,
+        request: int,
+        command: DeleteOutputs,
+        outputs: list[deletion.Outputs],
+        so_far: Outcome | None = None,
     ) -> None:
+        """Delete a part of the command's outputs. The answer includes its outcome `so_far`."""
         with self._answering(now, request):
             outcome = deletion.delete(self.context, command, outputs)
+            outcome = deletion.together(command, [so_far, outcome]) if so_far else outcome
+            self.signer.will_answer(outcome)
             self.context.ready.replies.append((request, outcome))
 
     def judge(self, now: float) -> list[r.Record]:
