@@ -1,18 +1,18 @@
 # A single coordinator needed more free room than it said
 
-**Open.** It names the room that it needs, which is still more than the promised 16 MB. Found by a model tester.
+Found by a model tester.
 
 **How it showed.** With 20 MB freed it filled the disk again each second, and named no figure.
 
-**Cause.** It writes its log anew before it frees the old files.
+**Cause.** It wrote its log anew before it freed the old files.
 
-**Fix.** It requires, and names, 16 MB more than that log.
+**Fix.** If there is no room for that, it syncs the old files and appends the new term's head to them. A torn end needs no cutting off: frames are found wherever they are whole, and the new generation outranks any stray head.
+The next checkpoint removes the old files.
 
-**Not tried.** Beginning a term on the old files would need no copy. But the copy is what cuts off a torn end and joins the files into one, on the only disk that has the catalog, and a mistake there loses entries where this costs 34 MB.
+**What failed.** The first fix only named the room, up to 50 MB.
 
-**Tests.** `tests/consensus/test_lone_marks.py`. In `tests/consensus/test_gate_known_limits.py`, `a_single_coordinator_returns_at_16_mb_whatever_its_log` is expected to fail.
+**Test.** `test_it_returns_at_16_mb_whatever_its_log` in `tests/consensus/test_lone_marks.py`, with an append torn at four places.
 
-**Rerun.** The tester's script holds, with its trigger and without. That was with this fix alone: the script
-lengthens the log with long reasons, which another fix now refuses. [An adapted copy](../fixing-bugs.md#scripts-that-no-longer-reach-their-fault) holds.
+**Rerun.** The tester's script lengthens the log with long reasons, which another fix now refuses. [An adapted copy](../fixing-bugs.md#scripts-that-no-longer-reach-their-fault) held after the first fix.
 
-**Cost.** It may ask for up to about 50 MB.
+**Cost.** None. Mending a damaged log, and a first start after a restore that the witnesses could not vouch for, still need room for the copy.

@@ -154,8 +154,8 @@ class BlobStore:
     async def has(self, name: str) -> bool:
         """Whether a good copy is here. One that has passed is trusted until it is suspected."""
         path = self._place(name)
-        if name in self._good and not checked.note(path).exists():
-            return path.exists()
+        if name in self._good and not checked.note(path).exists() and path.exists():
+            return True
         if name in self._good:
             self._doubt(name)
         try:
@@ -172,6 +172,9 @@ class BlobStore:
         elif name not in self._damaged:
             log.error("a bulk file is damaged", extra={"path": path, "cause": cause})
         return name in self._good  # a good copy may have taken its place meanwhile
+
+    def damaged(self) -> list[Path]:
+        return [*map(self._place, sorted(self._damaged))]
 
     async def maintain(self) -> None:
         """Replace the copies that go bad, until cancelled."""

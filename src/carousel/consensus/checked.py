@@ -7,7 +7,7 @@ blocks. A file that is not named as a blob is a draft, and is read as it is.
 import hashlib
 import re
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Generator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -63,7 +63,7 @@ def check_many(paths: Sequence[Path], *, often: bool) -> None:
             _passed[path] = now, changed[path]
 
 
-def watch(path: Path, piece_bytes: int) -> Iterator[bytes]:
+def watch(path: Path, piece_bytes: int) -> Generator[bytes, None, None]:
     """The bytes as they are, for a receiver that checks them. A bad copy is only noted."""
     digest = hashlib.sha256()
     with _reporting(path), path.open("rb") as file:
@@ -79,6 +79,8 @@ def note(path: Path) -> Path:
 
 
 def suspect(path: Path) -> None:
+    if not NAME.fullmatch(path.name):
+        return
     with suppress(OSError):  # on a full disk, it is left to the next pass over all blobs
         note(path).parent.mkdir(exist_ok=True)
         note(path).touch()
@@ -97,7 +99,12 @@ def _reporting(path: Path) -> Iterator[None]:
 
 def _damaged(path: Path) -> Damaged:
     suspect(path)
-    return Damaged(
+    return Damaged(advice(path))
+
+
+def advice(path: Path) -> str:
+    """Tell an operator what to do about a bad copy."""
+    return (
         f"the bulk file {path} is missing or damaged. If no other coordinator has a good copy, "
         "take it from `blobs/` in a backup"
     )

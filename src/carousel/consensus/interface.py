@@ -87,6 +87,9 @@ class Blobs(Protocol):
     async def obtain(self, name: str) -> None:
         """See that a good copy is on this disk, or raise."""
 
+    def damaged(self) -> list[Path]:
+        """The copies on this disk that have gone bad, and have yet to be replaced."""
+
     def keeping(self, names: list[str]) -> AbstractContextManager[None]:
         """While this is entered, none of these blobs is dropped."""
 

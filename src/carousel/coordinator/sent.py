@@ -6,10 +6,12 @@ Every coordinator hands them out, at a rate that leaves its loop free for the lo
 import asyncio
 import time
 from collections.abc import AsyncIterator, Mapping
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, closing
+from functools import partial
 
 from aiohttp import web
 
+from carousel.consensus import checked
 from carousel.consensus.interface import Blobs
 from carousel.coordinator.context import LeaderContext
 from carousel.errors import BadInput, CarouselError, NotFound, TooFast, TooLarge
@@ -18,6 +20,7 @@ from carousel.protocol import attachments
 from carousel.protocol.commands import CampaignSpec, Sent, SettingsChange
 from carousel.protocol.sizes import MAX_SENT_BYTES, require_sendable
 from carousel.units import size
+from carousel.waits import in_thread
 
 BYTES_PER_S = 200 * 10**6
 CHUNK_BYTES = 2**18  # a smaller one counts as this much, which bounds the requests a second too
@@ -98,11 +101,10 @@ class Counter:
         await self._pace()
         if not (path := await self._blobs.find(name)):
             raise absent
-        with path.open("rb") as file:
-            chunk = await asyncio.to_thread(file.read, CHUNK_BYTES)
-            if not chunk.startswith(
-                attachments.MAGIC
-            ):  # the catalog's own files are not for workers
+        read = partial(next, pieces := checked.watch(path, CHUNK_BYTES), b"")
+        with closing(pieces):
+            if not (chunk := await in_thread(read)).startswith(attachments.MAGIC):
+                checked.suspect(path)  # or it is the catalog's own, which is not for workers
                 raise absent
             response = web.StreamResponse()
             response.content_length = left_bytes = path.stat().st_size
@@ -112,10 +114,9 @@ class Counter:
                     await asyncio.wait_for(response.write(chunk), WAIT_S)
                 except TimeoutError:
                     raise TooFast("the worker takes no more") from None
-                if not (left_bytes := left_bytes - len(chunk)):
-                    break
-                await self._pace()
-                chunk = await asyncio.to_thread(file.read, CHUNK_BYTES)
+                if left_bytes := left_bytes - len(chunk):
+                    await self._pace()
+                chunk = await in_thread(read)
         return response
 
     async def _pace(self) -> None:

@@ -13,6 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from carousel.config import CoordinatorConfig, Site
+from carousel.consensus import checked
 from carousel.consensus.placement import crowded_rack, spread_witnesses
 from carousel.consensus.rules import Roster
 from carousel.coordinator import detours, history
@@ -156,7 +157,7 @@ class Watch:
         ]
         status.coordinators = sorted([me, *others], key=lambda row: row.name)
         status.settling |= bool(deposed)
-        status.add_alarms(self.certificates.alarms())
+        status.add_alarms([*self.certificates.alarms(), *self._damage(leader)])
         if alarm := detours.alarm(self._name, leader, self.client_detoured_at):
             status.add_alarms([alarm])
         status.add_alarms(
@@ -179,6 +180,10 @@ class Watch:
             if time.monotonic() > since + context.durations.peer_alarm_s:  # and so have its callers
                 status.add_alarms(peers.of_follower(context, name))
         return status
+
+    def _damage(self, leader: Leader) -> list[Alarm]:
+        first = leader.replica.blobs.damaged()[:1]
+        return [Alarm("bulk_file_damaged", self._name, checked.advice(path)) for path in first]
 
     async def poll_others(self) -> None:
         while True:

@@ -38,6 +38,7 @@ AlarmKind = Literal[
     "drain_stuck",
     "node_runs_twice",
     "witness_needed",
+    "bulk_file_damaged",
     "outputs_forgotten",
     "coordinator_missing",
     "certificate_expiring",  # or the file of an authority
