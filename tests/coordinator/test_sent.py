@@ -36,7 +36,7 @@ async def test_neither_its_sent_files_nor_its_tasks_become_blobs(tmp_path, monke
 async def test_a_sent_file_that_rots_has_an_alarm_until_it_is_put_back(tmp_path, kept):
     async def alarm_becomes(wanted: bool) -> None:
         async with asyncio.timeout(60):
-            while any(blob.name in it.message for it in (await client.status()).alarms) != wanted:
+            while any(blob.name in it for it in (await client.status()).alarms) != wanted:
                 await asyncio.sleep(0.05)
 
     async with small(tmp_path) as (rig, client):
