@@ -16,7 +16,7 @@ from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.ledger import Pages
 from carousel.core.catalog.account import redo_forgotten
 from carousel.core.catalog.campaign import LAST_CLAIMING, NO_NODE, Campaign, Step
-from carousel.core.catalog.failure_groups import OTHERS
+from carousel.core.catalog.failure_groups import OTHERS, held_by_input
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import NONE
@@ -96,11 +96,12 @@ def _latest_attempt(campaign: Campaign, group: FailureGroup) -> int:
 
 
 def _own_failures(campaign: Campaign) -> list[FailureGroup]:
+    held = held_by_input(campaign)
     groups = [
         FailureGroup(
             by=kind,
             key=key,
-            count=group.count,
+            count=held[key] if kind == "input" else group.count,
             at=group.at,
             task=campaign.tasks.names[group.latest.task],
             host=group.latest.host,

@@ -38,6 +38,7 @@ class FailureGroup(msgspec.Struct):
     count: int
     latest: Failure
     at: float
+    tasks: list[int] = []  # of one that holds tasks for an input: some of those
 
 
 class Decision(msgspec.Struct):

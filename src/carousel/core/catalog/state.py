@@ -509,10 +509,7 @@ class Catalog:
             campaign.flags[tasks] |= flag
         elif state == TaskState.UNREADABLE and len(tasks):
             campaign.facts.unreadable = record.reason
-            latest = r.Failure(campaign.id, int(tasks[0]), 0, 0, 0, "", record.reason, "")
-            failure_groups.add(
-                campaign, "input", record.reason, FailureGroup(len(tasks), latest, record.at)
-            )
+            failure_groups.add_input(campaign, tasks, record)
         elif record.cause == r.Cause.DISSOLVED:
             self._dissolved(*self._step(campaign.id), tasks)
         campaign.attempt[tasks[(before > LAST_CLAIMING) | (state > LAST_CLAIMING)]] = record.floor
