@@ -208,8 +208,18 @@ async def submit(
     return answers
 
 
-async def plan(leading: LeaderContext, submission: Submission) -> Forecast:
+async def plan(
+    leading: LeaderContext, submission: Submission, owner: str | None = None
+) -> Forecast:
     """What `submit` would lead to."""
+    answer, reading = await _play(leading, submission), submission.spec.outputs_of
+    parent = leading.catalog.campaign(reading.campaign).root if reading else None
+    obstacle = leading.leader.engine_now().scheduler.figures.obstacle(parent, owner)
+    answer.unknown = answer.unknown or obstacle
+    return answer
+
+
+async def _play(leading: LeaderContext, submission: Submission) -> Forecast:
     with leading.scratch() as path, leading.scratch() as left:
         answer, _ = await _resolve(leading, submission, {}, path, left)
         if not answer.accepted:

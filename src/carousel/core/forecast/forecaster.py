@@ -87,7 +87,9 @@ class Forecaster:
 
     def end_at(self, campaign: int) -> float | None:
         if queue := self._of.queues.requests.get(campaign):
-            wait_s = requests.wait_s(self._of, queue)
+            wait_s = requests.wait_s(
+                self._of, queue, self.measures.places(queue, queue.slots).tasks
+            )
             return None if wait_s is None else self._context.now + wait_s
         end = self._made.ends.get(campaign)
         return max(self._made.at + end.after_s, self._context.now) if end else None

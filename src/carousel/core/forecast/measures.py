@@ -11,6 +11,7 @@ from carousel.core.catalog.claims import priority_for_slots
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.forecast import lengths
+from carousel.core.forecast.crew import Crew, Places
 from carousel.core.forecast.scene import Fleet, OpenVisit, Work
 from carousel.core.parts import Parts
 from carousel.core.plan.demand import Floats
@@ -38,6 +39,7 @@ class Measures:
         # When; drives at work; bytes read in each library; mounts.
         self._tape_seen = (context.now, 0, dict.fromkeys(parts.libraries, 0), 0)
         self._held_s = self._due_s = self._mounts = 0.0
+        self._crew: tuple[float, Crew] | None = None  # and when it was counted
 
     def observe(self) -> None:
         """Call at each round."""
@@ -83,18 +85,21 @@ class Measures:
         unstarted += self._unformed(queue)
         load, deadline = self._of.admission.outlook.loads.get(queue.id), campaign.spec.deadline
         slots = (load and load.usual_slots) or queue.slots or math.inf
-        width, account = self._width(queue), self._of.admission.budgets.accounts.get(queue.id)
+        places, account = (
+            self.places(queue, slots),
+            self._of.admission.budgets.accounts.get(queue.id),
+        )
         return Work(
             priority=priority_for_slots(campaign),
             pools=queue.pools,
-            slots=slots / width,
+            slots=places.tasks,
             lengths=model,
             size=waiting,
             task_bytes=queue.task_bytes * campaign.reads_tape,
             unready=max(unstarted - ready, 0),
             ready=ready,
             running=lengths.Tasks(running, age_s, each),
-            width=width,
+            width=places.width,
             deadline_s=math.inf if deadline is None else deadline - now,
             parent=campaign.step.parent.id if campaign.step and not campaign.reads_tape else None,
             reserve_bytes=account.reserve if account else 0,
@@ -181,13 +186,19 @@ class Measures:
         weight = each * len(size) / max(done, len(size))
         return lengths.fit((size + 1, seconds), running, weight, s_per_byte)
 
-    def _width(self, queue: TaskQueue) -> float:
+    def crew(self) -> Crew:
+        context, pools = self._context, self._of.workforce.pools.values()
+        workers = (worker for pool in pools for worker in pool.workers.values())
+        return Crew(workers, context.catalog.site.drained_hosts)
+
+    def places(self, queue: TaskQueue, slots: float) -> Places:
+        """Return how many of its tasks can run at once, if it has these slots on average."""
         if not queue.has_needs:
-            return 1
-        pools = [pool for pool in self._of.workforce.pools.values() if pool.name in queue.pools]
-        workers = [worker for pool in pools for worker in pool.workers.values()]
-        fitting = sum([worker.fitting(queue.needs) for worker in workers])
-        return max(queue.slots / fitting, 1) if fitting else 1
+            return Places(slots)
+        if not self._crew or self._crew[0] != self._context.now:
+            self._crew = self._context.now, self.crew()
+        tasks, width = self._crew[1].places(queue.pools, queue.needs)
+        return Places(slots * min(tasks / max(queue.slots, 1), 1), width)
 
     def _observe_tape(self) -> None:
         now, visits, course = self._context.now, self._of.visits, self._of.admission.course

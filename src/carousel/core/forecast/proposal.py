@@ -12,6 +12,7 @@ from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.forecast import lengths, replay
+from carousel.core.forecast.crew import UNKNOWN, Crew, Places
 from carousel.core.forecast.measures import MAX_EXAMINED, Measures
 from carousel.core.forecast.scene import Fleet, OpenVisit, Scene, Work
 from carousel.core.parts import Parts
@@ -25,7 +26,7 @@ from carousel.errors import BadInput, Conflict, Unavailable
 from carousel.protocol.commands import CampaignSpec, is_external
 from carousel.protocol.forecast import Forecast, Neighbour
 from carousel.protocol.tape import Timing, count_places
-from carousel.protocol.worker import LEASE_POOL, lease_pool
+from carousel.protocol.worker import LEASE_POOL, Resources, lease_pool
 from carousel.units import duration
 
 UNKNOWN_MOUNTS = (
@@ -54,6 +55,10 @@ class Picture:
     steps: Mapping[int, Work] = field(default_factory=dict)  # they read no tape, but take slots
     fleet: Fleet | None = None
     sources: tuple[Sources, Seconds] | None = None  # if files may be in two libraries
+    crew: Crew | None = None  # unless only `slots` are known
+    closed: frozenset[int] = frozenset()  # cartridges that cannot be mounted
+    seconds: Seconds | None = None  # if any file has a second copy
+    idle_bytes: float = 0  # of the buffer: kept until somebody acts
 
     def plan(self) -> Plan:
         demand = replace(self.demand, wants=[want for want, _ in self.running.values()])
@@ -75,6 +80,24 @@ class Picture:
             return frozenset([lease_pool(spec.name)])
         return frozenset(spec.pools or [x for x in self.slots if not x.startswith(LEASE_POOL)])
 
+    def places_of(self, spec: CampaignSpec, pools: frozenset[str]) -> Places:
+        """Return how many of a proposed campaign's tasks the workers could run at once."""
+        if self.crew:
+            return self.crew.places(pools, _needs(spec))
+        return Places(sum(self.slots.get(pool, 0) for pool in pools) or math.inf)
+
+    def closed_to(self, wanted: Flags) -> str:
+        """Name a closed cartridge that has the only copy within reach of one of these files."""
+        if not self.closed:
+            return ""
+        demand, closed = self.demand, list(self.closed)
+        lacking = wanted & np.isin(demand.cartridge, closed, kind="table")
+        lacking[demand.on_disk] = False
+        files = np.flatnonzero(lacking).astype(np.int32)
+        if self.seconds and len(files):
+            files = files[np.isin(self.seconds(files)[0], [-1, *closed])]
+        return demand.names[demand.cartridge[files[0]]] if len(files) else ""
+
     def with_campaign(self, spec: CampaignSpec, tasks: TaskBatch) -> "Picture":
         want = Want(self.next_number, tasks, np.ones(tasks.count, np.bool_), spec.priority)
         pools, run_s = self.pools_of(spec), spec.estimate_s or 0
@@ -85,10 +108,12 @@ class Picture:
         ready = int(np.logical_and.reduceat(staged[tasks.inputs], tasks.offsets[:-1]).sum())
         some = np.arange(0, tasks.count, tasks.count // MAX_EXAMINED + 1)
         sizes = lengths.sizes_of(tasks, some, size)
+        at_once, width = self.places_of(spec, pools)
         work = Work(
             priority=spec.priority,
             pools=pools,
-            slots=sum(self.slots.get(pool, 0) for pool in pools) or math.inf,
+            slots=min(at_once, spec.max_running or math.inf),
+            width=width,
             lengths=lengths.guess(run_s, float(sizes.mean())),
             size=sizes,
             task_bytes=int(size[_files_of(want, len(size))].sum()) / max(tasks.count, 1),
@@ -97,6 +122,10 @@ class Picture:
             deadline_s=math.inf if spec.deadline is None else spec.deadline - self.at,
         )
         return replace(self, running=self.running | {spec.name: (want, work)})
+
+
+def _needs(spec: CampaignSpec) -> Resources:
+    return Resources(spec.cores, spec.memory_bytes, spec.scratch_bytes, spec.gpus)
 
 
 def means(context: Context, of: Parts) -> tuple[Timing, tuple[int, ...], int]:
@@ -134,6 +163,8 @@ def of_cluster(context: Context, of: Parts, measures: Measures) -> Picture:
             running[campaign.name] = want, measures.work(queue)
             if queue.live and queue.stalled and context.catalog.patience_s(campaign) is None:
                 stalled.add(campaign.name)
+    lasting = (it for it in of.queues.swept.values() if of.yielding.left_s(it) is None)
+    standing = filter(of.holdups.stands, lasting)
     return Picture(
         at=context.now,
         timing=timing,
@@ -146,6 +177,10 @@ def of_cluster(context: Context, of: Parts, measures: Measures) -> Picture:
         visits=measures.visits(),
         tape_factor=measures.tape_factor,
         fleet=measures.fleet(),
+        crew=measures.crew(),
+        closed=of.admission.closed,
+        seconds=files.seconds if files.has_seconds else None,
+        idle_bytes=min(sum(map(of.holdups.idle_bytes, standing)), of.buffer.used_bytes),
         sources=(it, files.seconds) if (it := of.admission.requests.sources()) else None,
         steps={
             queue.id: measures.work(queue)
@@ -206,10 +241,11 @@ def forecast(before: Picture, spec: CampaignSpec, tasks: TaskBatch) -> Forecast:
             if name in old and name in new
         ],
         waits_for=waits_for,
-        assumptions=assumptions(after, work, spec.name)
+        assumptions=assumptions(after, work, spec)
         + [UNKNOWN_MOUNTS] * bool(tranches)
         + ([] if refused else _about_the_buffer(after, plan, least_bytes)),
-        unknown=unknown(after, spec.name, work, others),
+        unknown=unknown(after, spec, work, others)
+        or ("" if refused else _out_of_reach(before, wanted, least_bytes)),
     )
 
 
@@ -265,28 +301,41 @@ def _rerouted(visit: OpenVisit, progress: Progress) -> OpenVisit:
     return replace(visit, ahead=files[passing | np.isin(files, visit.ahead)])
 
 
-def unknown(picture: Picture, name: str, work: Work, others: list[str]) -> str:
-    if picture.no_drives and _waits_for_tape(picture, name, work):
+def unknown(picture: Picture, spec: CampaignSpec, work: Work, others: list[str]) -> str:
+    if picture.no_drives and _waits_for_tape(picture, spec.name, work):
         return "no drive is in service"
     if not work.run_s:
-        return f"{name} gives no estimate"
-    if work.slots == math.inf:
-        return "no slot is known"
+        return f"{spec.name} gives no estimate"
+    if picture.places_of(spec, work.pools) == UNKNOWN:
+        has_workers = any(picture.slots.get(pool) for pool in work.pools)
+        return "no worker can take its tasks" if has_workers else "no slot is known"
     works = {other: picture.running[other][1] for other in others}
     rivals = [other for other, its in works.items() if its.pools & work.pools and not its.run_s]
     return f"the run time of {', '.join(rivals)} is not known" * bool(rivals)
+
+
+def _out_of_reach(picture: Picture, wanted: Flags, least_bytes: int) -> str:
+    """Say why some of a campaign's files cannot be staged as things stand."""
+    if cartridge := picture.closed_to(wanted):
+        return f"it needs {cartridge}, which cannot be mounted now"
+    demand = picture.demand
+    staged_bytes = demand.size[demand.on_disk[wanted[demand.on_disk]]].sum()
+    lacks_room = least_bytes - staged_bytes > sum(demand.shares) - picture.idle_bytes
+    return "campaigns that cannot run keep the room that it needs" * bool(lacks_room)
 
 
 def _waits_for_tape(picture: Picture, name: str, work: Work) -> bool:
     return name in picture.running or work.parent is not None
 
 
-def assumptions(picture: Picture, work: Work, name: str) -> list[str]:
-    found = []
+def assumptions(picture: Picture, work: Work, spec: CampaignSpec) -> list[str]:
+    name, found = spec.name, []
     if not work.run_s:
         found.append(f'tasks take no time, since {name} gives no estimate = "1 h" or the like')
-    elif work.slots == math.inf:
+    elif picture.places_of(spec, work.pools) == UNKNOWN:
         found.append("there will be slots enough, since none is known")
+    elif not picture.crew and _needs(spec) != Resources():
+        found.append("each slot has the cores and memory for one task")
     if not _waits_for_tape(picture, name, work):
         return found
     if picture.no_drives:

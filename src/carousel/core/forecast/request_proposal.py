@@ -70,6 +70,10 @@ def of_cluster(
     )
     on_disk = np.flatnonzero(of.buffer.counted[files]).astype(np.int32)
     names, sources = catalog.files.names, of.admission.requests.sources(behind_stops=True)
+
+    def seconds(places: Ints) -> tuple[Ints, Ints]:
+        return catalog.files.seconds(files[places])
+
     picture = proposal.Picture(
         at=context.now,
         timing=timing,
@@ -81,7 +85,10 @@ def of_cluster(
         no_drives=not of.drives,
         tape_factor=forecaster.measures.tape_factor,
         fleet=forecaster.measures.fleet(),
-        sources=(sources, lambda at: catalog.files.seconds(files[at])) if sources else None,
+        crew=forecaster.measures.crew(),
+        closed=of.admission.closed,
+        seconds=seconds if catalog.files.has_seconds else None,
+        sources=(sources, seconds) if sources else None,
     )
     mounts = len(distinct(columns[1][~of.buffer.counted[files]]))
     # The lines take turns, so each may have as many stops before this one's last.

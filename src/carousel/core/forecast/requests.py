@@ -39,10 +39,10 @@ def _part_s(
     return visit_s * math.ceil((mounts + before / 2) / max(of.admission.drives_in(library), 1))
 
 
-def wait_s(of: Parts, queue: TaskQueue) -> float | None:
+def wait_s(of: Parts, queue: TaskQueue, at_once: float) -> float | None:
     """Return the time until its last commit, if its run times are known too."""
     staged_s, run_s = tape_s(of, queue), queue.mean_run_s()
     if staged_s is None or run_s is None or not queue.slots:
         return None
-    rounds = math.ceil(queue.open_tasks / queue.slots)
+    rounds = math.ceil(queue.open_tasks / max(round(at_once), 1))
     return max(staged_s + run_s, rounds * run_s)

@@ -44,10 +44,12 @@ def with_step(before: Picture, spec: CampaignSpec, reading: Reading, supply: Sup
     ready = min(math.floor(supply.made * each), tasks) if supply.to_come else tasks
     pools, run_s = before.pools_of(spec), spec.estimate_s or 0
     number = max(before.next_number, supply.campaign + 1)
+    at_once, width = before.places_of(spec, pools)
     work = Work(
         priority=spec.priority,
         pools=pools,
-        slots=sum(before.slots.get(pool, 0) for pool in pools) or math.inf,
+        slots=min(at_once, spec.max_running or math.inf),
+        width=width,
         lengths=Lengths(run_s, power=0),
         size=np.ones(1),
         task_bytes=0,
@@ -95,10 +97,10 @@ def forecast(before: Picture, spec: CampaignSpec, reading: Reading, supply: Supp
             if other in old and other in new
         ],
         waits_for=stalled,
-        assumptions=proposal.assumptions(after, work, spec.name) + _guesses(reading, supply),
+        assumptions=proposal.assumptions(after, work, spec) + _guesses(reading, supply),
         unknown=f"{reading.campaign} is not running"
         if idle
-        else proposal.unknown(after, spec.name, work, going),
+        else proposal.unknown(after, spec, work, going),
     )
 
 

@@ -37,7 +37,11 @@ class Turnstile:
     def is_full_for(self, queue: TaskQueue) -> bool:
         """Say whether a campaign that has ended would have to wait its turn to begin again."""
         member = self._member(queue)
-        group = member and self._catalog.site.groups.by_name.get(member[0])
+        return bool(member and self.is_full(member[0]))
+
+    def is_full(self, name: str) -> bool:
+        """Say whether a further campaign of a group's members would have to wait its turn."""
+        group = self._catalog.site.groups.by_name.get(name)
         if not group or group.campaigns is None:
             return False
         return self._counts[group.name] >= group.campaigns or bool(self._lines.get(group.name))

@@ -32,8 +32,8 @@ from carousel.core.views.libraries import outage
 from carousel.core.views.observed import Observed, Ranking
 from carousel.core.views.peers import tape_services
 from carousel.core.views.stalls import Stalls, committed
-from carousel.core.views.steps import stopped_by_parent
-from carousel.core.views.unknowns import why_unknown
+from carousel.core.views.steps import makers, stopped_by_parent
+from carousel.core.views.unknowns import out_of_reach, why_unknown
 from carousel.core.views.wanted import WantedSlots
 from carousel.protocol import status as s
 from carousel.protocol.base import first_id
@@ -151,6 +151,20 @@ class Figures:
         )
         status.add_alarms(alarms(context, self._of, status))
         return status
+
+    def obstacle(self, parent: Campaign | None, owner: str | None) -> str:
+        """Say what a new campaign would wait for, if that is its parent or its owner's group."""
+        if not parent:
+            group = self._catalog.site.people.groups.get(owner or "", "")
+            is_full = self._of.entrance.turnstile.is_full(group)
+            return f"it would be queued behind the other campaigns of {group}" * is_full
+        for row in self.campaigns(it.id for it in makers(self._of, parent)):
+            queue = self._of.queues.all[self._catalog.campaign_ids[row.name]]
+            if row.why.blocked or row.stalled_s is not None or row.state != "running":
+                return f"it would wait for {row.name}, where {row.why.message}"
+            if reason := out_of_reach(self._context, self._of, queue):
+                return f"it would wait for {row.name}, where {reason}"
+        return ""
 
     def sample(self) -> s.Sample:
         of, count = self._of, self._counted()

@@ -75,14 +75,14 @@ def behind_parent(of: Observed, queue: TaskQueue) -> Reason | None:
 
 def at_the_pace_of(of: Observed, parent: Campaign, more: str = "") -> Reason:
     message = f"it goes at the pace of {parent.name}, whose outputs it reads{more}"
-    return Behind(Why(limit="parent", message=message, blockers=[parent.name]), _makers(of, parent))
+    return Behind(Why(limit="parent", message=message, blockers=[parent.name]), makers(of, parent))
 
 
-def _makers(of: Observed, root: Campaign) -> list[TaskQueue]:
+def makers(of: Observed, root: Campaign) -> list[TaskQueue]:
     """Return the campaigns whose work will give this one further outputs."""
     queues = (of.queues.all[member.id] for member in root.family if not member.ended)
     found = [queue for queue in queues if has_work(queue) or queue.forming]
-    return found or (_makers(of, root.step.parent) if root.step and not is_final(root) else [])
+    return found or (makers(of, root.step.parent) if root.step and not is_final(root) else [])
 
 
 def _for_shared_files(of: Observed, campaign: Campaign, shared: SharedFiles | None) -> Reason:
@@ -104,7 +104,7 @@ def _for_shared_files(of: Observed, campaign: Campaign, shared: SharedFiles | No
     message, commands = f"it waits for {name} to stage its shared files", [f"carousel why {name}"]
     message += ", and a task there is held" * (held := shared.held)
     why = Why(limit="campaign", message=message, blockers=[name], commands=commands, blocked=held)
-    return why if held else Behind(why, _makers(of, shared.supplier))
+    return why if held else Behind(why, makers(of, shared.supplier))
 
 
 def _taking_up(supplier: Campaign) -> Iterator[str]:
@@ -142,7 +142,7 @@ def waiting_for_readers(of: Observed, queue: TaskQueue) -> Reason | None:
     if supplier := of.production.awaited_suppliers.get(queue.campaign.root):
         message = f"it waits for {supplier.name}, so that its step can share its pass over tape"
         why = Why(limit="campaign", message=message, commands=[f"carousel why {supplier.name}"])
-        return Behind(why, _makers(of, supplier), sure=False)
+        return Behind(why, makers(of, supplier), sure=False)
     if of.production.holds_back(root := queue.campaign.root):
         message = "its outputs fill their part of the output area until its destination has them"
         return Why(limit="outputs", message=message)

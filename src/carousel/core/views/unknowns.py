@@ -18,13 +18,20 @@ STUCK_FRACTION = (
 )  # of the buffer: so much cannot be left on disk for a campaign that has stopped
 
 
-def why_unknown(context: Context, of: Observed, forecaster: Forecaster, queue: TaskQueue) -> str:
-    """Nothing, if its end is known."""
+def out_of_reach(context: Context, of: Observed, queue: TaskQueue) -> str:
+    """Say why some of its files cannot be read now, if that is so."""
     if obstacle := part_outage(context, of, queue):
         return obstacle.message
     closed = of.admission.closed
     if needed := closed and closed & (of.admission.cartridges_left(queue) or set()):
         return f"it needs {context.catalog.files.cartridge_names[min(needed)]}, which is held"
+    return ""
+
+
+def why_unknown(context: Context, of: Observed, forecaster: Forecaster, queue: TaskQueue) -> str:
+    """Nothing, if its end is known."""
+    if reason := out_of_reach(context, of, queue):
+        return reason
     if queue.id in of.queues.requests:
         files = context.catalog.files
         left = of.admission.cartridges_left(queue) if files.tranches else None

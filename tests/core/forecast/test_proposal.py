@@ -1,0 +1,109 @@
+"""`plan` allows for what a task needs, and promises no end to a campaign that cannot run."""
+
+import pytest
+
+from carousel.core.forecast import proposal, request_proposal
+from carousel.protocol.commands import DrainWorker, HoldCartridge, SetGroup
+from carousel.protocol.worker import Resources, WorkerHello
+from tests.support.productions import Works
+from tests.support.scheduler import Site, each, groups, inventory, tidy
+
+
+def whole(site, spec, tasks):
+    context, parts = site.engine.context, site.engine.scheduler
+    picture = proposal.of_cluster(context, parts, parts.figures.forecaster.measures)
+    return proposal.forecast(picture, spec, tasks)
+
+
+def by_itself(site, spec, tasks):
+    context, parts = site.engine.context, site.engine.scheduler
+    excerpt = request_proposal.of_cluster(context, parts, parts.figures.forecaster, spec, tasks)
+    return request_proposal.forecast(excerpt, spec)
+
+
+def plan(way, site, tasks, **spec):
+    new = site.candidate("new", tasks, estimate_s=1_000, **spec)
+    return way(site, new.record.spec, new.tasks)
+
+
+def with_eight_cores(**site):
+    site = Site(tidy(16), pools={"grid": (1, 8)}, **site)
+    (worker,) = site.nodes.workers
+    worker.kill(site.now)
+    site.wait(100)
+    worker.restart(site.now)
+    site.dial()
+    for _, message in site.nodes.wire.sent:
+        if isinstance(message, WorkerHello):
+            message.resources = Resources(cores=8, memory_bytes=8_000)
+    site.wait(1)
+    return site
+
+
+BOTH_WAYS = pytest.mark.parametrize("way", [whole, by_itself])
+
+
+@BOTH_WAYS
+@pytest.mark.parametrize(
+    ("need", "at_once"),
+    [({}, 8), ({"cores": 8}, 1), ({"memory_bytes": 3_000}, 2), ({"max_running": 1}, 1)],
+)
+def test_only_so_many_tasks_are_planned_at_once_as_can_run(way, need, at_once):
+    answer = plan(way, with_eight_cores(), each(range(16)), **need)
+    assert not answer.unknown and 1 <= answer.finish_s / (16_000 / at_once) < 1.5
+
+
+def test_a_requests_end_allows_for_its_cores():
+    site = with_eight_cores(shares=(1_000, 1_000, 1_000))
+    site.submit("skim", each(range(16)), seconds=1_000, cores=8)
+    site.wait(4_500)
+    assert site.engine.scheduler.queues.requests
+    forecast_at = site.status("skim").forecast_at
+    site.finish()
+    assert forecast_at == pytest.approx(site.ends["skim"], rel=0.1)
+
+
+@BOTH_WAYS
+def test_no_end_is_promised_without_a_worker_that_can_take_the_tasks(way):
+    site = with_eight_cores()
+    assert "no worker" in plan(way, site, each(range(16)), gpus=1, max_running=2).unknown
+    site.command(DrainWorker(host=site.nodes.workers[0].host))
+    assert "no worker" in plan(way, site, each(range(16))).unknown
+
+
+@BOTH_WAYS
+def test_no_end_is_promised_if_a_file_has_no_copy_but_on_held_cartridges(way):
+    site = Site(inventory([0, 0, 1], seconds=[None, "T2", None]))
+    site.command(HoldCartridge(cartridge="T0"))
+    assert "T0" in plan(way, site, each(range(3))).unknown
+    assert not plan(way, site, each([1, 2])).unknown
+    site.command(HoldCartridge(cartridge="T2"))
+    assert plan(way, site, each([1, 2])).unknown
+
+
+def test_no_end_is_promised_if_a_paused_campaign_keeps_the_room():
+    site = Site(tidy(300))
+    site.submit("skim", each(range(200)), seconds=300, max_running=1)
+    site.wait(1_000)
+    site.tell("skim", "pause")
+    assert "keep the room" in plan(whole, site, groups(range(200, 296), 48)).unknown
+    assert not plan(whole, site, each(range(200, 296))).unknown
+
+
+def test_a_new_step_would_wait_for_whatever_stops_its_parent():
+    site = Works(100)
+    site.head("reco")
+    site.step("skim", "reco")
+    figures, parent = site.engine.scheduler.figures, site.catalog.campaign("skim")
+    assert not figures.obstacle(parent, None)
+    site.tell("reco", "pause")
+    assert "reco, where it is paused" in figures.obstacle(parent, None)
+
+
+def test_a_new_campaign_would_wait_for_its_groups_turn():
+    site = Site(tidy(100))
+    site.command(SetGroup(name="students", campaigns=1))
+    site.join("ann", "students")
+    assert not site.engine.scheduler.figures.obstacle(None, "ann")
+    site.submit_as("ann", "first", each(range(100)))
+    assert "queued" in site.engine.scheduler.figures.obstacle(None, "ann")
