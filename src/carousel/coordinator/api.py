@@ -481,7 +481,7 @@ async def _plan(leading: LeaderContext, request: web.Request) -> object:
     access.check_group(request, leading.catalog, leading.site, submission.spec)
     async with leading.plan_turns:
         with _uploaded(leading, submission) as submission:
-            return await changes.plan(leading, submission)
+            return await changes.plan(leading, submission, request[http.IDENTITY].person)
 
 
 @contextmanager

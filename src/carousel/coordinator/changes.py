@@ -208,9 +208,7 @@ async def submit(
     return answers
 
 
-async def plan(
-    leading: LeaderContext, submission: Submission, owner: str | None = None
-) -> Forecast:
+async def plan(leading: LeaderContext, submission: Submission, owner: str | None) -> Forecast:
     """What `submit` would lead to."""
     answer, reading = await _play(leading, submission), submission.spec.outputs_of
     parent = leading.catalog.campaign(reading.campaign).root if reading else None
