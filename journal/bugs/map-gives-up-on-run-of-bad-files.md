@@ -17,3 +17,6 @@
 **It showed again,** in four of four runs, and the wrong guess was that a later fix had broken it. It also showed in three of three at the commit of its own fix, where it had held by luck.
 A buffer of 20 files has room for two scouts, and both fell among the bad files. The first two now come from the campaign's ends, which one run of bad files reaches both of only if no task is sound.
 The test is `test_one_run_of_bad_files_hides_no_sound_task_though_only_two_scouts_have_room`.
+
+A map also gave up if its quick probes were spent on the same few bad files while the next cartridge was still to be read. `probing` now lasts until 24 different tasks have failed, or no other can come.
+The test is `test_it_tells_of_probing_while_the_next_files_wait_for_tape`.

@@ -11,7 +11,7 @@ from signal import Signals
 import pytest
 from msgspec.structs import replace
 
-from carousel.client import Client
+from carousel.client import AsyncClient, Client
 from carousel.errors import BadInput, Forbidden
 from carousel.protocol.api import InventoryQuery
 from carousel.site import init
@@ -197,6 +197,27 @@ def test_a_run_of_failures_ends_no_loop_while_a_job_is_out(carousel, monkeypatch
             pass
         assert not leases.ended and slow.commit()
     carousel("cancel", "sick", "--yes")
+
+
+def test_a_run_of_failures_ends_no_loop_before_the_sound_task_is_tried(carousel, monkeypatch):
+    monkeypatch.setattr("carousel.client.leases.BREAKER_PATIENCE_S", 0)
+    name = carousel.engine.inventory(InventoryQuery(by="file"))["file"][0]
+    rows = "".join(f"t{n},{name}\n" for n in range(12))
+    (carousel.folder / "run.csv").write_text(f"task,file\n{rows}")
+    submit(carousel, "run", inputs='tasks = "run.csv"')
+    wait, waits = AsyncClient.wait, []
+
+    async def counted(*given, **named):
+        waits.append(await wait(*given, **named))
+        return waits[-1]
+
+    monkeypatch.setattr(AsyncClient, "wait", counted)
+    with carousel.engine.leases("run", at_most=1) as leases:
+        while carousel.engine.campaign("run").why.limit != "breaker":
+            leases.take()[0].fail("truncated file")
+        until(lambda: leases.ended or len(waits) > 1)
+        assert not leases.ended and leases.take()[0].commit()
+    carousel("cancel", "run", "--yes")
 
 
 def test_mistakes_are_refused_and_an_unattended_campaign_says_what_it_waits_for(carousel):

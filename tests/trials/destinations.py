@@ -52,6 +52,25 @@ class Destinations:
         self._commits: dict[tuple[int, int], Commit] = {}  # by campaign and task
         self._doomed: set[tuple[int, str]] = set()  # attempts, each with the URL that it may leave
         self._dropped: set[int] = set()  # attempts
+        self._by_mark: dict[str, Place] = {}  # those that have died, too
+        self._known: dict[tuple[int, str], str] = {}  # marks, by campaign and URL
+
+    def mark(self) -> None:
+        """Make the places folders with marks."""
+        self._by_mark = {f"first{n}": Place(f"first{n}") for n in range(len(URLS))}
+        self.places |= zip(URLS, self._by_mark.values(), strict=True)
+
+    def replace(self) -> None:
+        """A folder that all know dies. An empty one takes its place, and gets the alarm's mark."""
+        old = self.places[url := self._rng.choice(URLS)].mark
+        if {mark for (_, its), mark in self._known.items() if its == url} == {old}:
+            mark = f"new{len(self._by_mark)}{m.replacing(old)}"
+            self.places[url] = self._by_mark[mark] = Place(mark)
+
+    def _place_of(self, number: int) -> Place:
+        """A campaign is judged by the folder that it knows, which may have died unnoticed."""
+        mark = self._known.get((number, url := self._specs[number].url))
+        return self._by_mark[mark] if mark else self.places[url]
 
     def obstruct(self) -> Callable[[], None]:
         """Put a file in some output's way. The answer moves it away again."""
@@ -98,6 +117,8 @@ class Destinations:
 
     def _land(self, order: m.Order) -> m.OrderDone:
         place = self.places[order.url]
+        if refusal := place.refusal(order):
+            return refusal
         for entry in order.entries if isinstance(order, m.RemoveFiles) else ():
             require(entry.output_id in place.tombstones, "removed with no tombstone", entry.task)
             require((entry.attempt, order.url) in self._doomed, "removed without leave", entry.task)
@@ -125,6 +146,8 @@ class Destinations:
                 return
             if (order.url, node.name) in self.down:
                 answer.outage = "no route"
+            elif refusal := self.places[order.url].refusal(order):
+                answer.outage, answer.replaced = refusal.outage, refusal.replaced
             else:
                 self._write(node, order, parcels.pop(), answer)
             self._next(node, peer, order, answer, parcels)
@@ -141,6 +164,8 @@ class Destinations:
         parcel: m.Parcel,
         answer: m.OutputsDelivered,
     ) -> None:
+        if self.places[order.url].refusal(order):
+            return
         if parcel.holders and parcel.key.attempt not in node.outputs:
             answer.absent.append(parcel.key.attempt)
             return
@@ -169,11 +194,15 @@ class Destinations:
                 standing = account.states[task] != TaskState.SUPERSEDED
                 require(not standing, "standing output collected", f"task {task}")
                 self._doomed.add((account.winners[task], self._specs[record.campaign].url))
+        elif isinstance(record, r.FolderMarked):
+            self._known[record.campaign, self._specs[record.campaign].url] = record.mark
+        elif isinstance(record, r.FolderReplaced):
+            self._known[record.campaign, record.place.rstrip("/")] = record.mark
+            self._checker.seen["folders replaced"] += 1
         elif isinstance(record, r.DestinationChanged):
             self._specs[record.campaign] = record.destination
         elif isinstance(record, r.OutputsFlagged) and record.flags & TaskFlag.DELIVERED:
-            spec = self._specs[record.campaign]
-            there = self._there(spec) if spec else set()
+            there = self._there(record.campaign)
             for task in r.unpack(record.tasks).tolist():
                 self._check_delivery(record.campaign, task, record.flags, there)
 
@@ -188,15 +217,17 @@ class Destinations:
             self._dropped.add(account.winners[task])
             self._checker.dispensable.add(account.winners[task])
 
-    def _there(self, spec: Destination) -> set[int]:
+    def _there(self, number: int) -> set[int]:
         """The attempts whose files are there, and stand by the manifests."""
-        place = self.places[spec.url]
+        if not (spec := self._specs[number]):
+            return set()
+        place = self._place_of(number)
         return place.standing() & place.safe(spec)
 
     def lacking(self, number: int) -> list[int]:
         """The standing outputs that a node could send, and that the destination does not have."""
         account, checker = self._checker.books.accounts[number], self._checker
-        there = self._there(spec) if (spec := self._specs[number]) else set()
+        there = self._there(number)
         return [
             task
             for task, attempt in account.winners.items()
@@ -211,8 +242,12 @@ class Destinations:
             return "outputs not delivered"
         if any(map(self._checker.holders, self._dropped)):
             return "outputs not dropped"
-        for spec, account in zip(self._specs, self._checker.books.accounts, strict=True):
-            states, there = account.states, self.places[spec.url].standing() if spec else set()
+        accounts = self._checker.books.accounts
+        for number, (spec, account) in enumerate(zip(self._specs, accounts, strict=True)):
+            mark = spec and self.places[spec.url].mark
+            if mark in self._known.values() and self._place_of(number).mark != mark:
+                return "replacement not taken up"
+            states, there = account.states, self._place_of(number).standing() if spec else set()
             if any(
                 states[t] != TaskState.COMMITTED and a in there for t, a in account.winners.items()
             ):
@@ -231,7 +266,8 @@ class Destinations:
 
     def check_the_end(self) -> None:
         """No dropped output that still stands has gone from where it was delivered."""
-        delivered = {attempt for place in self.places.values() for attempt in place.files.values()}
+        places = *self.places.values(), *self._by_mark.values()
+        delivered = {attempt for place in places for attempt in place.files.values()}
         for account in self._checker.books.accounts:
             for task, attempt in account.winners.items():
                 kept = attempt in delivered or account.states[task] != TaskState.COMMITTED

@@ -1,11 +1,15 @@
 """Trials in which delivery is busier than a random draw makes it."""
 
 from collections import Counter
-from itertools import chain
+from random import Random
 
 import pytest
 
 from carousel.core.outputs import clerk, courier, outlet, senders
+from carousel.protocol import commands as c
+from tests.trials.meanings import origin
+from tests.trials.releases import Releases
+from tests.trials.sites import OWN
 from tests.trials.trial import Trial
 
 TROUBLES = ["redirect", "in_the_way", "destination_down", "destination_slow"]
@@ -31,9 +35,28 @@ def test_far_more_outputs_than_the_window_holds_are_all_delivered(monkeypatch, f
     trials = (Trial(seed, ["delivered", "split"], TROUBLES + faults) for seed in range(20))
     seen = sum((trial.run() for trial in trials), Counter())
     assert seen["deliveries"] and seen["deliveries refused"]
-    # About one seed in ten collects a file, and any change to the scheduler picks others.
-    more = (Trial(seed, ["delivered", "split"], TROUBLES + faults).run() for seed in range(20, 80))
-    assert "releases" not in faults or any(it["files collected"] for it in chain([seen], more))
+    if "releases" in faults:
+        collect_a_whole_redo(Trial(0, ["delivered", "split"], TROUBLES + faults))
+
+
+def collect_a_whole_redo(trial: Trial) -> None:
+    """Few draws collect a file. So after the faults, the owner leaves nothing to chance."""
+    trial.run()
+    name, council, owners = trial.site.campaigns[0].spec.name, trial.council, trial.owners
+    there = c.DestinationChange(url="/last", path=OWN, drop=False)
+    owners.command(council, c.Amend(campaign=name, destination=there))
+    trial.go_on()
+    old = set(council.destinations.places["/last"].files)
+    tasks = {origin(it.account, it.task) for it in owners.meanings.outputs[name] if it.stands}
+    releases = Releases(Random(0), trial.nodes, council, owners)
+    releases._redo(name, c.Redo(campaign=name, name="last"), tasks)
+    trial.go_on()
+    owners.command(council, c.Collect(campaign=name))
+    if "failover" in trial.faults:
+        trial.clock.after(2, trial._nemesis._strikes()["failover"])
+    trial.go_on()
+    assert len(old) > 3 * courier.WINDOW_OUTPUTS
+    assert old.isdisjoint(council.destinations.places["/last"].files)
 
 
 @pytest.mark.parametrize(
@@ -87,3 +110,17 @@ def test_nothing_counts_as_delivered_that_a_place_has_lost_in_an_outage(monkeypa
     faults = ["destination_down", "redirect"]
     trials = (Trial(seed, ["delivered", "split"], faults) for seed in range(12))
     assert sum((trial.run() for trial in trials), Counter())["files forgotten"]
+
+
+def with_replaced_folders(seed: int, faults: list[str]) -> Trial:
+    trial = Trial(seed, ["delivered", "split"], ["redirect", *faults])
+    (folders := trial.council.destinations).mark()
+    for fifth in range(1, 5):
+        trial.clock.at(trial.site.span_s * fifth / 5, folders.replace)
+    return trial
+
+
+@pytest.mark.parametrize("faults", [["destination_down"], ["releases", "failover"]], ids=str)
+def test_a_replaced_folder_gets_all_that_the_nodes_have_among_moves_there_and_back(faults):
+    trials = (with_replaced_folders(seed, faults) for seed in range(10))
+    assert sum((trial.run() for trial in trials), Counter())["folders replaced"]

@@ -19,11 +19,13 @@ import msgspec
 
 from carousel import files
 from carousel.client.calls import BREAKER_PATIENCE_S, AsyncClient
+from carousel.client.waiting import has_hope
 from carousel.errors import BadInput, Conflict, Forbidden, Unavailable
 from carousel.eventlog import EventLog
 from carousel.net import security
 from carousel.protocol.commands import EXTERNAL, is_external
 from carousel.protocol.counters import encode
+from carousel.protocol.status import CampaignStatus
 from carousel.protocol.template import Template
 from carousel.protocol.worker import lease_pool
 from carousel.storage.client import StorageClient
@@ -39,6 +41,7 @@ from carousel.worker.removal import remove_tree
 MAX_LEASES = 10_000
 PARALLEL_LEASES = 8  # whose inputs are being fetched
 GATHER_S = 1.0  # a batch waits so long for leases whose inputs are being fetched
+HOPEFUL_POLLS = 5  # a single poll may fall between two probes
 RECEIPT = "receipt.json"
 CAUSE_CHARACTERS, LOG_CHARACTERS = 200, 4_096
 
@@ -302,9 +305,14 @@ class Leases:
             await asyncio.shield(self._working)
 
         async def settled() -> None:
-            """A job that is still out may yet show that a failing campaign works."""
-            while await self._client.wait([campaign], breaker_patience_s=BREAKER_PATIENCE_S):
-                if not self._lender.taken:
+            """A job that is still out, or a probe, may yet show that a failing campaign works."""
+            hopes: deque[bool] = deque(maxlen=HOPEFUL_POLLS)
+
+            def watch(news: list[CampaignStatus] | Unavailable) -> None:
+                hopes.append(isinstance(news, Unavailable) or has_hope(news[0]))
+
+            while rows := await self._client.wait([campaign], None, watch, BREAKER_PATIENCE_S):
+                if not (self._lender.taken or (rows[0].why.limit == "breaker" and any(hopes))):
                     return
                 await asyncio.sleep(GATHER_S)
 

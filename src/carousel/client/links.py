@@ -25,6 +25,7 @@ from carousel.storage.export import manifests
 from carousel.storage.export.folder import Folder
 
 TEMPLATES = ".carousel-links"  # the tree's note: an empty folder for each, so that it adds no file
+_UNLISTED = " (if 0.3.0 delivered it, `carousel collect` writes one)"
 _NAME, _FOLDERS = "\ufdd0", "\ufdd1"  # no characters: they stand for what no manifest tells
 
 
@@ -56,7 +57,7 @@ def link(
             else:
                 result.remote += 1
         if row["files"] and not deliveries:
-            _fail(result, f"no manifest in reach lists the output of task {row['task']}")
+            _fail(result, f"no manifest in reach lists the output of task {row['task']}{_UNLISTED}")
     layout.folder.mkdir(parents=True, exist_ok=True)
     if layout.template not in _noted_templates(layout.folder):
         note = layout.folder / TEMPLATES / quote(os.fsencode(layout.template), "{}")

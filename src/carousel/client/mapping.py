@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from tqdm import tqdm
 
 from carousel.client import mapped_task
+from carousel.client.waiting import has_hope
 from carousel.errors import BadInput, Forbidden, Incomplete, Unavailable
 from carousel.inputs.campaign import INPUT_KEYS, read
 from carousel.inputs.selection import rules_of, with_rules
@@ -32,7 +33,6 @@ if TYPE_CHECKING:
 log = logging.getLogger(__name__)
 
 PATIENCE_S = 5  # with a tripped breaker and no probe to wait for: then the function is at fault
-MAX_PROBED_TASKS = 64  # probes thin out, so they would never get through many more
 
 
 def submit(client: "Client", function: Callable[..., object], keys: dict[str, Any]) -> str:
@@ -140,7 +140,7 @@ class Mapped:
             note = str(news) if isinstance(news, Unavailable) else _note(news[0])
             bar.set_postfix_str(note, refresh=False)
             if isinstance(news, list):
-                had_hope |= _has_hope(news[0], partial)
+                had_hope |= news[0].why.limit != "breaker" or has_hope(news[0], partial)
                 bar.total = news[0].tasks
                 bar.update(news[0].committed - bar.n)
             bar.refresh()
@@ -173,13 +173,6 @@ class Mapped:
     def _traceback(self) -> Iterator[str]:
         for it in [it for it in self._client.failures(self.name) if it.by == "cause"][:1]:
             yield f"Task {it.task} failed on {it.host} with {it.cause}:\n{it.log_tail}"
-
-
-def _has_hope(status: CampaignStatus, partial: bool) -> bool:
-    """Whether to wait on. Partial results wait for slow probes too, if those can try all."""
-    why, are_few = status.why, status.ready <= MAX_PROBED_TASKS
-    tries_all = partial and status.committed > 0 and why.untried and are_few
-    return why.limit != "breaker" or why.probing or tries_all
 
 
 def _note(status: CampaignStatus) -> str:

@@ -10,8 +10,17 @@ from carousel.errors import NotFound, TooFast, Unavailable
 from carousel.protocol.status import PAGE_CAMPAIGNS, CampaignQuery, CampaignStatus
 
 POLLS = Backoff(0.1, 1.0, factor=1.02)
+MAX_PROBED_TASKS = 64  # probes thin out, so they would never get through many more
 
 Ask = Callable[[CampaignQuery], Awaitable[list[CampaignStatus]]]
+
+
+def has_hope(status: CampaignStatus, thorough: bool = True) -> bool:
+    """Say whether a probe may yet close its breaker. A `thorough` caller waits for slow probes too,
+    if the campaign has had a success and those can try all its tasks.
+    """
+    why, are_few = status.why, status.ready <= MAX_PROBED_TASKS
+    return why.probing or (thorough and status.committed > 0 and why.untried and are_few)
 
 
 @dataclass

@@ -56,7 +56,7 @@ class Why(View, kw_only=True):
     blocked: bool = False  # waiting will not end it: somebody has to act
     # For `breaker`: the first probes go on, or a task that has yet to fail runs or is being read.
     probing: bool = False
-    untried: bool = False  # likewise: such a task is staged, and a later probe will take it
+    untried: bool = False  # likewise: such a task is or will be staged, for a later probe
 
 
 class CampaignStatus(View, kw_only=True):

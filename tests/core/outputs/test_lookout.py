@@ -4,7 +4,7 @@ import pytest
 
 from carousel.core.outputs import deletion, replacement
 from carousel.errors import Conflict
-from carousel.protocol.commands import Destination, Outcome
+from carousel.protocol.commands import Destination, Outcome, Route
 from tests.support.deliveries import OWN, Moving
 from tests.support.places import Place
 
@@ -80,3 +80,23 @@ def test_a_collect_goes_on_at_a_copy_of_its_folder():
     site.settle()
     site.places[FOLDER].mark = BLESSED
     assert site.collect("calib").tasks == 4 == len(site.places[FOLDER].files)
+
+
+@pytest.mark.parametrize("routed", [False, True])
+def test_no_output_is_collected_whose_successor_went_only_to_the_dead_folder(routed):
+    site, routes = site_with_a_folder(), (Route(files=("*",), url=FOLDER),) * routed
+    url = "s3://main" if routed else FOLDER
+    site.head("calib", destination=Destination(url=url, path=OWN, drop=True, routes=routes))
+    site.settle()
+    site.redo("calib", range(3))
+    site.settle()
+    (manifests,) = site.places[url].manifests.values()
+    for number in [n for n in manifests if manifests[n][0].campaign == "fix" and not routed]:
+        del manifests[number]  # the new folder is a copy from before the redo
+    site.places[FOLDER].mark = BLESSED
+    replacement.Replacement(site.engine.context, f"{FOLDER}/", BLESSED).begin(
+        site.catalog.campaign("calib")
+    )
+    site.redo("calib", [3], "more")
+    site.settle()
+    assert site.collect("calib").tasks == (not routed)

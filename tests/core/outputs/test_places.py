@@ -173,3 +173,11 @@ def test_a_collect_begins_with_so_few_tombstones_that_a_full_folders_reserve_tak
     site.collect()
     batches = [len(it.entries) for it in site.orders_of("WriteManifest") if it.intent]
     assert batches == [16, 32, 52]
+
+
+@pytest.mark.parametrize("drop", [False, True])
+def test_a_collect_gives_manifests_to_a_place_from_before_there_were_any(drop):
+    site = Moving(drop=drop)
+    as_before_manifests(site)
+    assert "gets the manifests" in site.collect().message
+    assert site.places[URL].standing() == site.winners() and not site.collect().changed

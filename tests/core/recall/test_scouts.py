@@ -91,3 +91,22 @@ def test_one_run_of_bad_files_hides_no_sound_task_though_only_two_scouts_have_ro
     seconds = [1 if task in fails else 300 for task in range(72)]
     site.submit("reco", each(range(72)), seconds, fails, retries=1, out_of_retries="defer")
     site.until(lambda: site.catalog.campaign("reco").state[71] == TaskState.COMMITTED, 5_000)
+
+
+@pytest.mark.parametrize("share", [20, 2_000], ids=["swept", "a request"])
+def test_it_tells_of_probing_while_the_next_files_wait_for_tape(share):
+    site = Site(tidy(20, 10), shares=(share,) * 3, drives=1)
+    site.command(HoldCartridge(cartridge="T1"))
+    site.submit("reco", each(range(20)), fails=bad(10), seconds=1)
+    site.wait(1_000)
+    why = site.status("reco").why
+    assert (why.limit, why.probing) == ("breaker", True)
+
+
+@pytest.mark.parametrize("share", [3, 7, 20, 5_000])
+@pytest.mark.parametrize("width", [1, 2])
+def test_the_probing_of_a_bad_release_ends_whatever_the_room(share, width):
+    site = Site(tidy(100), shares=(share,) * 3)
+    site.submit("reco", groups(range(100), width), fails=bad(100), seconds=1)
+    site.wait(3_000)
+    assert not site.status("reco").why.probing

@@ -13,6 +13,7 @@ from carousel.core.catalog.claims import unreadable
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import NONE, Ints, any_in_runs
+from carousel.protocol.delivery import REPLACES
 
 Flags = NDArray[np.bool_]
 Chain = list[tuple[Campaign, Step]]
@@ -22,6 +23,13 @@ DELIVERED = np.uint8(TaskFlag.DELIVERED)
 def chain_of(campaign: Campaign) -> Chain:
     """The steps that lead to this one, and itself."""
     return [*chain_of(campaign.step.parent), (campaign, campaign.step)] if campaign.step else []
+
+
+def is_delivered(member: Campaign, rows: Ints) -> Flags:
+    """Say which of these outputs were delivered, and not just to a folder that may have died."""
+    replaced = any(REPLACES in mark for mark in member.facts.earlier_marks.values())
+    proof = np.uint16(TaskFlag.DELIVERED | TaskFlag.LISTED * replaced)
+    return np.asarray(member.flags[rows] & proof == proof)
 
 
 def through(
@@ -41,11 +49,7 @@ def through(
         done &= further
     else:
         rows = step.row.values[tasks]
-        done &= (
-            campaign.flags[rows] & DELIVERED > 0
-            if delivered
-            else ~unreadable(catalog, campaign, rows)
-        )
+        done &= is_delivered(campaign, rows) if delivered else ~unreadable(catalog, campaign, rows)
         used = done
     complete = not campaign.facts.growing and campaign.facts.phase != Phase.CANCELLED
     passed = np.full(len(keys), complete)

@@ -7,7 +7,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import NONE
-from carousel.core.catalog.succession import forgotten_redo, replaced
+from carousel.core.catalog.succession import forgotten_redo, is_delivered, replaced
 from carousel.core.outputs import parcels
 from carousel.core.outputs.deletion import scope
 from carousel.core.outputs.needs import Tasks
@@ -53,6 +53,9 @@ def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r
         ever = {route.url for it in members for routes in parcels.routings(it) for route in routes}
         if left := sorted(url for url in ever if place_of(url) not in present):
             words += f"; their files stay at {', '.join(left)}, to which it has no route now"
+    if unlisted_members := [it for it in members if _has_no_manifests(it)]:
+        records += [r.OutputsFlagged(now, it.id, b"", TaskFlag.DOOMED) for it in unlisted_members]
+        words += "; its destination gets the manifests that it lacks"
     kept = {
         "of them also have files at an earlier path with no {output_id}, which stay": partly,
         "stay until their successors are delivered, unless you add --unreplaced": waiting,
@@ -60,6 +63,12 @@ def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r
         "stay where they went before this destination had manifests of them": away,
     }
     return words + "".join(f"; {n:,} {why}" for why, n in kept.items() if n), records, total
+
+
+def _has_no_manifests(member: Campaign) -> bool:
+    """Say whether 0.3.0 delivered all. Any `collect`, even of nothing, sets its clerk to work."""
+    facts = member.facts
+    return bool(facts.delivered and not (facts.collects or member.root.facts.manifests))
 
 
 def _candidates(member: Campaign) -> Tasks:
@@ -82,7 +91,7 @@ def _succeeded(catalog: Catalog, member: Campaign, rows: Tasks) -> Mask:
     keys = versions.keys(member, rows)
     for heir, at, its in versions.locate(keys):
         stands = heir.state[its] == TaskState.COMMITTED
-        found[at] = stands & flagged(heir, its, TaskFlag.DELIVERED)
+        found[at] = stands & is_delivered(heir, its)
     if (step := member.step) and step.dissolved:
         lasts = step.previous.values[step.row.values[keys]]
         gone = step.is_dissolved.values[keys] & (lasts != NONE)

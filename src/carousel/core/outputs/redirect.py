@@ -105,6 +105,8 @@ def replace_folder(now: float, root: Campaign, place: str, mark: str) -> list[r.
             if place == place_of(latest.url):
                 settled = ~to_collect(member, slice(None))  # the others' files may have been copied
                 records += _leave(now, member, r.TaskFlag.LISTED | r.TaskFlag.DELIVERED, settled)
+            else:  # the manifests list files of these that the route no longer has
+                records += _leave(now, member, r.TaskFlag.DELIVERED, flags == SETTLED)
         records.append(r.FolderReplaced(now, member.id, place, mark, dropped))
     return records
 

@@ -16,6 +16,7 @@ from carousel.core.peers.shortage import shortage, ways_around
 from carousel.core.recall.libraries import Library
 from carousel.core.recall.orders import Lack
 from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
+from carousel.core.tasks.blame import BREAKER_TASKS, QUICK_PROBES
 from carousel.core.views import rivals, room, steps, waits
 from carousel.core.views.behind import MAX_BLOCKERS, Behind, Reason, claims_of, listed
 from carousel.core.views.libraries import (
@@ -34,6 +35,7 @@ from carousel.protocol.status import Why
 from carousel.protocol.tape import count_places
 from carousel.units import count, duration, size
 
+TELLING_TASKS = BREAKER_TASKS + QUICK_PROBES  # fewer failing ones may be a run of bad files
 LASTING_RUNS = 4
 HELD_UP_FRACTION = 1 / 2
 
@@ -138,17 +140,30 @@ def _by_resting(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     return Why(limit="none", message=message, commands=[f"carousel failures {queue.campaign.name}"])
 
 
+def _gets_more_files(of: Observed, queue: TaskQueue) -> bool:
+    """Say whether a failing campaign has tasks whose files are yet to come, and room for them."""
+    at_hand = queue.ready_tasks() + len(queue.runs) + len(queue.resting) + len(queue.parked)
+    budgets, requests = of.admission.budgets, of.admission.requests
+    if queue.open_tasks <= at_hand or not queue.campaign.reads_tape:
+        return False
+    if account := budgets.accounts.get(queue.id):
+        return queue.id not in budgets.soft and account.charge + queue.task_bytes <= account.window
+    is_request = queue.id in of.queues.requests
+    return is_request and requests.allow(requests.line_of(queue), int(queue.task_bytes))
+
+
 def _by_owner(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     name, counts = queue.campaign.name, queue.campaign.facts.counts
     if queue.failing:
+        untried = queue.has_ready_besides(queue.breaker.failed) or _gets_more_files(of, queue)
         return Why(
             limit="breaker",
             message="all its tasks were failing, so only a probe runs now and then, using no "
             f"retry; the next is due in {duration(max(queue.breaker.probe_at - context.now, 0))}",
             commands=[f"carousel failures {name}", f"carousel amend {name} -- COMMAND"],
             blocked=True,
-            probing=queue.probing,
-            untried=queue.has_ready_besides(queue.breaker.failed),
+            probing=queue.probing or (untried and len(queue.breaker.failed) < TELLING_TASKS),
+            untried=untried,
         )
     over_budget = queue.id in of.admission.budgets.soft and queue.held_bytes > queue.backlog_bytes
     if queue.open_tasks and not over_budget:
