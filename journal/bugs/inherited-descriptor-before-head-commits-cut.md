@@ -1,5 +1,13 @@
-# Open: a loop that writes through an inherited descriptor is excused before `| head`
+# A loop that wrote through an inherited descriptor was excused before `| head`
 
 Found by a model tester, on real processes.
 
-`exec 3>out; LOOP | head` commits a cut file. It looks like the sound `yes | head >&3`, and no fix has been tried. A test in tests/worker/test_bash_rules.py is expected to fail.
+**How it showed.** `exec 3>out; LOOP | head` committed a cut file. So did a loop, or `tar xv`, that had yet to open its next file.
+
+**Cause.** It has the same descriptors as the sound `yes | head >&3`.
+
+**Fix.** The tracer [notes who uses each file](../lost-readers.md).
+
+**Test.** The broken scripts with `exec 3>` or `for` in `tests/worker/test_roles.py`.
+
+**Cost, and what else was considered.** That entry has both.

@@ -1,7 +1,13 @@
-# Open: a stage that writes through its own pipe is excused before `| head`
+# A stage that wrote through its own pipe was excused before `| head`
 
 Found by a model tester, on real processes.
 
-**How it shows.** `awk '{ print | "gzip > out"; print }' | head` commits a cut file.
+**How it showed.** `awk '{ print | "gzip > out"; print }' | head` committed a cut file.
 
-**Cause.** A lost reader excuses a stage that has no output file open, and here its child has. No fix has been tried. That rule has now been patched several times, so the next step is to drop the excuse for any stage with children, or altogether.
+**Cause.** Only the files that were open at the `PIPE` counted, and `gzip` might not have started by then.
+
+**Fix.** [One rule](../lost-readers.md) for all that a stage and its descendants write, before or after.
+
+**Test.** The broken scripts with `head` in `tests/worker/test_roles.py`.
+
+**Cost, and what else was considered.** That entry has both.

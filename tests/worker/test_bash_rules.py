@@ -39,7 +39,6 @@ def old_env(tmp_path):
         "set +e; set -e; echo 'set +e' > s; source ./s; zcat {input}",
         "trap : ERR; echo 'set +'e > s; source ./s; zcat {input}",
         "eval :; echo 'set +'e > s; source ./s; zcat {input}",
-        "exec 3> {output}/o; while echo a >&3; do echo a; done | head -n 1",
     ],
 )
 async def test_a_script_stops_at_any_failure(bench, lines):

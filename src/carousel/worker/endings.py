@@ -82,7 +82,7 @@ def _tell(end: End) -> str:
     if end.crashed:
         return f"{end.name} was ended by {_status(end.status)}"
     before = f" before `| {end.piped_to}`" if end.piped_to else ""
-    cut = f". It lost its reader while it was writing {end.cut_file}" if end.cut_file else ""
+    cut = f". It lost its reader, but it also wrote to {end.cut_file}" if end.cut_file else ""
     return f"{end.name} failed {WHERE[end.role]}{before}, with {_status(end.status)}{cut}"
 
 

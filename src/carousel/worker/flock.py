@@ -13,7 +13,7 @@ from collections.abc import Callable
 from functools import partial
 
 from carousel.protocol import excuses
-from carousel.worker import footprint, fullness, proc, reaping, resuming, tracer, verdict
+from carousel.worker import footprint, fullness, proc, reaping, resuming, shortcut, tracer, verdict
 from carousel.worker.growth import Growth
 from carousel.worker.log import Log
 from carousel.worker.orders import Answer, LogEnd, Order, Setup
@@ -69,7 +69,8 @@ class Flock:
         self._child.release()
         os.chdir("/")
         self._look_at_disk = partial(fullness.look, order.scratch)
-        self._tracer, self._printed = tracer.Tracer(self.pid, self._look_at_disk), Log(keep=False)
+        self._tracer = tracer.Tracer(self.pid, self._look_at_disk, shortcut.paths(order.scratch))
+        self._printed = Log(keep=False)
         processes = self._tracer.processes if self._traced else _descendants
         self._growth = Growth(tether, processes, order)
         self._sources = select.poll()

@@ -10,18 +10,29 @@ import contextlib
 import ctypes
 import errno
 import os
+import re
 import select
 import stat
 import struct
 import time
+from typing import NamedTuple
 
 from carousel.worker.seccomp import CALLS
 
 AT_FDCWD, AT_STATX_DONT_SYNC, STATX_TYPE, STATX_MTIME, STATX_SIZE = -100, 0x4000, 1, 0x40, 0x200
 CPUCLOCK_SCHED = 2
 STATX_BYTES, PATH_BYTES = 256, 4_096
+SHELL = re.compile(r"(?:[bd]?a|z|mk)?sh(?:-[\w.]+)?")
 
 _libc = ctypes.CDLL(None)
+
+
+class About(NamedTuple):
+    """A file as it was at one moment. All is 0 for one that is absent."""
+
+    mode: int
+    size_bytes: int
+    changed_ns: int
 
 
 class Status:
@@ -107,11 +118,11 @@ def link(pid: int, descriptor: int | str) -> str:
         return ""
 
 
-def folder_named(thread: int, start: int, address: int) -> str:
-    """Give the folder of the path that a call is passed, without asking any file system."""
+def path_named(thread: int, start: int, address: int) -> str:
+    """Give the path that a call is passed, without asking any file system."""
     path = os.fsdecode(memory(thread, address, PATH_BYTES).partition(b"\0")[0])
     base = os.readlink(f"/proc/{thread}/cwd") if start == AT_FDCWD else link(thread, start)
-    return os.path.dirname(os.path.join(base, path))
+    return os.path.join(base, path)
 
 
 def links(pid: int) -> dict[int, str]:
@@ -133,22 +144,37 @@ def pipe_ends(pid: int, opened: dict[int, str]) -> tuple[dict[str, int], dict[st
     return reads, writes
 
 
+def may_write(pid: int, descriptor: int) -> bool:
+    return bool(_access(pid, descriptor) & stat.S_IWUSR)
+
+
+def has_written(pid: int) -> bool:
+    """Whether it has written anything since its fork. Some kernels do not count that."""
+    with contextlib.suppress(FileNotFoundError):
+        return b"wchar: 0\n" not in read(pid, "io")
+    return False
+
+
 def is_writing(pid: int, descriptor: int, since_ns: int) -> bool:
     """Whether a descriptor is for writing to a file or to a pipe that has a reader.
 
     A file that is open for reading too counts only if it has bytes, and has changed since then.
-    One that is held for its lock does not: it is empty, or the lock is a reader's.
     """
     access = _access(pid, descriptor)
-    mode, size_bytes, changed_ns = _about(f"/proc/{pid}/fd/{descriptor}")
+    mode, size_bytes, changed_ns = about(f"/proc/{pid}/fd/{descriptor}")
     if stat.S_ISFIFO(mode):
         return access == stat.S_IWUSR and not is_unread(pid, descriptor)
     if not (stat.S_ISREG(mode) and access & stat.S_IWUSR):
         return False
-    locks = read(pid, f"fdinfo/{descriptor}").partition(b"\nlock:")[2]
-    if locks and not (size_bytes and b"WRITE" in locks):
-        return False
     return access == stat.S_IWUSR or (size_bytes > 0 and changed_ns >= since_ns)
+
+
+def is_lock(pid: int, descriptor: int) -> bool:
+    """Whether a file is held only for its lock: it is empty, or the lock is a reader's."""
+    locks = read(pid, f"fdinfo/{descriptor}").partition(b"\nlock:")[2]
+    return bool(locks) and not (
+        b"WRITE" in locks and about(f"/proc/{pid}/fd/{descriptor}").size_bytes
+    )
 
 
 def closes_at_exec(pid: int, descriptor: int) -> bool:
@@ -172,18 +198,15 @@ def is_unread(pid: int, descriptor: int) -> bool:
 
 
 def mode_of(path: str) -> int:
-    return _about(path)[0]
+    return about(path).mode
 
 
-def _about(path: str) -> tuple[int, int, int]:
-    """Give a file's mode, its size, and the time of its last change in nanoseconds.
-
-    A plain `stat` may ask a FUSE server, which may be stopped and waiting for this tracer.
-    """
-    about, wanted = ctypes.create_string_buffer(STATX_BYTES), STATX_TYPE | STATX_MTIME | STATX_SIZE
-    _libc.syscall(CALLS.statx, AT_FDCWD, path.encode(), AT_STATX_DONT_SYNC, wanted, about)
-    mode, size_bytes, seconds, nanoseconds = struct.unpack_from("28xH10xQ64xqI", about)
-    return mode, size_bytes, seconds * 10**9 + nanoseconds
+def about(path: str) -> About:
+    """Look at a file. A plain `stat` may ask a FUSE server, which may wait for this tracer."""
+    found, wanted = ctypes.create_string_buffer(STATX_BYTES), STATX_TYPE | STATX_MTIME | STATX_SIZE
+    _libc.syscall(CALLS.statx, AT_FDCWD, os.fsencode(path), AT_STATX_DONT_SYNC, wanted, found)
+    mode, size_bytes, seconds, nanoseconds = struct.unpack_from("28xH10xQ64xqI", found)
+    return About(mode, size_bytes, seconds * 10**9 + nanoseconds)
 
 
 def page_faults(pid: int) -> tuple[int, int]:

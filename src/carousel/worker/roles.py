@@ -13,18 +13,13 @@ Each call is for a process that is stopped, and may raise OSError if that has be
 This file imports only the standard library, as the warden does.
 """
 
-import contextlib
 import os
-import re
-import time
 from collections.abc import Callable
 from signal import SIGCHLD, SIGINT, SIGQUIT
 
 from carousel.worker import last_job, proc
 from carousel.worker.verdict import End, Role
-
-SHELL = re.compile(r"(?:[bd]?a|z|mk)?sh(?:-[\w.]+)?")
-USERS_DESCRIPTORS = 9  # scripts name those up to this one
+from carousel.worker.writes import USERS_DESCRIPTORS, Files, Writes
 
 Report = Callable[[End, "Process"], None]
 
@@ -32,17 +27,16 @@ Report = Callable[[End, "Process"], None]
 class Process:
     """One of a command's processes. It reports a bad end again if its role is learned later."""
 
-    def __init__(self, pid: int, parent: "Process | None", report: Report) -> None:
+    def __init__(self, pid: int, parent: "Process | None", report: Report, files: Files) -> None:
         self.pid, self.parent, self._report = pid, parent, report
         self.runs = True
         # Those that ran at its birth. It stays their descendant if it loses its parent.
         self.ancestors: list[Process] = [*parent.ancestors, parent] if parent else []
-        self.ancestors = [ancestor for ancestor in self.ancestors if ancestor.runs]
-        self._born_ns = time.time_ns()
+        self.ancestors = [each for each in self.ancestors if each.runs or each._lost_reader]
+        self.writes: Writes = Writes(pid, files, [each.writes for each in self.ancestors])
         self._given: dict[int, str] = parent._given if parent else {}  # its shell's descriptors
         self._feeds: set[str] = set()  # the pipes to each `>(...)` that it has started
-        self._lost_reader = False
-        self._cut_file = ""  # one that it was writing by then, itself or through a child
+        self._lost_reader: bool = False
         self.program: str = parent.program if parent else ""
         self.reader: Process | None = None  # the next stage, which helps to find this one
         self._role: Role = "child"
@@ -81,7 +75,7 @@ class Process:
             earlier.becomes("job")
         self._may_become_job = True
         self._born_deaf = _is_deaf(status or proc.Status(self.pid))
-        shell._lost_reader = shell._lost_reader and shell._is_unread()
+        shell._lost_reader = shell._lost_reader and bool(shell._unread_outputs())
 
     def started_program(self) -> None:
         if self._may_become_job and _is_deaf(proc.Status(self.pid)):
@@ -91,10 +85,18 @@ class Process:
         self._may_become_job, self._last_child, self._last_job_at = False, None, None
         is_first = not self.program and not self.parent  # the shepherd hands on no whole pipe
         self.program = proc.program_of(self.pid)
-        self._is_shell = bool(SHELL.fullmatch(self.program))
+        self._is_shell = bool(proc.SHELL.fullmatch(self.program))
         if self._is_shell and not is_first:  # Make hands a whole pipe to all that it starts
             reads, writes = proc.pipe_ends(self.pid, proc.links(self.pid))
             self._whole_pipes = reads.keys() & writes.keys()
+        self.writes.started_program(self._given)
+
+    def names(self, path: str) -> None:
+        """It is about to write there, perhaps for a stage that has already ended."""
+        self.writes.names(path)
+        for ancestor in self.ancestors:
+            if ancestor._end and ancestor._lost_reader and not ancestor._end.cut_file:
+                ancestor._report_end(ancestor._end)
 
     def replaces_input(self, source: int | None) -> None:
         """It is about to take a descriptor for its input, or to close that and open another."""
@@ -113,13 +115,10 @@ class Process:
     def got_sigpipe(self) -> None:
         """It has lost its reader if its output has none, and so has each process that runs it."""
         process: Process | None = self
-        written = set() if self._is_shell else self._written_by_filters()
         while process and process.runs:
-            written |= process._being_written()
-            if process._is_unread():
-                its_own = (file for _, file in written - process._given.items())
+            if unread := process._unread_outputs():
                 process._lost_reader = True
-                process._cut_file = process._cut_file or min(its_own, default="")
+                process.writes.lost_reader(unread, process._given)
             process = process.parent
 
     def failed(self, end: End, status: proc.Status) -> None:
@@ -131,7 +130,11 @@ class Process:
             self._doubted_id = (status.ids(b"NStgid") or [self.pid])[-1]
         elif self._has_marks:
             self.becomes("job")
-        cut_file = os.fsencode(self._cut_file).decode(errors="replace")
+        self._report_end(end)
+
+    def _report_end(self, end: End) -> None:
+        written = self.writes.written(self._given) if self._lost_reader else ""
+        cut_file = os.fsencode(written).decode(errors="replace")
         self._end = end._replace(lost_reader=self._lost_reader, cut_file=cut_file)
         self._report(self._end._replace(role=self._role), self)
 
@@ -151,6 +154,7 @@ class Process:
 
     def ended(self) -> None:
         self.runs, self.parent, self._last_child, self.ancestors = False, None, None, []
+        self.writes.ended()
 
     def becomes(self, role: Role) -> None:
         if self._role == "child" or role == "stage":
@@ -158,37 +162,14 @@ class Process:
             if self._end:
                 self._report(self._end._replace(role=role), self)
 
-    def _is_unread(self) -> bool:
-        """Whether its output has no reader. A shell may have redirected that for one command."""
+    def _unread_outputs(self) -> set[str]:
+        """Give its output, if it has no reader. A shell may redirect that for one command."""
         opened = proc.links(self.pid)
         own = ((n, self._own_pipes[pipe]) for n, pipe in opened.items() if pipe in self._own_pipes)
         outputs = [n for n, at_birth in own if n == at_birth or n > USERS_DESCRIPTORS]
         if not (self._is_shell and (outputs or opened.get(1) in self._feeds)):
             outputs.append(1)
-        return any(proc.is_unread(self.pid, output) for output in outputs)
-
-    def _being_written(self) -> set[tuple[int, str]]:
-        """Give its descriptors that write to a file or a `>(...)`, but for those of its errors."""
-        opened, found = proc.links(self.pid), set()
-        for number, file in opened.items():
-            lasts = file in self._feeds or (file[:1] == "/" and not file.endswith(" (deleted)"))
-            is_put_aside = number > USERS_DESCRIPTORS and file in self._given.values()
-            if lasts and not is_put_aside and file != opened.get(2):
-                with contextlib.suppress(OSError):  # an ancestor runs on, and may have closed it
-                    is_saved = self._is_shell and proc.closes_at_exec(self.pid, number)
-                    if not is_saved and proc.is_writing(self.pid, number, self._born_ns):
-                        found.add((number, file))
-        return found
-
-    def _written_by_filters(self) -> set[tuple[int, str]]:
-        """Give the output of each descendant that this program feeds, as `tar` does its `gzip`."""
-        fed, found = proc.pipe_ends(self.pid, proc.links(self.pid))[1], set()
-        for pid in proc.family_of(self.pid)[1:]:
-            with contextlib.suppress(OSError):
-                to_file = proc.link(pid, 0) in fed and (file := proc.link(pid, 1))[:1] == "/"
-                if to_file and proc.is_writing(pid, 1, self._born_ns):
-                    found.add((1, file))
-        return found
+        return {opened[n] for n in outputs if n in opened and proc.is_unread(self.pid, n)}
 
     def _is_marked(self) -> None:
         self._has_marks |= self._reads_null or not self._born_deaf

@@ -11,9 +11,13 @@ from typing import NamedTuple
 
 ALLOW, TRACE = 0x7FFF_0000, 0x7FF0_0000
 SET_MODE_FILTER, KEEP_SPECULATION = 1, 4
-LOAD, JUMP_IF_EQUAL, RETURN = 0x20, 0x15, 0x06
+LOAD, JUMP_IF_EQUAL, JUMP_IF_ANY, RETURN = 0x20, 0x15, 0x45, 0x06
 CALL_AT, ARCHITECTURE_AT, ARGUMENTS_AT = 0, 4, 16
 PR_SET_NO_NEW_PRIVS = 38
+
+
+class AnyOf(int):
+    """Stands for every argument that has one of these bits."""
 
 
 class Calls(NamedTuple):
@@ -50,6 +54,27 @@ CALLS = {
     ),
 }.get(os.uname().machine, Calls(*[-1] * len(Calls._fields)))
 
+
+class Naming(NamedTuple):
+    """The places among the arguments of a call that can put bytes at a path."""
+
+    path: int
+    start: int | None = None  # the folder in which the path begins
+    flags: int | None = None  # if it opens the path
+
+
+# `open`, `creat` and `openat`; `rename` and `link`; and `renameat`, `renameat2` and `linkat`.
+_OPEN, _CREATE, _OPEN_AT = Naming(0, flags=1), Naming(0), Naming(1, 0, 2)
+_MOVE, _MOVE_AT = Naming(1), Naming(3, 2)
+_NAMING_CALLS = {
+    "x86_64": (2, 85, 257, 82, 86, 264, 316, 265),
+    "aarch64": (-1, -1, 56, -1, -1, 38, 276, 37),
+    "ppc64le": (5, 8, 286, 38, 9, 293, 357, 294),
+}.get(os.uname().machine, ())
+NAMINGS = dict(
+    zip(_NAMING_CALLS, (_OPEN, _CREATE, _OPEN_AT, _MOVE, _MOVE, *[_MOVE_AT] * 3), strict=False)
+)
+
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -65,7 +90,8 @@ def program(*rules: tuple[int, Sequence[int | None], int]) -> bytes:
             tests = [(ARGUMENTS_AT + 8 * n, x) for n, x in enumerate(arguments) if x is not None]
             for passed, (place, value) in enumerate(tests):
                 left = 2 * (len(tests) - passed) - 1
-                block += [(LOAD, 0, 0, place), (JUMP_IF_EQUAL, 0, left, value)]
+                jump = JUMP_IF_ANY if isinstance(value, AnyOf) else JUMP_IF_EQUAL
+                block += [(LOAD, 0, 0, place), (jump, 0, left, value)]
             block.append((RETURN, 0, 0, verdict))
         block += [(RETURN, 0, 0, ALLOW)] * bool(tests)
         steps += [(JUMP_IF_EQUAL, 0, len(block), call), *block]

@@ -7,8 +7,9 @@ when it forks, execs or gets a signal, and otherwise lets it run at full speed.
 A signal says who sent it, except KILL, one that is left pending, and one that `sigwait` takes
 without asking. A seccomp filter therefore shows the shepherd the signals that the command itself
 sends, and any other is the machine's. It also shows each `sigwait` and `signalfd`, which take a
-signal without a stop; each change of standard input, for `roles`; and each removal of a file, which
-can then no longer be asked whether its disk has lost any of it.
+signal without a stop; each change of standard input, for `roles`; each way to come by a file, for
+`writes`; and each removal of a file, which can then no longer be asked whether its disk has lost
+any of it.
 
 This file imports only the standard library, as the warden does.
 """
@@ -19,7 +20,7 @@ import os
 import struct
 import time
 from collections import Counter, OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from signal import (
     SIGCHLD,
     SIGCONT,
@@ -43,8 +44,9 @@ from signal import (
 
 from carousel.worker import proc, ptrace, resuming, seccomp
 from carousel.worker.roles import Process
-from carousel.worker.seccomp import ALLOW, CALLS, TRACE
+from carousel.worker.seccomp import ALLOW, CALLS, NAMINGS, TRACE
 from carousel.worker.verdict import End, Stopper
+from carousel.worker.writes import Files
 
 MARK_RETURNS, RETURNED = 1, SIGTRAP | 0x80  # an option, and the stops that it marks
 EVENT_FORK, EVENT_VFORK, EVENT_CLONE, EVENT_SECCOMP, EVENT_STOP = 1, 2, 3, 7, 128
@@ -53,7 +55,7 @@ BIRTHS = (EVENT_FORK, EVENT_VFORK, EVENT_CLONE)
 KILL_WITH_TRACER = 1 << 20
 SI_USER, SI_QUEUE, SI_TKILL, SI_KERNEL = 0, -1, -6, 0x80
 SIGINFO_BYTES = 128
-CALL_INFO, CALL_BEGINS = struct.Struct("B23x4q"), 1
+CALL_INFO, CALL_BEGINS = struct.Struct("B23x5q"), 1
 # A batch system suspends and resumes a job with these, and its processes' parents get such CHLDs.
 SUSPENDING = {SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU}
 CHILD_SUSPENDED = {(SIGCHLD, os.CLD_STOPPED), (SIGCHLD, os.CLD_CONTINUED)}
@@ -66,10 +68,15 @@ SURVIVABLE = {SIGPIPE, SIGUSR1, SIGUSR2}
 REMEMBERED = 1_024
 MOST_FOLDERS = 1_000
 ID_UNUSED_S = 1.0  # after that, an ended process's id may be a stranger's
+FOR_WRITING = seccomp.AnyOf(os.O_WRONLY | os.O_RDWR)
 
 # The calls that send a signal take it second, except `tgkill`.
 FILTER = seccomp.program(
-    *((call, (None, 0), TRACE) for call in (CALLS.dup2, CALLS.dup3)),
+    *((call, (None, target), TRACE) for call in (CALLS.dup2, CALLS.dup3) for target in (0, 1)),
+    *(
+        (call, (*[None] * naming.flags, FOR_WRITING) if naming.flags else (), TRACE)
+        for call, naming in NAMINGS.items()
+    ),
     (CALLS.close, (0,), TRACE),
     (CALLS.unlink, (), TRACE),
     (CALLS.unlinkat, (None, None, 0), TRACE),
@@ -96,14 +103,14 @@ def show_own_kills() -> None:
 
 
 def _call_of(thread: int) -> list[int]:
-    """Give the system call that a stopped thread is about to make, and three of its arguments."""
+    """Give the system call that a stopped thread is about to make, and four of its arguments."""
     try:
         words = proc.read(thread, "syscall").split()
     except PermissionError:  # it is closed. This other way takes Linux 5.3
         return _call_info(thread)[1:]
-    if len(words) < 4:  # it has been killed meanwhile
+    if len(words) < 5:  # it has been killed meanwhile
         raise ProcessLookupError
-    return [int(word, 0) for word in words[:4]]
+    return [int(word, 0) for word in words[:5]]
 
 
 def _call_info(thread: int) -> list[int]:
@@ -119,13 +126,16 @@ def _sent(siginfo: bytes) -> tuple[int, int, int]:
 class Tracer:
     """It collects facts, and judges nothing: that is for `verdict`."""
 
-    def __init__(self, command: int, before_removal: Callable[[], object] = bool) -> None:
-        self._before_removal = before_removal
+    def __init__(
+        self, command: int, before_removal: Callable[[], object] = bool, scratch: Iterable[str] = ()
+    ) -> None:
+        self._before_removal, self._files = before_removal, Files(scratch)
         self.signalled: tuple[int, str] | None = None  # the first signal from outside, and to whom
         self.removed_in: set[str] = set()  # folders
         self._ended_cpu_s = 0.0
         self._ends: dict[End, Process] = {}  # each kind once, in order
-        self._processes = {command: Process(command, None, self._report)}  # the lately ended too
+        self._processes: dict[int, Process] = {}  # the lately ended too
+        self._process(command)
         self._live = {command}  # threads too
         self._early: set[int] = set()  # those whose birth the parent has yet to report
         self._ended: OrderedDict[int, float] = OrderedDict()  # and when
@@ -216,7 +226,7 @@ class Tracer:
 
     def _process(self, pid: int) -> Process:
         if pid not in self._processes:
-            self._processes[pid] = Process(pid, None, self._report)
+            self._processes[pid] = Process(pid, None, self._report, self._files)
         return self._processes[pid]
 
     def _born(self, thread: int) -> None:
@@ -226,8 +236,8 @@ class Tracer:
         self._live.add(thread)
 
     def _is_process(self, pid: int, parent: int, fields: proc.Status | None) -> None:
-        process = self._processes[pid] = Process(pid, self._processes.get(parent), self._report)
-        process.born(fields)
+        self._processes[pid] = Process(pid, self._processes.get(parent), self._report, self._files)
+        self._processes[pid].born(fields)
 
     def _gone(self, thread: int) -> None:
         self._live.discard(thread)
@@ -289,8 +299,14 @@ class Tracer:
 
     def _filtered(self, thread: int) -> int:
         """Deal with a call that the filter shows, and give its number."""
-        call, first, second, third = _call_of(thread)
-        if call in (CALLS.dup2, CALLS.dup3, CALLS.close):
+        call, *arguments = _call_of(thread)
+        first, second, third, _ = arguments
+        if naming := NAMINGS.get(call):
+            self._names(thread, naming, arguments)
+        elif call in (CALLS.dup2, CALLS.dup3) and second == 1:
+            if process := self._processes.get(thread):
+                process.writes.replaces_output(first)
+        elif call in (CALLS.dup2, CALLS.dup3, CALLS.close):
             if process := self._processes.get(thread):
                 process.replaces_input(None if call == CALLS.close else first)
         elif call == CALLS.unlink:
@@ -306,10 +322,15 @@ class Tracer:
             self._sends(thread, call, ctypes.c_int(first).value, number)
         return call
 
+    def _names(self, thread: int, naming: seccomp.Naming, arguments: list[int]) -> None:
+        start = proc.AT_FDCWD if naming.start is None else arguments[naming.start]
+        path = proc.path_named(thread, ctypes.c_int(start).value, arguments[naming.path])
+        self._process(self._leader_of(thread)).names(os.path.normpath(path))
+
     def _removes(self, thread: int, start: int, address: int) -> None:
         self._before_removal()
         if len(self.removed_in) < MOST_FOLDERS:
-            self.removed_in.add(proc.folder_named(thread, start, address))
+            self.removed_in.add(os.path.dirname(proc.path_named(thread, start, address)))
 
     def _stopper(self, fields: proc.Status, status: int) -> Stopper:
         told = self._told.get(fields.process, {})
@@ -348,7 +369,7 @@ class Tracer:
             self._asked.add(thread)
 
     def _at_call(self, thread: int) -> None:
-        moment, value, first, second, _ = _call_info(thread)
+        moment, value, first, second, *_ = _call_info(thread)
         if thread in self._asked:
             self._ask_shell(thread, moment == CALL_BEGINS)
         if thread in self._stepped and proc.is_closed(thread):  # what it reads cannot be seen

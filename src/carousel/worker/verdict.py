@@ -25,7 +25,7 @@ class End(NamedTuple):
     stopped_by: Stopper = ""
     lost_reader: bool = False
     piped_to: str = ""  # the next stage's program, which only helps its owner to find it
-    cut_file: str = ""  # one that it was writing when it lost its reader
+    cut_file: str = ""  # one that it wrote besides, if it lost its reader
 
     @property
     def crashed(self) -> bool:

@@ -1,0 +1,25 @@
+# A lost reader excuses only a stage that wrote to nothing else
+
+**Problem.** `zcat x | head` must commit, and `reco | tee out | head` must not. The rule looked at the descriptors that a stage had open when its reader left, and model testers got round it three times:
+by an inherited descriptor, by a pipe to the stage's own `gzip`, and by a loop, or a `tar xv`, that was between two files. One look cannot see what a process has done.
+
+| rule | outcome |
+| --- | --- |
+| No excuse | `zcat x \| head` fails, which the manual promises |
+| None for a shell, or for a stage with children | Not built. `zgrep`, `ldd`, `conda` and `echo` before a bar are all shells, and `tar xv` is none |
+| Only programs known by name | Not built. Users' own programs would fail, and `sed`, `sort` and `awk` can write files |
+| Drain the pipe, so that the stage runs to its end | Not built. `yes \| head` and `tail -f \| grep -m1` would never end |
+| The kernel's count of dirtied pages | Not built. It is 0 on a tmpfs, and includes logs of errors and Python's caches |
+| Any file of the task that changed meanwhile | Not built. It cannot tell the stage's files from its reader's |
+| **Follow how each process comes by a file** | 13 new broken scripts fail, and all sound ones commit, 10 new ones among them |
+
+**The rule** is in `worker/writes.py`. A process can name a file in a call, inherit it, or make it its output. Each use is noted for it and its ancestors.
+When a stage that lost its reader ends, any such file that has changed and has bytes takes the excuse away. So does one that was open at the loss, or that a surviving child opens later.
+Named files count only in the task's folders, since programs keep caches elsewhere.
+
+**Wrong guesses.** That a reader takes its output after its writer is born: in `{ yes | cat; } | head >&3` it may do so before. That an inherited file is written only on purpose: `BASH_XTRACEFD` writes to one from each stage.
+
+**What cannot be fixed.** Take two programs that print without end, of which one would write a file afterwards. Up to the `PIPE` they make the same calls, and then both are dead.
+No observer can excuse one and not the other. `required_outputs` tells them apart.
+
+**Cost.** A stage that finishes a file and then prints to `head` fails, since it looks like `tar xv`. Each opening for writing, move, link and redirection of the output is one more stop.

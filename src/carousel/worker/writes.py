@@ -1,0 +1,150 @@
+"""Tells whether a process, or any that it has started, has written to more than its own output.
+
+A stage that loses its reader leaves work undone. That is harmless only if all its work went down
+that pipe. So each way to come by a file is watched: naming it in a call, inheriting it, and making
+it the standard output. What is open when the reader is lost counts too, wherever it lies.
+See journal/lost-readers.md.
+
+This file imports only the standard library, as the warden does.
+"""
+
+import contextlib
+import math
+import stat
+import time
+from collections.abc import Iterable
+from typing import Literal, NamedTuple, TypeVar
+
+from carousel.worker import proc
+
+USERS_DESCRIPTORS = 9  # scripts name those up to this one
+REMEMBERED = 1_024  # files in each table: the latest
+
+T = TypeVar("T")
+
+
+class Use(NamedTuple):
+    """A process has come by a file, which it may write."""
+
+    how: Literal["named", "inherited", "redirected", "held"]
+    by: "Writes"
+    fed_by: str = ""  # the process's input
+    before: proc.About | None = None  # the file as it was, if it is the task's own
+
+
+class Files:
+    """What is known of files throughout one command."""
+
+    def __init__(self, scratch: Iterable[str]) -> None:
+        self._scratch = tuple(f"{path}/" for path in scratch)
+        self.for_errors: dict[str, None] = {}
+        self.last_users: dict[str, tuple[Writes, int]] = {}  # and when, in nanoseconds
+
+    def is_own(self, file: str) -> bool:
+        """Whether it is the task's. Programs also keep caches, which are nobody's result."""
+        return file.startswith(self._scratch) and "/__pycache__/" not in file
+
+
+class Writes:
+    """The files of one process and its descendants."""
+
+    def __init__(self, pid: int, files: Files, outer: list["Writes"]) -> None:
+        self._pid, self.files, self._outer = pid, files, outer  # its ancestors'
+        self._born_ns, self._ended_ns = time.monotonic_ns(), math.inf
+        self._birthday_ns = time.time_ns()
+        self._uses: dict[str, Use] = {}
+        self._spared: set[str] = set()  # its output, its errors and its locks
+
+    def names(self, path: str) -> None:
+        """It is about to open a path for writing, or to move or link a file there."""
+        if self.files.is_own(path):
+            self._add(path, Use("named", self, proc.link(self._pid, 0), proc.about(path)))
+
+    def replaces_output(self, source: int) -> None:
+        """It is about to take a descriptor for its output."""
+        file = proc.link(self._pid, source)
+        if source == 2:
+            _keep(self.files.for_errors, file, None)
+        elif self.files.is_own(file):
+            self.names(file)
+        elif not stat.S_ISCHR(proc.mode_of(f"/proc/{self._pid}/fd/{source}")):
+            self._add(file, Use("redirected", self, proc.link(self._pid, 0)))
+
+    def started_program(self, given: dict[int, str]) -> None:
+        """Note its errors' file, and those among its shell's that it might write unseen."""
+        self._note_errors(proc.link(self._pid, 1), proc.link(self._pid, 2))
+        for number, file in given.items():
+            is_other = file not in (given.get(1), given.get(2)) and self.files.is_own(file)
+            is_kept = is_other and proc.link(self._pid, number) == file
+            # A shell that writes before an exec traces its commands, perhaps to this very file.
+            if is_kept and proc.may_write(self._pid, number) and not proc.has_written(self._pid):
+                self._add(file, Use("inherited", self, before=proc.about(file)))
+
+    def lost_reader(self, outputs: set[str], given: dict[int, str]) -> None:
+        """Note what it and its descendants have open, but for what its shell has `given` it."""
+        self._spared |= outputs
+        for pid in proc.family_of(self._pid):
+            with contextlib.suppress(OSError):  # the others run on
+                opened = proc.links(pid)
+                self._note_errors(opened.get(1, ""), opened.get(2, ""))
+                if opened.get(1) in outputs:
+                    self._spared.add(opened.get(2, "closed"))
+                for number, file in opened.items() - given.items():
+                    if number <= USERS_DESCRIPTORS or file not in given.values():
+                        self._holds(pid, number, opened, file in given.values())
+
+    def written(self, given: dict[int, str]) -> str:
+        """Name a file that it has written, or a pipe that leads out of it, if there is one."""
+        return next((file for file in reversed(self._uses) if self._counts(file, given)), "")
+
+    def ended(self) -> None:
+        self._ended_ns, self._outer, self._uses = time.monotonic_ns(), [], {}
+
+    def _counts(self, file: str, given: dict[int, str]) -> bool:
+        use = self._uses[file]
+        filters_errors = use.fed_by.startswith("pipe:") and use.fed_by in self._spared
+        if filters_errors or file in self._spared or file in self.files.for_errors:
+            return False
+        if use.before is None:
+            return use.how == "held" or file in given.values()
+        if use.how == "inherited" and file in self.files.last_users:
+            other, at_ns = self.files.last_users[file]
+            if (at_ns if other in self._outer else other._ended_ns) > self._born_ns:
+                return False  # as in `yes | head >&3`
+        now = proc.about(file)
+        may_grow = use.how == "named" and use.by is not self and use.by._ended_ns == math.inf
+        return may_grow or (now != use.before and now.size_bytes > 0)
+
+    def _holds(self, pid: int, number: int, opened: dict[int, str], is_given: bool) -> None:
+        file = opened[number]
+        if not (is_given or file.startswith("/")) or file.endswith(" (deleted)"):
+            return
+        with contextlib.suppress(OSError):
+            if proc.is_lock(pid, number):
+                self._spared.add(file)
+            elif proc.is_writing(pid, number, self._birthday_ns) and not _is_saved(pid, number):
+                _keep(self._uses, file, Use("held", self, opened.get(0, "")))
+
+    def _add(self, file: str, use: Use) -> None:
+        if use.how != "inherited":
+            _keep(self.files.last_users, file, (self, time.monotonic_ns()))
+        for writes in (self, *self._outer):
+            first = writes._uses.get(file, use)
+            stands = first.how == "held" or use.how == "inherited"
+            _keep(writes._uses, file, first if stands else use._replace(before=first.before))
+
+    def _note_errors(self, output: str, errors: str) -> None:
+        if errors != output or not self._outer:
+            _keep(self.files.for_errors, errors, None)
+
+
+def _is_saved(pid: int, number: int) -> bool:
+    """Whether a shell has put this descriptor aside during a redirection."""
+    return bool(proc.SHELL.fullmatch(proc.program_of(pid))) and proc.closes_at_exec(pid, number)
+
+
+def _keep(table: dict[str, T], file: str, value: T) -> None:
+    table.pop(file, None)
+    table[file] = value
+    if len(table) > REMEMBERED:
+        del table[next(iter(table))]
