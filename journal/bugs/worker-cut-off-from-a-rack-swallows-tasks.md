@@ -11,6 +11,9 @@ A worker goes on using a slow rack that it needs.
 
 **Wrong guess.** To count racks in `cut_off`. Such a worker is no witness, so one hung node of two would be blamed on all the workers. And the only worker of a pool would get no work for a node that is only slow.
 
+**What failed.** At first its late attempts were duplicated at once. But when a fault that all workers had ends, the first to recover would run everybody's tasks again, or have them stopped for `max_running`.
+So the wait is the long one, and counts from when another worker could have taken the task.
+
 **Tests.** `test_a_worker_gets_no_task_if_it_misses_one_of_two_racks` in `tests/core/tasks/test_silence.py`, and the last of `tests/storage/test_lookout.py` and `test_client_refused.py`. The script holds, with its trigger and without.
 
 **Cost.** One field in `Complaints`.

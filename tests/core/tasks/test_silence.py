@@ -46,13 +46,28 @@ def test_an_attempt_outlasts_a_cut_that_is_shorter_than_its_run_so_far(max_runni
 
 
 @pytest.mark.parametrize("max_running", [0, 1])
-def test_nothing_runs_again_if_all_workers_were_cut_off(max_running):
-    site, worker = stuck_attempt(max_running=max_running)
+def test_nothing_runs_again_if_all_workers_were_cut_off_and_come_back_in_turn(max_running):
+    site, worker = stuck_attempt(max_running=max_running, estimate_s=2)
     cut_off(site, site.nodes.workers, NODES)
     site.wait(1_000)
-    cut_off(site, site.nodes.workers, [])
+    cut_off(site, [other for other in site.nodes.workers if other is not worker], [])
+    site.wait(10)
+    cut_off(site, [worker], [])
     site.wait(100)
     assert len(site.runs) == len(worker.running) == 1
+
+
+def test_nor_does_it_if_a_worker_is_the_last_to_see_that_one_node_of_two_is_back():
+    site = Site(tidy(5), shares=(10, 10), pools={"grid": (3, 1)})
+    site.submit("reco", each([0]), straggle={0: FOR_EVER}, estimate_s=2)
+    site.until(lambda: site.runs)
+    (node := site.nodes.storage["s1"]).kill(site.now)
+    cut_off(site, site.nodes.workers, ["s1"])
+    site.wait(30)
+    bring_back(site, node)
+    cut_off(site, [it for it in site.nodes.workers if not it.running], [])
+    site.wait(10)
+    assert len(site.runs) == 1
 
 
 def test_a_task_whose_duplicate_is_cut_off_too_comes_to_the_last_worker():

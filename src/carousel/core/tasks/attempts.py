@@ -494,6 +494,7 @@ class Run(msgspec.Struct, eq=False):
     needs: Resources | None = None  # as they were when it was assigned
     kept_since: float = math.inf  # if it fills a gap: since when its worker has been kept
     cramped_since: float = math.inf  # if its output waits for room
+    replaceable_since: float = -math.inf  # by another worker, if for a time none could store
 
 
 def _amounts(resources: Resources) -> tuple[int, int, int, int]:

@@ -37,7 +37,7 @@ def review(context: Context, queues: TaskQueues, workforce: Workforce, patience_
         stuck = presence.silent or presence.cut_off or presence.cannot_store
         if stuck and presence.state is not UP and allowance > 0 and not worker.on_its_way(now):
             prefetch.objects(runs := list(worker.runs.values()))
-            runs = [run for run in runs if _may_run_elsewhere(run, is_served)]
+            runs = [run for run in runs if _may_run_elsewhere(run, is_served, now)]
             allowance -= _duplicate_late(context, queues, runs)
             if presence.answers:
                 workforce.cancel(
@@ -45,12 +45,14 @@ def review(context: Context, queues: TaskQueues, workforce: Workforce, patience_
                 )
 
 
-def _may_run_elsewhere(run: Run, is_served: Callable[[TaskQueue], bool]) -> bool:
+def _may_run_elsewhere(run: Run, is_served: Callable[[TaskQueue], bool], now: float) -> bool:
     """All workers may be unable to store, and would then only run each other's tasks again."""
     queue = run.queue
     if queue.external or run not in queue.runs.get(run.task, ()):
         return False
-    return not run.worker.presence.cannot_store or is_served(queue)
+    is_replaceable = not run.worker.presence.cannot_store or is_served(queue)
+    run.replaceable_since = min(run.replaceable_since, now) if is_replaceable else math.inf
+    return is_replaceable
 
 
 def _duplicate_late(context: Context, queues: TaskQueues, runs: list[Run]) -> int:
@@ -59,12 +61,19 @@ def _duplicate_late(context: Context, queues: TaskQueues, runs: list[Run]) -> in
         queue, task = run.queue, run.task
         if task in queue.overdue or queue.runs[task] != (run,):
             continue
-        late = context.now - run.started > (queue.times.typical_s or math.inf)
-        if late or run.started == NOT_STARTED or _has_waited(context, run):
+        if _is_late(run, context.now) or _has_waited(context, run):
             queue.overdue.add(task)
             queues.requeue(queue, task)
             count += 1
     return count
+
+
+def _is_late(run: Run, now: float) -> bool:
+    """After a fault that all workers had, the last to recover are given more time than this."""
+    presence = run.worker.presence
+    if not (presence.silent or presence.cut_off) or run.replaceable_since > presence.since:
+        return False
+    return run.started == NOT_STARTED or now - run.started > (run.queue.times.typical_s or math.inf)
 
 
 def _is_in_the_way(context: Context, run: Run) -> bool:
@@ -85,4 +94,5 @@ def _has_waited(context: Context, run: Run, times: int = 1) -> bool:
     """Say whether its worker has been stuck for the grace, and for as long as it had run before."""
     since = run.worker.presence.since
     ran_s = 0 if run.started == NOT_STARTED else since - run.started
-    return context.now - since >= times * max(ran_s, context.durations.worker_grace_s)
+    waited_s = context.now - max(since, run.replaceable_since)
+    return waited_s >= times * max(ran_s, context.durations.worker_grace_s)
