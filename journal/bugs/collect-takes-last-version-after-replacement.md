@@ -10,4 +10,4 @@ Found by a model tester, on real processes.
 
 **Test.** tests/core/outputs/test_lookout.py, `test_no_output_is_collected_whose_successor_went_only_to_the_dead_folder`.
 
-**Cost, and what else was considered.** Outputs that were dropped before a route was replaced can no longer be collected. `collect` counts them.
+**Cost, and what else was considered.** None.

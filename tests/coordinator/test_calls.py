@@ -386,3 +386,24 @@ async def test_a_redo_that_waits_for_room_holds_up_no_other_command(tmp_path, mo
         monkeypatch.undo()
         await client.command(PAUSE)  # for a step of the core
         assert all(outcome.changed for outcome in await asyncio.gather(*waiting))
+
+
+@pytest.mark.parametrize("meanwhile", ["retired", "cancelled"])
+async def test_a_submit_is_not_refused_on_its_own_next_try(tmp_path, monkeypatch, meanwhile):
+    async def change():
+        if meanwhile == "cancelled":
+            await client.command(c.ChangeCampaign(campaign="new", verb="cancel"))
+        else:
+            await client.retire_files((await client.manifest("done"))["inputs"][0].as_py())
+
+    async with small(tmp_path) as (_, client):
+        lose_next(monkeypatch, client, change)
+        outcome = (await client.submit(campaign(tmp_path, "new"))).submitted.outcome
+        assert (outcome.changed, outcome.tasks) == (True, 5)
+
+
+async def test_nor_is_a_redo_that_has_been_cancelled_meanwhile(tmp_path, monkeypatch):
+    async with small(tmp_path) as (_, client):
+        cancel = c.ChangeCampaign(campaign="fix", verb="cancel")
+        lose_next(monkeypatch, client, lambda: client.command(cancel))
+        assert (await client.command(c.Redo(campaign="done", name="fix", tasks=["0"]))).changed

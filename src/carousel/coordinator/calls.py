@@ -1,9 +1,11 @@
 """A change acts at most once, never after its answer, and only by a right that still holds."""
 
 import asyncio
+import dataclasses
 import re
 import time
 from collections.abc import Callable, Coroutine
+from functools import partial
 from itertools import takewhile
 from typing import Any, TypeVar, cast
 
@@ -15,6 +17,7 @@ from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.leader import SIGNATURE
 from carousel.core.campaigns.signer import Signature
+from carousel.core.catalog.records import Phase
 from carousel.errors import BadInput, Forbidden, Unavailable
 from carousel.net import http, security
 from carousel.protocol import commands as c
@@ -182,6 +185,8 @@ async def answer_repeat(leading: LeaderContext, command: c.Command) -> c.Outcome
     if not (outcome := first_answer(leading, c.Outcome)):
         return None
     match command:
+        case c.Redo() if _is_cancelled(leading, command.name):
+            pass
         # These take several steps, of which the first copy may have made only some.
         case c.Redo() | c.DeleteOutputs() | c.ChangeCampaign(verb="close"):
             return None
@@ -190,3 +195,32 @@ async def answer_repeat(leading: LeaderContext, command: c.Command) -> c.Outcome
             return await leading.leader.ask(answer, command.campaign, outcome)
     await leading.leader.confirm()
     return outcome
+
+
+def _is_cancelled(leading: LeaderContext, name: str) -> bool:
+    catalog = leading.catalog
+    return name in catalog.campaign_ids and catalog.campaign(name).facts.phase == Phase.CANCELLED
+
+
+async def answer_repeated_submit(
+    leading: LeaderContext, specs: list[c.CampaignSpec]
+) -> list[c.Outcome]:
+    """The answers, if an earlier copy of the call was accepted. The inventory may have changed
+    since, so that its inputs would no longer come to the same tasks.
+    """
+    signature, catalog, signer = SIGNATURE.get(), leading.catalog, leading.engine.signer
+    if not signature or not any(
+        signer.carried_out(dataclasses.replace(signature, what=f"submit {it.name}")) for it in specs
+    ):
+        return []
+    known = [catalog.campaign(it.name) for it in specs if it.name in catalog.campaign_ids]
+    if [campaign.facts.declared.spec for campaign in known] != specs:
+        return []
+    answers, ask = [], partial(leading.leader.ask, leading.engine.answer_when_settled)
+    for campaign in known:
+        message = f"{campaign.name} was accepted, and its first answer was lost"
+        if skipped := campaign.facts.declared.skipped:
+            message += f"; it skips {skipped:,} unknown"
+        outcome = c.Outcome(changed=True, message=message, tasks=campaign.tasks.count)
+        answers.append(await ask(campaign.name, outcome))
+    return answers

@@ -178,6 +178,8 @@ async def submit(
     leading: LeaderContext, submissions: list[Submission], caller: Caller
 ) -> list[Submitted]:
     """Accept all of these campaigns or none, for a request that has been through `calls.sign`."""
+    if repeats := await calls.answer_repeated_submit(leading, [it.spec for it in submissions]):
+        return [Submitted(accepted=True, outcome=outcome) for outcome in repeats]
     version = (await leading.archive()).version
     answers, candidates = list[Submitted](), list[Candidate]()
     for submission in submissions:

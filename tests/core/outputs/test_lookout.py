@@ -99,4 +99,17 @@ def test_no_output_is_collected_whose_successor_went_only_to_the_dead_folder(rou
     )
     site.redo("calib", [3], "more")
     site.settle()
-    assert site.collect("calib").tasks == (not routed)
+    assert site.collect("calib").tasks == 1
+
+
+def test_files_at_a_route_are_collected_though_the_manifests_folder_was_replaced():
+    site, routes = site_with_a_folder(), (Route(files=("*",), url="s3://route"),)
+    site.head("calib", destination=Destination(url=FOLDER, path=OWN, routes=routes))
+    site.settle()
+    site.redo("calib", range(4))
+    site.settle()
+    (place := site.places[FOLDER]).manifests.clear()
+    place.mark = BLESSED
+    check_folders(site)
+    site.settle()
+    assert site.collect("calib").tasks == 4 == len(place.files)

@@ -25,10 +25,13 @@ def chain_of(campaign: Campaign) -> Chain:
     return [*chain_of(campaign.step.parent), (campaign, campaign.step)] if campaign.step else []
 
 
+def has_lost_a_folder(member: Campaign) -> bool:
+    return any(REPLACES in mark for mark in member.facts.earlier_marks.values())
+
+
 def is_delivered(member: Campaign, rows: Ints) -> Flags:
     """Say which of these outputs were delivered, and not just to a folder that may have died."""
-    replaced = any(REPLACES in mark for mark in member.facts.earlier_marks.values())
-    proof = np.uint16(TaskFlag.DELIVERED | TaskFlag.LISTED * replaced)
+    proof = np.uint16(TaskFlag.DELIVERED | TaskFlag.LISTED * has_lost_a_folder(member))
     return np.asarray(member.flags[rows] & proof == proof)
 
 

@@ -7,7 +7,12 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import NONE
-from carousel.core.catalog.succession import forgotten_redo, is_delivered, replaced
+from carousel.core.catalog.succession import (
+    forgotten_redo,
+    has_lost_a_folder,
+    is_delivered,
+    replaced,
+)
 from carousel.core.outputs import parcels
 from carousel.core.outputs.deletion import scope
 from carousel.core.outputs.needs import Tasks
@@ -31,8 +36,11 @@ def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r
         rows = _candidates(member)
         delivered = flagged(member, rows, TaskFlag.DELIVERED)
         unlisted, own = elsewhere(member, rows), flagged(member, rows, TaskFlag.AT_OWN_PATH)
+        relisted = np.zeros(len(rows), np.bool_)
         going = parcels.have_ids(member, rows) & (own | unlisted | ~delivered)
         plain += int(np.count_nonzero(delivered & ~going))
+        if (going & unlisted).any() and _has_lost_only_manifests(member):
+            relisted, unlisted = unlisted, np.zeros(len(rows), np.bool_)
         away += int(np.count_nonzero(going & unlisted))
         going &= ~unlisted
         if not command.unreplaced and going.any():
@@ -41,6 +49,8 @@ def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r
             going &= safe
         if len(again := rows[going & flagged(member, rows, TaskFlag.COLLECTED)]):
             records.append(r.OutputsUnflagged(now, member.id, r.pack(again), TaskFlag.COLLECTED))
+        if len(its := rows[going & relisted]):
+            records.append(r.OutputsFlagged(now, member.id, r.pack(its), TaskFlag.LISTED))
         if going.any():
             records.append(r.OutputsFlagged(now, member.id, r.pack(rows[going]), TaskFlag.DOOMED))
             total += int(np.count_nonzero(going))
@@ -63,6 +73,14 @@ def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r
         "stay where they went before this destination had manifests of them": away,
     }
     return words + "".join(f"; {n:,} {why}" for why, n in kept.items() if n), records, total
+
+
+def _has_lost_only_manifests(member: Campaign) -> bool:
+    """Say whether its unlisted outputs went to its present places, of which one was replaced. Their
+    files may still be at the others.
+    """
+    places = {place_of(there.url) for there in member.destinations}
+    return has_lost_a_folder(member) and len(places) == 1
 
 
 def _has_no_manifests(member: Campaign) -> bool:
