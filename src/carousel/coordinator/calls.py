@@ -5,7 +5,6 @@ import dataclasses
 import re
 import time
 from collections.abc import Callable, Coroutine
-from functools import partial
 from itertools import takewhile
 from typing import Any, TypeVar, cast
 
@@ -216,11 +215,11 @@ async def answer_repeated_submit(
     known = [catalog.campaign(it.name) for it in specs if it.name in catalog.campaign_ids]
     if [campaign.facts.declared.spec for campaign in known] != specs:
         return []
-    answers, ask = [], partial(leading.leader.ask, leading.engine.answer_when_settled)
+    answers, settle = [], leading.engine.answer_when_settled
     for campaign in known:
         message = f"{campaign.name} was accepted, and its first answer was lost"
         if skipped := campaign.facts.declared.skipped:
             message += f"; it skips {skipped:,} unknown"
         outcome = c.Outcome(changed=True, message=message, tasks=campaign.tasks.count)
-        answers.append(await ask(campaign.name, outcome))
+        answers.append(await leading.leader.ask(settle, campaign.name, outcome))
     return answers
