@@ -30,3 +30,14 @@ A standing order also yields to a missing successor, to a removed destination, a
 | **A random mark that names the old one** | chosen |
 
 At first only the family that met the new folder took the change up, so that an owner's move of old results would not be undone. That [lost data](bugs/replaced-folder-parent-drops-last-copies.md), and now all do.
+
+## Evidence at the removal itself
+
+An output that a step reads, or that its owner deletes, can go weeks after its delivery. Three finds [lost data](bugs/new-campaign-hides-replaced-folder.md) in that gap.
+
+| option | judged |
+| --- | --- |
+| Tell other campaigns when one meets a strange folder | It needs work at that very folder, and had been patched twice |
+| Look at all folders now and then | It leaves a window, and raises alarms about results that were moved on purpose |
+| Look for the output's own files | Owners may move delivered files away, and their steps would then never free room |
+| **Look for the marks, after the decision and before the removal** | chosen |

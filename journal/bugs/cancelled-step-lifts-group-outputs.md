@@ -13,3 +13,6 @@ Found by a model tester, on real processes, with the script `hunches/cancelled-s
 **What failed, and wrong guesses.** This alone left 480 kB, made before the cancel. It took [intermediate-passes-group-outputs](intermediate-passes-group-outputs.md) too. Changing `passes_through` itself would also have ended the pacing of an intermediate campaign whose step is yet to be submitted.
 
 **Cost.** An intermediate campaign with no step stops at its group's limit, until the step is submitted.
+
+**Open: what a step had gathered before its cancel** can exceed the limit. A sum whose inputs are larger than the limit can run only if they are free of it. Once it is cancelled, they could be brought under the limit only by deleting outputs that no step has read.
+So one of three promises must give. The group gets no more room until it has deleted them, or another step reads them. `test_what_a_cancelled_sum_had_gathered_is_within_the_limit` is expected to fail.

@@ -5,8 +5,10 @@ from random import Random
 
 import pytest
 
-from carousel.core.outputs import clerk, courier, outlet, senders
+from carousel.core.catalog.records import FolderReplaced
+from carousel.core.outputs import clerk, courier, outlet, redirect, senders
 from carousel.protocol import commands as c
+from tests.trials.checks import Violation
 from tests.trials.meanings import origin
 from tests.trials.releases import Releases
 from tests.trials.sites import OWN
@@ -124,3 +126,13 @@ def with_replaced_folders(seed: int, faults: list[str]) -> Trial:
 def test_a_replaced_folder_gets_all_that_the_nodes_have_among_moves_there_and_back(faults):
     trials = (with_replaced_folders(seed, faults) for seed in range(10))
     assert sum((trial.run() for trial in trials), Counter())["folders replaced"]
+
+
+def test_a_replaced_folder_that_is_not_filled_again_is_caught(monkeypatch):
+    def forgetting(*given):
+        return [it for it in redirect.replace_folder(*given) if isinstance(it, FolderReplaced)]
+
+    monkeypatch.setattr("carousel.core.outputs.replacement.replace_folder", forgetting)
+    with pytest.raises(Violation, match="outputs not delivered"):
+        for seed in range(10):
+            with_replaced_folders(seed, ["destination_down"]).run()

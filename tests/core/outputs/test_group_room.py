@@ -154,6 +154,17 @@ def test_those_that_a_cancelled_step_leaves_stop_the_group_until_another_reads_t
     assert made < site.status("reco").committed == 40
 
 
+@known("journal/bugs/cancelled-step-lifts-group-outputs.md")
+def test_what_a_cancelled_sum_had_gathered_is_within_the_limit():
+    site = Works(40)
+    site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))
+    site.head("reco", group="students", intermediate=True)
+    site.step("merge", "reco", {"group_by": "all"}, seconds=10_000)
+    site.wait(5_000)
+    site.tell("merge", "cancel")
+    assert len(site.kept("reco")) <= 6
+
+
 def test_a_failing_step_does_not_let_a_group_pass_its_limit():
     site = Works(40)
     site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))

@@ -6,6 +6,7 @@ from carousel.core.outputs import deletion, replacement
 from carousel.errors import Conflict
 from carousel.protocol.commands import Destination, Outcome, Route
 from tests.support.deliveries import OWN, Moving
+from tests.support.expected_failures import known
 from tests.support.places import Place
 
 FOLDER, BLESSED = "/out", "new-replaces-old"
@@ -113,3 +114,13 @@ def test_files_at_a_route_are_collected_though_the_manifests_folder_was_replaced
     check_folders(site)
     site.settle()
     assert site.collect("calib").tasks == 4 == len(place.files)
+
+
+@known("journal/bugs/new-campaign-hides-replaced-folder.md")
+def test_an_ended_campaign_learns_that_its_folder_is_another():
+    site = site_with_a_folder()
+    site.head("calib", destination=Destination(url=FOLDER))
+    site.settle()
+    site.places[FOLDER] = Place("new")
+    site.wait(10_000)
+    assert site.engine.outputs.deliveries.alarms()

@@ -11,6 +11,7 @@ from carousel.core.outputs import parcels
 from carousel.protocol import delivery as m
 from carousel.storage.export.dav import Dav
 from tests.support.clusters import Shell, write_files
+from tests.support.expected_failures import known
 from tests.support.exports import SMALL, packed, parcel, standing, tree
 from tests.support.exports import rig as rig
 from tests.support.sites import eventually
@@ -122,6 +123,16 @@ async def test_a_file_that_cannot_be_checked_offline_is_recalled(
     said["a"] = BOTH
     answer = await deliver(its)
     assert answer.arrived if archived == SMALL else answer.refused
+
+
+@known("journal/bugs/on-tape-damage-before-eviction.md")
+@pytest.mark.parametrize("checksums", [False])
+async def test_damage_is_seen_at_a_site_with_no_checksums_and_no_recalls(rig, grid, deliver):
+    said, its = grid.with_tape(), await parcel(rig, 1, {"a": SMALL}, OWN)
+    await deliver(its)
+    overwrite(grid.out / "1-id/a", SMALL[::-1])
+    said["a"] = {"locality": "TAPE"}
+    assert not (await deliver(its)).arrived
 
 
 async def test_no_file_is_recalled_whose_checksum_the_site_shows(rig, grid, deliver):

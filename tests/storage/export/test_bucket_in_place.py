@@ -6,8 +6,10 @@ import threading
 
 import pytest
 
+from carousel.errors import Unavailable
 from carousel.storage.export.s3 import S3
 from tests.support import s3_servers
+from tests.support.expected_failures import known, need
 from tests.support.exports import SMALL, arrived, deliver, parcel
 from tests.support.exports import rig as rig
 from tests.support.sites import until
@@ -63,3 +65,18 @@ async def test_only_an_outputs_own_cut_off_file_is_completed(rig, server):
     answer = await deliver(rig, URL, *parcels)
     assert (arrived(answer), len(answer.refused)) == ([1], 2), answer
     assert server.objects() == others | {f"1-id/{name}": data for name, data in files.items()}
+
+
+@known("journal/bugs/crashed-store-leaves-cut-files-in-the-way.md")
+async def test_a_file_that_the_stores_crash_cut_at_a_plain_path_is_completed(
+    rig, server, monkeypatch
+):
+    def crash(_, path, *__):
+        server.client.put_object(Bucket=s3_servers.BUCKET, Key=path, Body=SMALL[:10])
+        raise Unavailable("the store has died")
+
+    its = await parcel(rig, 1, {"a": SMALL}, PLAIN)
+    with monkeypatch.context() as patch:
+        patch.setattr(S3, "_complete", crash)
+        need((await deliver(rig, URL, its)).outage)
+    assert arrived(await deliver(rig, URL, its))
