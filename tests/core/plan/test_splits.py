@@ -305,7 +305,7 @@ def test_further_tasks_that_wait_behind_a_paused_campaign_raise_an_alarm_with_th
     site.wait(5_000)
     found = alarm(site, "campaign_stalled")
     assert "together they need" in found.message and "there is 12 kB" in found.message
-    assert found.commands == ("carousel suspend rows",)
+    assert found.commands == ("carousel suspend rows", "carousel resume rows")
     site.tell("rows", "resume")
     grown.finish()
 
