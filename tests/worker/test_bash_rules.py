@@ -34,11 +34,10 @@ def old_env(tmp_path):
     [
         "zcat {input} > o && cksum o",
         'echo "$(zcat {input})"',
+        "{ seq 500000; echo > {output}/o; } | head -n 1",
+        "eval :; echo 'f() { set +e; }' > s; source ./s; f; zcat {input}",
         OCTAL + "source ./s",
         OCTAL + 'eval "$(cat s)"',
-        "set +e; set -e; echo 'set +e' > s; source ./s; zcat {input}",
-        "trap : ERR; echo 'set +'e > s; source ./s; zcat {input}",
-        "eval :; echo 'set +'e > s; source ./s; zcat {input}",
     ],
 )
 async def test_a_script_stops_at_any_failure(bench, lines):

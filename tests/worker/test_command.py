@@ -338,6 +338,28 @@ async def test_a_sourced_file_cannot_make_a_script_go_on_after_a_failure(bench, 
 @pytest.mark.parametrize(
     "lines",
     [
+        "trap 'echo own $? # at' ERR INT",
+        "IFS=,; trap - err",
+        "f() { trap : ERR; source $SET_UP; activate; }; f",
+        "set +e; set -e; source $SET_UP",
+        "eval 'set -e'; . $SET_UP",
+    ],
+)
+async def test_nor_can_it_if_the_script_has_its_own_ways_with_errors(bench, tmp_path, lines):
+    why = await after_set_up(bench.fail, tmp_path, f"{lines}\nabsent '\\n'")
+    assert why.cause == "exit 127" and "script: line 3: absent" in why.log_tail
+
+
+async def test_those_ways_work_as_ever(bench, tmp_path):
+    lines = "trap 'echo $LINENO $?' ERR; trap 'echo end' EXIT; f() { trap 'echo \\\\n' EXIT; }\n"
+    lines += "export -f f; bash -c f; alias; g() { (exit 3); :; }; tolerate g"
+    assert await after_set_up(bench.run, tmp_path, lines) == {"x": b"\\n\n3 3\n\nend\n"}
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "trap : ERR; f() { trap 'rm t' RETURN; touch t; }; f",
         "activate; false || true; if false; then :; fi; eval 'false; :' || true",
         "f() { false; false; }; tolerate f",
         "set +e; false",

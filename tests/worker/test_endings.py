@@ -132,8 +132,10 @@ async def test_an_attempt_that_cannot_commit_is_ended_though_its_command_waits_o
     runs = [bench.fail("sh", "-c", f"mkfifo f; {line}; cat f", ">", "x") for line in doomed]
     excused = bench.run("sh", "-c", f"grep absent /dev/null | cat; {WAITS}", ">", "x")
     excused = asyncio.create_task(excused)
-    late = 'cat absent | cat; until [ -e "$PIDS.go" ]; do sleep 0.01; done; sleep 2; exit 75'
-    late = asyncio.create_task(bench.fail("sh", "-c", late))
+    waits = 'until [ -e "$PIDS.go" ]; do sleep 0.01; done; sleep 2; exit 75'
+    late = asyncio.create_task(bench.fail("sh", "-c", f"cat absent | cat; {waits}"))
+    after_crash = "sh", "-c", f"{doomed[0]}; {waits}"
+    after_crash = asyncio.create_task(bench.fail(*after_crash, has_temporary_codes=True))
     await until(bench.pids.exists)
     assert [(why.cause, why.exceeded) for why in await asyncio.gather(*runs)] == [
         ("a process got signal 11 (Segmentation fault)", ""),
@@ -141,4 +143,4 @@ async def test_an_attempt_that_cannot_commit_is_ended_though_its_command_waits_o
     ]
     bench.pids.with_suffix(".go").touch()
     assert await excused == {"x": b"half\nrest\n"}
-    assert (await late).exit_code == 75
+    assert (await late).exit_code == (await after_crash).exit_code == 75

@@ -4,6 +4,7 @@ Each scene has its own mounts, since a new one here would retire the shepherds o
 """
 
 import asyncio
+import errno
 import itertools
 import os
 import subprocess
@@ -12,6 +13,7 @@ from pathlib import Path
 
 import pytest
 
+from carousel.worker import fullness
 from carousel.worker.endings import MOST_HAND_BACKS
 from tests.support.bench import AS_ROOT, WAITS, Bench, needs_namespaces
 from tests.support.sites import until
@@ -54,6 +56,20 @@ async def so_is_one_whose_neighbour_has_filled_the_disk_and_gone(bench):
 def test_on_a_small_disk(scene, tmp_path):
     python = sys.executable, "-m", "tests.worker.test_fullness", scene.__name__, tmp_path
     assert subprocess.run([*AS_ROOT, "--mount", *python], cwd=ROOT).returncode == 0
+
+
+@pytest.mark.parametrize(("refusal", "is_full"), [(errno.EDQUOT, True), (errno.EMFILE, False)])
+def test_a_quota_counts_as_a_full_disk(tmp_path, monkeypatch, refusal, is_full):
+    def refuse(path, mode):
+        Path(path).touch()
+        raise OSError(refusal, os.strerror(refusal))
+
+    was_full = fullness.watch(str(tmp_path))
+    with monkeypatch.context() as patch:
+        patch.setattr(fullness, "open", refuse, raising=False)
+        assert fullness.look(str(tmp_path)) == is_full
+    assert not fullness.look(str(tmp_path))
+    assert was_full() == is_full and os.listdir(tmp_path) == [fullness.MARK]
 
 
 async def play(scene, folder):

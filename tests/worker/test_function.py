@@ -164,6 +164,8 @@ def test_a_misspelt_function_is_refused(text):
         "it = type('Writer', (), {'__del__': staticmethod(save)})(); it.cycle = it",
         "kept.append(type('Writer', (), {'__del__': staticmethod(save)})())",
         "import weakref; weakref.finalize(run, save)",
+        "def sink(end):\n try: yield\n finally: end()\nkept.append(sink(save)); next(kept[-1])",
+        "import io; kept.append(type('File', (io.RawIOBase,), {'close': staticmethod(save)})())",
         "import logging.handlers; file = logging.FileHandler(task.output / 'x', delay=True)\n"
         "logging.root.addHandler(logging.handlers.MemoryHandler(9, target=file))\n"
         "logging.warning('all')",

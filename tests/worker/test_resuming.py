@@ -1,10 +1,13 @@
 """Neither tracing nor a suspension cuts a system call short."""
 
+import signal
+import subprocess
 import sys
 
 import pytest
 
 from carousel.worker import resuming
+from tests.support.bench import signalled
 
 pytestmark = [
     pytest.mark.usefixtures("no_notice"),
@@ -105,6 +108,69 @@ async def test_so_it_does_if_another_thread_takes_the_signal(bench):
         threading.Thread(target=steal, daemon=True).start()
     """
     assert await sizes(bench, thief, WRITE, "end_a_sibling()") == WHOLE
+
+
+FORKS = """
+import os, threading
+threading.Thread(target=threading.Event().wait, daemon=True).start()
+os.system('echo $PPID > "$PIDS.new"; mv "$PIDS.new" "$PIDS"')
+while os.system('kill -CONT $PPID; [ -e "$PIDS.go" ]'):
+    pass
+print()
+"""
+
+
+@pytest.mark.parametrize("to", ["| cat", ""])
+async def test_a_suspension_beside_forking_threads_hands_back_a_writer_to_a_pipe(bench, to):
+    command = "sh", "-c", f'"$0" -c "$FORKS" {to}', sys.executable, ">", "x"
+    run = (bench.fail if to else bench.run)(*command, env={"FORKS": FORKS})
+    end = await signalled(bench, run, signal.SIGSTOP, signal.SIGCONT)
+    assert (end.outcome, end.cause) == ("returned", "write cut short") if to else end
+    assert await bench.run(*command, env={"FORKS": FORKS})
+
+
+# A child reads a little of its parent's one large write, and ends. Another then reads the rest.
+OF_32_BITS = """
+char data[1000000], got[1000000];
+int call(int number, int a, void *b, int c) {
+    asm volatile("int $0x80" : "+a"(number) : "b"(a), "c"(b), "d"(c) : "memory");
+    return number;
+}
+enum { EXIT = 1, FORK, READ, WRITE, CLOSE = 6, WAIT, PIPE = 42, WRITEV = 146 };
+int ends[2];
+int put(int done) {
+    int pieces[] = {0, 0, (int)data + done, sizeof data - done};
+    if (IN_PIECES) return call(WRITEV, ends[1], pieces, 2);
+    return call(WRITE, ends[1], data + done, pieces[3]);
+}
+void _start() {
+    call(PIPE, (int)ends, 0, 0);
+    if (!call(FORK, 0, 0, 0)) call(EXIT, !call(READ, ends[0], got, 1), 0, 0);
+    int done = put(0);
+    if (!call(FORK, 0, 0, 0)) {
+        call(CLOSE, ends[1], 0, 0);
+        while (call(READ, ends[0], got, sizeof got) > 0) {}
+        call(EXIT, 0, 0, 0);
+    }
+    while (GOES_ON && done < sizeof data) done += put(done);
+    call(CLOSE, ends[1], 0, 0);
+    while (call(WAIT, -1, 0, 0) > 0) {}
+    if (GOES_ON || IN_PIECES) call(WRITE, 1, "end", 3);
+    call(EXIT, 0, 0, 0);
+}
+"""
+
+
+@pytest.mark.parametrize("in_pieces", [0, 1])
+async def test_a_program_of_32_bits_commits_only_if_it_writes_the_rest(bench, tmp_path, in_pieces):
+    for goes_on in (0, 1):
+        build = "gcc -m32 -nostdlib -static -fno-pie -fno-stack-protector -x c -"
+        build += f" -DGOES_ON={goes_on} -DIN_PIECES={in_pieces} -o {tmp_path}/{goes_on}"
+        if subprocess.run(build, shell=True, input=OF_32_BITS, text=True).returncode:
+            pytest.skip("no program of 32 bits can be built here")
+    why = await bench.fail(f"{tmp_path}/0", ">", "x")
+    assert (why.outcome, why.cause) == ("returned", "write cut short")
+    assert await bench.run(f"{tmp_path}/1", ">", "x") == {"x": b"end"}
 
 
 async def test_a_signal_that_the_program_handles_still_ends_the_call_with_the_right_count(bench):

@@ -17,6 +17,29 @@ _SAY_WHERE = (
     """((BASHPID == $$)) && [[ $- = *e* ]] &&"""
     """ echo "the script stopped at line $LINENO: $BASH_COMMAND" >&2; """
 )
+# These aliases last only while Bash reads the script's own lines.
+# A trap of its own for ERR would replace ours, so it gets ours at its end.
+_KEEP_TRAP = (
+    """alias trap='${_carousel_trap-} trap'; _carousel_trap=_carousel_trap;"""
+    f""" _carousel_strict=$'\\n'{shlex.quote(_BE_STRICT)};"""
+    """ _carousel_trap() { local IFS=' '; builtin "$@" || return;"""
+    """ [[ ${2-} != -p && " ${*^^} " = *" ERR "* ]] || return 0;"""
+    """ eval "set -- $(builtin trap -p ERR) '' '' ''";"""
+    """ builtin trap -- "${3%"$_carousel_strict"}$_carousel_strict" ERR; }; """
+)
+# A script that turns `-e` off itself gets it back after a `source` only if it was on before.
+_KEEP_ACROSS_SOURCE = (
+    """alias source='_carousel_was=$- source' .='_carousel_was=$- .';"""
+    f""" trap '[[ ${{_carousel_was-}} != *e* ]] || {_BE_STRICT}' RETURN; """
+)
+_FORGET_ALIASES = (
+    "unalias trap source . 2>&- || :;"
+    " [[ $_carousel_had = *expand_aliases* ]] || shopt -u expand_aliases; "
+)
+_ESCAPES = str.maketrans({"\\": r"\\", "'": r"\'", "\n": r"\n"})
+_TRAPS_ERRORS = re.compile(r"\btrap\s(?s:.){0,4096}?\s['\"]?(?i:ERR)\b")
+_TRAPS_CALLS = re.compile(r"\btrap\s.{0,4096}?\s['\"]?(?:RETURN|DEBUG)\b")
+_SOURCES = re.compile(r"(?<![^\s;&|(])(?:source|\.)\s")
 _LIFTS_STRICTNESS = re.compile(
     r"\bset\s[^;\n]{0,80}\+[A-Za-z]*e|\+\w*o\s+errexit|\bshopt\s.{0,80}errexit|\beval\s"
 )
@@ -75,8 +98,15 @@ def script_file(lines: str) -> str:
     After an error in an expansion, as in `$((08))`, even `bash -e` goes on with the next command.
     Here there is none. A here-document that is never closed becomes a syntax error, too.
     """
-    on_error = _BE_STRICT * (not _LIFTS_STRICTNESS.search(lines)) + _SAY_WHERE
-    return f"{{ _carousel_script=$0; trap '(($?)) && {{ {on_error}}}' ERR; {lines}\n\n}}\n"
+    lifts = bool(_LIFTS_STRICTNESS.search(lines))
+    on_error = _BE_STRICT * (not lifts) + _SAY_WHERE
+    start = f"_carousel_script=$0; trap '(($?)) && {{ {on_error}}}' ERR; "
+    aliases = _KEEP_ACROSS_SOURCE if lifts else _KEEP_TRAP
+    if not (_SOURCES if lifts else _TRAPS_ERRORS).search(lines) or _TRAPS_CALLS.search(lines):
+        return f"{{ {start}{lines}\n\n}}\n"
+    # An alias works only in what is read later. All stays on one line, to keep the lines' numbers.
+    text = f"{{ {_FORGET_ALIASES}{lines}\n\n}}".translate(_ESCAPES)
+    return f"{start}{aliases}_carousel_had=$BASHOPTS; shopt -s expand_aliases; eval $'{text}'\n"
 
 
 def literal(word: str) -> str:

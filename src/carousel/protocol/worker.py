@@ -46,6 +46,7 @@ class Payload(Message):
     sent: dict[str, Sent] = {}
     in_place: bool = False
     container: str = ""
+    has_temporary_codes: bool = False
 
     def sendable(self) -> "Payload":
         """An earlier release stored settings of any size, even more than a frame holds."""

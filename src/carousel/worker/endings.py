@@ -39,7 +39,7 @@ def judge(answer: Answer, attempt: Attempt, payload: Payload) -> None:
         return
     cause, detail = fault
     tail = f"{answer.tail}\n{detail}".lstrip("\n") if detail else answer.tail
-    if answer.signalled and attempt.number < MOST_HAND_BACKS:
+    if (answer.signalled or answer.cut_short) and attempt.number < MOST_HAND_BACKS:
         raise NoResult("returned", cause, tail)
     statuses = {answer.status, *(end.status for end in failed if end.crashed)}
     killed = -signal.SIGKILL in statuses
@@ -64,6 +64,8 @@ def _fault(answer: Answer, failed: list[End], payload: Payload) -> tuple[str, st
     if answer.signalled:
         number, name = answer.signalled
         return f"{_status(-number)} from outside", f"{name} was sent {_status(-number)}"
+    if answer.cut_short:
+        return "write cut short", f"a stop may have cut short a write of {answer.cut_short}"
     given_up = answer.given_up and failed
     told = "\n".join(dict.fromkeys(map(_tell, failed[:NAMED_AT_MOST])))
     if answer.status != 0 and not given_up:

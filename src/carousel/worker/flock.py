@@ -26,6 +26,7 @@ LIVE_TAIL_BYTES = 16_384
 WEIGH_S, WEIGH_REST_FACTOR = 1.0, 200  # between two sums of their memory; or times what one took
 EVENTS_AT_ONCE = 100  # then the clock, the log and the worker get their turn
 NAMED_AT_MOST = 10
+AWAIT_CODE_S = 3_600.0  # for the exit code of a command that cannot commit, and has no time limit
 CANNOT_TRACE = errno.ENOSYS
 UNTRACEABLE = (
     "this machine forbids ptrace, so a crash or a signal inside the command would go unseen. Only "
@@ -105,9 +106,8 @@ class Flock:
             if now >= self._weigh_at:
                 self._weigh()
                 self._look_at_disk()
-                # Its other processes may wait for ever for the one that has failed.
-                if now + order.linger_s < self._deadline and self._may_hang(order):
-                    self._given_up, self._deadline = True, now + order.linger_s
+                if (last_chance := now + self._patience_s(order)) < self._deadline:
+                    self._given_up, self._deadline = True, last_chance
             while self._tether.wants_log():
                 self._tether.send(LogEnd(self._printed.end(LIVE_TAIL_BYTES)))
             wake_at = min(self._deadline, due, self._weigh_at, self._growth.check(now))
@@ -130,10 +130,17 @@ class Flock:
         rest_s = max(WEIGH_REST_FACTOR * (time.thread_time() - began_s), WEIGH_S)
         self._weigh_at = time.monotonic() + rest_s
 
-    def _may_hang(self, order: Order) -> bool:
-        """Whether it cannot commit, for more than a stage whose reader sees it end."""
+    def _patience_s(self, order: Order) -> float:
+        """Say how much longer it may run. It may be waiting for ever for a process that has failed.
+
+        That is not so for a stage, whose reader sees it end.
+        """
+        if self._signalled() or self._tracer.cut_short:
+            return order.linger_s
         failed = verdict.failures(self._ends(), excuses.parse(order.may_fail))
-        return bool(self._signalled()) or any(end.crashed or end.role != "stage" for end in failed)
+        if not any(end.crashed or end.role != "stage" for end in failed):
+            return math.inf
+        return (order.time_limit_s or AWAIT_CODE_S) if order.awaits_code else order.linger_s
 
     def _ends(self) -> list[End]:
         return self._tracer.ends() or list(self._orphans)
@@ -149,7 +156,7 @@ class Flock:
 
     def is_undisturbed(self) -> bool:
         """Whether the command's own process lives, has left no orphan, and awaits no tracer."""
-        if self.status is not None or os.waitid(os.P_ALL, 0, LOOK):
+        if self.status is not None or self._tracer.cut_short or os.waitid(os.P_ALL, 0, LOOK):
             return False
         return proc.read(me := os.getpid(), f"task/{me}/children").split() == [b"%d" % self.pid]
 
@@ -175,6 +182,7 @@ class Flock:
             traced=self._traced,
             signalled=signalled,
             ends=self._ends(),
+            cut_short=self._tracer.cut_short,
             given_up=self._given_up and status is None,
             removed_in=list(removed_in),
             peak_bytes=self._peak_bytes,

@@ -7,13 +7,16 @@ This file imports only the standard library, as the warden does.
 """
 
 import contextlib
+import errno
 import os
+import threading
 import time
 from collections.abc import Callable
 
 MARK = "last-full"
 # A file system refuses writes a little before its last byte. On a small one, the fraction counts.
 MARGIN_BYTES, MARGIN_FRACTION = 4 << 20, 0.01
+PROBE = b"?" * 8_192
 
 
 def look(scratch: str) -> bool:
@@ -23,7 +26,8 @@ def look(scratch: str) -> bool:
     except OSError:  # say, a site's cleaner has removed it
         return False
     margin_blocks = min(MARGIN_BYTES / (disk.f_frsize or 1), MARGIN_FRACTION * disk.f_blocks)
-    if is_full := disk.f_bavail < margin_blocks or disk.f_favail == 0 < disk.f_files:
+    has_no_room = disk.f_bavail < margin_blocks or disk.f_favail == 0 < disk.f_files
+    if is_full := has_no_room or _is_over_quota(scratch):
         with contextlib.suppress(OSError):
             os.utime(f"{scratch}/{MARK}", ns=(time.time_ns(),) * 2)
     return is_full
@@ -41,3 +45,17 @@ def watch(scratch: str) -> Callable[[], bool]:
 
     before_ns = marked_ns()
     return lambda: marked_ns() != before_ns
+
+
+def _is_over_quota(scratch: str) -> bool:
+    """Try a small file, which is the one way to ask that every file system knows."""
+    path = f"{scratch}/probe-{threading.get_native_id()}"
+    try:
+        with open(path, "wb") as file:
+            file.write(PROBE)
+    except OSError as error:
+        return error.errno == errno.EDQUOT
+    finally:
+        with contextlib.suppress(OSError):
+            os.unlink(path)
+    return False

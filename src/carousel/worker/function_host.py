@@ -14,6 +14,7 @@ import ctypes
 import functools
 import gc
 import importlib.machinery
+import io
 import json
 import os
 import resource
@@ -30,6 +31,13 @@ SLACK_BYTES = 64 << 20  # it ends once it holds this and twice what it did after
 PEAK_SLACK_BYTES = 1 << 20  # by which an earlier call's peak may show in a later one's
 MESSAGE_BYTES = 1 << 15  # a longer request comes as the path of a file
 COLUMN = "CAROUSEL_COLUMN_"
+# By the id of a class: the attribute that is true while such an object has code left to run.
+UNFINISHED = {
+    id(weakref.finalize): "atexit",
+    id(types.GeneratorType): "gi_frame",
+    id(types.CoroutineType): "cr_frame",
+    id(types.AsyncGeneratorType): "ag_frame",
+}
 
 
 class Task:
@@ -155,10 +163,16 @@ def _has_finalizers() -> bool:
     """Whether a call has left an object for which a script's exit would run Python code."""
     left = gc.get_objects()
     kinds = {id(kind): kind for kind in map(type, left)}  # a class need not be hashable
-    ends = (vars(base).get("__del__") for kind in kinds.values() for base in kind.__mro__)
-    return any(end and not isinstance(end, types.WrapperDescriptorType) for end in ends) or any(
-        type(each) is weakref.finalize and each.atexit for each in left
+    return any(map(_ends_in_python, kinds.values())) or any(
+        getattr(each, UNFINISHED[id(type(each))]) for each in left if id(type(each)) in UNFINISHED
     )
+
+
+def _ends_in_python(kind: type) -> bool:
+    names = ("__del__", "close") if io.IOBase.__base__ in kind.__mro__ else ("__del__",)
+    ends = (vars(base).get(name) for base in kind.__mro__ for name in names)
+    of_c = (types.WrapperDescriptorType, types.MethodDescriptorType)
+    return any(end and not isinstance(end, of_c) for end in ends)
 
 
 def load(module: str) -> types.ModuleType:

@@ -59,6 +59,7 @@ class Order(_Message):
     may_halt: bool = True  # while it waits for `Room`
     scratch: str = ""  # the worker's folder, whose disk is watched
     may_fail: list[str] = []
+    awaits_code: bool = False  # its exit code matters even once it cannot commit
 
 
 class Answer(msgspec.Struct):
@@ -68,6 +69,7 @@ class Answer(msgspec.Struct):
     traced: bool = False
     signalled: tuple[int, str] | None = None  # a signal from outside the attempt, and to whom
     ends: list[End] = []
+    cut_short: str = ""  # a process of whose write tracing or a suspension may have lost a part
     given_up: bool = False  # it was stopped before its time, since it could not commit
     left: list[str] = []  # the processes that the shepherd had to kill
     removed_in: list[str] = []  # the folders in which it removed files

@@ -104,6 +104,7 @@ class Program:
             memory_bytes=payload.resources.memory_bytes,
             scratch=os.path.dirname(folder),
             may_fail=payload.may_fail,
+            awaits_code=payload.has_temporary_codes,
         )
 
 

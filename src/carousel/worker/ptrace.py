@@ -5,10 +5,11 @@ This file imports only the standard library, as the warden does.
 
 import ctypes
 
-CONT, GETREGS, SETREGS, SYSCALL = 7, 12, 13, 24
+CONT, SETREGS, SYSCALL = 7, 13, 24
 GETEVENTMSG, GETSIGINFO, SEIZE, INTERRUPT, LISTEN = 0x4201, 0x4202, 0x4206, 0x4207, 0x4208
 GETSIGMASK, SETSIGMASK, GET_SYSCALL_INFO = 0x420A, 0x420B, 0x420E
-WORD_BYTES = 8
+GETREGSET, GENERAL_REGISTERS = 0x4204, 1
+WORD_BYTES, MOST_REGISTER_BYTES = 8, 1_024
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.ptrace.argtypes = [ctypes.c_long, ctypes.c_long, ctypes.c_void_p, ctypes.c_void_p]
@@ -32,6 +33,14 @@ def ask(request: int, thread: int, size_bytes: int) -> bytes:
 
 def tell(request: int, thread: int, data: bytes) -> None:
     _check(_libc.ptrace(request, thread, len(data), data))
+
+
+def registers(thread: int) -> bytes:
+    """Give its general registers, as its kind of program has them."""
+    answer = ctypes.create_string_buffer(MOST_REGISTER_BYTES)
+    buffer = (ctypes.c_size_t * 2)(ctypes.addressof(answer), len(answer))
+    _check(_libc.ptrace(GETREGSET, thread, GENERAL_REGISTERS, buffer))
+    return answer.raw[: buffer[1]]
 
 
 def other_id(thread: int) -> int:

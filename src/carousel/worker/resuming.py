@@ -22,9 +22,9 @@ from carousel.worker import proc, ptrace
 
 WORKS_HERE = os.uname().machine == "x86_64"
 REGISTERS = struct.Struct("27q")
-RESULT, CALL, INSTRUCTION, CODE_SEGMENT = 10, 15, 16, 17  # places among those
+RESULT, CALL, INSTRUCTION = 10, 15, 16  # places among those
 ARGUMENTS = (14, 13, 12, 7, 9, 8)
-OF_64_BITS, CALL_INSTRUCTION_BYTES, NO_CALL = 0x33, 2, -1
+CALL_INSTRUCTION_BYTES, NO_CALL = 2, -1
 READ, WRITE, WRITEV, SENDFILE, SENDTO, RECVFROM, SENDMSG = 0, 1, 20, 40, 44, 45, 46
 FUTEX, GETRANDOM, COPY_FILE_RANGE = 202, 318, 326
 RESUMED = {READ, WRITE, WRITEV, SENDFILE, SENDTO, RECVFROM, SENDMSG, GETRANDOM, COPY_FILE_RANGE}
@@ -87,13 +87,10 @@ class Resumer:
         """Whether the thread must stop again when its system call returns."""
         return thread in self._cuts
 
-    def stopped(self, thread: int) -> None:
+    def stopped(self, thread: int, registers: Sequence[int]) -> None:
         """Look at a thread that a signal or an interrupt has stopped, or the return of a call."""
-        if not WORKS_HERE:
-            return
-        registers = list(REGISTERS.unpack(ptrace.ask(ptrace.GETREGS, thread, REGISTERS.size)))
         call, result = registers[CALL], registers[RESULT]
-        if call not in RESUMED or result == BEGINS or registers[CODE_SEGMENT] != OF_64_BITS:
+        if call not in RESUMED or result == BEGINS:
             return
         if cut := self._cuts.get(thread):
             if result > 0:
@@ -135,11 +132,12 @@ def expect_signal(pid: int) -> None:
 
     It wakes one thread, which goes on without a stop if another is quicker to take it.
     """
-    for thread in map(int, os.listdir(f"/proc/{pid}/task") if WORKS_HERE else ()):
+    for thread in map(int, os.listdir(f"/proc/{pid}/task")):
         with contextlib.suppress(OSError):
             call = proc.read(thread, "syscall").partition(b" ")[0]
             # Other waits are left alone, since a stop makes some of them fail.
-            if not call.isdigit() or int(call) in RESUMED or int(call) == FUTEX:
+            is_known = not call.isdigit() or (WORKS_HERE and int(call) in (*RESUMED, FUTEX))
+            if is_known or b"pipe_write" in proc.read(thread, "wchan"):
                 ptrace.interrupt(thread)
 
 

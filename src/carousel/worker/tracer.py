@@ -42,7 +42,7 @@ from signal import (
     SIGXCPU,
 )
 
-from carousel.worker import proc, ptrace, resuming, seccomp
+from carousel.worker import cuts, proc, ptrace, resuming, seccomp
 from carousel.worker.roles import Process
 from carousel.worker.seccomp import ALLOW, CALLS, NAMINGS, TRACE
 from carousel.worker.verdict import End, Stopper
@@ -67,6 +67,7 @@ SURVIVABLE = {SIGPIPE, SIGUSR1, SIGUSR2}
 # A signal can be taken after its sender has ended, so this many of the ended are remembered.
 REMEMBERED = 1_024
 MOST_FOLDERS = 1_000
+BUSY_S = 1.0  # for so long after a stop, a thread may take a signal that has woken another
 ID_UNUSED_S = 1.0  # after that, an ended process's id may be a stranger's
 FOR_WRITING = seccomp.AnyOf(os.O_WRONLY | os.O_RDWR)
 
@@ -131,6 +132,7 @@ class Tracer:
     ) -> None:
         self._before_removal, self._files = before_removal, Files(scratch)
         self.signalled: tuple[int, str] | None = None  # the first signal from outside, and to whom
+        self.cut_short = ""  # a process that may have lost part of a write
         self.removed_in: set[str] = set()  # folders
         self._ended_cpu_s = 0.0
         self._ends: dict[End, Process] = {}  # each kind once, in order
@@ -150,7 +152,9 @@ class Tracer:
         self._stepped: set[int] = set()
         self._asked: set[int] = set()  # shells that do so until their `$!` can be trusted
         self._calls: dict[int, list[int]] = {}  # by thread: one that may return with a signal
-        self._resumer = resuming.Resumer()
+        self._resumer, self._cuts = resuming.Resumer(), cuts.Cuts()
+        self._busy_until: dict[int, float] = {}  # by thread
+        self._was_suspended = False  # from outside
 
     def stopped(self, thread: int, status: int) -> None:
         """Look at a stopped thread, and let it go on as if nobody had."""
@@ -162,7 +166,9 @@ class Tracer:
         # It may be killed at any moment, and its end is then reported in its turn.
         with contextlib.suppress(OSError):
             if event in (0, EVENT_STOP):
-                self._resumer.stopped(thread)
+                self._look_at_call(thread, is_disturbed=number != RETURNED)
+            else:
+                self._busy_until[thread] = time.monotonic() + BUSY_S
         with contextlib.suppress(OSError):
             # A birth is reported by the parent and by the child, in either order.
             if new and (fields := proc.Status(thread)).process == thread:
@@ -177,7 +183,9 @@ class Tracer:
                 self._at_call(thread)
             elif not event:
                 self._takes(thread, *_sent(ptrace.ask(ptrace.GETSIGINFO, thread, SIGINFO_BYTES)))
-        steps = waits or thread in self._stepped or thread in self._asked
+        steps = (
+            waits or thread in self._stepped or thread in self._asked or self._cuts.follows(thread)
+        )
         onward = ptrace.SYSCALL if steps or self._resumer.follows(thread) else ptrace.CONT
         if event == EVENT_STOP and number != SIGTRAP:
             onward = ptrace.LISTEN
@@ -187,6 +195,8 @@ class Tracer:
         """Note an end, before the thread is reaped. `status` is negative for a signal."""
         if thread in self._ended:  # an orphan is reported a second time, to its new parent
             return
+        if self._cuts.follows(thread) and not status:
+            self._is_cut_short(thread)
         with contextlib.suppress(OSError):
             if (fields := proc.Status(thread)).process == thread:
                 self._look_for_pending(fields)
@@ -220,6 +230,29 @@ class Tracer:
             for end, process in self._ends.items()
         ]
 
+    def _look_at_call(self, thread: int, is_disturbed: bool) -> None:
+        registers = ptrace.registers(thread)
+        if resuming.WORKS_HERE and len(registers) == resuming.REGISTERS.size:
+            self._resumer.stopped(thread, resuming.REGISTERS.unpack(registers))
+        elif is_disturbed:
+            self._cuts.stopped(thread, registers)
+
+    def _is_suspended(self, thread: int, number: int, sender: int) -> None:
+        """A thread that a signal wakes returns with no stop if another takes it first."""
+        is_contained = len(proc.Status(thread).ids(b"NStgid")) > 1
+        is_ours = sender in self._live or sender in self._ended or (is_contained and sender)
+        self._was_suspended |= not is_ours
+        if is_ours and not (number == SIGCHLD and self._was_suspended):
+            return
+        threads = [int(each) for each in os.listdir(f"/proc/{thread}/task")]
+        is_busy = max(self._busy_until.get(each, 0) for each in threads) > time.monotonic()
+        is_taken = number == SIGSTOP and thread not in self._processes  # it wakes the first thread
+        if len(threads) > 1 and (is_busy or is_taken) and cuts.may_wait_to_write(thread):
+            self._is_cut_short(thread)
+
+    def _is_cut_short(self, thread: int) -> None:
+        self.cut_short = self.cut_short or proc.name_of(thread)
+
     def _report(self, end: End, process: Process) -> None:
         if end.status < 0 or end.role != "child":  # there may be no end to the others
             self._ends.setdefault(end, process)
@@ -244,6 +277,8 @@ class Tracer:
         self._asked.discard(thread)
         self._stepped.discard(thread)
         self._resumer.forget(thread)
+        self._busy_until.pop(thread, None)
+        self._cuts.forget(thread)
         self._calls.pop(thread, None)
         if process := self._processes.get(thread):
             process.ended()
@@ -369,7 +404,10 @@ class Tracer:
             self._asked.add(thread)
 
     def _at_call(self, thread: int) -> None:
-        moment, value, first, second, *_ = _call_info(thread)
+        moment, value, first, second, third, _ = _call_info(thread)
+        goes_on = moment == CALL_BEGINS and self._cuts.follows(thread)
+        if goes_on and self._cuts.skips_rest(thread, value, second, third):
+            self._is_cut_short(thread)
         if thread in self._asked:
             self._ask_shell(thread, moment == CALL_BEGINS)
         if thread in self._stepped and proc.is_closed(thread):  # what it reads cannot be seen
@@ -405,6 +443,14 @@ class Tracer:
         """Deal with a signal for which a thread has stopped."""
         of_suspension = number in SUSPENDING or (number, code) in CHILD_SUSPENDED
         self._resumer.gets(thread, number, of_suspension)
+        if of_suspension:
+            with contextlib.suppress(PermissionError):
+                self._is_suspended(thread, number, sender)
+        elif self._cuts.follows(thread) or not cuts.WORKS_HERE:
+            if number == SIGPIPE or proc.Status(thread).has(b"SigCgt", number):  # as by hand
+                self._cuts.forget(thread)
+            elif not cuts.WORKS_HERE and cuts.may_wait_to_write(thread):
+                self._is_cut_short(thread)
         if number == SIGCHLD:
             self._ask_shell(thread, call_begins=False)
         elif number not in HARMLESS:

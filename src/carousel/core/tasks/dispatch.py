@@ -525,4 +525,5 @@ def _payload(queue: TaskQueue) -> Payload:
         may_fail=spec.may_fail,
         in_place=spec.in_place,
         container=spec.container,
+        has_temporary_codes=bool(spec.temporary_exit_codes),
     )
