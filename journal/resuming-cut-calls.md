@@ -30,8 +30,10 @@ In every run the bytes that arrived were those that the counts said.
 
 **What is left.**
 
-- The last row. The tracer cannot foresee a suspension's signals, so the likely cause is that another thread still takes one first.
-- Programs of 32 bits, and machines other than x86-64, of which we had none to test on. On those machines a suspended attempt is handed back, but a child's end can still cut a write.
+- The last row. The tracer cannot foresee a suspension's signals, so the likely cause is that another thread still takes one first. That leaves no trace.
+  So a suspension hands the attempt back if it finds a process with threads and a pipe or socket, within a second of a stop. Doing so for every process with threads would catch all that import NumPy.
+- Programs of 32 bits, and machines other than x86-64. `worker/cuts.py` only reads their registers, follows a thread whose write was cut, and hands the attempt back unless its next write begins where that one stopped.
+  That is tested for i386. The places for ARM64 and POWER have never been run, and `sendfile` and `sendmsg` are not followed. On any other machine, an ignored signal to a writer of a pipe hands the attempt back.
 - A wait such as `epoll_wait` still fails with `EINTR`. Making it again would begin its timeout anew at each child's end.
 
 **Cost.** CPU-ms, by `bench/alternatives/tracing.py`, in turn, on a machine at a load of about 80.

@@ -10,6 +10,6 @@
 
 **Not chosen.** Ending at the first crash. The parent's own message and exit code would be lost, and `final_exit_codes` reads that code.
 
-**A second model tester** showed that `if ! fetch | sort; then sleep 15; exit 75; fi` lost its temporary code. A stage's failure therefore ends nothing early, since its reader sees it end. After a crash or a failed job, such a late code is still lost.
+**A second model tester** showed that `if ! fetch | sort; then sleep 15; exit 75; fi` lost its temporary code. A stage's failure therefore ends nothing early, since its reader sees it end. After a crash or a failed job, such a code [is awaited](given-up-attempt-loses-temporary-code.md) if the campaign has any.
 
 **Cost.** The printed `may_fail` line has only the ends up to then, so a long script may need a second one.

@@ -10,4 +10,6 @@
 
 **Wrong guess.** That one `statvfs` at the end will do. The task may have removed a temporary file by then, or the neighbour that filled the disk may be gone.
 
-**Cost.** A `statvfs` at each process's end and each removal. Sound neighbours of a task that fills the disk run again. A user's quota is not seen, nor is a stranger who fills and frees the disk between two looks.
+**Cost.** A `statvfs` at each process's end and each removal. Sound neighbours of a task that fills the disk run again. A stranger who fills and frees the disk between two looks is not seen.
+
+**Quotas.** `statvfs` does not show a user's, and `quotactl` does not reach NFS. So each look also writes a file of 8 KiB, and takes `EDQUOT` for full. Our kernel has no quota format, so the test fakes that error, and no real quota was tried.

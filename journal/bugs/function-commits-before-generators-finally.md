@@ -1,5 +1,13 @@
-# Open: a function's output is taken before a kept generator's `finally`
+# A function's output was taken before a kept generator's `finally`
 
 Found by a model tester, on real processes.
 
-**Cause.** A living Python does not finalize what a module keeps. No fix has been tried.
+**How it showed.** It committed `head ` for `head [1]`.
+
+**Cause.** The search for finalizers skipped those written in C, though a generator's, and a file object's, run Python code.
+
+**Fix.** An unfinished generator or coroutine, or a file object whose `close` is Python, makes the process exit before the output is taken.
+
+**Test.** `test_what_a_scripts_exit_would_write_is_in_the_calls_own_output`.
+
+**Cost, and what else was considered.** A call that keeps a generator pays a new process. C code that opens an output only at the process's exit is still missed: nothing shows it beforehand.
