@@ -36,3 +36,9 @@ the second is expected to fail. `tests/consensus/test_backup.py` checks the entr
 **Rerun.** The script, whose backup lacks nothing, holds with its trigger and without.
 
 **Cost.** A stored field.
+
+## A second look at the 64 places
+
+Nothing was built. Lists with no bound would be exact, but a node's greeting carries them, and one that passes the size of a message keeps the node out for good.
+Sparing the copies that are older than the forgotten correction does little, since the window moves on within a day. A higher bound only moves the case.
+An exact cure needs each copy to carry its file's version, on the node's disk and in its listings. The harm stays at most one buffer of tape, read twice.

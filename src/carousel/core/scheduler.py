@@ -108,6 +108,7 @@ class Scheduler(Observed):
             record,
             r.Failed
             | r.Blamed
+            | r.Suspected
             | r.Absent
             | r.OutputsMoved
             | r.OutputsGone

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from carousel.core.catalog.suspicion import Suspicion
 from carousel.protocol.base import Row
 from carousel.protocol.commands import CampaignSpec, Destination, PersonRole, Redo, SetHook
 from carousel.protocol.people import Notice
@@ -313,6 +314,12 @@ class Blamed(Record):
 
     campaign: int
     tasks: bytes  # once for each failure
+
+
+class Suspected(Record):
+    """What is now held against these tasks, and has yet to use up a retry."""
+
+    tasks: list[tuple[int, int, Suspicion]]  # each after its campaign
 
 
 class NodeJoined(Record):
@@ -735,7 +742,7 @@ AnyRecord = (
     | NodeTidied | AttemptsVoided | SupersededCounted | SharesKnown | OutputsAccepted
     | WithdrawnCounted | GroupSet | GroupRemoved | DropsUndone
     | OutputsUnflagged | MountSeen | Manifested | ManifestsRead | RedoForgotten
-    | YieldAfter | HeldUp | Yielded
+    | YieldAfter | HeldUp | Yielded | Suspected
 )  # fmt: skip
 
 

@@ -3,7 +3,7 @@
 import msgspec
 from numpy.typing import ArrayLike
 
-from carousel.core.catalog import editions
+from carousel.core.catalog import editions, suspicion
 from carousel.core.catalog import records as r
 from carousel.core.catalog.groups import Groups
 from carousel.core.catalog.hooks import Hooks
@@ -45,6 +45,7 @@ class SiteFacts(msgspec.Struct):
     backup_files_edition: int = 0  # `files_edition` just before the latest restore
     reliefs: dict[str, r.TapeRelieved] = {}  # the latest, by library
     files_changes: list[FilesChange] = []  # see `editions`
+    suspicions: dict[int, dict[int, suspicion.Suspicion]] = {}  # by campaign, then by task
 
     @property
     def files_edition(self) -> int:
@@ -55,3 +56,12 @@ class SiteFacts(msgspec.Struct):
         """Note that the ids from each of the `firsts` to its last may now mean other bytes."""
         change = FilesChange((self.files_edition,), editions.spans_of(firsts, lasts))
         self.files_changes = editions.with_change(self.files_changes, change)
+
+    def note_suspicions(self, record: r.Suspected) -> None:
+        for campaign, task, its in record.tasks:
+            known = self.suspicions.setdefault(campaign, {})
+            known[task] = its
+            if its == suspicion.NONE:
+                del known[task]
+            if not known:
+                del self.suspicions[campaign]

@@ -87,6 +87,7 @@ class Catalog:
             r.Committed: self._committed,
             r.Failed: self._failed,
             r.Blamed: self._blamed,
+            r.Suspected: lambda record: self.site.note_suspicions(record),
             r.NodeJoined: self._node_joined,
             r.ShareChanged: self._share_changed,
             r.SharesKnown: self._shares_known,

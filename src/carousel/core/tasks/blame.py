@@ -13,9 +13,13 @@ until they succeed, and cannot trip it again. A task that has failed only on hos
 is not given up. It gets an appeal: one more attempt, on a host that is known to work. If its
 campaign has had no success, and it fails quickly, it is tried on a few hosts that have not failed.
 Bad tasks can also make every host seem bad, so a host is blamed for one task only a few times.
+
+What is not yet charged goes into the log too. A new leader knows nothing of the hosts, so it takes
+such failures up only once their task has failed again.
 """
 
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cache
 
@@ -23,6 +27,7 @@ from carousel.backoff import Backoff
 from carousel.core.buffer.moves import Mover
 from carousel.core.catalog import records as r
 from carousel.core.catalog.records import TaskState
+from carousel.core.catalog.suspicion import NONE, Suspicion, Uncharged
 from carousel.core.context import Context
 from carousel.core.tasks.attempts import (
     FRESH_FRACTION,
@@ -81,6 +86,13 @@ class Blame:
         self._failures: list[r.Failure] = []
         self._hopeless: list[tuple[TaskQueue, int, str]] = []  # tasks to give up, and why
         self.retries = Retries(context, queues)
+        self._inherited: dict[int, dict[int, tuple[Uncharged, ...]]] = {}  # like `doubts`
+        self._unrecorded: set[tuple[int, int]] = set()  # tasks whose suspicion may have changed
+        for campaign, tasks in context.catalog.site.suspicions.items():
+            self._recheck(campaign)
+            if campaign in context.catalog.unfinished:
+                self._inherited[campaign] = {task: its.failures for task, its in tasks.items()}
+                queues.all[campaign].deaths |= {t: x.deaths for t, x in tasks.items() if x.deaths}
 
     @property
     def unsettled(self) -> bool:
@@ -115,6 +127,50 @@ class Blame:
                 queue.suspect[failed] = True
                 if scout is not None and queue.campaign.state_at[scout] == TaskState.COMMITTED:
                     queue.breaker.accused = set(failed) - {scout}
+        self._record_suspicions()
+
+    def _recheck(self, campaign: int) -> None:
+        """Note the tasks against which less may be held now. Deaths count while a task is open."""
+        catalog = self._context.catalog
+        it = catalog.unfinished.get(campaign)
+        self._unrecorded.update(
+            (campaign, task)
+            for task, its in catalog.site.suspicions.get(campaign, {}).items()
+            if its.failures or its.outlasted or not (it and it.active) or it.state_at[task]
+        )
+
+    def _record_suspicions(self) -> None:
+        if not self._unrecorded:
+            return
+        known = self._context.catalog.site.suspicions
+        changes = [
+            (campaign, task, its)
+            for campaign, task in sorted(self._unrecorded)
+            if (its := self._suspicion(campaign, task)) != known.get(campaign, {}).get(task, NONE)
+        ]
+        self._unrecorded.clear()
+        if changes:
+            self._context.record(r.Suspected(self._context.now, changes))
+
+    def _suspicion(self, number: int, task: int) -> Suspicion:
+        campaign = self._context.catalog.unfinished.get(number)
+        if not (campaign and campaign.active) or campaign.state_at[task]:
+            return NONE
+        doubts = self.doubts.get(number, {}).get(task, ())
+        failures = self._inherited.get(number, {}).get(task, ())
+        failures += tuple(Uncharged(it.host.name, it.is_quick, it.is_weak) for it in doubts)
+        deaths = self._queues.all[number].deaths.get(task, 0)
+        return Suspicion(failures, deaths, self.retries.outlasted(number, task))
+
+    def _revived(self, run: Run, cause: str) -> Iterator[Doubt]:
+        """Take up a task's failures under earlier leaders. They are judged with this attempt's."""
+        for old in self._inherited.get(run.queue.id, {}).pop(run.task, ()):
+            host = self.workforce.hosts.get(old.host) or Host(old.host)
+            if run.queue.id not in host.barred:
+                now = self._context.now
+                yield Doubt(
+                    run.attempt, host, now, cause, is_quick=old.is_quick, is_weak=old.is_weak
+                )
 
     def review(self, *, tape_idle: bool) -> None:
         """Let probes go, and charge the failures about which there is no doubt any more."""
@@ -139,6 +195,9 @@ class Blame:
         for campaign in list(self.doubts):
             queue = self._queues.all[campaign]
             self._charge(queue, final=self._nothing_to_learn(queue, tape_idle))
+        for campaign in self._context.catalog.site.suspicions:
+            self._recheck(campaign)
+        self._record_suspicions()
 
     def _busy_hosts(self, queue: TaskQueue) -> set[str]:
         """Return the hosts that hold one of its attempts, other than one that seems to hang.
@@ -199,12 +258,17 @@ class Blame:
     def forget(self, queue: TaskQueue, tasks: list[int] | None) -> None:
         """Some tasks are no longer open, or the campaign is not active. `tasks` may say which."""
         doubts, deaths = self.doubts.get(queue.id, {}), queue.deaths
+        inherited = self._inherited.get(queue.id, {})
         if not queue.live:
             queue.breaker.proven.clear()
-        for task in [*doubts, *deaths] if tasks is None else tasks:
+        for task in [*doubts, *deaths, *inherited] if tasks is None else tasks:
             if queue.campaign.state_at[task] or not queue.live:
                 doubts.pop(task, None)
                 deaths.pop(task, None)
+                inherited.pop(task, None)
+                self._unrecorded.add((queue.id, task))
+        if tasks is None:
+            self._recheck(queue.id)
 
     def _run_s(self, queue: TaskQueue) -> float:
         least_s = self._context.durations.least_run_s
@@ -273,6 +337,7 @@ class Blame:
             self.workforce.run_again(run)  # most tasks would have been cut short too
             return
         outlasted = self.retries.after_outlasting(run, seconds)
+        self._unrecorded.add((queue.id, run.task))
         whole_life = seconds >= FRESH_FRACTION * (worker.deadline - worker.joined_at)
         if whole_life or outlasted >= SUSPECT_OUTLASTED:
             names = (queue.id, run.task, run.attempt, ended.revision)
@@ -310,6 +375,8 @@ class Blame:
             self.workforce.run_again(run, first=not breaker.tripped)
             return
         doubts = self.doubts.setdefault(queue.id, {}).setdefault(task, [])
+        doubts += self._revived(run, ended.cause)
+        self._unrecorded.add((queue.id, task))
         first = not queue.suspect_at[task]
         spec = queue.campaign.spec
         final = ended.exit_code in spec.final_exit_codes
@@ -394,6 +461,7 @@ class Blame:
             self.workforce.run_again(run)
             return
         deaths = queue.deaths[task] = queue.deaths.get(task, 0) + 1
+        self._unrecorded.add((queue.id, task))
         if deaths >= SUSPECT_DEATHS:
             names = (queue.id, task, run.attempt, queue.campaign.revision)
             seconds, advice = max(run.worker.left_at - run.started, 0), DIED_ADVICE.format(deaths)
@@ -405,6 +473,9 @@ class Blame:
 
     def _forgive(self, queue: TaskQueue, host: Host | None) -> None:
         """Drop the doubts about failures on one host, or on all."""
+        self._recheck(queue.id)
+        for task, old in (inherited := self._inherited.get(queue.id, {})).items():
+            inherited[task] = tuple(it for it in old if host and it.host != host.name)
         doubts = self.doubts.get(queue.id, {})
         for task in list(doubts):
             left = [doubt for doubt in doubts[task] if host not in (None, doubt.host)]

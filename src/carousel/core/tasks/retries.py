@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from shlex import join
 
 from carousel.backoff import Backoff
+from carousel.core.catalog.suspicion import NONE
 from carousel.core.context import Context
 from carousel.core.tasks.attempts import Run, TaskQueue
 from carousel.core.tasks.queues import TaskQueues
@@ -39,6 +40,14 @@ class Retries:
         for campaign in context.catalog.unfinished.values():
             if campaign.facts.failures:
                 queues.all[campaign.id].failed_before = True
+            for task, its in context.catalog.site.suspicions.get(campaign.id, {}).items():
+                if its.outlasted:
+                    known = self._setbacks.setdefault(campaign.id, {})
+                    known[task] = Setbacks(outlasted=its.outlasted)
+
+    def outlasted(self, campaign: int, task: int) -> int:
+        """Return how many workers have left while they ran this task."""
+        return its.outlasted if (its := self._setbacks.get(campaign, {}).get(task)) else 0
 
     def after_failure(self, run: Run, failures: int, seconds: float) -> None:
         """`failures` counts this one, which ran for `seconds`."""
@@ -143,7 +152,8 @@ def pauses_anew(context: Context, queues: TaskQueues, queue: TaskQueue, task: in
 
     Nothing tells how much of its pause was over, so it gets the shortest one again.
     """
-    if not (failures := queue.campaign.failures_at[task]) or task in queue.tries:
+    uncharged = context.catalog.site.suspicions.get(queue.id, {}).get(task, NONE).failures
+    if not (failures := queue.campaign.failures_at[task] + len(uncharged)) or task in queue.tries:
         return False
     until = context.started_at + _pauses(context.durations.first_retry_s).after(failures - 1)
     if waits := context.now < until and queues.rest(queue, task, until):

@@ -1,0 +1,51 @@
+"""A failover gives a failing task no new set of tries."""
+
+from carousel.core.tasks.blame import MAX_DEATHS
+from carousel.protocol.commands import Amend
+from tests.support.failing_pilots import starts
+from tests.support.scheduler import FOR_GOOD, Site, each, tidy
+
+
+def failing_beside_a_long_task(failures: int) -> Site:
+    """Nothing succeeds for a long time, so the first three failures are not charged."""
+    site = Site(tidy(2))
+    site.submit("two", each(range(2)), [0.1, 5_000], fails={0: failures})
+    site.until(lambda: site.fates["two", "failed"] == 3)
+    site.wait(1)
+    assert site.catalog.campaigns[0].failures[0] < 2
+    return site
+
+
+def test_failures_that_were_not_yet_charged_still_count():
+    calm, site = (failing_beside_a_long_task(FOR_GOOD) for _ in range(2))
+    site.fail_over(gap_s=1)
+    for it in calm, site:
+        it.until(lambda it=it: it.status("two").held)
+    assert starts(site) == starts(calm) and not site.catalog.site.suspicions
+    times = [run.start_s for run in site.runs if run.attempt.task == 0]
+    assert times[3] - times[2] >= 24
+
+
+def test_those_of_an_earlier_command_do_not():
+    site = failing_beside_a_long_task(6)
+    site.fail_over(gap_s=1)
+    site.command(Amend(campaign="two", command=["mended"]))
+    site.finish()
+    site.wait(1)
+    assert not site.catalog.site.suspicions
+
+
+def test_nor_are_the_workers_forgotten_that_a_task_has_killed():
+    site = Site(tidy(1), pools={"grid": (1, 1)})
+    site.submit("one", each([0]), seconds=6_000)
+    worker = site.nodes.workers[0]
+    for _ in range(MAX_DEATHS):
+        site.until(lambda: worker.running)
+        site.wait(1)
+        site.fail_over(gap_s=1)
+        site.wait(60)
+        worker.kill(site.now)
+        worker.restart(site.now)
+        site.dial()
+    site.wait(600)
+    assert (site.status("one").held, starts(site)[0]) == (1, MAX_DEATHS)
