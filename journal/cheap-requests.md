@@ -84,7 +84,7 @@ The manual's figures are of `625b9ca4`, on sites that earlier code had built. Th
 That earlier run, with a sampling thread in each coordinator, restarted in 72 s after a stop and 54 after a kill. The 100,000 ended campaigns were not added at 200 million.
 
 **One stall is unexplained.** After the restart with 10,000 campaigns, the benchmark cancelled them all, in 85 s. The three storage nodes lost their links twice in the first 12 s. Alarms then said that fewer than two nodes had room for outputs,
-and the next request's first result took 90 s, where the others took 2. The disk had 24 GB free afterwards. The nodes were unlinking a million files on that one disk, which others used too. It was not tried again.
+and the next request's first result took 90 s, where the others took 2. The disk had 24 GB free afterwards. The nodes were unlinking a million files on that one disk, which others used too. [A cause was found later](bugs/cancel-stalls-small-files.md).
 
 ## What is left
 

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import threading
 
 import pytest
 
@@ -9,7 +10,7 @@ from carousel.errors import Conflict
 from carousel.protocol import storage as m
 from carousel.storage import buffer
 from tests.support.sites import make_site, until
-from tests.support.sizes import both_sizes
+from tests.support.sizes import SMALL, both_sizes
 from tests.support.storage import read_of, rig_of
 
 
@@ -95,3 +96,18 @@ async def test_a_broken_copy_that_cannot_be_unlinked_does_not_stop_the_start(rig
     (rig.site.data("s1") / "buffer" / "1-101-10-0.part").write_bytes(b"half")
     await rig.start("s1")
     assert (await rig.barrier()).buffer_bytes == 10 and not rig.hello().staged
+
+
+async def test_a_small_file_is_staged_while_a_backlog_of_deletes_waits(rig, monkeypatch):
+    begun, go = threading.Event(), threading.Event()
+    await rig.tape.deliver(read_of(1, SMALL), SMALL)
+    monkeypatch.setattr("carousel.storage.buffer._confirm", lambda *_: begun.set() or go.wait(30))
+    monkeypatch.setattr("carousel.storage.batcher.MAX_WAITING_BYTES", 0)
+    rig.send(m.Delete([1]))
+    try:
+        await until(begun.is_set)
+        await rig.tape.deliver(read_of(2, SMALL), SMALL)
+        assert not rig.removed()
+    finally:
+        go.set()
+    assert (await rig.barrier()).buffer_bytes == len(SMALL)

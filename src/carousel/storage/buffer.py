@@ -92,12 +92,14 @@ class Buffer:
         self._staged: list[Copy] = []  # these two are news that has not been sent yet
         self._removed: list[int] = []
         self._pace = NewsPace()
-        self._small = Batcher[_Job](self._start_batch)
         self._chores: set[asyncio.Task[None]] = set()
         # Apart, so that a backlog of syncs never holds up a removal.
         self._syncers = Threads(DISK_THREADS, "sync").started()
         self._unlinkers = Threads(DISK_THREADS, "unlink").started()
         self._small_thread = Threads(1, "small").started()
+        self._small = Batcher[_Job](partial(self._start_batch, self._small_thread))
+        # Apart too: a cancel can release a million copies, which no new one should wait for.
+        self._released = Batcher[_Job](partial(self._start_batch, self._unlinkers))
 
     @property
     def busy(self) -> bool:
@@ -216,6 +218,7 @@ class Buffer:
     async def close(self) -> None:
         """Unlinks under way finish. Copies not yet fsynced are checked at the next start."""
         await self._small.idle()
+        await self._released.idle()
         unlinked = asyncio.Event()
         self.removals.after(unlinked.set)
         with contextlib.suppress(TimeoutError):
@@ -597,15 +600,19 @@ class Buffer:
     def _free_later(self, entry: Entry) -> None:
         if entry.stop:
             entry.stop()  # `arrived` calls again
-        elif entry.size <= BATCHED_UNLINK_BYTES:  # and so after its own write, if that is to come
-            self._small.add((entry, None), 0, partial(self._unlinked, entry))
+        elif entry.size <= BATCHED_UNLINK_BYTES:
+            # One that was not staged must go after its own write, if that is to come.
+            batcher = self._released if entry.order_holds else self._small
+            batcher.add((entry, None), 0, partial(self._unlinked, entry))
         else:
             self._chore(self._unlink(entry))
 
-    def _start_batch(self, jobs: list[_Job]) -> asyncio.Future[list[CarouselError | None]]:
+    def _start_batch(
+        self, threads: Threads, jobs: list[_Job]
+    ) -> asyncio.Future[list[CarouselError | None]]:
         """Making a file can take a busy disk a second, which no fetch should wait for."""
         self._events.flush()
-        return self._loop.run_in_executor(self._small_thread, lambda: list(map(self._do, jobs)))
+        return self._loop.run_in_executor(threads, lambda: list(map(self._do, jobs)))
 
     def _do(self, job: _Job) -> CarouselError | None:
         entry, data = job
