@@ -1,5 +1,7 @@
 """The page and the report, in a real browser."""
 
+import time
+
 import pytest
 from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
@@ -20,7 +22,7 @@ MARKUP = '</script><img src=x onerror="document.title=1"><b>$x'
 def test_the_page_asks_for_the_token_and_forgets_it(browser, served):
     browser.get(served.url)
     browser.find_element(By.ID, "token").send_keys("wrong\n")
-    shows(browser, "trouble", "not this cluster's viewer token")
+    shows(browser, "trouble", "not this cluster's token")
     assert text(browser, "main") == ""
     browser.find_element(By.ID, "token").send_keys(f"{served.token}\n")
     shows(browser, "campaigns", "reco")
@@ -187,3 +189,38 @@ def test_the_committed_tile_leaves_out_what_was_cancelled_and_counts_a_redo_once
     ]
     open_page(browser, served)
     assert "96%\nof 100 tasks in 1 finished campaign" in text(browser, "tiles")
+
+
+def test_a_cancelled_campaign_has_an_end_and_no_held_task(browser, served):
+    facts = {"held": 15, "finished_at": views.NOW - 60, "deadline": views.NOW + views.DAY_S}
+    served.status.campaigns = [views.campaign("wrong", 100, state="cancelled", **facts)]
+    open_page(browser, served)
+    cells = [cell.text for cell in browser.find_elements(By.CSS_SELECTOR, "#campaigns td")]
+    assert "held" not in cells[2]
+    assert cells[5] == time.strftime("%H:%M:%S", time.gmtime(views.NOW - 60))
+
+
+def test_a_pool_that_wants_more_slots_can_be_read_within_its_card(browser, served):
+    served.status.pools[0].wanted_slots = 1_000_000
+    laptop = {"width": 1280, "height": 800, "deviceScaleFactor": 1, "mobile": False}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", laptop)
+    try:
+        open_page(browser, served)
+        assert "wants 1,000,000 slots" in text(browser, "pools")
+        for part in browser.find_elements(By.CSS_SELECTOR, "#pools, #pools .pair > *"):
+            assert part.get_property("scrollWidth") <= part.get_property("clientWidth")
+    finally:
+        browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+
+
+def test_the_form_asks_for_a_persons_own_token_too(browser, served):
+    browser.get(served.url)
+    browser.execute_script("signOut()")
+    assert "your own token" in text(browser, "sign-in")
+
+
+def test_old_figures_are_dimmed_while_an_answer_is_awaited(browser, served):
+    open_page(browser, served)
+    browser.execute_script("fetch = () => new Promise(() => {})")
+    shows(browser, "verdict", "out of date")
+    assert browser.find_element(By.ID, "main").value_of_css_property("opacity") == "0.5"

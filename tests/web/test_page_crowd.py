@@ -71,7 +71,7 @@ def test_a_search_changes_the_list_and_nothing_else(browser, served):
 
 
 def test_a_phone_types_a_search_as_it_is_given(browser, served):
-    """Letter case matters in a name."""
+    """Letter case matters in a glob."""
     open_page(browser, served)
     assert browser.find_element(By.ID, "search").get_property("autocapitalize") == "none"
 
@@ -85,3 +85,30 @@ def test_a_campaigns_failures_are_shown_by_cause_with_a_log(browser, served):
     click(browser, "30 failed attempts, 30%")
     shows(browser, "failures", "29 times\nLatest: task t7 on wn3")
     assert browser.find_element(By.CSS_SELECTOR, "#failures pre").text == latest["log_tail"]
+
+
+def failing(served, log_tail):
+    served.status.campaigns = [views.campaign("skim", 1_000, failures=1)]
+    latest = {"at": views.NOW, "task": "t7", "host": "wn3", "log_tail": log_tail}
+    served.failures = [FailureGroup(by="cause", key="exit 3", cause="exit 3", count=1, **latest)]
+
+
+def test_failures_that_were_asked_for_in_an_outage_come_after_it(browser, served):
+    failing(served, "no calibration")
+    open_page(browser, served)
+    status, served.status = served.status, None
+    click(browser, "1 failed attempt")
+    shows(browser, "failures", "there is no leader")
+    served.status = status
+    shows(browser, "failures", "no calibration")
+
+
+def test_a_long_log_opens_at_its_end_with_no_colour_codes(browser, served):
+    failing(served, "a[0m]\n" * 200 + "\x1b[1;31mcorrupt header\x1b(B\x1b[m\x1b[K")
+    open_page(browser, served)
+    click(browser, "1 failed attempt")
+    shows(browser, "failures", "corrupt header")
+    log = browser.find_element(By.CSS_SELECTOR, "#failures pre")
+    assert log.get_property("textContent") == "a[0m]\n" * 200 + "corrupt header"
+    top, seen, whole = map(log.get_property, ("scrollTop", "clientHeight", "scrollHeight"))
+    assert top > 0 and top + seen == pytest.approx(whole, abs=1)

@@ -63,7 +63,7 @@ def test_a_long_name_in_the_note_on_the_finish_fits_a_phone(browser, served):
 def test_a_token_too_long_for_a_header_is_refused_and_the_form_stays(browser, served):
     browser.get(f"{served.url}#token={'x' * 9_000}")
     shows(browser, "trouble", ".")
-    assert "not this cluster's viewer token" in text(browser, "trouble")
+    assert "not this cluster's token" in text(browser, "trouble")
     assert browser.find_element(By.ID, "token").is_displayed()
 
 

@@ -78,7 +78,7 @@ class Bars:
 
     def _tell_if_lasting(self, campaign: CampaignStatus) -> None:
         limit, due = self._obstacles.get(campaign.name, ("", math.inf))
-        now = campaign.why.limit if views.needs_attention(campaign) else ""
+        now = campaign.why.limit if views.needs_explaining(campaign) else ""
         if now != limit:
             self._obstacles[campaign.name] = (now, time.monotonic() + LASTING_S)
         elif limit and time.monotonic() >= due:

@@ -25,7 +25,6 @@ if TYPE_CHECKING:
 QUEUE_ROWS = 10
 ENDED_ROWS = 10
 LOG_TAIL_LINES = 10
-ATTENTION = ("alarm", "warning", "none")
 SETTLING = "The leader is new, and has yet to hear from every node: some figures are too low."
 
 
@@ -36,7 +35,7 @@ def status(now: Status, everything: bool, query: CampaignQuery | None = None) ->
     hidden = {c.name for c in ([] if everything or chosen else ended[:-ENDED_ROWS])}
     shown = [c for c in now.campaigns if c.name not in hidden]
     if query.sort == "urgent":
-        shown.sort(key=lambda c: (ATTENTION.index(c.attention), c.ended))
+        shown.sort(key=lambda c: (c.urgency(now.at), c.ended))
     none = (
         "No campaign is on this page." if now.campaign_counts else "No campaign has been submitted."
     )
@@ -45,7 +44,7 @@ def status(now: Status, everything: bool, query: CampaignQuery | None = None) ->
         "\n".join(f"ALARM: {alarm}" for alarm in now.alarms),
         _campaigns(shown) if shown else none,
         _left_out(now, len(shown), len(hidden)),
-        "\n".join(why(c) for c in shown if needs_attention(c)),
+        "\n".join(why(c) for c in shown if needs_explaining(c)),
         _no_forecasts(shown),
         "\n".join([_buffer(now), _tape(now), *_pools(now), *_health(now)]),
         _libraries(now.tape),
@@ -66,14 +65,14 @@ def _left_out(now: Status, shown: int, hidden: int) -> str:
     )
 
 
-def needs_attention(campaign: CampaignStatus) -> bool:
-    return campaign.attention != "none"
+def needs_explaining(campaign: CampaignStatus) -> bool:
+    return campaign.attention != "none" or campaign.waits_its_turn
 
 
 def _no_forecasts(campaigns: Sequence[CampaignStatus]) -> str:
     by_reason: dict[str, list[str]] = {}
     for row in campaigns:
-        if row.no_forecast and not needs_attention(row):
+        if row.no_forecast and not needs_explaining(row):
             by_reason.setdefault(row.no_forecast, []).append(row.name)
     return "\n".join(
         f"No forecast for {', '.join(names)}: {reason}" for reason, names in by_reason.items()
@@ -352,9 +351,11 @@ def _rate(host: FailureGroup) -> tuple[str, str]:
 def failure(group: FailureGroup) -> str:
     tail = "\n".join(group.log_tail.splitlines()[-LOG_TAIL_LINES:])
     where = f" on {group.host}" * bool(group.host)
+    latest = f"latest of {count(group.held, 'held task')}" if group.held else "latest"
+    since = "; it has committed since" * group.task_committed
     return (
-        f"{group.count:,} x {group.key}; latest: task {group.task}{where} at {moment(group.at)}\n"
-        + textwrap.indent(tail, "  | ", lambda line: True)
+        f"{group.count:,} x {group.key}; {latest}: task {group.task}{where} "
+        f"at {moment(group.at)}{since}\n" + textwrap.indent(tail, "  | ", lambda line: True)
     ).rstrip()
 
 

@@ -1,11 +1,12 @@
 """The HTTP API: routes, roles and bodies. docs/api.md describes it."""
 
+import asyncio
 import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterator
 from contextlib import AsyncExitStack, contextmanager
 from functools import partial
 from pathlib import Path
-from typing import Any, Protocol, TypeVar
+from typing import Any, NoReturn, Protocol, TypeVar
 
 import aiohttp
 import msgspec
@@ -53,6 +54,7 @@ from carousel.protocol.api import (
 from carousel.protocol.commands import AnyCommand, SetHook
 from carousel.protocol.delivery import ManifestPage
 from carousel.protocol.status import CampaignQuery, CoordinatorStatus
+from carousel.waits import first
 from carousel.web import metrics, page
 
 T = TypeVar("T")
@@ -64,6 +66,7 @@ SUBMITTERS: tuple[Access, ...] = ("operator", "owner")
 PLANNERS: tuple[Access, ...] = (*SUBMITTERS, "reader")
 READERS: tuple[Access, ...] = (*PLANNERS, "viewer")
 OPERATOR_REQUESTS_PER_S = 1_000
+LEADER_POLL_S = 0.1
 PARQUET = {"Content-Type": "application/vnd.apache.parquet"}
 
 _encode = msgspec.json.Encoder(enc_hook=lambda number: number.item()).encode  # NumPy's scalars
@@ -200,7 +203,16 @@ class Api:
         leader = refusal.headers.get(wire.LEADER_HEADER)
         if not leader or request.method == "POST" or http.PROTOCOL_HEADER in request.headers:
             return refusal
-        return await forward(host.session, request, leader, {})
+        fetching = forward(host.session, request, leader, {})
+        if page.reads(request):  # other answers may be long, and are not cut off
+            return await first(fetching, self._deposed(host.log.leader()))
+        return await fetching
+
+    async def _deposed(self, leader: str | None) -> NoReturn:
+        """Raise once it has ceased to lead. If it hangs, it would never say so itself."""
+        while self._host.log.leader() == leader:
+            await asyncio.sleep(LEADER_POLL_S)
+        raise Unavailable(f"{leader} no longer leads")
 
     async def _through(self, request: web.Request) -> web.StreamResponse:
         host = self._host

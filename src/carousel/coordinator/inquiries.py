@@ -5,10 +5,11 @@ import heapq
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
-from typing import get_args
+from typing import Any, get_args
 
 import numpy as np
 import polars as pl
+from numpy.typing import NDArray
 
 from carousel.consensus import checked
 from carousel.coordinator import manifest, steps
@@ -17,7 +18,7 @@ from carousel.coordinator.ledger import Pages
 from carousel.core.catalog.account import redo_forgotten
 from carousel.core.catalog.campaign import LAST_CLAIMING, NO_NODE, Campaign, Step
 from carousel.core.catalog.failure_groups import OTHERS, held_by_input
-from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import NONE
 from carousel.core.catalog.succession import unreplaced
@@ -36,6 +37,7 @@ from carousel.protocol.api import (
 from carousel.units import count, duration, size
 
 MAX_STORY_LINES = 20  # inputs of a task, or readers of a file in one campaign
+MAX_HELD_NAMED = 10  # of one cause
 FIRST_HELLOS_S, HELLO_POLL_S = 3, 0.02
 FAILURE_KINDS: tuple[FailureKind, ...] = get_args(FailureKind)
 
@@ -77,16 +79,59 @@ async def failures(leading: LeaderContext, campaign: Campaign) -> list[FailureGr
         if earlier := merged.get((group.by, group.key)):
             group.count += earlier.count
         merged[group.by, group.key] = group
-    groups = sorted(merged.values(), key=lambda g: (FAILURE_KINDS.index(g.by), -g.count))
-    if hosts := [g for g in groups if g.by == "host" and g.key not in ("", OTHERS)]:
+    hosts = [g for g in merged.values() if g.by == "host" and g.key not in ("", OTHERS)]
+    held = {
+        it.id: np.flatnonzero(it.state == TaskState.HELD)
+        for it in members
+        if it.facts.counts[TaskState.HELD] and it.facts.phase != Phase.CANCELLED
+    }
+    if hosts or held:
         await leading.leader.confirm()
         pages, ids = leading.ledger.pages(members), [member.id for member in members]
+    if held:
+        causes = [key for by, key in merged if by == "cause"]
+        for row in await leading.offload.run(pages.rows, _held_by_cause, pages, held, causes):
+            if cause := merged.get(("cause", row["key"])):
+                _show_held(leading.catalog, cause, row)
+    if hosts:
         commits, failed = await leading.offload.run(pages.rows, _by_host, pages, ids)
         for group in hosts:  # one that was among the others for a while has lost its earlier count
             group.count = max(group.count, failed.get(group.key, 0))
             group.committed = commits.get(group.key, 0)
             group.failure_rate = group.count / (group.count + group.committed)
-    return groups
+    return sorted(merged.values(), key=lambda g: (FAILURE_KINDS.index(g.by), -g.held, -g.count))
+
+
+def _held_by_cause(
+    pages: Pages, held: dict[int, NDArray[np.intp]], causes: list[str]
+) -> list[dict[str, Any]]:
+    """Group held tasks by their last failure's cause. Return the latest failure of each group."""
+    task, order = ("campaign", "task_id"), ("sequence", "attempt")
+    is_held = pl.any_horizontal(
+        (pl.col("campaign") == campaign)
+        & pl.col("task_id").is_in(pl.Series(tasks, dtype=pl.Int32).implode())
+        for campaign, tasks in held.items()
+    )
+    theirs = pages.failures().filter(is_held)
+    last = theirs.select(*task, *order, "cause").sort(order).unique(task, keep="last")
+    key = pl.when(pl.col("cause").is_in(causes)).then("cause").otherwise(pl.lit(OTHERS))
+    groups = last.sort(task).group_by(key=key)
+    latest = groups.agg(
+        pl.col(*task, *order).sort_by(*order, *task).last(),
+        held=pl.len(),
+        named=pl.struct(task).head(MAX_HELD_NAMED),
+    ).collect(engine="streaming")  # apart, so that only these rows' logs are kept in memory
+    return theirs.join(latest.lazy(), on=[*task, *order]).collect(engine="streaming").to_dicts()
+
+
+def _show_held(catalog: Catalog, group: FailureGroup, row: dict[str, Any]) -> None:
+    def name(task: dict[str, Any]) -> str:
+        campaign: Campaign = catalog.campaigns[task["campaign"]]
+        return campaign.tasks.names[int(task["task_id"])]
+
+    group.held, group.held_tasks = row["held"], list(map(name, row["named"]))
+    group.at, group.task, group.task_committed = row["at"], name(row), False
+    group.host, group.cause, group.log_tail = row["worker"], row["cause"], row["log_tail"]
 
 
 def _latest_attempt(campaign: Campaign, group: FailureGroup) -> int:
@@ -107,6 +152,7 @@ def _own_failures(campaign: Campaign) -> list[FailureGroup]:
             host=group.latest.host,
             cause=group.latest.cause,
             log_tail=group.latest.log_tail,
+            task_committed=campaign.state_at[group.latest.task] >= TaskState.COMMITTED,
         )
         for kind in FAILURE_KINDS
         for key, group in campaign.facts.failure_groups.get(kind, {}).items()

@@ -18,7 +18,7 @@ from carousel.core.views.alarms import unlisted_stalls
 from carousel.core.views.census import Census
 from carousel.errors import NotFound
 from carousel.protocol.alarms import Alarm, AlarmKey
-from carousel.protocol.status import CampaignQuery, CampaignStatus, Status, Why
+from carousel.protocol.status import CampaignQuery, CampaignStatus, GroupStatus, Status, Why
 from carousel.units import count
 
 TURN_CAMPAIGNS = 200
@@ -41,7 +41,7 @@ class Survey:
         self._alarms: dict[int, list[Alarm]] = {}
         self.unlisted: dict[int, Alarm] = {}  # only its own hooks hear of it
         self._blockers: dict[int, list[str]] = {}  # of one that has stalled behind others
-        self._troubled: set[int] = set()
+        self._troubled: dict[int, tuple[int, bool]] = {}  # the urgency of one that needs attention
         self._latest: Status | None = None
 
     @property
@@ -58,7 +58,20 @@ class Survey:
         self.census.catch_up()
         if query.names:
             return list(map(self._id_of, query.names)), len(query.names)
-        return self.census.select(query, self._troubled | self._engine.outputs.in_trouble())
+        return self.census.select(query, self._by_urgency())
+
+    def _by_urgency(self) -> list[int]:
+        """Return the campaigns that need attention, led by any that holds others up."""
+        known, troubled = self._catalog.campaign_ids, self._troubled
+        in_the_way = sorted(known[name] for name in self._in_the_way() if name in known)
+        for number in troubled.keys() - self.census.unfinished:
+            if troubled[number][0]:  # only an alarm outlasts a campaign's end
+                del troubled[number]
+        others = sorted(troubled, key=lambda number: (troubled[number], number))
+        return [*in_the_way, *sorted(self._engine.outputs.in_trouble()), *others]
+
+    def _in_the_way(self) -> set[str]:
+        return {name for its in self._blockers.values() for name in its}
 
     def _id_of(self, name: str) -> int:
         known = self._catalog.campaign_ids
@@ -95,8 +108,24 @@ class Survey:
         status.alarms, status.alarm_details = [], []
         status.add_alarms([*alarms, *engine.outputs.alarms(deliveries=False)])
         status.campaign_counts = {state: n for state, n in self.census.counts.items() if n}
+        status.groups = self._with_lingering(status.groups)
         self._latest = replace(status, alarm_details=status.alarm_details.copy())
         return status
+
+    def _with_lingering(self, groups: list[GroupStatus]) -> list[GroupStatus]:
+        """Count the campaigns too that have no task left and have not ended, as in a delivery."""
+        catalog = self._catalog
+        roots = {
+            catalog.campaigns[n].root.id for n in self.census.unfinished.keys() - catalog.unfinished
+        }
+        more = Counter(
+            catalog.group_of(root) or None
+            for root in (catalog.campaigns[number] for number in roots)
+            if not any(it.id in catalog.unfinished for it in root.family)
+        )
+        if more[None] and all(it.name for it in groups):
+            groups = [GroupStatus(name=None, share=None), *groups]
+        return [replace(it, campaigns=it.campaigns + more[it.name]) for it in groups]
 
     def rows(self, wanted: Collection[int]) -> list[CampaignStatus]:
         """Return these campaigns' rows alone. Their `attention` goes by the latest `status`."""
@@ -116,7 +145,7 @@ class Survey:
         """Return the status with only these rows, in this order, and a bounded list of alarms,
         which has each of the `followed` that stands.
         """
-        status.mark_attention({name for its in self._blockers.values() for name in its})
+        status.mark_attention(self._in_the_way())
         by_name, campaigns = {row.name: row for row in status.campaigns}, self._catalog.campaigns
         alarms = _bounded(status.alarm_details, followed)
         return replace(
@@ -150,15 +179,15 @@ class Survey:
             self._alarms.pop(number, None)
             self.unlisted.pop(number, None)
             self._blockers.pop(number, None)
-            self._troubled.discard(number)
+            self._troubled.pop(number, None)
         known = self._catalog.campaign_ids
         self.unlisted |= {known[alarm.subject]: alarm for alarm in unlisted_stalls(status)}
         for alarm in status.alarm_details:
             if alarm.kind in _OF_A_ROW and (number := known.get(alarm.subject, -1)) in ids:
                 self._alarms.setdefault(number, []).append(alarm)
         for row in status.campaigns:
-            if row.attention == "alarm":
-                self._troubled.add(known[row.name])
+            if row.attention == "alarm" or (row.attention == "warning" and not row.ended):
+                self._troubled[known[row.name]] = row.urgency(status.at)
             if row.why.limit == "campaign" and row.stalled_s is not None:
                 self._blockers[known[row.name]] = row.why.blockers
 

@@ -131,11 +131,14 @@ class FailureGroup(View, kw_only=True):
     count: int
     committed: int | None = None  # for a host: the campaign's tasks that committed there
     failure_rate: float | None = None  # for a host: count / (count + committed)
-    at: float  # this and the rest describe the latest failure
+    held: int = 0  # for a cause: the held tasks whose last failure it was
+    held_tasks: list[str] = []  # the first few of those
+    at: float  # this and the rest describe the latest failure: of those tasks, if there are any
     task: str
     host: str
     cause: str
     log_tail: str
+    task_committed: bool = False  # that task has committed since
 
 
 class Story(View, kw_only=True):

@@ -20,8 +20,8 @@ ENDED = ("done", "cancelled")
 Ending = Literal["complete", "incomplete", "held"]
 ORDINARY_LIMITS = ("none", "drives", "slots", "buffer", "parent")
 PAGE_CAMPAIGNS, MAX_PAGE_CAMPAIGNS = 200, 500
-# urgent: those with an alarm, the unfinished by size, and then the latest. A page of it is in the
-# order of submission.
+# urgent: those that need attention, the other unfinished ones by size, and then the latest. A page
+# of it is in the order of submission.
 CampaignOrder = Literal[
     "urgent", "oldest", "newest", "name", "size", "priority", "progress", "failures"
 ]
@@ -125,6 +125,19 @@ class CampaignStatus(View, kw_only=True):
     @property
     def ended(self) -> bool:
         return self.state in ENDED and not self.pending
+
+    @property
+    def waits_its_turn(self) -> bool:
+        """Whether it is queued behind other campaigns."""
+        return self.state == "queued" and self.why.limit == "campaign"
+
+    def is_late(self, now: float) -> bool:
+        due = self.deadline is not None and (self.forecast_at or now) > self.deadline
+        return due and self.state not in ENDED
+
+    def urgency(self, now: float) -> tuple[int, bool]:
+        """Return a key that sorts the most urgent first: by attention, and then the late ones."""
+        return ("alarm", "warning", "none").index(self.attention), not self.is_late(now)
 
     @property
     def ailing(self) -> bool:
@@ -253,6 +266,7 @@ class GroupStatus(View, kw_only=True):
     tasks_left: int = 0
     ready: int = 0
     attempts: int = 0  # that hold a slot, or wait for one on a worker
+    slots: int = 0  # of the busy ones
     drives: int = 0
     buffer_bytes: int = 0  # a file counts for each campaign that claims it
     kept_bytes: int = 0  # in the output area, for one copy, by its ended campaigns too
@@ -304,11 +318,10 @@ class Status(View, kw_only=True):
             for name in row.why.blockers
         }
         for row in self.campaigns:
-            late = row.deadline is not None and (row.forecast_at or self.at) > row.deadline
-            odd = row.why.blocked or row.why.limit not in ORDINARY_LIMITS
+            odd = row.why.blocked or not (row.why.limit in ORDINARY_LIMITS or row.waits_its_turn)
             if row.name in named or row.name in in_the_way or row.stalled_s is not None:
                 row.attention = "alarm"
-            elif odd or (row.state not in ENDED and (late or row.ailing)):
+            elif odd or row.is_late(self.at) or (row.state not in ENDED and row.ailing):
                 row.attention = "warning"
             else:
                 row.attention = "none"

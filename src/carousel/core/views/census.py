@@ -56,7 +56,10 @@ class Census:
             self._set(campaign, row.pending or row.state)
 
     def select(self, query: CampaignQuery, troubled: Iterable[int]) -> tuple[list[int], int]:
-        """Return the ids on the query's page, and how many campaigns match it."""
+        """Return the ids on the query's page, and how many campaigns match it.
+
+        The most urgent of `troubled` come first.
+        """
         catalog, end = self._catalog, query.offset + query.limit
         matching = self._matching(query)
         if query.sort != "urgent":
@@ -68,7 +71,7 @@ class Census:
         sizes: Iterable[tuple[int, int]] = self.unfinished.values()
         if wanted is not matching:
             sizes = (rank for rank in sizes if rank[1] in wanted)
-        chosen = dict.fromkeys(number for number in sorted(troubled) if number in wanted)
+        chosen = dict.fromkeys(number for number in troubled if number in wanted)
         chosen |= dict.fromkeys(number for _, number in heapq.nsmallest(end, sizes))
         chosen |= dict.fromkeys(islice((n for n in reversed(matching) if n not in chosen), end))
         return sorted(islice(chosen, query.offset, end)), len(matching)
@@ -88,8 +91,8 @@ class Census:
             found = [n for n in found if catalog.group_of(campaigns[n]) == query.group]
         if {"*", "?", "["} & {*(search := query.search)}:
             found = [n for n in found if fnmatchcase(campaigns[n].name, search)]
-        elif search:
-            found = [n for n in found if search in campaigns[n].name]
+        elif part := search.lower():
+            found = [n for n in found if part in campaigns[n].name.lower()]
         return found
 
     def _set(self, campaign: Campaign, state: CampaignState) -> None:

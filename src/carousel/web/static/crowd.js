@@ -9,6 +9,8 @@ const FAILURE_HEADINGS = {
   cartridge: "By cartridge",
   input: "Inputs that cannot be read",
 };
+// What a program writes to colour a terminal or move its cursor.
+const TERMINAL_CODES = /\x1b(\[[0-?]*[ -/]*[@-~]|\(B)/g;
 
 const isChosen = (query) => Object.values(query).some(Boolean);
 
@@ -45,7 +47,7 @@ function useCell(used, total, share, figure) {
 
 function groupRows({ groups }) {
   const all = (field) => sum(groups, (group) => group[field]);
-  const [drives, attempts, buffer] = ["drives", "attempts", "buffer_bytes"].map(all);
+  const [drives, slots, buffer] = ["drives", "slots", "buffer_bytes"].map(all);
   const busiestFirst = (a, b) => Math.sign(b.campaigns) - Math.sign(a.campaigns) || b.share - a.share;
   return groups.toSorted(busiestFirst).map(({ name, share, ...it }) => {
     const most = it.may_keep_bytes;
@@ -55,7 +57,7 @@ function groupRows({ groups }) {
       el("td.number", share === null ? "of the rest" : percent(share)),
       el("td", count(it.campaigns), el("small.quiet", `${plural(it.tasks_left, "task")} left`)),
       useCell(it.drives, drives, share, plural(it.drives, "drive")),
-      useCell(it.attempts, attempts, share, plural(it.attempts, "task")),
+      useCell(it.slots, slots, share, plural(it.slots, "slot")),
       useCell(it.buffer_bytes, buffer, share, size(it.buffer_bytes)),
       el(
         "td",
@@ -67,14 +69,17 @@ function groupRows({ groups }) {
 }
 
 function failureBlock(failure, now) {
-  const { by, key, task, host, cause, log_tail, failure_rate } = failure;
+  const { by, key, task, host, cause, log_tail, failure_rate, held, held_tasks } = failure;
   const rate = failure_rate === null ? "" : `, ${percent(failure_rate)} of its attempts`;
-  const latest = `Latest: task ${task}${host && ` on ${host}`}, ${moment(failure.at, now)} UTC`;
+  const when = `${host && ` on ${host}`}, ${moment(failure.at, now)} UTC`;
+  const latest = `Latest${held ? " of those" : ""}: task ${task}${when}`;
+  const more = held > held_tasks.length && ` and ${count(held - held_tasks.length)} more`;
   return el(
     "div.unit",
     el("div", el("b", key || "unknown"), ` – ${plural(failure.count, "time")}${rate}`),
-    el("div.quiet", latest, cause !== key && `: ${cause}`),
-    by === "cause" && log_tail !== "" && el("pre", log_tail),
+    held > 0 && el("div.bad", `${plural(held, "held task")}: ${held_tasks.join(", ")}`, more),
+    el("div.quiet", latest, cause !== key && `: ${cause}`, failure.task_committed && "; it has committed since"),
+    by === "cause" && log_tail !== "" && el("pre", log_tail.replace(TERMINAL_CODES, "")),
   );
 }
 

@@ -6,6 +6,7 @@ const TIMEOUT_MS = 10000;
 // A coordinator that takes longer is no longer the only one asked, and the figures count as old.
 const SLOW_MS = 1500;
 const TOKEN_KEY = "carousel-token";
+const WRONG_TOKEN = "That is not this cluster's token.";
 // The history is asked for again once it is stale by this share of its span: a few pixels.
 const HISTORY_STALE_FRACTION = 0.005;
 // The map of the cartridges stands for longer as it grows: 15 s for 60,000.
@@ -23,6 +24,7 @@ const view = {
   found: null, // the status with the chosen campaigns, if there is a choice. Only the list uses it
   answered: EVERYTHING, // the query of `found`
   opened: null, // the campaign whose failures are shown
+  unanswered: false, // the request for those has failed
 };
 const elsewhere = new Map(); // the other coordinators' URLs, by name
 
@@ -32,6 +34,8 @@ class Refusal extends Error {
     this.status = response.status;
   }
 }
+
+const isForbidden = (error) => error.status === 403;
 
 async function get(source, path, token) {
   const response = await fetch(`${source}/v1/${path}`, {
@@ -67,12 +71,15 @@ async function fetchFromAny(token) {
   others.delete(view.source);
   const asked = [first, ...[...others].map((source) => fetchFrom(source, token))];
   const refusals = [];
-  asked.forEach((one) => one.catch((error) => error instanceof Refusal && refusals.push(error)));
+  const refused = new Promise((resolve) => {
+    for (const one of asked) one.catch((error) => error instanceof Refusal && resolve(refusals.push(error)));
+  });
   const any = Promise.any(asked).catch(() => null);
   // Once one has said why it has no figures, a frozen one is not worth waiting for.
-  const later = await Promise.race([any, pause(SLOW_MS).then(() => (refusals.length ? null : any))]);
+  const later = await Promise.race([any, Promise.all([refused, pause(SLOW_MS)]).then(() => null)]);
   if (later) return later;
-  throw refusals[0] ?? new Error("no coordinator answers");
+  // Only the leader can tell that a named token is wrong. A follower says that it does not know.
+  throw refusals.find(isForbidden) ?? refusals[0] ?? new Error("no coordinator answers");
 }
 
 const dated = (answer) => ({ ...answer, cameAt: performance.now() });
@@ -91,7 +98,7 @@ function draw() {
   const isWhole = allCampaigns(status) <= status.campaigns.length;
   const campaigns = shownCampaigns(status, isWhole ? MOST_ENDED_CAMPAIGNS : Infinity);
   const listed = found ? shownCampaigns(found, Infinity) : campaigns;
-  const rows = answered.sort ? found.campaigns : mostUrgentFirst(listed);
+  const rows = answered.sort ? found.campaigns : mostUrgentFirst(listed, status.at);
   const needed = neededRate(status);
   view.colours = assignColours(
     [...new Set([...campaigns, ...listed].map((campaign) => campaign.name))],
@@ -159,11 +166,12 @@ function signOut(...trouble) {
 
 function markOld() {
   view.old = true;
+  byId("main").classList.add("stale");
   fill(byId("verdict"), pill("out of date", "bad"));
 }
 
 function showFailure(error) {
-  if (error.status === 403) return signOut("That is not this cluster's viewer token.");
+  if (isForbidden(error)) return signOut(WRONG_TOKEN);
   markOld();
   // A browser that was told to trust this coordinator's certificate alone cannot ask the others.
   const links = [...elsewhere].flatMap(([name, url]) => {
@@ -187,6 +195,7 @@ async function poll() {
   Object.assign(view, answer.value, { old: false });
   show();
   draw();
+  if (view.unanswered && byId("failures-dialog").open) loadFailures(view.opened);
   const { offset } = view.answered;
   if (view.query !== view.answered) poll();
   else if (offset && offset >= view.found.campaigns_matching) choose({}); // that page has gone
@@ -198,20 +207,28 @@ function choose(changes) {
   poll();
 }
 
-// They are asked for once, since counting them by host reads the ledger.
-async function openFailures(name) {
+function openFailures(name) {
   view.opened = name;
   fill(byId("failures-title"), `Failures of ${name}`);
   fill(byId("failures"), failureReport(name, null));
   byId("failures-dialog").showModal();
+  loadFailures(name);
+}
+
+// They are not asked for again once they have come, since counting them reads the ledger.
+async function loadFailures(name) {
+  view.unanswered = false;
   const [path, token] = [`campaigns/${encodeURIComponent(name)}/failures`, sessionStorage.getItem(TOKEN_KEY)];
-  const failures = await get(view.source, path, token).catch((error) => `No answer: ${error.message}`);
-  if (view.opened === name) fill(byId("failures"), failureReport(name, failures, view.status?.at));
+  const failures = await get(view.source, path, token).catch((error) => `No answer: ${error.message}. Trying again.`);
+  if (view.opened !== name) return;
+  view.unanswered = !Array.isArray(failures);
+  fill(byId("failures"), failureReport(name, failures, view.status?.at));
+  for (const log of byId("failures").querySelectorAll("pre")) log.scrollTop = log.scrollHeight;
 }
 
 function signIn(token) {
   // Anything else cannot go in a header.
-  if (!/^[!-~]{1,1000}$/.test(token)) return signOut("That is not this cluster's viewer token.");
+  if (!/^[!-~]{1,1000}$/.test(token)) return signOut(WRONG_TOKEN);
   sessionStorage.setItem(TOKEN_KEY, token);
   show();
   poll();

@@ -24,8 +24,8 @@ const MOST_ALARMS = 3;
 const SETTLING = "The leader is new, and has yet to hear from every node: some figures are too low.";
 
 const isOpen = ({ state, pending }) => Boolean(pending) || !["done", "cancelled"].includes(state);
-const isLate = (campaign) =>
-  isOpen(campaign) && campaign.deadline !== null && campaign.forecast_at > campaign.deadline;
+const isLate = (campaign, now) =>
+  isOpen(campaign) && campaign.deadline !== null && (campaign.forecast_at ?? now) > campaign.deadline;
 const toneOf = (state) => own(NODE_TONES, state) ?? (BROKEN.includes(state) ? "bad" : "warn");
 const usableDrives = (tape) =>
   Math.min(tape.drive_limit ?? Infinity, tape.drives.filter((d) => d.state !== "down").length);
@@ -62,13 +62,13 @@ function campaignsNote(status, shown) {
   );
 }
 
-// Among those with an alarm, one that holds others up comes before them.
-function mostUrgentFirst(campaigns) {
+// Among those with an alarm, one that holds others up comes before them. The late lead their kind.
+function mostUrgentFirst(campaigns, now) {
   const troubled = campaigns.filter((campaign) => campaign.attention === "alarm");
   const blockers = new Set(troubled.flatMap((campaign) => campaign.why.blockers));
   const rank = ({ name, attention }) =>
     attention === "alarm" ? Number(!blockers.has(name)) : attention === "warning" ? 2 : 3;
-  return campaigns.toSorted((a, b) => rank(a) - rank(b));
+  return campaigns.toSorted((a, b) => rank(a) - rank(b) || isLate(b, now) - isLate(a, now));
 }
 
 function verdict({ alarms, settling, pools, campaigns, tape }) {
@@ -111,15 +111,17 @@ function alarmBanners({ alarms, alarm_details, settling }, all) {
 
 function finishTile(status) {
   const open = status.campaigns.filter(isOpen);
-  if (allOpen(status) > open.length) return tile("Finish", "–", "not every open campaign is listed");
+  const late = open.filter((campaign) => isLate(campaign, status.at));
+  const atRisk = [`${plural(late.length, "deadline")} at risk`, "bad"];
+  if (allOpen(status) > open.length)
+    return tile("Finish", "–", ...(late.length ? atRisk : ["not every open campaign is listed"]));
   if (!open.length) return tile("Finish", "–", "no campaign is open");
-  const [late, dated] = [open.filter(isLate), open.filter((c) => c.forecast_at !== null)];
+  const dated = open.filter((campaign) => campaign.forecast_at !== null);
   if (!dated.length) return tile("Finish", "–", "no forecast yet");
   const last = Math.max(...dated.map((campaign) => campaign.forecast_at));
   const undated = open.length - dated.length;
   const figure = undated ? "unknown" : `in ${duration(last - status.at)}`;
-  if (late.length)
-    return tile("Finish", figure, `${plural(late.length, "deadline")} at risk`, "bad");
+  if (late.length) return tile("Finish", figure, ...atRisk);
   if (undated) return tile("Finish", figure, `${count(undated)} with no forecast`, "warn");
   return tile("Finish", figure, `${moment(last, status.at)} UTC`);
 }
@@ -210,7 +212,9 @@ function cardsOf(drives, at, map) {
 }
 
 function progressCell(campaign, colour) {
-  const { tasks, committed, running, ready, held, unreadable, deferred, abandoned } = campaign;
+  const { tasks, committed, running, ready, deferred, abandoned } = campaign;
+  // A cancelled campaign's tasks keep their last state, but none waits for its owner.
+  const { held, unreadable } = campaign.state === "cancelled" ? { held: 0, unreadable: 0 } : campaign;
   const others = {
     running,
     ready,
@@ -239,7 +243,7 @@ function progressCell(campaign, colour) {
       ` of ${count(tasks)}${campaign.forming ? " so far" : ""}`,
       notes.map(([name, number]) => `, ${count(number)}\u00a0${name}`),
     ),
-    failuresLink(campaign),
+    failuresLink({ ...campaign, held, unreadable }),
   );
 }
 
@@ -250,8 +254,7 @@ function failuresLink({ name, failures, committed, held, unreadable }) {
 }
 
 function finishCell(campaign, now) {
-  const { deadline } = campaign;
-  if (campaign.state === "cancelled") return el("td", "–");
+  const deadline = campaign.state === "cancelled" ? null : campaign.deadline;
   const end = isOpen(campaign) ? campaign.forecast_at : campaign.finished_at;
   let note = null;
   if (deadline !== null && end === null)
