@@ -126,7 +126,8 @@ class Notifier:
     async def _send(self, spec: SetHook) -> None:
         leader, name, pause_s = self._leader, spec.name, 0.0
         while (hook := self._notices.hooks.get(name)) and hook.spec == spec and hook.queue:
-            notice = replace(hook.queue[0], maybe_repeat=hook.queue[0].id in self._tried)
+            if (notice := hook.queue[0]).id in self._tried:
+                notice = replace(notice, maybe_repeat=True)
             last_check = partial(self._confirm_again, time.monotonic())
             try:
                 await leader.confirm()  # the notice is durable, and no other leader has sent it

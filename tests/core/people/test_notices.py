@@ -5,10 +5,11 @@ from contextlib import suppress
 import pytest
 
 from carousel.core.catalog import records as r
-from carousel.core.people.notices import MAX_HOOKS, MAX_QUEUED, REDISCOVERY_S
+from carousel.core.people.notices import MAX_HOOKS, MAX_QUEUED, REDISCOVERY_S, RETOLD_S
 from carousel.errors import TooLarge
 from carousel.protocol import commands as c
 from carousel.protocol.alarms import Alarm
+from carousel.protocol.base import first_id
 from tests.support.watched import Watched
 
 DOWN = Alarm("tape_down", "", "the tape service is away")
@@ -133,3 +134,12 @@ def test_an_alarm_that_stands_is_told_again_under_another_filter(core, stands_s,
     core.look(stands_s, DOWN)
     core.look(30)
     assert [notice.event for notice in core.queue] == events
+
+
+def test_an_alarm_that_is_found_after_a_restore_says_that_it_may_be_a_repeat(core):
+    core.catalog.apply(r.RestoredFromBackup(core.now, first_id(core.context.epoch + 1)))
+    restored = core.successor()
+    restored.look(10, DOWN)
+    restored.now += RETOLD_S
+    restored.look(20)
+    assert [notice.maybe_repeat for notice in restored.queue] == [True, False]

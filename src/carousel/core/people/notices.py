@@ -19,6 +19,7 @@ from carousel.core.people.tokens import Change
 from carousel.errors import BadInput, NotFound, TooLarge
 from carousel.protocol import commands as c
 from carousel.protocol.alarms import Alarm, AlarmKey, CampaignAlarmKind
+from carousel.protocol.base import first_id
 from carousel.protocol.people import Notice
 from carousel.protocol.status import CampaignStatus, Status
 from carousel.units import count
@@ -31,6 +32,7 @@ CLEAR_AFTER_S = 10  # and one that is back sooner never left
 # A new leader finds most trouble anew, by timers that start with its term. Until the longest of
 # them has run, that it sees no such trouble says nothing.
 REDISCOVERY_S = 180
+RETOLD_S = 3_600  # after a restore, what stood before it has been found again by then
 _SEEN_AT_ONCE = ("outputs_lost", "coordinator_missing")
 
 HookCommand = c.SetHook | c.RemoveHook | c.TestHook
@@ -205,7 +207,12 @@ class Notices:
         return self._notice(event="alarm_raised", text=f"ALARM: {alarm.text}", alarm=alarm)
 
     def _notice(self, **fields: Any) -> Notice:
-        return Notice(id=str(self._context.new_id()), at=self._context.now, **fields)
+        """After a restore, nothing tells which alarms and ends were sent since the backup."""
+        context, floor = self._context, self._context.catalog.site.restored_floor
+        is_restored = floor > 0 and floor >= first_id(context.epoch - 1)
+        is_early = context.now < context.started_at + RETOLD_S
+        maybe_repeat = is_restored and is_early and fields["event"] != "test"
+        return Notice(id=str(context.new_id()), at=context.now, maybe_repeat=maybe_repeat, **fields)
 
 
 def _wants(spec: c.SetHook, scope: set[str] | None, notice: Notice) -> bool:
