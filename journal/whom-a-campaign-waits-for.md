@@ -33,6 +33,8 @@ What a campaign keeps idle comes from `Holdups`, which yielding uses too. The bu
 - **Room is the cause only if the task does not fit beside what stands idle.** Of the first 60 or so random sites of `tests/trials/sick.py`, three had a campaign whose task did fit, while the rest of the room was another's reserve.
   So there is a second, unsure rule: nothing was read for it for four mounts, though a drive was idle, and over an eighth of the buffer stands idle.
 - **A campaign that its held tasks have stopped cannot go on.** It does when another campaign reads its files, and it did [after each failover](bugs/failover-reads-past-held-tasks.md).
+- **What held tasks keep can be added up.** Campaigns may keep the same files. On site 284 three of them were called `held`, and went on when a healthy one had freed some room. Only what is sure to stay now counts.
+- **A reason needs no memory.** `why` named a blocker only at moments when a drive was idle, so beside a production the alarm came and went (sites 1 and 26).
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass, field
 
 from carousel.backoff import Backoff
@@ -41,7 +41,8 @@ class Wait:
         pause_s, whole = POLLS.first_s, True
         while True:
             self.watch(list(latest.values()))
-            unsettled = [name for name, row in latest.items() if not self._settled(row)]
+            stopped = behind_held(latest.values())
+            unsettled = [n for n, row in latest.items() if not (self._settled(row) or n in stopped)]
             if whole and not unsettled:
                 return list(latest.values())
             await asyncio.sleep(pause_s)
@@ -96,3 +97,17 @@ class Wait:
             return time.monotonic() - since >= self.breaker_patience_s
         self._failing_since.pop(campaign.name, None)
         return campaign.ending is not None
+
+
+def behind_held(rows: Collection[CampaignStatus]) -> set[str]:
+    """Name those of these campaigns that are held, or that stand still for nothing but such."""
+    found = {row.name for row in rows if row.ending == "held"}
+    blocked = {
+        row.name: row.why.blockers
+        for row in rows
+        if row.stalled_s is not None and row.why.blocked and row.why.blockers
+        if row.why.limit in ("campaign", "buffer", "parent")
+    }
+    while more := {name for name, by in blocked.items() if found.issuperset(by)} - found:
+        found |= more
+    return found

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from carousel.client.waiting import behind_held
 from carousel.coordinator.survey import Survey
 from carousel.core.campaigns.intake import Candidate
 from carousel.core.catalog.bulk import TaskBatch
@@ -56,6 +57,45 @@ def test_a_wait_ends_once_held_tasks_keep_all_further_files_out(reading):
     assert [row.ending for row in site.status().campaigns] == ["held", "held"]
     site.tell("reco", "defer")
     assert site.status("reco").ending is None
+
+
+def test_a_wait_ends_once_a_steps_held_tasks_keep_its_parents_files_out():
+    site, bad = Works(300), dict.fromkeys(range(2, 300, 3), FOR_GOOD)
+    site.head("reco")
+    site.step("skim", "reco", {"with_raw": True}, fails=bad, retries=0)
+    site.wait(6_000)
+    assert site.status("reco").open
+    assert [row.ending for row in site.status().campaigns] == ["held", "held"]
+
+
+def test_a_wait_ends_once_a_steps_held_tasks_keep_all_the_outputs_that_may_wait():
+    site, bad = Works(300, shares=(300, 300, 300)), dict.fromkeys(range(2, 200, 3), FOR_GOOD)
+    for node in site.nodes.storage.values():
+        node.output_limit_bytes = 60
+        node.set_full(False)
+    site.head("other", each(range(200, 300)), intermediate=True, max_running=1)
+    site.step("its-step", "other", BY_INPUT)
+    site.head("reco", each(range(200)), intermediate=True)
+    site.step("skim", "reco", BY_INPUT, fails=bad, retries=0)
+    while not site.status("reco").ending:
+        assert site.now < 6_000
+        site.wait(100)
+    ended = site.status("reco")
+    site.wait(3_000)
+    assert ended.open and ended.committed == site.status("reco").committed
+    assert site.status("skim").ending == "held"
+
+
+def test_a_wait_for_a_held_campaign_does_not_hang_on_one_that_is_queued_behind_it():
+    site = Works(20)
+    site.command(SetGroup(name="students", campaigns=1))
+    site.join("ann", "students")
+    site.submit_as("ann", "first", each(range(10)), fails={3: FOR_GOOD}, retries=0)
+    site.submit_as("ann", "second", each(range(10, 20)))
+    assert not behind_held(site.status().campaigns)
+    site.wait(1_000)
+    assert behind_held(site.status().campaigns) == {"first", "second"}
+    assert not behind_held([site.status("second")])
 
 
 def test_a_new_leader_reads_nothing_for_a_campaign_that_its_held_tasks_have_stopped():

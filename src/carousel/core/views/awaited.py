@@ -5,11 +5,13 @@ The campaign can go on if any that is reached can. Nothing here affects a decisi
 """
 
 from collections import deque
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
+from carousel.core.catalog.claims import passes_through
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.ties import head_of
 from carousel.core.context import Context
@@ -62,7 +64,11 @@ class Awaited:
             commands=_cures(reason.why, cause),
             blocked=sure and all(map(_needs_a_person, ends.values())),
         )
-        return Wait(cause if last is queue else found, stalled, is_circle and _are_kin(queue, last))
+        is_own = stalled and sure and all(_are_kin(queue, other) for other in chain)
+        is_held = is_own and (is_circle or all(self._is_held(*end) for end in ends.items()))
+        if is_held and any(other.allowance is not None for other in chain):
+            is_held = not self._may_gain_output_room(queue)
+        return Wait(cause if last is queue else found, stalled, is_held)
 
     def _reason(self, queue: TaskQueue) -> Reason:
         if queue.id not in self._reasons:
@@ -85,20 +91,51 @@ class Awaited:
                 found |= dict.fromkeys(reason.others)
         return list(found)
 
+    def _is_held(self, queue: TaskQueue, reason: Why) -> bool:
+        if queue.open_tasks:
+            return self._is_laden(queue, reason)
+        return reason.limit == "held" and self._is_whole()
+
+    def _may_gain_output_room(self, queue: TaskQueue) -> bool:
+        """Say whether outputs may yet leave the output area unasked, so that it could make more."""
+        for other in self._context.catalog.unsealed():
+            made = other.facts.counts[TaskState.COMMITTED]
+            if other.destination and other.destination.drop and other.facts.delivered < made:
+                return True
+            is_paced = passes_through(other.root) or (
+                other.step and passes_through(other.step.parent)
+            )
+            if is_paced and not other.ended:
+                its = self._of.queues.all[other.id]
+                if not (_are_kin(queue, its) or self._standing_chain(its)):
+                    return True
+        return False
+
     def _is_laden(self, queue: TaskQueue, reason: Why) -> bool:
         """Say whether its held tasks pin so much that nothing will be read for its open ones."""
-        of, account = self._of, self._of.admission.budgets.accounts.get(queue.id)
+        account = self._of.admission.budgets.accounts.get(queue.id)
         if not (reason.limit in ("held", "cartridge") and reason.blocked and queue.open_tasks):
             return False
         if not (account and account.starved) or queue.at_work or not self._is_whole():
             return False
-        # Workers may come by themselves, so what others keep for lack of them does not count.
-        kept = (
-            of.holdups.charge_bytes(it) if it.campaign.facts.paused else it.held_bytes
-            for it in of.queues.swept.values()
-        )
-        left_bytes = of.buffer.extent_bytes - min(sum(kept), of.buffer.used_bytes)
-        return queue.held_bytes > LADEN_FACTOR * left_bytes and not self._may_be_helped(queue)
+        return self._stays_laden(queue) and not self._may_be_helped(queue)
+
+    def _stays_laden(self, queue: TaskQueue) -> bool:
+        return queue.held_bytes > LADEN_FACTOR * (self._of.buffer.extent_bytes - self._kept_bytes)
+
+    @cached_property
+    def _kept_bytes(self) -> float:
+        """The least that stays in the buffer until an owner acts. Workers may come unasked, and
+        campaigns may keep the same files.
+        """
+        of, kept, passing_bytes = self._of, [0.0], 0.0
+        for queue in of.queues.running.values():
+            if queue.campaign.reads_tape:
+                charge_bytes = of.holdups.charge_bytes(queue)
+                is_swept, is_paused = queue.id in of.queues.swept, queue.campaign.facts.paused
+                kept.append(is_swept * (charge_bytes if is_paused else queue.held_bytes))
+                passing_bytes += max(charge_bytes - kept[-1], 0)
+        return min(sum(kept), max(*kept, of.buffer.used_bytes - passing_bytes))
 
     def _is_whole(self) -> bool:
         """Say whether all the room is there, and the leader has caught up with what is in it."""
@@ -125,7 +162,7 @@ class Awaited:
         if facts.paused or facts.phase in (Phase.SUSPENDED, Phase.CANCELLED):
             return False
         if queue.id in self._of.admission.budgets.soft and not queue.at_work:
-            return self._of.yielding.is_timed(queue)
+            return self._of.yielding.is_timed(queue) or not self._stays_laden(queue)
         later = facts.counts[TaskState.DEFERRED] and not self._of.preemption.swept(queue)
         return bool(queue.open_tasks or later)
 

@@ -81,6 +81,10 @@ class Stalls:
                 is_new &= tasks == listed or isinstance(record, r.TasksAdded)
             case _:
                 return
+        if campaign.ended:
+            self._listed.pop(campaign.id, None)
+            self._commits.pop(campaign.id, None)
+            return
         if campaign.facts.declared.patterns:
             self._listed[campaign.id] = campaign.tasks.count, campaign.listed
         if is_new:
@@ -142,7 +146,7 @@ class Stalls:
 
     def stalled(self, queue: TaskQueue, why: Why) -> bool:
         """For one that waits for no other campaign. An owner's pause or suspension is no stall."""
-        if self.working(queue) or not (has_work(queue) or (queue.forming and why.blocked)):
+        if not (has_work(queue) or (queue.forming and why.blocked)) or self.working(queue):
             return False
         if why.blocked or why.limit in ("owner", "parent"):
             return why.blocked
@@ -150,7 +154,7 @@ class Stalls:
             return bool(queue.runs)
         if why.limit == "slots":
             return self._at_work().isdisjoint(queue.pools.union(why.blockers))
-        if why.limit == "none" and self.is_passed_over(queue):
+        if why.limit in ("none", "cartridge") and self.is_passed_over(queue):
             return True
         return self.tape_silent_s() is not None and (self._of.visits.reading or not self._at_work())
 

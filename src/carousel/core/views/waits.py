@@ -29,10 +29,11 @@ def for_entry(context: Context, of: Observed, queue: TaskQueue) -> Reason:
         group = context.catalog.site.groups.by_name[context.catalog.group_of(queue.campaign)]
         limit = f"{group.name} may have {count(group.campaigns or 0, 'campaign')} under way"
         commands = [f"carousel group set {group.name} --campaigns N"]
-        first = (others := of.figures.ranking.under_way(group.name))[:MAX_RIVALS]
+        others = of.figures.ranking.under_way(group.name)
         message = f"it is queued, since {limit}"
         return Behind(
-            Why(limit="campaign", message=message, blockers=names(first), commands=commands), others
+            Why(limit="campaign", message=message, blockers=names(others), commands=commands),
+            others,
         )
     if of.entrance.lacks_a_seat(queue):
         others = [of.queues.all[number] for number in sorted(of.queues.seats)]

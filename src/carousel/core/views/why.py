@@ -45,7 +45,10 @@ def why(context: Context, of: Observed, queue: TaskQueue) -> Reason:
     found, others, sure = reason if isinstance(reason, Behind) else (reason, [], False)
     if yielded := queue.campaign.facts.yielded:
         found.message += f"; it {yielded.in_words()}"
-    if found.limit in ("campaign", "buffer") and not of.entrance.turnstile.holds(queue):
+    is_paced = queue.allowance is not None and queue.allowance <= 0 and queue.ready_tasks()
+    if found.limit in ("campaign", "buffer") and not (
+        is_paced or of.entrance.turnstile.holds(queue)
+    ):
         numbers = (context.catalog.campaign_ids.get(name, -1) for name in found.blockers)
         blockers = list(filter(None, map(of.queues.live.get, numbers)))
         lefts = [of.yielding.left_s(blocker) for blocker in blockers]

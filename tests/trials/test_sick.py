@@ -1,0 +1,13 @@
+"""Nothing is healed here: each campaign ends, or waits its turn, or has an alarm."""
+
+from collections import Counter
+
+import pytest
+
+from tests.trials.sick import SickSite
+
+
+@pytest.mark.parametrize("seeds", [range(4), range(8, 12), range(24, 28), (284, 292, 305)], ids=str)
+def test_no_campaign_stands_still_unseen_and_no_wait_ends_early(seeds):
+    seen = sum((SickSite(seed).run() for seed in seeds), Counter())
+    assert seen["behind another"] or seen["failovers at rest"]
