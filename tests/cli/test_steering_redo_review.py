@@ -1,7 +1,12 @@
 """A redo is judged whole before it changes anything."""
 
+import os
+
 import pytest
 
+from carousel.client import Client
+from carousel.errors import Unavailable
+from carousel.protocol.commands import Redo
 from tests.support.live_inventory import listing
 from tests.support.live_step_redos import BY_DATASET, refused, removed
 from tests.support.live_steps import MERGE, RUNS, lines, merged, parent, reco, start, step
@@ -182,3 +187,29 @@ def test_superseded_outputs_do_not_count_as_delivered(carousel):
         for name in "count", f"count-{number}", "counts":
             row = carousel.client.campaign(name)
             assert row.delivered == row.committed > 0
+
+
+DIES_BEFORE_THE_SEQUEL = """
+import os
+from carousel.coordinator import superseding
+superseding._follow_up = lambda *_: os._exit(1)
+"""
+
+
+def test_the_next_leader_remakes_those_inputs_if_the_caller_has_gone_too(own, monkeypatch):
+    parent(own, "reco", intermediate=True, discard_unread=True)
+    step(own, "merge", "reco", shared=["/a/a0"], **BY_DATASET)
+    own("wait", "merge")
+    removed(own, "reco")
+    (own.folder / "sitecustomize.py").write_text(DIES_BEFORE_THE_SEQUEL)
+    own.local.stop("c1")
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(own.folder), prepend=os.pathsep)
+        own.local.start("c1")
+    own.local.wait_ready()
+    with Client(own.site, patience_s=0) as hasty, pytest.raises(Unavailable):
+        hasty.command(Redo(campaign="merge.shared", name="again", tasks=["0"]))
+    own.local.kill("c1")
+    own.local.start("c1")
+    assert own.client.campaign("merge").redone == 2
+    eventually(lambda: own.client.campaign("merge").committed == 2)

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NoReturn
 
@@ -25,6 +25,7 @@ from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import (
     DeleteEnded,
+    SequelOwed,
     SupersededCounted,
     TaskState,
     WithdrawnCounted,
@@ -47,9 +48,10 @@ async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome
         if command.tasks is not None:
             named = await caller.awaits(_find(leading, parent, command.tasks))
         repeat, known = redos.repeat(command, named), len(leading.catalog.campaigns)
-        outcome = repeat or await _carry_out(leading, command, named)
-        if (repeat or outcome.tasks) and not command.dry_run:
-            outcome = await _follow_up(leading, command, outcome)
+        with _owing_its_sequel(leading, command):
+            outcome = repeat or await _carry_out(leading, command, named)
+            if (repeat or outcome.tasks) and not command.dry_run:
+                outcome = await _follow_up(leading, command.campaign, outcome)
         linked = [new.name for new in leading.catalog.campaigns[known:] if new is not new.root]
     if not repeat or outcome.changed:
         for name in linked:  # without the lock: they may wait long for room, or for a node
@@ -63,9 +65,29 @@ async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome
     return repeat
 
 
-async def _follow_up(leading: LeaderContext, command: Redo, first: Outcome) -> Outcome:
+@contextmanager
+def _owing_its_sequel(leading: LeaderContext, command: Redo) -> Iterator[None]:
+    """Have the next leader give the redo's sequel, if this one goes meanwhile."""
+    if command.dry_run or not leading.engine.redos.sequel(command.campaign):
+        yield
+        return
+    _note_sequel(leading, command.campaign, owed=True)
+    try:
+        yield
+    except CarouselError:
+        if not leading.leader.ended.done():
+            _note_sequel(leading, command.campaign, owed=False)
+        raise
+    _note_sequel(leading, command.campaign, owed=False)
+
+
+def _note_sequel(leading: LeaderContext, supplier: str, *, owed: bool) -> None:
+    leading.leader.feed(lambda now: leading.engine.context.record(SequelOwed(now, supplier, owed)))
+
+
+async def _follow_up(leading: LeaderContext, supplier: str, first: Outcome) -> Outcome:
     """Carry out the sequel of a supplier's redo, if it has work. Return the outcome of both."""
-    if not (sequel := leading.engine.redos.sequel(command)):
+    if not (sequel := leading.engine.redos.sequel(supplier)):
         return first
     try:
         outcome = await _carry_out(leading, sequel, None)
@@ -90,7 +112,13 @@ async def finish_redos(leading: LeaderContext) -> NoReturn:
                 refusals = suppress(BadInput, Conflict, TooLarge)  # `redo_unfinished` tells of it
                 with leading.leader.alone("finishing a redo"), refusals:
                     if not redos.repeat(command, None):
-                        await _follow_up(leading, command, await _carry_out(leading, command, None))
+                        with _owing_its_sequel(leading, command):
+                            outcome = await _carry_out(leading, command, None)
+                            await _follow_up(leading, command.campaign, outcome)
+            for supplier in leading.catalog.site.sequels_owed:
+                with leading.leader.alone("finishing a redo"):
+                    await _follow_up(leading, supplier, Outcome(changed=False, message=""))
+                _note_sequel(leading, supplier, owed=False)
             failed = bool(redos.unfinished())
             with leading.leader.alone("counting the withdrawn outputs"):
                 await _count_withdrawn(leading)
@@ -199,7 +227,7 @@ async def _reviewed(
     redos.review(command, parts, ends)
     copying = (f". {its.name} copies shared files again" for its, _ in redos.recopying(parts))
     notes = reach.in_words(ends) + "".join(copying) + redos.claims_withdrawn(command, parts)
-    if sequel := redos.sequel(command):
+    if sequel := redos.sequel(command.campaign):
         later = await _in_turns(redos.foresee_sequel(sequel, parts))
         if redos.needs_its_sequel(command):
             reach.refuse_losses(leading.catalog, reach.dead_ends(leading.catalog, sequel, later))

@@ -163,9 +163,9 @@ class Redos:
             return np.zeros(0, np.int32)
         return cascade.reopened(step, step.versions.keys(step, named[step.id]))
 
-    def sequel(self, redo: Redo) -> Redo | None:
+    def sequel(self, supplier: str) -> Redo | None:
         """Return the redo that follows a supplier's, and remakes the step's inputs from tape."""
-        step = self._catalog.campaign(redo.campaign).root.supplies
+        step = self._catalog.campaign(supplier).root.supplies
         if not step or cascade.spent(step):
             return None
         taken = {done.name for done in step.facts.redone_as}

@@ -276,6 +276,13 @@ class RevisionWithdrawn(Record):
     redo: Redo | None = None  # which any leader can finish
 
 
+class SequelOwed(Record):
+    """Whether a redo of this supplier may still lack its sequel, which any leader can give."""
+
+    supplier: str
+    owed: bool
+
+
 class TasksChanged(Record):
     """Reopening a task forgets its failures. Dropping or taking up claims raises its floor."""
 
@@ -742,7 +749,7 @@ AnyRecord = (
     | NodeTidied | AttemptsVoided | SupersededCounted | SharesKnown | OutputsAccepted
     | WithdrawnCounted | GroupSet | GroupRemoved | DropsUndone
     | OutputsUnflagged | MountSeen | Manifested | ManifestsRead | RedoForgotten
-    | YieldAfter | HeldUp | Yielded | Suspected
+    | YieldAfter | HeldUp | Yielded | SequelOwed | Suspected
 )  # fmt: skip
 
 

@@ -46,6 +46,11 @@ class SiteFacts(msgspec.Struct):
     reliefs: dict[str, r.TapeRelieved] = {}  # the latest, by library
     files_changes: list[FilesChange] = []  # see `editions`
     suspicions: dict[int, dict[int, suspicion.Suspicion]] = {}  # by campaign, then by task
+    sequels_owed: list[str] = []  # see SequelOwed
+
+    def owe_sequel(self, record: r.SequelOwed) -> None:
+        others = [name for name in self.sequels_owed if name != record.supplier]
+        self.sequels_owed = others + [record.supplier] * record.owed
 
     @property
     def files_edition(self) -> int:

@@ -99,6 +99,7 @@ class Catalog:
             r.NodeTidied: self._node_tidied,
             r.AttemptsVoided: self._attempts_voided,
             r.SupersededCounted: self._superseded_counted,
+            r.SequelOwed: lambda it: self.site.owe_sequel(it),
             r.WithdrawnCounted: self._withdrawn_counted,
             r.OutputsMoved: lambda it: outputs.move(
                 self.campaigns[it.campaign], self.site.nodes, it
