@@ -81,7 +81,6 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-_CREDENTIALS: tuple[security.Credential, ...] = ("personal", "operator")
 PATIENCE_S = 30
 BREAKER_PATIENCE_S = 30  # a probe may yet show that the cause has passed
 SLOW_ANSWER_S = 3
@@ -92,12 +91,15 @@ NAMES_PER_REQUEST = 100  # so that its URL stays short
 class AsyncClient:
     """Create it inside the event loop. Errors are the classes of `carousel.errors`.
 
-    It uses the folder's named token, or else the operator's, or else the viewer's.
+    It uses the folder's named token, or else the operator's, or else the viewer's. A node's
+    token serves only to scan.
     """
+
+    CREDENTIALS: tuple[security.Credential, ...] = ("personal", "operator", "viewer", "node")
 
     def __init__(self, site: Site | Path | str, patience_s: float = PATIENCE_S) -> None:
         self.site = site if isinstance(site, Site) else Site(Path(site))
-        held = [each for each in _CREDENTIALS if security.token_path(self.site, each).exists()]
+        held = [it for it in self.CREDENTIALS if security.token_path(self.site, it).exists()]
         self._role: security.Credential = held[0] if held else "viewer"
         self._transport = Transport(self.site, self._role, patience_s)
         self._reach = Reach(self._transport.answers)
@@ -277,6 +279,10 @@ class AsyncClient:
         """
         from carousel.client import exports, scanning
         from carousel.tape import scan
+
+        if self._role == "viewer" and security.token_path(self.site, "node").exists():
+            async with _NodeClient(self.site, self._transport.patience_s) as node:
+                return await node.scan_inventory(url, dataset, to, progress, second_copies)
 
         async def offer(table: "pa.Table") -> api.InventoryOutcome:
             return await self._with_upload(
@@ -725,3 +731,7 @@ async def _as_parquet(table: "pa.Table") -> AsyncIterator[Path]:
         path = Path(folder) / "upload.parquet"
         await asyncio.to_thread(pq.write_table, table, path, compression="zstd")
         yield path
+
+
+class _NodeClient(AsyncClient):
+    CREDENTIALS = ("node",)

@@ -45,7 +45,7 @@ class Loop:
         self._paths = [
             site.folder / FILE_NAME,
             security.authority_files(site, security.AUTHORITY).certificate,
-            *(security.token_path(site, role) for role in ("personal", "operator", "viewer")),
+            *(security.token_path(site, role) for role in AsyncClient.CREDENTIALS),
         ]
         self._stamps, self._idle = self._look(), idle
         self._calls: set[object] = set()  # that are under way, or were interrupted

@@ -26,7 +26,7 @@ from carousel.errors import BadInput, Conflict, Forbidden
 from carousel.net import http
 from carousel.protocol import commands as c
 from carousel.protocol import destination
-from carousel.protocol.api import CampaignDetail
+from carousel.protocol.api import CampaignDetail, InventoryRequest
 from carousel.protocol.location import is_grid
 from carousel.protocol.people import MAX_REASON_CHARACTERS, REASON_HEADER, Decision
 
@@ -220,6 +220,13 @@ def owner_of(catalog: Catalog, name: str) -> str | None:
     return catalog.owner_of(catalog.campaign(name))
 
 
+def check_inventory(request: web.Request, change: InventoryRequest) -> None:
+    """A node may report the new files that it sees at a site. All else is an operator's word."""
+    if request[http.ROLE] == "node" and (change.verb != "scan" or change.unchanged):
+        what = "--second-copies" if change.verb == "scan" else f"`inventory {change.verb}`"
+        raise Forbidden(f"{what} takes an operator's token: the node token may only scan")
+
+
 def signature(request: web.Request, what: str, campaign: str | None = None) -> Signature:
     try:
         reason = unquote(request.headers.get(REASON_HEADER, ""), errors="strict")
@@ -231,7 +238,8 @@ def signature(request: web.Request, what: str, campaign: str | None = None) -> S
     if len(what) > MAX_WHAT_CHARACTERS:
         what = what[: MAX_WHAT_CHARACTERS - 3] + "..."
     identity = request[http.IDENTITY]
-    return Signature(identity.person, what, reason, campaign, by_owner=identity.role != "operator")
+    who = "node" if identity.role == "node" else identity.person
+    return Signature(who, what, reason, campaign, by_owner=identity.role != "operator")
 
 
 def command_signature(request: web.Request, command: c.Command) -> Signature:

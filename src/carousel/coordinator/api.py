@@ -99,6 +99,10 @@ def roles_for(request: web.Request) -> Collection[Access]:
         return WORKERS
     if path == BACKUP_PATH:
         return OPERATORS
+    if request.method == "POST" and path == "/v1/inventory":  # a node may only scan
+        return OPERATORS + NODES
+    if request.method == "POST" and path == "/v1/uploads":
+        return PLANNERS + NODES
     if path == "/v1/plan" or path.startswith("/v1/uploads"):
         return PLANNERS
     if request.method == "POST" and path in ("/v1/campaigns", "/v1/commands", attachments.PATH):
@@ -463,6 +467,7 @@ async def _upload(leading: LeaderContext, request: web.Request) -> object:
 
 async def _inventory(leading: LeaderContext, request: web.Request) -> object:
     change = await _body(request, InventoryRequest)
+    access.check_inventory(request, change)
     await calls.begin(leading, request, access.signature(request, f"inventory {change.verb}"))
     return await inventory.change(leading, change, Caller(request))
 
