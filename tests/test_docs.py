@@ -2,11 +2,13 @@
 
 import re
 from pathlib import Path
+from typing import get_args
 
 import pytest
 import typer
 
 from carousel.cli.main import build
+from carousel.protocol.commands import Amend, AnyCommand, DestinationChange
 
 ROOT = Path(__file__).parent.parent
 GUIDES = [ROOT / name / "README.md" for name in ("src", "checker", "tests/trials", "bench/fleet")]
@@ -73,3 +75,11 @@ def test_the_journals_index_has_one_line_for_each_entry(page):
     assert sorted(listed) == sorted(
         entry.name for entry in page.parent.glob("*.md") if entry != page
     )
+
+
+@pytest.mark.parametrize("command", get_args(AnyCommand), ids=lambda it: it.__name__)
+def test_the_api_page_has_every_command_with_its_fields(command):
+    lines = (ROOT / "docs/api.md").read_text().partition("### Commands")[2].splitlines()
+    (row,) = [it for it in lines if it[:1] == "|" and f"`{command.__name__}`" in it.split("|")[1]]
+    fields = {*command.__struct_fields__, *DestinationChange.__struct_fields__ * (command is Amend)}
+    assert fields - {"dry_run", "replace_superseded"} <= set(re.findall(r"`(\w+)`", row))
