@@ -464,3 +464,11 @@ async def test_a_copy_lost_between_its_receipt_and_its_commit_is_repaired(cluste
     cluster.offer([result])
     await until(lambda: cluster.campaign.state[1] == r.TaskState.COMMITTED)
     await cluster.healthy([1])
+
+
+async def test_a_delivered_output_stays_degraded_while_its_holders_are_written_off(cluster):
+    await cluster.commit(range(2))
+    cluster.context.record(r.OutputsFlagged(cluster.now, 0, r.pack([0]), r.TaskFlag.DELIVERED))
+    await cluster.write_off("s1", "s2")
+    await cluster.settled()
+    assert (cluster.outputs.degraded(0), cluster.outputs.out_of_reach(0)) == (1, 1)

@@ -232,8 +232,9 @@ class OutputKeeper:
     def degraded(self, campaign: int, doubted: set[int] | None = None) -> int:
         """The other outputs that are not known to have two copies. It is never too low."""
         doubted = self.doubted() if doubted is None else doubted
-        in_doubt = self._doubts.count(self._context.catalog.campaigns[campaign], doubted)
-        return self._count(campaign, Need.COPY) + in_doubt
+        it = self._context.catalog.campaigns[campaign]
+        short = self._doubts.count(it, doubted) + self._count(campaign, Need.COPY)
+        return short + self._losses.delivered(it, Need.STRANDED)  # no alarm tells of those
 
     def unspread(self, campaign: int) -> int:
         """Count the outputs whose two copies are in one failure domain."""

@@ -78,11 +78,17 @@ class Losses:
         unreadable -= int(
             np.count_nonzero(kept(campaign, gone) & (campaign.state[gone] == COMMITTED))
         )
-        for page in pages(campaign) if unreadable and campaign.facts.delivered else ():
-            tasks = self._needs.needy(campaign, page, Need.STRANDED, Need.MISSING)
-            delivered = campaign.flags[tasks] & r.TaskFlag.DELIVERED != 0
-            unreadable -= int(np.count_nonzero(delivered & ~campaign.is_gone(tasks)))
-        return unreadable
+        return unreadable and unreadable - self.delivered(campaign, Need.STRANDED, Need.MISSING)
+
+    def delivered(self, campaign: Campaign, *needs: Need) -> int:
+        """Count the delivered outputs with these needs that a node may still have."""
+        total = 0
+        if self._needs.count(campaign.id, *needs) and campaign.facts.delivered:
+            for page in pages(campaign):
+                tasks = self._needs.needy(campaign, page, *needs)
+                delivered = campaign.flags[tasks] & r.TaskFlag.DELIVERED != 0
+                total += int(np.count_nonzero(delivered & ~campaign.is_gone(tasks)))
+        return total
 
     def alarms(self, campaign: Campaign) -> list[Alarm]:
         name, alarms = campaign.name, []
