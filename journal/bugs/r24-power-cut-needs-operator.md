@@ -21,4 +21,7 @@ Three other defaults were weighed, and not built:
   node stays away: with every process killed and the folders of c3 and s3 removed, a plain `carousel up` brought back all six commits, on real
   processes. Five would make the script hold, help no site that has three hosts, and break each program that adds an `s4`.
 
+The proof needs a roll-back to be possible while commits go on without one coordinator and one witness. So a flag for a clean stop cannot help, since a copy of a running disk looks like one after a power cut.
+Nor can a record that a witness is away: the copy can be older than that record. [A single coordinator](single-serves-a-rolled-back-machine.md) waits for the same reason.
+
 **Tests.** `tests/consensus/test_gate_known_limits.py`, expected to fail.
