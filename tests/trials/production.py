@@ -608,6 +608,8 @@ class ProductionTrial(Trial):
                 order(c.Amend(campaign=keeper, settings=c.SettingsChange(discard_unread=True)))
             elif row.reads and row.state == "held" and "a cancelled redo" in row.why.message:
                 self.redo_as_advised(row.why.commands[0])
+            elif "but its outputs were never redone" in row.why.message:  # two redos have raced
+                self.redo_as_advised(row.why.commands[0])
             elif not campaign.reads_tape and row.deferred and row.state != "cancelled":
                 order(c.ChangeTasks(campaign=row.name, verb="retry"))
 

@@ -73,6 +73,15 @@ def test_a_new_leader_finishes_a_replacement(monkeypatch):
     assert len(site.places[FOLDER].files) == 8
 
 
+def test_a_new_campaign_that_finds_the_new_mark_tells_those_that_know_the_old():
+    site = site_with_a_folder()
+    for name, place in ("ended", Place("old")), ("new", Place(BLESSED)):
+        site.places[FOLDER] = place
+        site.head(name, destination=Destination(url=FOLDER))
+        site.settle()
+    assert len(place.files) == 8
+
+
 def test_a_collect_goes_on_at_a_copy_of_its_folder():
     site = site_with_a_folder()
     site.head("calib", destination=Destination(url=FOLDER, path=OWN))

@@ -246,8 +246,10 @@ class Outlet:
 
     def note_replacement(self, place: str, mark: str) -> None:
         self._replaced.discard(place)
-        if self._marks().get(place, "") not in ("", mark):
+        if (old := self._marks().get(place, "")) not in ("", mark):
             Replacement(self._context, place, mark).begin(self.root)
+        elif m.REPLACES in mark and not old:
+            Replacement(self._context, place, mark).spread()
 
     def _marks(self) -> dict[str, str]:
         """Give the known marks by place. A route may lead to the destination's own."""

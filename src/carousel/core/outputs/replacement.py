@@ -22,13 +22,21 @@ class Replacement:
         """No standing order removes a sealed campaign's outputs, so those can wait their turn."""
         self._record(finder)
         self._take_up(self.context.catalog.unsealed())
-        self.turn(0)
+        self._turn(0)
 
-    def turn(self, first: int) -> None:
+    def spread(self) -> None:
+        """Reach any campaigns that still know the folder which this one has replaced."""
+        catalog = self.context.catalog
+        self._take_up(catalog.unsealed())
+        known = (old for place, old in catalog.sealing.folders if place == self.place)
+        if self.new_mark.endswith(tuple(map(replacing, known))):
+            self._turn(0)
+
+    def _turn(self, first: int) -> None:
         context, end = self.context, first + TURN_CAMPAIGNS
         self._take_up(context.catalog.campaigns[first:end])
         if end < len(context.catalog.campaigns):
-            context.timers.set(context.now + TURN_EVERY_S, self.turn, end)
+            context.timers.set(context.now + TURN_EVERY_S, self._turn, end)
 
     def _take_up(self, campaigns: Iterable[Campaign]) -> None:
         for campaign in campaigns:
@@ -51,6 +59,4 @@ def resume(context: Context) -> None:
     """Take the turns again, if the last leader has not finished them."""
     marks = (it for c in context.catalog.unsealed() for it in c.facts.earlier_marks.items())
     for place, mark in sorted({(place, mark) for place, mark in marks if REPLACES in mark}):
-        known = (old for its_place, old in context.catalog.sealing.folders if its_place == place)
-        if mark.endswith(tuple(map(replacing, known))):
-            context.timers.set(context.now, Replacement(context, place, mark).turn, 0)
+        context.timers.set(context.now, Replacement(context, place, mark).spread)
