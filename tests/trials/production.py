@@ -606,9 +606,9 @@ class ProductionTrial(Trial):
             elif any("--discard-unread" in command for command in row.why.commands):
                 keeper = next(x for x in row.why.commands if "--discard-unread" in x).split()[2]
                 order(c.Amend(campaign=keeper, settings=c.SettingsChange(discard_unread=True)))
-            elif row.reads and row.state == "held" and "a cancelled redo" in row.why.message:
-                self.redo_as_advised(row.why.commands[0])
-            elif "but its outputs were never redone" in row.why.message:  # two redos have raced
+            elif "but its outputs were never redone" in row.why.message or (  # two redos raced
+                row.reads and row.state == "held" and "a cancelled redo" in row.why.message
+            ):
                 self.redo_as_advised(row.why.commands[0])
             elif not campaign.reads_tape and row.deferred and row.state != "cancelled":
                 order(c.ChangeTasks(campaign=row.name, verb="retry"))
