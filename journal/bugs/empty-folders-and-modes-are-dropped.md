@@ -1,9 +1,13 @@
-# An output's empty folders and modes are dropped
+# An output's empty folders and modes were dropped
 
-**Open.** **Found** by a model tester. A Git repository lost `objects` and `refs`, and a program its execute bit.
+Found by a model tester, on real processes.
 
-**Cause.** An output is a list of names, sizes and bytes, in the catalog, in manifests and at destinations, of which S3 has no modes.
+**How it showed.** A Git repository lost `objects` and `refs`, and a program its execute bit.
 
-**Not tried.** Keeping them changes all those formats. Refusing them would fail sound tasks that leave an empty `logs/`. The manual now says what is kept.
+**Cause.** An output was a list of names, sizes and bytes.
 
-**Test.** `test_an_output_keeps_its_empty_folders`, which is expected to fail.
+**Fix.** A result also names its empty folders and executables. The ledger and the manifest keep that as `tree`, and `--fetch` applies it. Deliveries and steps' inputs still do not: there was no time for those, and S3 has neither.
+
+**Test.** `tests/cli/test_outputs_tree.py`.
+
+**Cost, and what else was considered.** One column, which older segments lack. An empty folder's name now falls under the limits on files' names. A hidden file in the output would have become a step's input. A refusal would fail tasks that leave an empty `logs/`.

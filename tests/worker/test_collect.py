@@ -2,8 +2,6 @@
 
 import pytest
 
-from tests.support.expected_failures import known
-
 
 @pytest.mark.parametrize(
     ("command", "left"),
@@ -25,9 +23,3 @@ async def test_an_empty_input_may_give_an_empty_file_but_not_none(bench):
     inputs = [bench.storage.stage(b"")]
     assert await bench.run("cat", "{input}", ">", "x", inputs=inputs) == {"x": b""}
     assert (await bench.fail("cp", "{input}", "copy", inputs=inputs)).cause == "empty output"
-
-
-@known("an output has only files")
-async def test_an_output_keeps_its_empty_folders(bench):
-    files = await bench.run("sh", "-c", "mkdir {output}/refs; echo", ">", "HEAD")
-    assert any(name.startswith("refs") for name in files)

@@ -34,6 +34,12 @@ async def one_that_has_made_room_again_is_handed_back_and_fails_in_the_end(bench
     assert (await bench.fail(*command, tries=MOST_HAND_BACKS)).outcome == "failed"
 
 
+async def so_is_one_whose_exit_removes_a_file_with_no_name(bench):
+    command = "sh", "-c", "exec 3> t; rm t; echo; printf %3000000s >&3; exit 0", ">", "x"
+    for _ in range(5):
+        assert (await bench.fail(*command)).cause == "scratch full"
+
+
 async def so_is_one_whose_neighbour_has_filled_the_disk_and_gone(bench):
     waits = WAITS.partition("until")[0] + 'read line < "$PIDS.go"'
     os.mkfifo(go := bench.pids.with_suffix(".go"))
@@ -50,6 +56,7 @@ async def so_is_one_whose_neighbour_has_filled_the_disk_and_gone(bench):
     [
         ending_on_a_full_disk_is_the_workers_trouble,
         one_that_has_made_room_again_is_handed_back_and_fails_in_the_end,
+        so_is_one_whose_exit_removes_a_file_with_no_name,
         so_is_one_whose_neighbour_has_filled_the_disk_and_gone,
     ],
 )

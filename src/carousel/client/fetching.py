@@ -12,6 +12,7 @@ from itertools import takewhile
 from pathlib import Path, PurePosixPath
 from typing import Any
 
+import msgspec
 import pyarrow.parquet as pq
 
 from carousel import files, waits
@@ -22,6 +23,7 @@ from carousel.net.security import Credential
 from carousel.protocol.paths import PLACEHOLDERS, output_id, render
 from carousel.protocol.status import NodeStatus
 from carousel.protocol.storage import Address, Directory, OutputKey
+from carousel.protocol.worker import Tree
 from carousel.storage.client import StorageClient
 from carousel.streams import read_back, sha256_of, stamp
 
@@ -59,6 +61,17 @@ class Layout:
         self.needs_inputs = not used.isdisjoint(INPUT_PLACEHOLDERS)
 
     def paths(self, row: Row, campaign: str | None = None) -> list[Path]:
+        return self._paths(row, campaign, [file["name"] for file in row["files"]])
+
+    def tree(self, row: Row) -> tuple[list[Path], list[Path]]:
+        """Give an output's empty folders, if the path keeps its folders, and its executables."""
+        tree = msgspec.json.decode(row.get("tree") or "{}", type=Tree)
+        folders = tree.empty_folders if self.template.endswith("{file}") else []
+        return self._paths(row, None, folders), self._paths(row, None, tree.executables)
+
+    def _paths(self, row: Row, campaign: str | None, names: list[str]) -> list[Path]:
+        if not names:
+            return []
         source = PurePosixPath(row["inputs"][0] if self.needs_inputs else "")
         values: dict[str, object] = dict(
             zip(INPUT_PLACEHOLDERS, (source.parent, source.name, source.stem), strict=True)
@@ -68,10 +81,9 @@ class Layout:
             values["output_id"] = output_id(row["attempt"], row["committed_at"], row["seconds"])
         campaign = campaign or self.campaign
         values = {key: files.in_utf8(str(value)) for key, value in values.items()}
-        names = (files.in_utf8(file["name"]) for file in row["files"])
         return [
             self.folder / render(self.template, campaign=campaign, file=name, **values)
-            for name in names
+            for name in map(files.in_utf8, names)
         ]
 
     def refuse_clashes(self, manifest: Path) -> None:
@@ -106,6 +118,7 @@ class Fetch:
         self._layout, self._folder, self._overwrite = layout, layout.folder, overwrite
         self._result = Fetched()
         self._verified: list[tuple[str, list[_File]]] = []  # with their task
+        self._empty_folders: list[tuple[str, Path]] = []  # likewise
 
     async def run(
         self,
@@ -158,6 +171,11 @@ class Fetch:
         Flushing the whole file system first only saves time: that does not reach a FUSE server,
         and does not tell of a lost write that another program has heard of.
         """
+        for task, folder in self._empty_folders:  # last, so that none is in a file's way
+            try:
+                files.make_folder(folder)
+            except OSError as error:
+                self._fail(task, error)
         files.sync_all(self._folder)
         with ThreadPoolExecutor(AT_ONCE) as threads:
             for first in range(0, len(self._verified), BATCH_ROWS):
@@ -222,6 +240,10 @@ class Fetch:
                 [(path, file["size"]) for path, file in zip(paths, row["files"], strict=True)],
                 lambda draft, path: self._place(draft, its[path]),
             )
+        folders, executables = self._layout.tree(row)
+        self._empty_folders += [(row["task"], folder) for folder in folders]
+        for path in its.keys() & executables:
+            _let_run(path)
         self._verified.append((row["task"], list(its.values())))
         self._result.files += len(paths)
         self._result.already_there += there
@@ -235,6 +257,13 @@ class Fetch:
         except FileExistsError:
             if not file.is_there():
                 raise _in_the_way(Path(file.path)) from None
+
+
+def _let_run(path: Path) -> None:
+    """Let all who may read a file execute it, where the disk has modes and the file is ours."""
+    mode = path.stat().st_mode
+    with contextlib.suppress(OSError):
+        path.chmod(mode | (mode & 0o444) >> 2)
 
 
 def _flaw(its: list[_File]) -> Exception | None:

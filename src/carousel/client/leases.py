@@ -66,7 +66,7 @@ class Lease:
         self._taken = asyncio.Event()  # its time limit runs from then
         self._won: asyncio.Future[bool | None] = loop.create_future()  # None: it is not known
         self._receipt: bytes | None = None
-        self._counters = ""
+        self._counters = self._tree = ""
         self._fault: NoResult | None = None
 
     def __repr__(self) -> str:
@@ -126,7 +126,8 @@ class Lease:
         return names
 
     def _add_receipt(self) -> list[str]:
-        names = sorted(collect(self.output, [], ""))
+        sizes, tree = collect(self.output, [], "")
+        names, self._tree = sorted(sizes), tree.encoded()
         if names and self._receipt is None:
             return names
         if (self.output / RECEIPT).exists():
@@ -197,7 +198,7 @@ class _Lender:
             asyncio.get_running_loop().run_in_executor(None, remove_tree, str(folder))
 
         self.verdicts.accepted[lease.attempt] = None
-        return Output(stored, store, discard, (None, None, lease._counters))
+        return Output(stored, store, discard, (None, None, lease._counters, lease._tree))
 
     async def _fetch(self, job: Job, lease: Lease, storage: StorageClient) -> None:
         async def fetch(place: int) -> None:

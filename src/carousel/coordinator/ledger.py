@@ -34,8 +34,13 @@ _COMMON = {
     "at": pl.Float64(),
     "sequence": pl.Int64(),
 }
-# Segments of 0.3.0 and earlier lack these.
-_MEASURES = {"cpu_ms": pl.Int64(), "peak_kib": pl.Int64(), "counters": pl.String()}
+# Segments of earlier releases lack some of these.
+_MEASURES = {
+    "cpu_ms": pl.Int64(),
+    "peak_kib": pl.Int64(),
+    "counters": pl.String(),
+    "tree": pl.String(),
+}
 COMMITS = pl.Schema(_COMMON | {"size": pl.Int64(), "sha256": pl.Binary()} | _MEASURES)
 _FILES = pl.Schema(
     {"row": pl.Int64(), "name": pl.String(), "size": pl.Int64(), "sha256": pl.Binary()}
@@ -188,7 +193,7 @@ def _commits(tail: Tail, only: frozenset[int] | None) -> pl.DataFrame:
                     continue
                 files += [(len(rows), f.name, f.size, f.sha256 or x.sha256) for f in x.files]
                 common = (x.campaign, x.task, x.attempt, x.revision, x.seconds, host)
-                measures = x.cpu_ms, x.peak_kib, x.counters or None
+                measures = x.cpu_ms, x.peak_kib, x.counters or None, x.tree or None
                 rows.append((*common, record.at, sequence, x.size, x.sha256, *measures))
     lists = _frame(files, _FILES).group_by("row").agg(files=pl.struct("name", "size", "sha256"))
     return (

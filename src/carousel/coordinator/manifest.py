@@ -246,6 +246,7 @@ def _with_outputs(rows: pl.DataFrame, commits: pl.DataFrame) -> pl.DataFrame:
         "cpu_seconds": pl.col("cpu_ms") / 1_000,
         "peak_memory_bytes": pl.col("peak_kib") * 1_024,
         "counters": pl.col("counters"),
+        "tree": pl.col("tree"),
     }
     kept = [
         name for name in ("task", "task_id", "state", "inputs", "reads") if name in rows.columns

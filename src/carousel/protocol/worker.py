@@ -130,6 +130,16 @@ class OutputFile(Row):
     sha256: bytes = b""  # left empty for an only file, whose checksum is the output's
 
 
+class Tree(msgspec.Struct, omit_defaults=True):
+    """What an output's folder has besides its files' names and bytes."""
+
+    empty_folders: list[str] = []
+    executables: list[str] = []
+
+    def encoded(self) -> str:
+        return msgspec.json.encode(self).decode() if self.empty_folders or self.executables else ""
+
+
 class Result(Row):
     """An output is its files' bytes, one after another. Its slot is free already."""
 
@@ -145,6 +155,7 @@ class Result(Row):
     cpu_ms: _Measure = None
     peak_kib: _Measure = None  # of memory
     counters: Annotated[str, msgspec.Meta(max_length=2**18)] = ""  # as `counters.encode` gives
+    tree: Annotated[str, msgspec.Meta(max_length=2**23)] = ""  # a `Tree` in JSON, unless empty
 
 
 class Ended(Row):

@@ -9,6 +9,7 @@ from itertools import islice
 from pathlib import Path
 
 from carousel.protocol.template import MOST_FOLDERS_DEEP
+from carousel.protocol.worker import Tree
 from carousel.worker.job import NoResult
 
 MAX_OUTPUT_FILES = 10_000
@@ -16,15 +17,15 @@ MAX_NAMES_BYTES = 1 << 20  # the names go into the catalog
 NAMED_AT_MOST = 10
 
 
-def collect(folder: Path | str, required: list[str], log_tail: str) -> dict[str, int]:
-    """The files' sizes, by name. Raises NoResult, as the task's own failure, for a bad output."""
+def collect(folder: Path | str, required: list[str], log_tail: str) -> tuple[dict[str, int], Tree]:
+    """Give the files' sizes by name, and the rest. Raises NoResult for a bad output."""
     try:
-        sizes = _list(folder, log_tail)
+        sizes, tree = _list(folder, log_tail)
         for name in required:
             if not sizes.get(name):
                 state = "empty" if name in sizes else "missing"
                 raise _failure(f"required output {state}", name, log_tail)
-        return sizes
+        return sizes, tree
     except OSError as error:
         if error.errno == errno.ENAMETOOLONG:
             raise _failure("output path too long", error.filename[:200], log_tail) from error
@@ -62,27 +63,31 @@ def _failure(cause: str, detail: str, log_tail: str) -> NoResult:
     return NoResult("failed", cause, f"{log_tail}\n{cause}: {detail!r}".lstrip("\n"))
 
 
-def _list(folder: Path | str, log_tail: str) -> dict[str, int]:
+def _list(folder: Path | str, log_tail: str) -> tuple[dict[str, int], Tree]:
     """Links are refused: one could carry off any file that the worker can read."""
     sizes: dict[str, int] = {}
-    names_bytes, pending = 0, [""]
+    names_bytes, pending, tree = 0, [""], Tree()
     while pending:
         below = pending.pop()
         info, name = os.lstat(path := f"{folder}{below}"), below[1:] or "."
         if stat.S_ISDIR(info.st_mode):
-            pending += [f"{below}/{entry}" for entry in os.listdir(path)]
-            continue
-        if not stat.S_ISREG(info.st_mode) or not below:
+            pending += (entries := [f"{below}/{entry}" for entry in os.listdir(path)])
+            if entries or not below:
+                continue
+            tree.empty_folders.append(name)
+        elif not stat.S_ISREG(info.st_mode) or not below:
             raise _failure("output is not a regular file", name, log_tail)
+        elif not os.access(path, os.R_OK):
+            raise _failure("output cannot be read", name, log_tail)
+        else:
+            sizes[name] = info.st_size
+            tree.executables += [name] * bool(info.st_mode & stat.S_IXUSR)
         if name.encode(errors="replace") != os.fsencode(name):
             raise _failure("output name is not UTF-8", name, log_tail)
         if name.count("/") > MOST_FOLDERS_DEEP:
             raise _failure("output too deep", f"at most {MOST_FOLDERS_DEEP} folders", log_tail)
-        if not os.access(path, os.R_OK):
-            raise _failure("output cannot be read", name, log_tail)
-        sizes[name] = info.st_size
         names_bytes += len(name)
         if len(sizes) > MAX_OUTPUT_FILES or names_bytes > MAX_NAMES_BYTES:
             limits = f"at most {MAX_OUTPUT_FILES} files, with {MAX_NAMES_BYTES} bytes of names"
             raise _failure("too many output files", limits, log_tail)
-    return sizes
+    return sizes, tree

@@ -96,6 +96,7 @@ class Flock:
     def follow_on(self, order: Order, remind: Reminder, lingers: bool = False) -> bool:
         """Go on after `follow`. If it `lingers`, its work is done, and it should end soon."""
         due, called = 0.0, False
+        look_at = time.monotonic() + fullness.safe_for_s(order.scratch)
         while self._runs and not self.status and not called:
             if (now := time.monotonic()) >= self._deadline:
                 break
@@ -103,6 +104,9 @@ class Flock:
                 self._deadline = min(self._deadline, now + order.linger_s)
             if now >= due:
                 due = remind()
+            if now >= look_at:
+                self._look_at_disk()
+                look_at = now + fullness.safe_for_s(order.scratch)
             if now >= self._weigh_at:
                 self._weigh()
                 self._look_at_disk()
@@ -110,7 +114,7 @@ class Flock:
                     self._given_up, self._deadline = True, last_chance
             while self._tether.wants_log():
                 self._tether.send(LogEnd(self._printed.end(LIVE_TAIL_BYTES)))
-            wake_at = min(self._deadline, due, self._weigh_at, self._growth.check(now))
+            wake_at = min(self._deadline, due, look_at, self._weigh_at, self._growth.check(now))
             for source, _ in self._sources.poll(1_000 * max(wake_at - now, 0)):
                 if source == self._woken:
                     self._signals.update(reaping.take_signals(source))

@@ -12,7 +12,7 @@ from carousel import streams
 from carousel.errors import BadInput
 from carousel.protocol import attachments, counters
 from carousel.protocol.template import Values
-from carousel.protocol.worker import Input
+from carousel.protocol.worker import Input, Tree
 from carousel.storage.survey import Survey, survey
 from carousel.worker import fullness, spares, writeback
 from carousel.worker.collect import collect, empty_output, files_under
@@ -64,14 +64,16 @@ class Expected(msgspec.Struct):
     may_have_no_byte: bool
 
 
-def take_output(folder: str, values: Values, expected: Expected, log_tail: str) -> Survey:
+def take_output(
+    folder: str, values: Values, expected: Expected, log_tail: str
+) -> tuple[Survey, Tree]:
     """Check the output, and perhaps put a spare in `spare_of(folder)`. Raises NoResult."""
     spent_bytes, *_ = map(writeback.check, values.inputs)
     if os.access(values.sent, os.F_OK):
         for path in files_under(Path(values.sent)):
             writeback.check(path)
         remove_tree(values.sent)
-    sizes = collect(values.output, expected.required, log_tail)
+    sizes, tree = collect(values.output, expected.required, log_tail)
     for name in sizes:
         writeback.flush(f"{values.output}/{name}")
     for name in expected.logs:
@@ -85,7 +87,7 @@ def take_output(folder: str, values: Values, expected: Expected, log_tail: str) 
     if spent_bytes >= spares.LEAST_BYTES:
         spare = Path(spare_of(folder), spares.NAME)
         spares.set_aside(Path(values.inputs[0]), Path(values.inputs_file), spare)
-    return output
+    return output, tree
 
 
 def leave_only_output(folder: str) -> None:

@@ -8,6 +8,7 @@ This file imports only the standard library, as the warden does.
 
 import contextlib
 import errno
+import math
 import os
 import threading
 import time
@@ -16,6 +17,7 @@ from collections.abc import Callable
 MARK = "last-full"
 # A file system refuses writes a little before its last byte. On a small one, the fraction counts.
 MARGIN_BYTES, MARGIN_FRACTION = 4 << 20, 0.01
+FASTEST_BYTES_PER_S, LEAST_GAP_S = 1e10, 0.005
 PROBE = b"?" * 8_192
 
 
@@ -31,6 +33,14 @@ def look(scratch: str) -> bool:
         with contextlib.suppress(OSError):
             os.utime(f"{scratch}/{MARK}", ns=(time.time_ns(),) * 2)
     return is_full
+
+
+def safe_for_s(scratch: str) -> float:
+    """Say how long the disk takes to fill, at the least."""
+    with contextlib.suppress(OSError):
+        disk = os.statvfs(scratch)
+        return max(disk.f_bavail * disk.f_frsize / FASTEST_BYTES_PER_S, LEAST_GAP_S)
+    return math.inf
 
 
 def watch(scratch: str) -> Callable[[], bool]:

@@ -15,7 +15,7 @@ if TYPE_CHECKING:  # shepherds use this module, and have no need of those
 INPUT_PATIENCE_S = 5.0
 
 Ending = Literal["failed", "cancelled", "input", "worker", "returned"]
-Measures = tuple[int | None, int | None, str]  # a Result's `cpu_ms`, `peak_kib` and `counters`
+Measures = tuple[int | None, int | None, str, str]  # a Result's fields from `cpu_ms` on
 
 
 class NoResult(Exception):
@@ -66,7 +66,7 @@ class Output:
     stored: "Stored"
     store_again: Callable[[Sequence[Receipt]], Awaitable["Stored"]]
     discard: Callable[[], None] | None = None
-    measures: Measures = (None, None, "")
+    measures: Measures = (None, None, "", "")
 
 
 class Runner(Protocol):

@@ -216,7 +216,7 @@ class Shepherd:
                 self._tether.send(orders.Freed())
             had_files = work_was_used()
             counters = folder.read_counters(begin.folder, answer.tail)
-            output = folder.take_output(begin.folder, values, expected, answer.tail)
+            output, tree = folder.take_output(begin.folder, values, expected, answer.tail)
             sizes = [file.size for file in output.files if file.name not in kept]
             had_files |= writeback.wrote_more(answer.written_bytes, sizes)
             # A short task leaves this until its slot is free, unless the check would flush it all.
@@ -225,7 +225,7 @@ class Shepherd:
             if had_files or answer.removed_in:
                 writeback.check_disks(begin.folder, since, had_files, answer.removed_in)
         cpu_ms = answer.cpu_ms if order.trace else self._awaited_cpu_ms() - before_ms
-        return output, (max(cpu_ms, 0), answer.peak_bytes >> 10, counters)
+        return output, (max(cpu_ms, 0), answer.peak_bytes >> 10, counters, tree.encoded())
 
     def _awaited_cpu_ms(self) -> int:
         """Return the CPU time of all its commands so far, as far as it shows without a trace."""

@@ -79,6 +79,7 @@ FILTER = seccomp.program(
         for call, naming in NAMINGS.items()
     ),
     (CALLS.close, (0,), TRACE),
+    (CALLS.exit_group, (), TRACE),
     (CALLS.unlink, (), TRACE),
     (CALLS.unlinkat, (None, None, 0), TRACE),
     (CALLS.sigtimedwait, (), TRACE),
@@ -344,6 +345,8 @@ class Tracer:
         elif call in (CALLS.dup2, CALLS.dup3, CALLS.close):
             if process := self._processes.get(thread):
                 process.replaces_input(None if call == CALLS.close else first)
+        elif call == CALLS.exit_group:  # which removes its files that have no name
+            self._before_removal()
         elif call == CALLS.unlink:
             self._removes(thread, proc.AT_FDCWD, first)
         elif call == CALLS.unlinkat:
