@@ -39,7 +39,8 @@ COORDINATOR = {
     r"GET /v1/campaigns/x/(outdated|log|deliveries|counters)": READERS,
     r"GET /through/v1/x": READERS,
     r"GET /v1/(uploads/x|consensus/backup)": OPERATORS,
-    r"POST /v1/(uploads|sent|inventory|campaigns|plan|commands|audit)": OPERATORS,
+    r"POST /v1/(uploads|inventory)": OPERATORS | NODES,  # a node only to scan
+    r"POST /v1/(sent|campaigns|plan|commands|audit)": OPERATORS,
     r"POST /through/v1/x": OPERATORS,
     r"OPTIONS /v1/(status|history|cartridges|campaigns/x/failures)": ANYONE,  # a preflight
     r"(POST|PUT|GET) /v1/consensus/(standing|invite|reach|hold|echo|rival|epoch|blobs/x)": NODES,

@@ -24,8 +24,8 @@ const MOST_ALARMS = 3;
 const SETTLING = "The leader is new, and has yet to hear from every node: some figures are too low.";
 
 const isOpen = ({ state, pending }) => Boolean(pending) || !["done", "cancelled"].includes(state);
-const isLate = (campaign, now) =>
-  isOpen(campaign) && campaign.deadline !== null && (campaign.forecast_at ?? now) > campaign.deadline;
+const isLate = ({ state, deadline, forecast_at }, now) =>
+  isOpen({ state }) && deadline !== null && (forecast_at ?? now) > deadline;
 const toneOf = (state) => own(NODE_TONES, state) ?? (BROKEN.includes(state) ? "bad" : "warn");
 const usableDrives = (tape) =>
   Math.min(tape.drive_limit ?? Infinity, tape.drives.filter((d) => d.state !== "down").length);
