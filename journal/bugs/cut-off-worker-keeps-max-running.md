@@ -11,6 +11,6 @@ The wait doubles with each try, since a task's own upload may be what makes its 
 
 **Not chosen.** To leave such attempts out of the count. Their commands may still be running, so the limit would be passed.
 
-**Tests.** The first three of `tests/core/tasks/test_silence.py`. The script holds, with its trigger and without.
+**Tests.** In `tests/core/tasks/test_silence.py`. The script holds, with its trigger and without.
 
 **Cost.** The attempt's work is lost, which is never more than the time that was waited for it.

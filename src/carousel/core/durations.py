@@ -21,6 +21,8 @@ class Durations:
     all_back_s: float = 0.5  # likewise, once as many are back as the last leader had
     detour_s: float = 7.5  # to find a new link: a relay's lease and a dial that times out fit in
     late_answer_s: float = 3.75  # a result or the answer to a poll may be so late through load
+    check_call_s: float = 3  # all workers are asked for so long to probe the nodes that one misses
+    check_s: float = 15  # from then until those that miss them too have said so
     least_round_s: float = 0.1  # between two looks for stragglers and probes
     idle_round_s: float = 0.6  # likewise, while no run time is known
     due_round_s: float = 5  # at most, from a round until one with a probe or a verdict that is due

@@ -1,8 +1,10 @@
 """A worker that cannot reach storage nodes keeps no task from the workers that can."""
 
+from functools import partial
+
 import pytest
 
-from carousel.protocol.storage import Complaints
+from carousel.protocol.storage import Complaints, Directory, OutputSpace
 from carousel.protocol.worker import Ended
 from tests.support.node_faults import bring_back, complain
 from tests.support.scheduler import Site, each, groups, tidy
@@ -68,6 +70,35 @@ def test_nor_does_it_if_a_worker_is_the_last_to_see_that_one_node_of_two_is_back
     cut_off(site, [it for it in site.nodes.workers if not it.running], [])
     site.wait(10)
     assert len(site.runs) == 1
+
+
+def test_no_attempt_is_stopped_for_workers_that_have_yet_to_find_that_they_are_cut_off_too():
+    def probe_if_asked(other, really, message, now):
+        if isinstance(message, Directory) and all(node.doubted for node in message.nodes):
+            other.send(Complaints(NODES, unreached=NODES))
+        really(message, now)
+
+    site, worker = stuck_attempt(max_running=1)
+    for other in site.nodes.workers:
+        other.receive = partial(probe_if_asked, other, other.receive)
+    cut_off(site, [worker], NODES)
+    site.wait(1_000)
+    assert len(site.runs) == len(worker.running) == 1
+    assert not any(node.doubted for node in site.engine._roster.directory.nodes)
+
+
+@pytest.mark.parametrize("is_full", [True, False], ids=["full", "cramped"])
+def test_a_worker_keeps_no_task_if_one_of_the_two_nodes_that_it_reaches_lacks_room(is_full):
+    site, worker = stuck_attempt()
+    cut_off(site, [worker], ["s1"])
+    site.nodes.storage["s3"].send(OutputSpace(90, 100, is_full, not is_full))
+    site.wait(200)
+    site.submit("more", each(range(5)))
+    site.until(lambda: site.ends.keys() == {"reco", "more"}, 1_000)
+    assert [run.worker for run in site.runs].count(worker) == 1
+    site.nodes.storage["s3"].send(OutputSpace(0, 100, False))
+    site.submit("last", each(range(5)), seconds=200)
+    site.until(lambda: worker.running, 1_000)
 
 
 def test_a_task_whose_duplicate_is_cut_off_too_comes_to_the_last_worker():

@@ -9,7 +9,7 @@ the observer instead.
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, IntEnum, auto
 from functools import cache
@@ -58,7 +58,9 @@ class Presence:
     distrust: bool = False  # it says that a refused token or certificate causes its complaints
     complaining_since: float = math.inf
     cut_off: bool = False  # it complains of most of them, or of its own disk
-    cannot_store: bool = False  # a worker that reaches too few of the failure domains that are up
+    cannot_store: bool = False  # a worker that misses too many of the failure domains with room
+    checked_at: float = math.inf  # when the others were asked to probe the nodes that it misses
+    is_checked: bool = False  # a storage node that all are to probe for that reason
     standby: bool = False  # a tape service that is not on duty
     restarting: bool = False  # a storage node that has stopped in good order
     restarted_at: float = -math.inf
@@ -97,7 +99,7 @@ class Presences:
         self._hurried = True
         self.due_at = dict.fromkeys(Kind, math.inf)
         self._excused: Collection[str] = ()
-        self._domains: Mapping[str, str] = {}
+        self._domains: Sequence[Mapping[str, str]] = ()
         self._complainers: dict[Presence, None] = {}
         # The workers that something is, or lately was, against. A review leaves the rest alone.
         self._in_question: dict[Presence, None] = {}
@@ -113,10 +115,18 @@ class Presences:
         self._excused = names
         self.reconsider(Kind.STORAGE)
 
-    def set_domains(self, domains: Mapping[str, str]) -> None:
-        """Note the failure domain of each storage node that outputs belong on."""
+    def set_domains(self, domains: Sequence[Mapping[str, str]]) -> None:
+        """Note the sets of storage nodes that an output may be confined to, with their domains."""
         self._domains = domains
         self.reconsider(Kind.STORAGE)
+
+    def check(self, worker: Presence, wanted: bool, now: float) -> None:
+        """Have all probe, for a moment, the nodes that a worker complains of. Those that make no
+        calls would not notice that they are as cut off.
+        """
+        if wanted != (worker.checked_at < math.inf):
+            worker.checked_at = now if wanted else math.inf
+            self.reconsider(Kind.STORAGE)
 
     def price_a_mount(self, seconds: float, library: str = MAIN) -> None:
         """Giving a peer up costs a mount and an unmount, so it is worth waiting as long for it."""
@@ -244,6 +254,8 @@ class Presences:
         for kind in (kind for kind in kinds if self.due_at[kind] <= now):
             members, well = self._members(kind)
             self.due_at[kind] = math.inf
+            if kind is Kind.STORAGE:
+                self._review_checks(now, durations)
             unheard, faulted, leader_in_doubt = self._diagnose(kind, members, well, now)
             for presence in members:
                 before = presence.state
@@ -300,16 +312,27 @@ class Presences:
 
     def _unable_to_store(self, workers: list[Presence]) -> set[Presence]:
         """Such workers can finish no task, so it loses nothing to believe any number of them."""
-        nodes = self.of[Kind.STORAGE]
-        up = {name: domain for name, domain in self._domains.items() if nodes[name].state is UP}
+        up = {name for name, node in self.of[Kind.STORAGE].items() if node.state is UP}
+
+        def suffice(domains: Mapping[str, str], names: set[str]) -> bool:
+            return len({domains[name] for name in domains.keys() & names}) >= OUTPUT_COPIES
 
         @cache
-        def suffice_without(names: frozenset[str]) -> bool:
-            return len({up[name] for name in up.keys() - names}) >= OUTPUT_COPIES
+        def are_needed(names: frozenset[str]) -> bool:
+            return any(suffice(it, up) and not suffice(it, up - names) for it in self._domains)
 
         for each in workers:
-            each.cannot_store = suffice_without(frozenset()) and not suffice_without(each.unreached)
+            each.cannot_store = bool(each.unreached) and are_needed(each.unreached)
         return {each for each in workers if each.cannot_store}
+
+    def _review_checks(self, now: float, durations: Durations) -> None:
+        names: set[str] = set()
+        for caller in self._complainers:
+            if now < (ends_at := caller.checked_at + durations.check_call_s) < math.inf:
+                names |= caller.complaints
+                self.due_at[Kind.STORAGE] = min(self.due_at[Kind.STORAGE], ends_at)
+        for node in self.of[Kind.STORAGE].values():
+            node.is_checked = node.name in names
 
     def _on_probation(
         self, kind: Kind, members: list[Presence], faulted: set[Presence], now: float
@@ -407,4 +430,4 @@ def _suspect(presence: Presence, now: float, durations: Durations, struck: bool)
 def _recover(presence: Presence, now: float) -> None:
     presence.earlier_s = max(now - presence.absent_from, presence.earlier_s)
     presence.state, presence.since = UP, now
-    presence.absent_from = presence.expires_at = math.inf
+    presence.absent_from = presence.expires_at = presence.checked_at = math.inf

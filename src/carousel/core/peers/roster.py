@@ -75,6 +75,7 @@ class Roster:
             self._learn_share(node.facts, hello)
         node.output_bytes, node.output_limit_bytes = hello.output_bytes, hello.output_limit_bytes
         node.output_full = hello.output_bytes >= hello.output_limit_bytes
+        self._set_takers()
         self.barriers.hello(node, bool(hello.arriving))
         self._changed = True
 
@@ -140,7 +141,9 @@ class Roster:
         node = self._context.node_at[peer]
         self._changed |= node.output_full != space.full
         node.output_bytes, node.output_limit_bytes = space.output_bytes, space.output_limit_bytes
-        node.output_full, node.output_cramped = space.full, space.cramped
+        if (node.output_full, node.output_cramped) != (space.full, space.cramped):
+            node.output_full, node.output_cramped = space.full, space.cramped
+            self._set_takers()
         node.salvaging = space.salvaging
 
     def disk_room(self, peer: Peer, room: DiskRoom) -> None:
@@ -222,8 +225,16 @@ class Roster:
         )
         for node, rack, domain in drawn:
             node.rack, node.domain = rack, domain
-        staying = (node for node in self._context.nodes if domains.is_staying(node.facts))
-        self._context.presences.set_domains({node.facts.name: node.domain for node in staying})
+        self._set_takers()
+
+    def _set_takers(self) -> None:
+        """An output may use a full node's reserve, or need a node that is not even cramped."""
+        staying = [node for node in self._context.nodes if domains.is_staying(node.facts)]
+        unfilled = [node for node in staying if not node.output_full]
+        roomy = [node for node in unfilled if not node.output_cramped]
+        self._context.presences.set_domains(
+            [{node.facts.name: node.domain for node in its} for its in (staying, unfilled, roomy)]
+        )
 
     def _review_idleness(self) -> None:
         context = self._context
@@ -311,7 +322,7 @@ def _address(node: LiveNode) -> Address:
     """A node that has yet to find a new leader, or is away with most others, may serve as ever."""
     facts, presence = node.facts, node.presence
     silent = node.given_up or (presence.heard and presence.absent_from < math.inf)
-    doubted = bool(presence.faulted_by) and presence.answers
+    doubted = bool(presence.faulted_by or presence.is_checked) and presence.answers
     return Address(
         facts.name,
         facts.url,

@@ -40,9 +40,10 @@ def review(context: Context, queues: TaskQueues, workforce: Workforce, patience_
             runs = [run for run in runs if _may_run_elsewhere(run, is_served, now)]
             allowance -= _duplicate_late(context, queues, runs)
             if presence.answers:
-                workforce.cancel(
-                    [r for r in runs if _is_in_the_way(context, r) and is_served(r.queue)]
-                )
+                due = [run for run in runs if _is_in_the_way(context, run) and is_served(run.queue)]
+                context.presences.check(presence, bool(due), now)
+                if now >= presence.checked_at + context.durations.check_s:
+                    workforce.cancel(due)
 
 
 def _may_run_elsewhere(run: Run, is_served: Callable[[TaskQueue], bool], now: float) -> bool:
