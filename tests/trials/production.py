@@ -596,7 +596,7 @@ class ProductionTrial(Trial):
                 else:  # what they read was given up
                     order(c.ChangeTasks(campaign=row.name, verb="abandon"), rows)
             elif (
-                any("--no-intermediate" in command for command in row.why.commands)
+                f"carousel amend {campaign.root.name} --no-intermediate" in row.why.commands
                 and not row.reads
             ):
                 change = c.SettingsChange(intermediate=False)
