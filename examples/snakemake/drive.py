@@ -15,20 +15,29 @@ SNAKEFILE = Path(__file__).resolve().with_name("Snakefile")
 SNAKEMAKE = ["snakemake", "--snakefile", SNAKEFILE, "--cores", "4", "--keep-going"]
 
 
-def run(batch, work):
-    tasks = {f"t{it.attempt}": {"input": str(it.input), "output": str(it.output)} for it in batch}
-    (work / "tasks.json").write_text(json.dumps({"tasks": tasks}))
+def snakemake(batch, work):
+    """Return the leases whose rules did not all succeed, and the log."""
+    keys = [f"t{lease.attempt}" for lease in batch]
+    for key, lease in zip(keys, batch, strict=True):  # Snakemake would read wildcards in a path
+        (work / f"{key}.input").symlink_to(lease.input.resolve())
+        (work / f"{key}.output").symlink_to(lease.output.resolve())
+    (work / "tasks.json").write_text(json.dumps({"keys": keys}))
     command = [*SNAKEMAKE, "--configfile", "tasks.json"]
-    done = subprocess.run(command, cwd=work, capture_output=True, text=True)
+    done = subprocess.run(command, cwd=work, capture_output=True, text=True, errors="replace")
+    return [it for it in batch if not (work / f"t{it.attempt}.done").exists()], done.stderr
+
+
+def run(batch):
+    with tempfile.TemporaryDirectory(dir=".") as work:
+        failed, log = snakemake(batch, Path(work))
     for lease in batch:
-        if (work / f"t{lease.attempt}.done").exists():
-            lease.commit({"engine": "snakemake", "file": lease.names[0]})
+        if lease in failed:
+            lease.fail("a rule failed", log)
         else:
-            lease.fail("a rule failed", done.stderr)
+            lease.commit({"engine": "snakemake", "file": lease.names[0]})
 
 
 if __name__ == "__main__":
     with Client(sys.argv[1]) as client:
         for batch in client.leases(sys.argv[2], "leases", at_most=100).batches():
-            with tempfile.TemporaryDirectory(dir=".") as work:
-                run(batch, Path(work))
+            run(batch)
