@@ -15,14 +15,13 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import cloudpickle
-from msgspec.structs import replace
 from tqdm import tqdm
 
 from carousel.client import mapped_task
+from carousel.client.submission import AsNamed
 from carousel.client.waiting import has_hope
 from carousel.errors import BadInput, Forbidden, Incomplete, Unavailable
-from carousel.inputs.campaign import INPUT_KEYS, read
-from carousel.inputs.selection import rules_of, with_rules
+from carousel.inputs.campaign import INPUT_KEYS
 from carousel.protocol.commands import ChangeCampaign
 from carousel.protocol.status import CampaignStatus
 from carousel.units import count
@@ -69,10 +68,7 @@ def submit(client: "Client", function: Callable[..., object], keys: dict[str, An
                 *([send] if isinstance(send, str | Path) else send),
             ],
         }
-        spec, selection = read(campaign, client.site.cluster.pools)
-        if "files" in inputs:  # so that the results pair with the list
-            selection = with_rules(selection, replace(rules_of(selection), as_named=True))
-        return client.submit((spec, selection)).name
+        return client.submit(AsNamed(campaign)).name
 
 
 def _parts(function: Callable[..., object], folder: Path) -> list[Path]:

@@ -18,7 +18,7 @@ from carousel.client import exports
 from carousel.errors import CarouselError, Conflict
 from carousel.inputs.campaign import read
 from carousel.inputs.document import Document
-from carousel.inputs.selection import rules_of
+from carousel.inputs.selection import rules_of, with_rules
 from carousel.protocol.api import MAX_ENCLOSED_BYTES, Submission
 from carousel.protocol.commands import CampaignSpec
 
@@ -29,6 +29,10 @@ SAMPLE_PREFIX_LENGTH = 50  # leaves room for the suffix in a campaign's name
 TURN_WAIT_S = 0.05
 
 _turn = threading.Lock()
+
+
+class AsNamed(dict[str, Any]):
+    """The keys of a campaign whose tasks are to be in the order of its `files`."""
 
 
 @dataclass
@@ -62,6 +66,9 @@ def _in_turn() -> Iterator[None]:
 def draft(source: Source, pools: Collection[str], unknown_to: Path | str | None) -> Draft:
     source = Path(source) if isinstance(source, str) else source
     spec, selection = source if isinstance(source, tuple) else read(source, pools)
+    if isinstance(source, AsNamed) and not spec.outputs_of:
+        rules = msgspec.structs.replace(rules_of(selection), as_named=True)
+        selection = with_rules(selection, rules)
     path = source if isinstance(source, Path) else None
     return Draft(spec, selection, path, Path(unknown_to) if unknown_to else None)
 
