@@ -26,6 +26,10 @@ def test_estimates_may_overlap_and_keep_their_order(read):
     parts = "/a,T1,1,100\n/b,T1,2,9000\n/c,T1,3,100\n", "/d,T1,4,100\n"
     known = pa.concat_tables(read(f"file,cartridge,order,size\n{part}") for part in parts)
     assert not any(map(len, inventory.compare(known, read(listed(known)), correct=True)))
+    copied = read(listed(known))
+    assert listed(copied) == listed(known)
+    for again in read(listed(copied)), read(f"file,cartridge,order,size\n{parts[0]}"):
+        assert not inventory.compare(copied, again, correct=True).corrected
     edited = read(listed(known).replace(",9000,", ",9001,"))
     (row,) = inventory.compare(known, edited, correct=True).corrected.to_pylist()
     assert (row["file"], row["size"], row["order"]) == ("/b", 9001, 2)

@@ -139,6 +139,10 @@ def _from_cells(path: Path, source: Source, cells: pl.DataFrame) -> pa.Table:
         copies = copies.with_columns(layout.offsets_from_order(copies), order="at")
     if copies["at"].has_nulls():
         copies = _with_write_order(path, source, copies)
+    if rough.height:
+        marked = pl.col("line").is_in(rough["line"].implode()) & pl.col("at").is_not_null()
+        order = pl.when(marked).then(pl.lit(unplaced.ROUGH, pl.Int64))
+        copies = copies.with_columns(order=pl.coalesce("^order$", order))
     files = layout.one_row_a_file(copies)
     lowest = files["copy"].fill_null(1).clip(upper_bound=3).cast(pl.Int8)
     spare = (lowest > 2) | ((lowest == 2) & files.select(unplaced.has_two_copies("")).to_series())
@@ -561,7 +565,9 @@ def _same_place(one: str, other: str) -> pl.Expr:
     def same(column: str) -> pl.Expr:
         return pl.col(one + column) == pl.col(other + column)
 
-    return (same("cartridge") & same("order").fill_null(same("position"))).fill_null(False)
+    ordered = pl.min_horizontal(f"{one}order", f"{other}order") != unplaced.ROUGH
+    there = pl.when(ordered).then(same("order")).fill_null(same("position"))
+    return (same("cartridge") & there).fill_null(False)
 
 
 def with_guesses(files: pa.Table, guesser: unplaced.Guesser) -> pa.Table:
@@ -612,11 +618,14 @@ def _checked(offered: pa.Table) -> pl.DataFrame:
 def _with_known_orders(both: pl.DataFrame) -> pl.DataFrame:
     """Give a known place its order if a row has only its offset, as from `inventory list`."""
     return both.with_columns(
-        pl.col(f"{copy}order").fill_null(
-            pl.when(_same_place(copy, f"old_{copy}"), ~unplaced.is_guessed(f"old_{copy}")).then(
-                f"old_{copy}order"
-            )
+        pl.when(
+            pl.col(f"{copy}order").fill_null(unplaced.ROUGH) == unplaced.ROUGH,
+            _same_place(copy, f"old_{copy}"),
+            ~unplaced.is_guessed(f"old_{copy}"),
         )
+        .then(f"old_{copy}order")
+        .otherwise(f"{copy}order")
+        .alias(f"{copy}order")
         for copy in unplaced.COPIES
     )
 

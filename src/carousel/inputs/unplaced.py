@@ -18,6 +18,7 @@ from carousel.inputs.source import Source, shown
 from carousel.protocol.tape import MAIN, TRANCHE, TRANCHE_NAME
 
 GUESSED = -1
+ROUGH = -2  # the `order` of a copy whose position is an estimate from an order that is not known
 ESTIMATED = "position_estimated"  # a column, with 1 in each row whose positions may overlap others
 COPIES = ("", "second_")  # before the names of each copy's columns
 PLACE = ("cartridge", "position", "order")
