@@ -14,5 +14,6 @@ Once they have acknowledged an entry, to apply the restore would lose it. So it 
 The only way out is to refuse such a restore. That was weighed and dropped: it would also refuse the usual recovery onto new machines, where no other log exists.
 
 **Test.** `test_a_restore_tells_the_stopped_witnesses_on_its_machine` in `tests/consensus/test_restore.py`. The tests of an unheard restore now keep the witnesses' folders out of its reach.
+The script of [a dropped restore](dropped-restore-comes-back.md) can no longer set its scene up on one machine, and those tests stand for it.
 
 **Cost.** None.

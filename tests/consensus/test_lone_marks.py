@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from carousel.consensus import frames
 from carousel.consensus.interface import Entry
-from carousel.consensus.rules import UNSHOWN
 from carousel.consensus.witness import Ask, Witness
 from carousel.net import ports
 from carousel.site import init
@@ -46,7 +45,7 @@ async def test_it_waits_for_the_last_witness_if_another_may_have_gone_back_with_
         for name in "c1", "s1":
             cluster.roll_back(name)
         cluster.start("c1", "s1", "s3")
-        await cluster.until(lambda: cluster.keepers["c1"].term or UNSHOWN in str(cluster.waiting()))
+        await cluster.until(lambda: cluster.keepers["c1"].term or "s2: " in str(cluster.waiting()))
         assert str(cluster.waiting()["c1"]).startswith("the witnesses s2: ")
         cluster.start("s2")
         await cluster.all_wait_for(OLD)

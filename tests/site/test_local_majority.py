@@ -6,6 +6,7 @@ import pytest
 
 from carousel.site import local
 from tests.support.clusters import Shell
+from tests.support.logs import needs_etcd
 
 
 @pytest.mark.parametrize(
@@ -27,3 +28,12 @@ def test_a_single_coordinators_nodes_can_be_started_again_one_by_one(tmp_path):
         carousel("down")
         assert "waits for the witnesses s3" in carousel("up", "c1", "s1", "s2")
         assert "is ready" in carousel("up", "s3")
+
+
+@needs_etcd
+def test_up_does_not_wait_for_a_coordinator_that_it_was_not_to_start(tmp_path):
+    carousel = Shell(tmp_path)
+    carousel.init("--coordinators", 3, "--cap", "1MB")
+    with local.LocalCluster(carousel.site):
+        assert "waits for c3" in carousel("up", "c1", "c2", "s1", "s2")
+        assert "is ready" in carousel("up", "c3")

@@ -7,6 +7,7 @@ or witnesses only once so many of its own witnesses know of it that every later 
 names meets one.
 """
 
+import re
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -18,8 +19,6 @@ from msgspec.structs import replace
 
 from carousel.consensus.frames import Head
 from carousel.consensus.witness import Handover, Testimony
-
-UNSHOWN = ": nothing else can show that "  # follows the names of nodes without which none can lead
 
 
 class Unsealed(msgspec.Struct, frozen=True):
@@ -207,7 +206,7 @@ def obstacle(
     if not vouch(roster, testimonies):
         others = f", or for the witnesses {silent}" if silent else ""
         return (
-            f"{absent}{others}{UNSHOWN}the logs here are not old copies. "
+            f"{absent}{others}: nothing else can show that the logs here are not old copies. "
             "Start a coordinator whose disk is gone for good on an empty one, or replace it"
         )
     return None
@@ -264,7 +263,7 @@ def lone_obstacle(
     lacking = missed(roster.of(head), testimonies) if head else []
     if awaited := _names(name for name in lacking if name not in roster.gone):
         return (
-            f"the witnesses {awaited}{UNSHOWN}the log here is not an old copy. "
+            f"the witnesses {awaited}: nothing else can show that the log here is not an old copy. "
             "Start them, on empty disks if theirs are gone, or move any that are lost for good "
             "from `witnesses` to `gone_witnesses`"
         )
@@ -294,6 +293,11 @@ def _first_start(best: Disk, absent: str) -> str | None:
             "first start, move what `bundle` put in data/NAME onto any disk that is mounted there"
         )
     return None
+
+
+def awaited_nodes(obstacle: str) -> set[str]:
+    """Returns the nodes that an obstacle begins with. Of other obstacles, it gives mere words."""
+    return set(re.split(",? ", obstacle.partition(":")[0])) - {"or", "for", "the", "witnesses"}
 
 
 def _names(names: Iterable[str]) -> str:

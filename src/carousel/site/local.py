@@ -15,7 +15,7 @@ from typing import Self
 from carousel import files
 from carousel.client import Client
 from carousel.config import Site
-from carousel.consensus.rules import UNSHOWN
+from carousel.consensus.rules import awaited_nodes
 from carousel.errors import CarouselError, Conflict, NotFound, Unavailable
 from carousel.net import http, ports, process
 from carousel.protocol.status import Status
@@ -167,9 +167,8 @@ class LocalCluster:
             shutil.rmtree(self.site.data(*self._known([name])))
 
     def _awaits_only_stopped(self, refusal: str) -> bool:
-        before, found, _ = refusal.partition(UNSHOWN)
-        awaited = re.split(",? ", before.rpartition("waits for ")[2])
-        return bool(found) and not any(self.pid(name) for name in self.names if name in awaited)
+        stopped = {name for name in self.names if not self.pid(name)}
+        return any(awaited_nodes(it) <= stopped for it in re.findall("waits for (.+)", refusal))
 
     def _known(self, names: Sequence[str]) -> list[str]:
         for name in names:
