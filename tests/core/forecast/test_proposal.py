@@ -107,3 +107,10 @@ def test_a_new_campaign_would_wait_for_its_groups_turn():
     assert not site.engine.scheduler.figures.obstacle(None, "ann")
     site.submit_as("ann", "first", each(range(100)))
     assert "queued" in site.engine.scheduler.figures.obstacle(None, "ann")
+
+
+def test_no_end_is_promised_to_a_campaign_that_would_be_queued_for_room():
+    site = Site(tidy(64), shares=(12,))
+    site.submit("rows", groups(range(64), 8), estimate_s=20)
+    columns = [list(range(first, 64, 8)) for first in range(8)]
+    assert "queued" in plan(whole, site, columns).unknown

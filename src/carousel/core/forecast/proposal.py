@@ -245,7 +245,7 @@ def forecast(before: Picture, spec: CampaignSpec, tasks: TaskBatch) -> Forecast:
         + [UNKNOWN_MOUNTS] * bool(tranches)
         + ([] if refused else _about_the_buffer(after, plan, least_bytes)),
         unknown=unknown(after, spec, work, others)
-        or ("" if refused else _out_of_reach(before, wanted, least_bytes)),
+        or ("" if refused else _out_of_reach(before, plan, wanted, least_bytes)),
     )
 
 
@@ -314,14 +314,16 @@ def unknown(picture: Picture, spec: CampaignSpec, work: Work, others: list[str])
     return f"the run time of {', '.join(rivals)} is not known" * bool(rivals)
 
 
-def _out_of_reach(picture: Picture, wanted: Flags, least_bytes: int) -> str:
+def _out_of_reach(picture: Picture, plan: Plan, wanted: Flags, least_bytes: int) -> str:
     """Say why some of a campaign's files cannot be staged as things stand."""
     if cartridge := picture.closed_to(wanted):
         return f"it needs {cartridge}, which cannot be mounted now"
     demand = picture.demand
     staged_bytes = demand.size[demand.on_disk[wanted[demand.on_disk]]].sum()
-    lacks_room = least_bytes - staged_bytes > sum(demand.shares) - picture.idle_bytes
-    return "campaigns that cannot run keep the room that it needs" * bool(lacks_room)
+    if least_bytes - staged_bytes > sum(demand.shares) - picture.idle_bytes:
+        return "campaigns that cannot run keep the room that it needs"
+    is_queued = plan.demand.wants[-1].joined and not plan.certified
+    return "it would be queued until others have made room" * bool(is_queued)
 
 
 def _waits_for_tape(picture: Picture, name: str, work: Work) -> bool:
