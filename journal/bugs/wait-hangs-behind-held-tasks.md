@@ -11,4 +11,4 @@ The same hang had two more forms. A step's held tasks can stop its parent, by th
 
 **Test.** `tests/core/views/test_awaited.py`: `a_wait_ends_once_held_tasks_keep_all_further_files_out`, and `a_wait_goes_on_while_another_campaign_may_read_its_files`.
 
-**Cost, and what else was considered.** Ending `wait` on `why.blocked` would have been one line, and early: that is also true while the last tasks run, between two pilots, and while a sharer's reads feed the campaign. A wait does go on while a sharer lacks workers, and at a group's limit on outputs. Both have alarms.
+**Cost, and what else was considered.** Ending `wait` on `why.blocked` would have been one line, and early: that is also true while the last tasks run, between two pilots, and while a sharer's reads feed the campaign. A wait does go on while a sharer lacks workers, or may get room that another campaign frees, and at a group's limit on outputs. All have alarms.

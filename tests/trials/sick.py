@@ -25,7 +25,7 @@ class SickSite:
         self._silent: dict[str, tuple[int, str]] = {}
         self._held: dict[str, int] = {}
 
-    def run(self) -> Counter:
+    def begin(self) -> None:
         rng, site = self._rng, self.site
         site.set_pool("away", up=False)
         if rng.random() < 0.2:
@@ -38,6 +38,10 @@ class SickSite:
                 site.command(HoldCartridge(cartridge=f"T{rng.randrange(OWN_FILES // 20)}"))
                 self.story.append("a cartridge is held")
             self._submit(f"c{number}")
+
+    def run(self) -> Counter:
+        site = self.site
+        self.begin()
         self._watch(1.6 * SILENCE_S)
         is_going = self._marks["production"][1] > site.now - SILENCE_S
         assert is_going, self._told("production", "it shares nothing, and has stopped")

@@ -7,7 +7,9 @@ import pytest
 from tests.trials.sick import SickSite
 
 
-@pytest.mark.parametrize("seeds", [range(4), range(8, 12), range(24, 28), (284, 292, 305)], ids=str)
+@pytest.mark.parametrize(
+    "seeds", [range(4), range(8, 12), range(24, 28), (284, 305), (456, 588, 601)], ids=str
+)
 def test_no_campaign_stands_still_unseen_and_no_wait_ends_early(seeds):
     seen = sum((SickSite(seed).run() for seed in seeds), Counter())
     assert seen["behind another"] or seen["failovers at rest"]

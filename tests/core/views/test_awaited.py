@@ -228,3 +228,14 @@ def test_the_last_worker_that_leaves_in_good_order_does_not_put_the_blame_on_its
         worker.kill(site.now)
     site.wait(60)
     assert len(site.status().alarms) == 1 and "no worker in grid" in stall(site, "reco").message
+
+
+@pytest.mark.parametrize("drives", [2, 4])
+def test_healthy_campaigns_that_wait_for_each_other_have_not_stalled(drives):
+    site = Works(480, shares=(10, 10, 10), drives=drives)
+    site.head("narrow", groups(range(75, 235), 4), seconds=100, priority=-1)
+    site.head("wide", groups(range(4, 164), 12), seconds=1_000, priority=1)
+    site.head("small", each(range(257, 277)))
+    for _ in range(40):
+        site.wait(30)
+        assert not site.status().alarms

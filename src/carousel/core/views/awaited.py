@@ -18,7 +18,7 @@ from carousel.core.context import Context
 from carousel.core.recall.budgets import LADEN_FACTOR
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.readers import WIDE_READERS
-from carousel.core.views import room, steps
+from carousel.core.views import rivals, room, steps
 from carousel.core.views.behind import Behind, Reason
 from carousel.core.views.libraries import some_open_tasks
 from carousel.core.views.observed import Observed
@@ -84,12 +84,17 @@ class Awaited:
                 has_stopped = _needs_a_person(reason) and not other.runs
                 if not (has_stopped or stalls.stalled(other, reason)):
                     return []
-            elif not (reason.sure or stalls.has_waited_long(other)):
+            elif not (reason.sure or self._seems_stopped(other)):
                 return []
             else:
                 due += [it for it in reason.others if it not in found]
                 found |= dict.fromkeys(reason.others)
         return list(found)
+
+    def _seems_stopped(self, queue: TaskQueue) -> bool:
+        if not self._stalls.has_waited_long(queue):
+            return False
+        return bool(self._stalls.tape_silent_s()) or not rivals.is_being_read(self._of, queue)
 
     def _is_held(self, queue: TaskQueue, reason: Why) -> bool:
         if queue.open_tasks:
@@ -137,6 +142,13 @@ class Awaited:
                 passing_bytes += max(charge_bytes - kept[-1], 0)
         return min(sum(kept), max(*kept, of.buffer.used_bytes - passing_bytes))
 
+    @cached_property
+    def _is_at_rest(self) -> bool:
+        """Whether the budgets will stay as they are, since nobody takes room or frees any."""
+        going = (it for it in self._of.queues.running.values() if not it.campaign.facts.paused)
+        is_used = any(queue.at_work and queue.campaign.reads_tape for queue in going)
+        return not (is_used or self._of.visits.reading)
+
     def _is_whole(self) -> bool:
         """Say whether all the room is there, and the leader has caught up with what is in it."""
         context, of = self._context, self._of
@@ -168,7 +180,8 @@ class Awaited:
 
     def _reads_for(self, other: TaskQueue, queue: TaskQueue) -> bool:
         of, progress = self._of, self._of.admission.progress
-        if of.admission.holds_up(queue.id, other.id) or not (progress and of.queues.readers):
+        is_barred = of.admission.holds_up(queue.id, other.id) and self._is_at_rest
+        if is_barred or not (progress and of.queues.readers):
             return False
         if other.id in of.admission.budgets.accounts and other.open_tasks:
             shared = of.admission.budgets.shared

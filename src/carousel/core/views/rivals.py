@@ -33,6 +33,15 @@ def is_shut_out(of: Observed, queue: TaskQueue) -> bool:
     return account.starved and bool(left[progress.column[queue.id]] < 1)
 
 
+def is_being_read(of: Observed, queue: TaskQueue) -> bool:
+    """Whether a visit that takes some of its files has reads on order."""
+    admission, progress = of.admission, of.admission.progress
+    if not progress or queue.id not in progress.column:
+        return False
+    routes = (admission.route_of(visit) for visit in of.visits.open.values() if visit.pending)
+    return any(route.feeds[progress.column[queue.id]] > 0 for route in routes if route)
+
+
 def on_the_drives(of: Observed, queue: TaskQueue) -> tuple[float, list[TaskQueue]]:
     """Its part of what the drives are reading, and the campaigns that have most of the rest. A
     visit that is made for it reads their files too, so whom a visit is for says little.

@@ -125,6 +125,13 @@ class Stalls:
         is_long = now - self._passed_over.get(queue.id, now) > self._tape_patience_s()
         return is_long and not queue.at_work and self.has_waited_long(queue)
 
+    def is_crowded_out(self, queue: TaskQueue) -> bool:
+        """Whether it is still passed over after the others' tasks have freed room many times."""
+        if not self.is_passed_over(queue):
+            return False
+        runs_s = (self.run_patience_s(it) for it in self._of.queues.swept.values() if it.at_work)
+        return self.still_s(queue) > PATIENCE * (self._tape_patience_s() + max(runs_s, default=0))
+
     def lacked_room_for(self, queue: TaskQueue) -> bool:
         """Whether a drive has been idle for lack of room since it was first passed over."""
         return self._cramped_at >= self._passed_over.get(queue.id, math.inf)

@@ -428,7 +428,7 @@ def _passed_over(of: Observed, queue: TaskQueue) -> Reason | None:
 
 def _by_pace(
     context: Context, of: Observed, queue: TaskQueue, libraries: list[Library], labels: list[str]
-) -> Why:
+) -> Reason:
     """For a campaign of the sweep that waits its turn for room, or for drives."""
     admission, site = of.admission, context.catalog.site
     account = admission.budgets.accounts.get(queue.id)
@@ -444,7 +444,11 @@ def _by_pace(
         if unused := room.out_of_use(context):
             message += f"; {unused}"
         commands = room.ways_past_limit(context) + room.ways_to_absent_room(context)
-        return Why(limit="buffer", message=message, blockers=names, commands=commands)
+        cramped = Why(limit="buffer", message=message, blockers=names, commands=commands)
+        if any(it.at_work for it in holders) or not of.figures.stalls.is_crowded_out(queue):
+            return cramped
+        cramped.commands += [f"carousel suspend {it.campaign.name}" for it in holders]
+        return Behind(cramped, holders, sure=False)
     message, names = _whose_drives(of, queue, libraries)
     if count_places(labels)[1]:
         message += ", and the site orders the reads whose cartridges are not known"
