@@ -18,8 +18,8 @@ def client(tmp_path, monkeypatch):
 
     async def rows(*_):
         why = SimpleNamespace(limit="tape")
-        campaign = SimpleNamespace(name="reco", redoes=None, why=why, ending=next(endings))
-        return [campaign]
+        facts = {"name": "reco", "redoes": None, "stalled_s": None, "why": why}
+        return [SimpleNamespace(**facts, ending=next(endings))]
 
     monkeypatch.setattr(AsyncClient, "_rows", rows)
     return Client(make_site(tmp_path / "cluster"))
