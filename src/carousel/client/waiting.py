@@ -101,7 +101,8 @@ class Wait:
 
 def behind_held(rows: Collection[CampaignStatus]) -> set[str]:
     """Name those of these campaigns that are held, or that stand still for nothing but such."""
-    found = {row.name for row in rows if row.ending == "held"}
+    if not (found := {row.name for row in rows if row.ending == "held"}):
+        return found
     blocked = {
         row.name: row.why.blockers
         for row in rows
