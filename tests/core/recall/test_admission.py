@@ -254,3 +254,14 @@ def test_a_campaign_is_not_senior_for_having_needed_no_plan():
     site.submit("skim", each(range(100)))
     site.wait(60)
     assert site.engine.scheduler.admission.progress.campaigns == [0, 1]
+
+
+@pytest.mark.parametrize("width", [9, 12])
+def test_wide_tasks_that_keep_each_others_room_do_not_wait_for_a_slow_stranger(width):
+    site = Site(tidy(480), (10, 10, 10))
+    site.submit("slow", each(range(240, 480)), 150, max_running=1)
+    site.submit("pairs", [[file, file + 80] for file in range(52, 132)])
+    site.submit("wide", groups(range(60, 220), width))
+    site.submit("single", each(range(18, 178)))
+    site.finish("pairs", "wide", "single")
+    assert site.now / 200 < site.fates["slow", "committed"] < 120

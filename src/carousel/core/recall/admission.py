@@ -423,7 +423,7 @@ class Admission:
             self._start_due(course)
             self._open_visits(course)
             self.budgets.jammed = False
-        if self.lack is Lack.ROOM and not self.frozen and self.quiet:
+        if self.lack is Lack.ROOM and not self.frozen and self.drained:
             self._rescue(course)
         if self.lack is Lack.ROOM and not self.frozen and course.starter:
             self._serve_bystanders(course)
@@ -783,11 +783,13 @@ class Admission:
                     break
 
     def _rescue(self, course: Course) -> None:
-        """Nothing can go on, so read for the task that is sure to have room."""
+        """No joined task can go on, so read for the task that is sure to have room."""
         progress, first = course.progress, self.guard.first_task() if self.guard else None
         if first is None or first[0].state_at[first[1]] != TaskState.OPEN:
             return
         files = [f for f in first[0].inputs(first[1]) if progress.has(f) and progress.state_at[f]]
+        if not (self.quiet or self.budgets.can_spare(first[0].id, files, self.apart)):
+            return
         for file in files:
             progress.owe(file, 0)
         cartridges = np.unique(course.plan.demand.cartridge[files])

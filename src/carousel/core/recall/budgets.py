@@ -226,6 +226,16 @@ class Budgets:
             room_bytes = max(room_bytes, min(task_bytes, max(unreserved_bytes, common_bytes)))
         return min(room_bytes, free_bytes)
 
+    def can_spare(self, campaign: int, files: list[int], going: frozenset[int]) -> bool:
+        """Say whether these files may be read for it past the reserves of all but those `going`."""
+        account = self.accounts.get(campaign)
+        if not (account and account.starved) or campaign in self.soft | self.held_up:
+            return False
+        others = [a for c, a in self.accounts.items() if c in going and a.reserve]
+        kept = (a.reserve + a.queue.held_bytes - a.charge for a in others)  # any excess will go
+        free_bytes = self._buffer.free_bytes - self._requests.kept_bytes - sum(kept)
+        return bool(self._context.catalog.files.size[files].sum() <= free_bytes)
+
     def short_of_bytes(self, campaign: int, progress: Progress, wanted_bytes: float) -> float:
         """Likewise, what it lacks of its reserve, or of `wanted_bytes` if its window allows."""
         account = self.accounts[campaign]
