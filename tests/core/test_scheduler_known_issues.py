@@ -8,7 +8,6 @@ from carousel.protocol.storage import Restarting
 from tests.support.node_faults import given_up_with_the_leader, holder, staged
 from tests.support.scheduler import Site, each, groups, tidy
 from tests.support.tight_sites import COLUMNS, ROWS, roll_back, unheard_beside, wide_tasks_waiting
-from tests.trials.sick import SickSite
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -100,10 +99,3 @@ def test_a_paused_campaign_does_not_stop_one_that_shares_its_inputs():
     site.submit("healthy", each(range(200)))
     site.wait(20_000)
     assert site.status("healthy").committed == 200
-
-
-def test_half_read_tasks_do_not_keep_each_other_out_until_a_slow_production_has_ended():
-    trial = SickSite(635)
-    trial.begin()
-    trial.site.wait(9_000)
-    assert trial.site.status("c1").committed > 1

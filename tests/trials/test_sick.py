@@ -13,3 +13,10 @@ from tests.trials.sick import SickSite
 def test_no_campaign_stands_still_unseen_and_no_wait_ends_early(seeds):
     seen = sum((SickSite(seed).run() for seed in seeds), Counter())
     assert seen["behind another"] or seen["failovers at rest"]
+
+
+def test_half_read_tasks_do_not_keep_each_other_out_until_a_slow_production_has_ended():
+    trial = SickSite(635)
+    trial.begin()
+    trial.site.wait(9_000)
+    assert trial.site.status("c1").committed > 1
