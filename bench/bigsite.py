@@ -144,7 +144,7 @@ class Bench:
         own = rss.pop(leader)
         return {"leader": own, "follower": max(rss.values(), default=None), "peak": round(peak, 2)}
 
-    def campaign_file(self, name, inputs, command=("cp", "{input}", "{output}/copy"), priority=0):
+    def campaign_file(self, name, inputs, command=("cp", "{input0}", "{output}/copy"), priority=0):
         path = self.folder / f"{name}.toml"
         path.write_text(
             f'name = "{name}"\ncommand = {json.dumps(command)}\npriority = {priority}\n{inputs}\n'

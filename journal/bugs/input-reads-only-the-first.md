@@ -1,14 +1,12 @@
 # A merge that said `{input}` read one file of each group, and all counted as done
 
-**Open.** The fix below works, but came too late for a full run of the tests, and was taken back. It is commit 3e2551ce.
-
 **Found** by a model tester. The sum was 1,000 for 8,000, and seven intermediate outputs were deleted unread. In Snakemake `{input}` means them all.
 
 **Cause.** Nothing compared the command with `files_per_task`, `bytes_per_task` or `group_by`.
 
 **Fix.** `submit`, `amend` and `redo` refuse such a command, and name `{inputs}` and `{input0}`. The rules that grouped files on tape are not kept, so there a new command is checked only if the last one named all inputs.
 
-**Test.** `tests/cli/test_campaigns_grouped.py`, which is expected to fail.
+**Test.** `tests/cli/test_campaigns_grouped.py`.
 
 **Not chosen.** Making `{input}` mean them all: `cp {input} x` would change under running campaigns. Refusing it for task tables and `shared`: a program may find those beside its file.
 

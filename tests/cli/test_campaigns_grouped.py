@@ -1,14 +1,11 @@
-"""A command that would read only the first of a task's grouped files should be refused."""
+"""A command that would read only the first of a task's grouped files is refused."""
 
 import pytest
 
-from tests.support.expected_failures import known
 from tests.support.live_steps import RUNS, parent, start, step
 
 FIRST, ALL, MEANT = (["cat", f"{{{key}}}", ">", "x"] for key in ("input", "inputs", "input0"))
 ADVICE = "Write {inputs} for them all"
-
-pytestmark = known("nothing compares a command with the grouping of its inputs")
 
 
 @pytest.fixture(scope="module")
@@ -20,6 +17,8 @@ def carousel(tmp_path_factory):
 def test_a_campaign_on_tape_must_name_all_its_inputs_or_mean_the_first(carousel, rule):
     inputs = {"files": ["*"], rule: 100}
     assert ADVICE in carousel("submit", carousel.campaign(rule, FIRST, inputs), status=2)
+    by_variable = carousel.campaign(rule, ["sh", "-c", 'cat "$CAROUSEL_INPUT"', ">", "x"], inputs)
+    assert ADVICE in carousel("submit", by_variable, status=2)
     carousel("submit", carousel.campaign(rule, ALL, inputs | {"open": True}))
     assert ADVICE in carousel("amend", rule, "--", *FIRST, status=2)
     carousel("amend", rule, "--", *MEANT)

@@ -62,6 +62,16 @@ async def _check_new_command(leading: LeaderContext, change: Amend | Redo) -> No
         names = tuple(settings.merged(campaign.spec.sent, sent))
         scope = msgspec.structs.replace(campaign.scope, sent=names)
         await _check_command(change.command or campaign.facts.commands[-1], [], scope)
+        if change.command:
+            reading, last = campaign.spec.outputs_of, campaign.facts.commands[-1]
+            await asyncio.to_thread(_check_groups, change.command, last, reading, campaign.single)
+
+
+def _check_groups(new: list[str], last: list[str], reading: Reading | None, single: bool) -> None:
+    """The rules that grouped files on tape are not kept, so there the last command tells."""
+    on_tape = not (reading or single) and any("{inputs" in word for word in last)
+    if on_tape or (reading and preparation.groups_files(reading)):
+        template.check_for_groups(new)
 
 
 async def _resolve(

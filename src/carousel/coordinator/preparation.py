@@ -20,7 +20,7 @@ from carousel.inputs.unplaced import Shape
 from carousel.protocol import template
 from carousel.protocol.api import MAX_DIFFERING, InventoryOutcome, InventoryRequest, Submission
 from carousel.protocol.braces import Scope
-from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.commands import CampaignSpec, Reading
 from carousel.protocol.sizes import require_small
 from carousel.units import count as count_of
 
@@ -61,6 +61,14 @@ def check_payload(spec: CampaignSpec, columns: tuple[str, ...], lenient: bool) -
     """Check a campaign's command and required outputs. The longest command takes seconds."""
     scope = Scope(columns, (*spec.sent, *(Path(path).name for path in spec.send)), lenient)
     template.check(spec.command, spec.required_outputs, scope)
+    if spec.outputs_of and groups_files(spec.outputs_of):
+        template.check_for_groups(spec.command)
+
+
+def groups_files(rules: Reading | selection.Rules) -> bool:
+    """Say whether these rules may put several files in a task, shared ones aside."""
+    by_kind = isinstance(rules, Reading) and rules.group_by
+    return bool(by_kind or rules.bytes_per_task or (rules.files_per_task or 1) > 1)
 
 
 def resolve_tasks(
@@ -72,6 +80,8 @@ def resolve_tasks(
     tasks, unknown, left = paths
     schema = tables.upload_schema(upload)
     check_payload(submission.spec, selection.field_names(schema.names), lenient)
+    if groups_files(selection.rules_of(schema)):
+        template.check_for_groups(submission.spec.command)
     resolved = resolve.resolve_parts(tables.upload_parts(upload), archive, submission.skip_unknown)
     if len(resolved.tasks):
         count = submission.sample
