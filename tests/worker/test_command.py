@@ -350,6 +350,11 @@ async def test_nor_can_it_if_the_script_has_its_own_ways_with_errors(bench, tmp_
     assert why.cause == "exit 127" and "script: line 3: absent" in why.log_tail
 
 
+async def test_nor_can_it_make_a_sourced_function_go_on(bench, tmp_path):
+    lines = "echo 'f() { (exit 3); echo; }' > library; . ./library; f"
+    assert (await after_set_up(bench.fail, tmp_path, lines)).cause == "exit 3"
+
+
 async def test_those_ways_work_as_ever(bench, tmp_path):
     lines = "trap 'echo $LINENO $?' ERR; trap 'echo end' EXIT; f() { trap 'echo \\\\n' EXIT; }\n"
     lines += "export -f f; bash -c f; alias; g() { (exit 3); :; }; tolerate g"
@@ -360,6 +365,7 @@ async def test_those_ways_work_as_ever(bench, tmp_path):
     "lines",
     [
         "trap : ERR; f() { trap 'rm t' RETURN; touch t; }; f",
+        "eval :; source() { :; }; source absent",
         "activate; false || true; if false; then :; fi; eval 'false; :' || true",
         "f() { false; false; }; tolerate f",
         "set +e; false",

@@ -180,6 +180,7 @@ SOUND = [
     "bash -c '{ echo a >&2; yes; } 2> >(tee err >&2) | head -n 1'",
     "bash -c 'exec 3> trace; BASH_XTRACEFD=3; set -x; yes | { read -r a; head -n 1; }'",
     "(exec 3>&1 4>&2 > log 2>&1; yes | head -n 1)",
+    "exec 3> o; yes | sed -n -e 'w /dev/fd/3' -e q",
     "exec 3> o; yes | { read -r a; echo a >&3; }",
     "exec 3> o; sh -c 'while echo; do :; done' >&3 & until [ -s o ]; do :; done;"
     " yes | head; kill $!",

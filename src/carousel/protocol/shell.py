@@ -38,7 +38,9 @@ _FORGET_ALIASES = (
 )
 _ESCAPES = str.maketrans({"\\": r"\\", "'": r"\'", "\n": r"\n"})
 _TRAPS_ERRORS = re.compile(r"\btrap\s(?s:.){0,4096}?\s['\"]?(?i:ERR)\b")
-_TRAPS_CALLS = re.compile(r"\btrap\s.{0,4096}?\s['\"]?(?:RETURN|DEBUG)\b")
+_BARS_ALIASES = re.compile(
+    r"\btrap\s(?s:.){0,4096}?\s['\"]?(?:RETURN|DEBUG)\b|(?<![\w-])(?:trap|source|\.) *\( *\)"
+)
 _SOURCES = re.compile(r"(?<![^\s;&|(])(?:source|\.)\s")
 _LIFTS_STRICTNESS = re.compile(
     r"\bset\s[^;\n]{0,80}\+[A-Za-z]*e|\+\w*o\s+errexit|\bshopt\s.{0,80}errexit|\beval\s"
@@ -101,8 +103,10 @@ def script_file(lines: str) -> str:
     lifts = bool(_LIFTS_STRICTNESS.search(lines))
     on_error = _BE_STRICT * (not lifts) + _SAY_WHERE
     start = f"_carousel_script=$0; trap '(($?)) && {{ {on_error}}}' ERR; "
+    if not lifts and _SOURCES.search(lines):  # so that a sourced file's functions are strict too
+        start += f"trap '{_BE_STRICT}' RETURN; "
     aliases = _KEEP_ACROSS_SOURCE if lifts else _KEEP_TRAP
-    if not (_SOURCES if lifts else _TRAPS_ERRORS).search(lines) or _TRAPS_CALLS.search(lines):
+    if not (_SOURCES if lifts else _TRAPS_ERRORS).search(lines) or _BARS_ALIASES.search(lines):
         return f"{{ {start}{lines}\n\n}}\n"
     # An alias works only in what is read later. All stays on one line, to keep the lines' numbers.
     text = f"{{ {_FORGET_ALIASES}{lines}\n\n}}".translate(_ESCAPES)

@@ -57,6 +57,8 @@ class Writes:
 
     def names(self, path: str) -> None:
         """It is about to open a path for writing, or to move or link a file there."""
+        if (named := path.rpartition("/"))[0] in ("/dev/fd", "/proc/self/fd"):
+            path = proc.link(self._pid, named[2])
         if self.files.is_own(path):
             self._add(path, Use("named", self, proc.link(self._pid, 0), proc.about(path)))
 
