@@ -447,8 +447,8 @@ def _by_pace(
         cramped = Why(limit="buffer", message=message, blockers=names, commands=commands)
         if any(it.at_work for it in holders) or not of.figures.stalls.is_crowded_out(queue):
             return cramped
-        cramped.commands += [f"carousel suspend {it.campaign.name}" for it in holders]
-        return Behind(cramped, holders, sure=False)
+        suspend = [f"carousel suspend {it.campaign.name}" for it in holders]
+        return Behind(replace(cramped, commands=commands + suspend), holders, sure=False)
     message, names = _whose_drives(of, queue, libraries)
     if count_places(labels)[1]:
         message += ", and the site orders the reads whose cartridges are not known"
