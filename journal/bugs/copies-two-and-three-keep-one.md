@@ -12,3 +12,5 @@ Found by a model tester, on real processes.
 
 **Cost, and what else was considered.** An entry does not store its copies' numbers. So copy 1, listed after 2 and 3, takes the place of 2 and not of 3, as in 0.4.0. Both places are true ones.
 Storing copy 3 as the first would avoid that, but it would then be the one that is read.
+After copies 2 and 3, the entry is the very one that copies 1 and 2 at those places give, and for that a new copy 1 is a repack. So only a stored number could serve both,
+which means a new column in every inventory. The test's case for that order is kept, and is expected to fail.

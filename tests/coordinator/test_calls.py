@@ -1,6 +1,7 @@
 """Copies of a call that arrive late or twice, and rights and facts that change on its way."""
 
 import asyncio
+import socket
 
 import aiohttp
 import msgspec
@@ -17,7 +18,7 @@ from carousel.core.catalog.records import Signed, TaskState
 from carousel.core.scheduler import Scheduler
 from carousel.errors import Conflict, Unavailable
 from carousel.inputs import inventory
-from carousel.net import security
+from carousel.net import acks, security
 from carousel.protocol import commands as c
 from carousel.protocol.api import InventoryOutcome, InventoryRequest, Submission
 from carousel.protocol.people import CALL_HEADER
@@ -158,8 +159,7 @@ async def test_each_command_of_one_step_answers_its_repeat_alike_and_acts_once(t
             tries = iter([f"{number:016}.1", f"{number:016}.2"])
             first = await client._post_to(f"{url}/v1/commands", c.Outcome, command, tries)
             second = await client._post_to(f"{url}/v1/commands", c.Outcome, command, tries)
-            advice = ". No worker there is connected now"
-            assert second.message.endswith(f"was lost: {first.message.removesuffix(advice)}")
+            assert second.message.endswith(f"was lost: {first.message}")
             assert msgspec.structs.replace(second, message=first.message) == first
         assert len(await client.decisions()) == before + len(commands)
 
@@ -407,3 +407,15 @@ async def test_nor_is_a_redo_that_has_been_cancelled_meanwhile(tmp_path, monkeyp
         cancel = c.ChangeCampaign(campaign="fix", verb="cancel")
         lose_next(monkeypatch, client, lambda: client.command(cancel))
         assert (await client.command(c.Redo(campaign="done", name="fix", tasks=["0"]))).changed
+
+
+async def test_the_kernel_gives_up_a_call_that_is_never_acknowledged(tmp_path, monkeypatch):
+    def noting(*arguments):
+        made = make(*arguments)
+        limits_ms.add(made.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT))
+        return made
+
+    make, limits_ms = acks.make_socket, set()
+    monkeypatch.setattr(acks, "make_socket", noting)
+    async with small(tmp_path):
+        assert 0 < max(limits_ms) < 60_000

@@ -13,6 +13,7 @@ from carousel.inputs import comparison, inventory
 from carousel.inputs.archive import Archive
 from carousel.inputs.libraries import Shelving
 from carousel.inputs.unplaced import Shape
+from tests.support.expected_failures import known
 
 SHAPE = Shape({name: TapeConfig(drives=1) for name in ("main", "east")})
 HEAD = "file,size,adler32,library,cartridge,order,copy"
@@ -84,6 +85,11 @@ def test_such_a_file_follows_a_repack_and_takes_a_new_first_copy(entry):
     for second, third in ("BC", "EC", "ED"):
         assert entry.add(f",{second},1,2", f",{third},1,3") and entry.places == (second, third)
     assert entry.add(",A,1,1") and entry.places == ("A", "D")
+
+
+@known("journal/bugs/copies-two-and-three-keep-one.md")
+def test_a_first_copy_that_is_listed_last_takes_the_place_of_the_third(entry):
+    test_copies_after_the_second_are_left_out_in_any_order(entry, ("32", "1"))
 
 
 def test_a_third_copy_still_shows_another_content(entry):

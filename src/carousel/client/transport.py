@@ -17,7 +17,7 @@ import msgspec
 from carousel.backoff import Backoff
 from carousel.config import Site
 from carousel.errors import CarouselError, TooFast, Unavailable
-from carousel.net import http, wire
+from carousel.net import acks, http, wire
 from carousel.net.search import jittered, take_up_addresses
 from carousel.net.security import Credential
 from carousel.protocol.relay import Coordinators
@@ -69,7 +69,7 @@ def copies() -> Iterator[str]:
 
 class Transport:
     def __init__(self, site: Site, role: Credential, patience_s: float) -> None:
-        self._session = http.session(site, role)
+        self._session = http.session(site, role, tcp=acks.IMPATIENT)
         self._site = site
         self.patience_s = patience_s
         self._leader: str | None = None

@@ -519,12 +519,10 @@ async def _command(leading: LeaderContext, request: web.Request) -> object:
     await calls.begin(leading, request, access.command_signature(request, command), check)
     if isinstance(command, SetHook):
         notifier.check(command)
-    if repeat := await calls.answer_repeat(leading, command):
-        return repeat
-    async with sent.secured(leading.blobs, getattr(command, "settings", None)):
-        return calls.of_all_copies(
-            leading, await changes.command(leading, command, Caller(request))
-        )
+    if not (outcome := await calls.answer_repeat(leading, command)):
+        async with sent.secured(leading.blobs, getattr(command, "settings", None)):
+            outcome = await changes.command(leading, command, Caller(request))
+    return changes.with_advice(leading, command, calls.of_all_copies(leading, outcome))
 
 
 async def _audit(leading: LeaderContext, request: web.Request) -> object:

@@ -294,7 +294,11 @@ async def command(leading: LeaderContext, command: Command, caller: Caller) -> O
     if isinstance(command, ChangeTasks) and command.tasks is not None:
         campaign = leading.catalog.campaign(command.campaign)
         tasks = await caller.awaits(leading.task_ids(campaign, command.tasks))
-    outcome = await leading.leader.ask(leading.engine.command, command, tasks)
+    return await leading.leader.ask(leading.engine.command, command, tasks)
+
+
+def with_advice(leading: LeaderContext, command: Command, outcome: Outcome) -> Outcome:
+    """Add what goes by the present state, and so is not kept for a repeat."""
     if isinstance(command, DrainWorker) and command.drained:
         outcome.message += _unless_known(command.host, leading.engine.scheduler.hosts())
     return outcome

@@ -12,16 +12,19 @@ from typing import Any
 RETRANSMITS_AT = 2  # in `struct tcp_info`: timeouts since anything was last acknowledged
 # A connection that is silent for 15 s is probed every 5 s, and is dead after 6 probes in vain.
 KEEPALIVE = {"TCP_KEEPIDLE": 15, "TCP_KEEPINTVL": 5, "TCP_KEEPCNT": 6}
+# No probe is sent while data awaits its acknowledgement. This ends such a connection as soon, but
+# also one whose receiver reads nothing for so long. So it is only for calls that are repeated.
+IMPATIENT = KEEPALIVE | {"TCP_USER_TIMEOUT": 45_000}
 
 _watched: ContextVar[list[socket.socket]] = ContextVar("watched")
 
 
-def make_socket(address: tuple[Any, ...]) -> socket.socket:
+def make_socket(address: tuple[Any, ...], options: dict[str, int] = KEEPALIVE) -> socket.socket:
     """For aiohttp, which shows a connection's socket only once all its handshakes are over."""
     made = socket.socket(*address[:3])
     made.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    for option in KEEPALIVE.keys() & vars(socket):  # Linux has them all
-        made.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), KEEPALIVE[option])
+    for option in options.keys() & vars(socket):  # Linux has them all
+        made.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), options[option])
     _watched.get([]).append(made)
     return made
 

@@ -116,7 +116,11 @@ class Connection(web.RequestHandler):
 
 
 def session(
-    site: Site, role: Credential, connect_s: float = CONNECT_TIMEOUT_S, mark: str | None = None
+    site: Site,
+    role: Credential,
+    connect_s: float = CONNECT_TIMEOUT_S,
+    mark: str | None = None,
+    tcp: dict[str, int] = acks.KEEPALIVE,
 ) -> aiohttp.ClientSession:
     """Callers bound their own concurrency. There is no total time limit, since files stream.
 
@@ -136,7 +140,7 @@ def session(
             ssl=context,
             limit=0,
             keepalive_timeout=KEEP_ALIVE_S,
-            socket_factory=acks.make_socket,
+            socket_factory=lambda address: acks.make_socket(address, tcp),
         ),
         headers={PROTOCOL_HEADER: str(protocol.VERSION)} | ({MARK_HEADER: mark} if mark else {}),
         middlewares=[sign],
