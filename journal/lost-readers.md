@@ -23,3 +23,15 @@ Named files count only in the task's folders, since programs keep caches elsewhe
 No observer can excuse one and not the other. `required_outputs` tells them apart.
 
 **Cost.** A stage that finishes a file and then prints to `head` fails, since it looks like `tar xv`. Each opening for writing, move, link and redirection of the output is one more stop.
+So is each exit, for [another fix](bugs/full-scratch-by-tmpfile-commits-cut.md). A reader that writes straight to an inherited descriptor cannot be told from its writer, which then fails.
+CPU-ms by `bench/alternatives/tracing.py`, in turn, at a load of 65 on 32 cores. They include all fixes since 0.4.0.
+
+| command, traced | 0.4.0 | now |
+| --- | --- | --- |
+| `true` | 1.1, 1.9, 1.7 | 1.7, 2.3, 1.4 |
+| three stages | 8.2, 9.5, 8.7 | 9.0, 10.7, 9.6 |
+| 100 programs | 122, 175, 175 | 187, 199, 191 |
+| 2,000 redirections | 16, 20, 16 | **212, 124, 180** |
+| making and removing 1,000 files | 286, 248, 222 | 394, 402, 528 |
+
+**A hazard, found by reading.** To read a path from a page that is not yet in memory, the tracer would wait for a container's FUSE server, which may be waiting for the tracer. Such a path is read after the call.

@@ -9,6 +9,7 @@ This file imports only the standard library, as the warden does.
 import contextlib
 import ctypes
 import errno
+import mmap
 import os
 import re
 import select
@@ -119,10 +120,25 @@ def link(pid: int, descriptor: int | str) -> str:
 
 
 def path_named(thread: int, start: int, address: int) -> str:
-    """Give the path that a call is passed, without asking any file system."""
-    path = os.fsdecode(memory(thread, address, PATH_BYTES).partition(b"\0")[0])
+    """Give the path that a call is passed, without asking any file system.
+
+    Raises BlockingIOError if its page is yet to be read, perhaps from a FUSE server that is traced.
+    """
+    text = b""
+    while b"\0" not in text and len(text) < PATH_BYTES:
+        page, offset = divmod(at := address + len(text), mmap.PAGESIZE)
+        if not 0 <= at < 2**62 or not _is_in_memory(thread, page):
+            raise BlockingIOError
+        text += memory(thread, at, mmap.PAGESIZE - offset) or b"\0"
+    path = os.fsdecode(text.partition(b"\0")[0])
     base = os.readlink(f"/proc/{thread}/cwd") if start == AT_FDCWD else link(thread, start)
     return os.path.join(base, path)
+
+
+def _is_in_memory(thread: int, page: int) -> bool:
+    with contextlib.suppress(FileNotFoundError), open(f"/proc/{thread}/pagemap", "rb", 0) as file:
+        return bool(int.from_bytes(os.pread(file.fileno(), 8, 8 * page), "little") >> 63)
+    return True  # some kernels do not tell
 
 
 def links(pid: int) -> dict[int, str]:

@@ -153,6 +153,7 @@ class Tracer:
         self._stepped: set[int] = set()
         self._asked: set[int] = set()  # shells that do so until their `$!` can be trusted
         self._calls: dict[int, list[int]] = {}  # by thread: one that may return with a signal
+        self._put_off: dict[int, list[int]] = {}  # by thread: one whose path cannot be read yet
         self._resumer, self._cuts = resuming.Resumer(), cuts.Cuts()
         self._busy_until: dict[int, float] = {}  # by thread
         self._was_suspended = False  # from outside
@@ -179,7 +180,8 @@ class Tracer:
             elif event == EVENT_EXEC:
                 self._execed(thread)
             elif event == EVENT_SECCOMP:
-                waits = self._filtered(thread) == CALLS.sigtimedwait
+                self._filtered(thread, call := _call_of(thread))
+                waits = call[0] == CALLS.sigtimedwait or thread in self._put_off
             elif number == RETURNED:
                 self._at_call(thread)
             elif not event:
@@ -279,6 +281,7 @@ class Tracer:
         self._stepped.discard(thread)
         self._resumer.forget(thread)
         self._busy_until.pop(thread, None)
+        self._put_off.pop(thread, None)
         self._cuts.forget(thread)
         self._calls.pop(thread, None)
         if process := self._processes.get(thread):
@@ -333,9 +336,14 @@ class Tracer:
             self._gone(former)
         self._process(process).started_program()
 
-    def _filtered(self, thread: int) -> int:
-        """Deal with a call that the filter shows, and give its number."""
-        call, *arguments = _call_of(thread)
+    def _filtered(self, thread: int, call: list[int]) -> None:
+        """Deal with a call that the filter shows, now or else once it has read its own path."""
+        try:
+            self._note_call(thread, call[0], call[1:])
+        except BlockingIOError:
+            self._put_off[thread] = call
+
+    def _note_call(self, thread: int, call: int, arguments: list[int]) -> None:
         first, second, third, _ = arguments
         if naming := NAMINGS.get(call):
             self._names(thread, naming, arguments)
@@ -358,7 +366,6 @@ class Tracer:
         else:
             number = ctypes.c_int(third if call == CALLS.tgkill else second).value
             self._sends(thread, call, ctypes.c_int(first).value, number)
-        return call
 
     def _names(self, thread: int, naming: seccomp.Naming, arguments: list[int]) -> None:
         start = proc.AT_FDCWD if naming.start is None else arguments[naming.start]
@@ -407,6 +414,8 @@ class Tracer:
             self._asked.add(thread)
 
     def _at_call(self, thread: int) -> None:
+        if put_off := self._put_off.pop(thread, None):
+            self._note_call(thread, put_off[0], put_off[1:])
         moment, value, first, second, third, _ = _call_info(thread)
         goes_on = moment == CALL_BEGINS and self._cuts.follows(thread)
         if goes_on and self._cuts.skips_rest(thread, value, second, third):
