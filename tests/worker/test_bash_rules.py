@@ -34,6 +34,9 @@ def old_env(tmp_path):
     [
         "zcat {input} > o && cksum o",
         'echo "$(zcat {input})"',
+        "(trap 'rm t' EXIT; echo > t; seq 500000; mv t {output}) | head -n 1",
+        "exec 3> t; python3 -c 'import os\nwhile os.write(3, bytes(1)): print(1)' | head -n 1",
+        "eval :; echo 'set +'e > s; (source ./s; zcat {input}; echo)",
         "{ seq 500000; echo > {output}/o; } | head -n 1",
         "eval :; echo 'f() { set +e; }' > s; source ./s; f; zcat {input}",
         OCTAL + "source ./s",

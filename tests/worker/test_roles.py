@@ -113,10 +113,14 @@ BROKEN = [
     "exec 3> $IN.2; while echo a >&3; do echo a; done | head -n 1",
     "bash -c 'exec 3> >(gzip > all); while echo a >&3; do echo a; done | head -n 1'",
     "bash -c 'exec {{to}}> all; while echo a >&$to; do echo a; done | head -n 1'",
-    'exec 3> all; "$PYTHON" -c "import os\nwhile os.write(3, b\'.\'): print(1)" | head -n 1',
+    "exec 3> $CAROUSEL_OUTPUT/all;"
+    ' "$PYTHON" -c "import os\nwhile os.write(3, b\'.\'): print(1)" | head -n 1',
     "seq 500000 | awk '{ print | \"gzip > $PWD/all\"; print }' | head -n 1",
     "seq 500000 | awk '{ print | \"sort | gzip > all\"; print }' | head -n 1",
     "sh -c '{ tail --pid=$$ -s 0.01 -f /dev/null; sh -c \"echo > all\"; } & exec yes' | head -n 1",
+    "sh -c 'seq 500000 | tee all; true' | head -n 1",
+    "{ echo >&2; } > all 2>&1; seq 500000 | tee -a all | head -n 1",
+    "for n in 1 2; do sh -c 'echo >&2' > $n 2>&1; seq 500000 || exit; done | head -n 1",
     "seq 500000 | tee $IN.2 | head -n 1",
     "for n in 1 2; do echo a > $n; seq 500000 || exit; done | head -n 1",
     "for n in 1 2; do ls / > $n 2>&1; seq 500000 || exit; done | head -n 1",
@@ -181,6 +185,10 @@ SOUND = [
     "bash -c 'exec 3> trace; BASH_XTRACEFD=3; set -x; yes | { read -r a; head -n 1; }'",
     "(exec 3>&1 4>&2 > log 2>&1; yes | head -n 1)",
     "exec 3> o; yes | sed -n -e 'w /dev/fd/3' -e q",
+    "exec 3> log; yes | \"$PYTHON\" -c 'import os; os.write(3, bytes(1))'",
+    "cd $CAROUSEL_OUTPUT; exec 3> o; yes | head -n 1 >&3",
+    "bash -c 'exec 5> $CAROUSEL_OUTPUT/t; BASH_XTRACEFD=5; set -x; (yes; exit) | head -n 1'",
+    "{ yes 2> err | cat; } | head -n 1",
     "exec 3> o; yes | { read -r a; echo a >&3; }",
     "exec 3> o; sh -c 'while echo; do :; done' >&3 & until [ -s o ]; do :; done;"
     " yes | head; kill $!",
@@ -307,7 +315,7 @@ def command_for(shell, script):
 async def test_a_stage_or_job_that_breaks_off_fails_the_attempt(bench, env, shell, script):
     why = await bench.fail(*command_for(shell, script), env=env)
     assert why.outcome == "failed" and why.cause.endswith(("in a pipeline", "in the background"))
-    assert "|| true" in why.log_tail and line_to_add(why)
+    assert ("|| true" in why.log_tail) != ("lost its reader" in why.log_tail) and line_to_add(why)
 
 
 @pytest.mark.parametrize("shell", SHELLS)

@@ -21,7 +21,8 @@ MACHINE_ERRORS |= {errno.ENFILE, errno.EIO, errno.EROFS, CANNOT_TRACE}
 PREEMPTION_NOTICE_S = 2.0
 # A task that has started this often fills the disk or draws its signals itself.
 MOST_HAND_BACKS = 10
-WHERE = {"stage": "in a pipeline", "job": "in the background", "orphan": "in the background"}
+WHERE = dict.fromkeys(("stage", "child"), "in a pipeline")  # a child, if it has lost its reader
+WHERE |= dict.fromkeys(("job", "orphan"), "in the background")
 NAMED_AT_MOST = 10
 
 
@@ -92,7 +93,8 @@ def _advice(failed: list[End], payload: Payload) -> str:
     new = list(dict.fromkeys(excuses.spell(end.name, end.status) for end in failed))
     entries = [*payload.may_fail, *new[:NAMED_AT_MOST]]
     amend = shlex.join(["carousel", "amend", payload.name, "--may-fail", ",".join(entries)])
-    once = "" if failed[0].crashed else "write that one command as `{ COMMAND || true; }`, or "
+    is_beyond_script = failed[0].crashed or any(end.cut_file for end in failed)
+    once = "" if is_beyond_script else "write that one command as `{ COMMAND || true; }`, or "
     return (
         f"The output may be cut off. If it is harmless, {once}excuse every such end with this line:"
         f"\n  may_fail = {json.dumps(entries, ensure_ascii=False)}"

@@ -38,7 +38,7 @@ def failures(ends: Iterable[End], may_fail: Container[tuple[str, int]]) -> list[
     counted = (
         end
         for end in ends
-        if (end.crashed or end.role != "child")
+        if (end.crashed or end.role != "child" or (end.status < 0 and end.cut_file))
         and end.stopped_by != "another"
         and not (end.lost_reader and not end.cut_file and not end.crashed)
         and (end.name, end.status) not in may_fail

@@ -26,7 +26,7 @@ T = TypeVar("T")
 class Use(NamedTuple):
     """A process has come by a file, which it may write."""
 
-    how: Literal["named", "inherited", "redirected", "held"]
+    how: Literal["named", "output", "inherited", "redirected", "held"]
     by: "Writes"
     fed_by: str = ""  # the process's input
     before: proc.About | None = None  # the file as it was, if it is the task's own
@@ -37,12 +37,15 @@ class Files:
 
     def __init__(self, scratch: Iterable[str]) -> None:
         self._scratch = tuple(f"{path}/" for path in scratch)
-        self.for_errors: dict[str, None] = {}
-        self.last_users: dict[str, tuple[Writes, int]] = {}  # and when, in nanoseconds
+        self.for_errors: dict[str, int] = {}  # and when that was last so, in nanoseconds
+        self.with_writer: dict[str, None] = {}  # those that a known process writes
 
     def is_own(self, file: str) -> bool:
         """Whether it is the task's. Programs also keep caches, which are nobody's result."""
         return file.startswith(self._scratch) and "/__pycache__/" not in file
+
+    def is_output(self, file: str) -> bool:
+        return any(file.removeprefix(root).split("/")[1:2] == ["out"] for root in self._scratch)
 
 
 class Writes:
@@ -59,6 +62,7 @@ class Writes:
         """It is about to open a path for writing, or to move or link a file there."""
         if (named := path.rpartition("/"))[0] in ("/dev/fd", "/proc/self/fd"):
             path = proc.link(self._pid, named[2])
+            _keep(self.files.with_writer, path, None)
         if self.files.is_own(path):
             self._add(path, Use("named", self, proc.link(self._pid, 0), proc.about(path)))
 
@@ -66,9 +70,10 @@ class Writes:
         """It is about to take a descriptor for its output."""
         file = proc.link(self._pid, source)
         if source == 2:
-            _keep(self.files.for_errors, file, None)
+            _keep(self.files.for_errors, file, time.monotonic_ns())
         elif self.files.is_own(file):
-            self.names(file)
+            _keep(self.files.with_writer, file, None)
+            self._add(file, Use("output", self, proc.link(self._pid, 0), proc.about(file)))
         elif not stat.S_ISCHR(proc.mode_of(f"/proc/{self._pid}/fd/{source}")):
             self._add(file, Use("redirected", self, proc.link(self._pid, 0)))
 
@@ -76,10 +81,11 @@ class Writes:
         """Note its errors' file, and those among its shell's that it might write unseen."""
         self._note_errors(proc.link(self._pid, 1), proc.link(self._pid, 2))
         for number, file in given.items():
-            is_other = file not in (given.get(1), given.get(2)) and self.files.is_own(file)
+            is_other = file not in (given.get(1), given.get(2)) and self.files.is_output(file)
             is_kept = is_other and proc.link(self._pid, number) == file
-            # A shell that writes before an exec traces its commands, perhaps to this very file.
-            if is_kept and proc.may_write(self._pid, number) and not proc.has_written(self._pid):
+            if is_kept and proc.may_write(self._pid, number):
+                if proc.has_written(self._pid):  # so its shell traces, perhaps to this very file
+                    _keep(self.files.with_writer, file, None)
                 self._add(file, Use("inherited", self, before=proc.about(file)))
 
     def lost_reader(self, outputs: set[str], given: dict[int, str]) -> None:
@@ -105,21 +111,22 @@ class Writes:
     def _counts(self, file: str, given: dict[int, str]) -> bool:
         use = self._uses[file]
         filters_errors = use.fed_by.startswith("pipe:") and use.fed_by in self._spared
-        if filters_errors or file in self._spared or file in self.files.for_errors:
+        is_given, errors_ns = file in given.values(), self.files.for_errors.get(file, 0)
+        is_for_errors = errors_ns if is_given else use.how == "named" and errors_ns > self._born_ns
+        if filters_errors or is_for_errors or file in self._spared:
             return False
         if use.before is None:
-            return use.how == "held" or file in given.values()
-        if use.how == "inherited" and file in self.files.last_users:
-            other, at_ns = self.files.last_users[file]
-            if (at_ns if other in self._outer else other._ended_ns) > self._born_ns:
-                return False  # as in `yes | head >&3`
+            return use.how == "held" or is_given
+        if use.how == "inherited" and file in self.files.with_writer:
+            return False  # as in `yes | head >&3`
         now = proc.about(file)
-        may_grow = use.how == "named" and use.by is not self and use.by._ended_ns == math.inf
+        may_grow = use.how != "inherited" and use.by is not self and use.by._ended_ns == math.inf
         return may_grow or (now != use.before and now.size_bytes > 0)
 
     def _holds(self, pid: int, number: int, opened: dict[int, str], is_given: bool) -> None:
         file = opened[number]
-        if not (is_given or file.startswith("/")) or file.endswith(" (deleted)"):
+        is_for_errors = file == opened.get(2) != opened.get(1)
+        if is_for_errors or not (is_given or file.startswith("/")) or file.endswith(" (deleted)"):
             return
         with contextlib.suppress(OSError):
             if proc.is_lock(pid, number):
@@ -128,16 +135,14 @@ class Writes:
                 _keep(self._uses, file, Use("held", self, opened.get(0, "")))
 
     def _add(self, file: str, use: Use) -> None:
-        if use.how != "inherited":
-            _keep(self.files.last_users, file, (self, time.monotonic_ns()))
         for writes in (self, *self._outer):
             first = writes._uses.get(file, use)
-            stands = first.how == "held" or use.how == "inherited"
+            stands = first.how in ("held", "output") or use.how == "inherited"
             _keep(writes._uses, file, first if stands else use._replace(before=first.before))
 
     def _note_errors(self, output: str, errors: str) -> None:
         if errors != output or not self._outer:
-            _keep(self.files.for_errors, errors, None)
+            _keep(self.files.for_errors, errors, time.monotonic_ns())
 
 
 def _is_saved(pid: int, number: int) -> bool:
