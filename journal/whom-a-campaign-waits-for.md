@@ -34,7 +34,7 @@ What a campaign keeps idle comes from `Holdups`, which yielding uses too. The bu
   So there is a second, unsure rule: nothing was read for it for four mounts, though a drive was idle, and over an eighth of the buffer stands idle.
 - **A campaign that its held tasks have stopped cannot go on.** It does when another campaign reads its files, and it did [after each failover](bugs/failover-reads-past-held-tasks.md).
 - **What held tasks keep can be added up.** Campaigns may keep the same files. On site 284 three of them were called `held`, and went on when a healthy one had freed some room. Only what is sure to stay now counts.
-- **A sharer that is barred stays barred.** On sites 456 and 588 the bar lapsed when a third campaign freed room, and a few more tasks ran after `wait` would have ended. A bar now counts only while nothing else uses the buffer.
+- **A sharer that is barred stays barred.** On sites 456 and 588 the bar lapsed when a third campaign freed room, and a few more tasks ran after `wait` would have ended. A bar now counts only while nothing else uses the buffer. On site 897 a half-read task that was due got its room in the same way.
 - **Four mounts are patience enough for any wait.** Half-read tasks can keep each other out for as long as a slow production runs (site 601). An alarm for that after four mounts also rose on 3 of about 110 healthy sites. It now waits for 16 mounts and 16 of the others' runs.
 - **A reason needs no memory.** `why` named a blocker only at moments when a drive was idle, so beside a production the alarm came and went (sites 1 and 26).
 

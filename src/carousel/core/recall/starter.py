@@ -149,6 +149,11 @@ class Starter:
                 room_bytes -= cost_bytes
         return room_bytes
 
+    def has_due(self, campaign: int) -> bool:
+        """Say whether one of a campaign's tasks will be started as soon as there is room."""
+        tasks = [task for _, task in self.due] + self.put_off
+        return bool((self._starts.campaign[tasks] == campaign).any())
+
     def was_cut_short(self) -> bool:
         """Say whether due tasks have been left for another step since the last call."""
         was, self._cut_short = self._cut_short, False

@@ -123,6 +123,9 @@ class Awaited:
             return False
         if not (account and account.starved) or queue.at_work or not self._is_whole():
             return False
+        starter = self._of.admission.course and self._of.admission.course.starter
+        if starter and not self._is_at_rest and starter.has_due(queue.id):
+            return False
         return self._stays_laden(queue) and not self._may_be_helped(queue)
 
     def _stays_laden(self, queue: TaskQueue) -> bool:

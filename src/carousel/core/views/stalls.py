@@ -113,7 +113,8 @@ class Stalls:
         self._passed_over = {
             number: before.get(number, now)
             for number, account in admission.budgets.accounts.items()
-            if account.starved and account.unread
+            if account.unread
+            and not (account.fed or account.queue.at_work or account.queue.stalled)
             if number in before or admission.lack is not Lack.NOTHING
         }
         if admission.lack is Lack.ROOM:

@@ -445,7 +445,8 @@ def _by_pace(
             message += f"; {unused}"
         commands = room.ways_past_limit(context) + room.ways_to_absent_room(context)
         cramped = Why(limit="buffer", message=message, blockers=names, commands=commands)
-        if any(it.at_work for it in holders) or not of.figures.stalls.is_crowded_out(queue):
+        frees_room = any(it.at_work and not of.holdups.stands(it) for it in holders)
+        if frees_room or not of.figures.stalls.is_crowded_out(queue):
             return cramped
         suspend = [f"carousel suspend {it.campaign.name}" for it in holders]
         return Behind(replace(cramped, commands=commands + suspend), holders, sure=False)
