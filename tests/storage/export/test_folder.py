@@ -192,7 +192,7 @@ def mark_anew(carousel, name: str) -> None:
 
 def test_a_new_disk_also_gets_the_outputs_of_campaigns_that_had_no_work_there(carousel):
     for name in "idle", "busy":
-        run(carousel, name, "echo 1 > out", folder := carousel.folder / "common")
+        run(carousel, name, "echo 1 > out", folder := carousel.folder / "idle and busy")
     shutil.rmtree(folder)
     folder.mkdir()
     mark_anew(carousel, "busy")
