@@ -136,14 +136,14 @@ class GridSite(contextlib.ExitStack):
         (self.folder / "proxy").chmod(0o600)
 
     def serve_json(self, answer: Callable[[object], object]) -> str:
-        """Answer each request's JSON with JSON, over HTTPS, and give the server's URL."""
+        """Answer each request's JSON with JSON or a status, over HTTPS. Give the server's URL."""
 
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_GET(self):
                 sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 said = answer(json.loads(sent or "null"))
                 body = json.dumps(said).encode()
-                self.send_response(404 if said is None else 200)
+                self.send_response(said if isinstance(said, int) else 200)
                 self.send_header("Content-Length", str(len(body)))
                 self.end_headers()
                 self.wfile.write(body)
@@ -182,9 +182,11 @@ class GridSite(contextlib.ExitStack):
             finally:
                 server.kill()
 
-    def with_tape(self, recalls: list[str] | None = None) -> dict[str, dict]:
+    def with_tape(
+        self, recalls: list[str] | None = None, refusal: int = 404, progress: dict | None = None
+    ) -> dict[str, dict]:
         """Offer `archiveinfo`. It says DISK, unless the result answers for that name or path.
-        With `recalls`, offer `stage` too, and note its paths there.
+        With `recalls`, offer `stage` too, and note its paths there. A poll gets `progress`.
         """
 
         def describe(path: str) -> dict:
@@ -192,11 +194,13 @@ class GridSite(contextlib.ExitStack):
             usual = {"locality": "DISK"} if there else {"error": "no such file"}
             return {"path": path} | said.get(path.rpartition("/")[2], said.get(path, usual))
 
-        def answer(sent: dict) -> object:
+        def answer(sent: dict | None) -> object:
+            if sent is None:
+                return {"files": [{"path": path} | (progress or {}) for path in recalls]}
             if "paths" in sent:
                 return list(map(describe, sent["paths"]))
             if recalls is None:
-                return None
+                return refusal
             recalls.extend(file["path"] for file in sent["files"])
             return {"requestId": "1"}
 

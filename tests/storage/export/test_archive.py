@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from carousel.client import Client
 from carousel.core.outputs import parcels
 from carousel.protocol import delivery as m
+from carousel.storage.export import archive
 from carousel.storage.export.dav import Dav
 from tests.support.clusters import Shell, write_files
 from tests.support.expected_failures import known
@@ -133,6 +134,51 @@ async def test_damage_is_seen_at_a_site_with_no_checksums_and_no_recalls(rig, gr
     overwrite(grid.out / "1-id/a", SMALL[::-1])
     said["a"] = {"locality": "TAPE"}
     assert not (await deliver(its)).arrived
+
+
+@pytest.fixture
+def evicted(rig, grid, deliver):
+    """An output whose file has left the disk of a site with these settings."""
+
+    async def make(**settings):
+        said, its = grid.with_tape(**settings), await parcel(rig, 1, {"a": SMALL}, OWN)
+        await deliver(its)
+        (grid.out / "1-id/a").unlink()
+        said["a"] = {"locality": "TAPE"}
+        return its
+
+    return make
+
+
+@pytest.mark.parametrize("status", [400, 401, 403, 501])
+async def test_a_site_that_refuses_to_recall_is_taken_at_its_word(evicted, deliver, status):
+    assert (await deliver(await evicted(refusal=status))).arrived
+
+
+@pytest.mark.parametrize("status", [429, 500, 503])
+async def test_a_site_that_cannot_recall_now_is_waited_for(evicted, deliver, status):
+    answer = await deliver(await evicted(refusal=status))
+    assert not answer.arrived and f"stage answered {status}" in answer.outage
+
+
+@pytest.mark.parametrize("state", [{"state": "FAILED"}, {}], ids=["states", "no-states"])
+async def test_a_recall_may_be_denied_after_it_was_accepted(evicted, deliver, state):
+    its = await evicted(recalls=[], progress=state | {"error": "Permission denied"})
+    assert (await deliver(its)).archiving == [1]
+    assert (await deliver(its)).arrived
+
+
+async def test_a_file_whose_recall_fails_is_refused_and_asked_for_again(
+    evicted, deliver, monkeypatch
+):
+    recalls, progress = [], {"state": "STARTED", "error": "medium error"}
+    its = await evicted(recalls=recalls, progress=progress)
+    for _ in range(2):
+        assert (await deliver(its)).archiving == [1]
+    progress["state"] = "FAILED"
+    assert "medium error" in str((await deliver(its)).refused) and len(recalls) == 1
+    monkeypatch.setattr(archive, "RECALL_EVERY_S", 0)
+    assert (await deliver(its)).archiving == [1] and len(recalls) == 2
 
 
 async def test_no_file_is_recalled_whose_checksum_the_site_shows(rig, grid, deliver):

@@ -7,7 +7,7 @@ from typing import TypeVar
 import msgspec
 from yarl import URL
 
-from carousel.errors import CarouselError, Unavailable
+from carousel.errors import CarouselError, Conflict, Unavailable
 from carousel.storage.export.dav_client import Answer, DavClient
 from carousel.storage.export.grid_server import Body, Whereabouts
 
@@ -15,11 +15,10 @@ T = TypeVar("T")
 
 DISCOVERY_PATH = "/.well-known/wlcg-tape-rest-api"
 PATHS_AT_ONCE = 200
-RECALL_EVERY_S, RECALLED_FOR = (
-    3_600,
-    "PT24H",
-)  # a file is asked for so often, to stay on disk so long
-_NO_RECALLS = (403, 404, 405, 501)
+RECALL_EVERY_S = 3_600
+RECALLED_FOR = "PT24H"  # how long a recalled file is to stay on disk
+_NO_RECALLS = (400, 401, 403, 404, 405, 501)
+_DENIED = re.compile(r"permission.denied|not (allowed|permitted|authori[sz]ed)", re.IGNORECASE)
 
 
 class NotOnTapeYet(CarouselError):
@@ -37,11 +36,24 @@ class _Discovery(msgspec.Struct):
     endpoints: list[_Api]
 
 
+class _Accepted(msgspec.Struct, rename="camel"):
+    request_id: str
+
+
+class _Recall(msgspec.Struct):
+    state: str | None = None  # EOS has none
+    error: str | None = None
+
+
+class _Progress(msgspec.Struct):
+    files: list[_Recall] = []
+
+
 class Archive:
     def __init__(self, client: DavClient) -> None:
         self._client = client
         self._url: URL | None = None
-        self._recalled: set[str] = set()  # paths, since the next
+        self._recalled: dict[str, str] = {}  # requests by path, since the next
         self._recalled_since = time.monotonic()
 
     def locate(self, paths: list[str]) -> list[Whereabouts]:
@@ -54,18 +66,37 @@ class Archive:
             raise
 
     def recall(self, paths: list[str]) -> bool:
-        """Have these files brought to the site's disk. The answer is False if it will not."""
+        """Have these files brought to the site's disk. The answer is False if it will not.
+
+        Raises Conflict if it has tried and failed.
+        """
         if time.monotonic() > self._recalled_since + RECALL_EVERY_S:
-            self._recalled, self._recalled_since = set(), time.monotonic()
-        url, new = self._url or self._discover(), sorted(set(paths) - self._recalled)
+            self._recalled, self._recalled_since = {}, time.monotonic()
+        url, recalled = (self._url or self._discover()) / "stage", self._recalled
+        requests = sorted({recalled[path] for path in paths if path in recalled})
+        errors = [error for request in requests for error in self._errors(url / request)]
+        for error in errors:
+            if not _DENIED.search(error):  # the API has no code for that, only each site's words
+                raise Conflict(f"the site failed to recall a file that must be checked: {error}")
+        if errors:
+            return False
+        new = [path for path in paths if path not in recalled]
         for at in range(0, len(new), PATHS_AT_ONCE):
             some = new[at : at + PATHS_AT_ONCE]
             files = [{"path": self._whole(it), "diskLifetime": RECALLED_FOR} for it in some]
-            answer = self._post(url / "stage", {"files": files})
-            if answer.require(*_NO_RECALLS).status in _NO_RECALLS:
+            if (answer := self._post(url, {"files": files})).status == 401:
+                answer = self._post(url, {"files": files})  # the token may just have expired
+            if answer.status in _NO_RECALLS:
                 return False
-            self._recalled.update(some)
+            recalled |= dict.fromkeys(some, _decode(answer, _Accepted).request_id)
         return True
+
+    def _errors(self, request: URL) -> list[str]:
+        """Give the site's words for each file of this request that it has given up."""
+        if (answer := self._client.request("GET", request)).status in _NO_RECALLS:
+            return []
+        files = _decode(answer, _Progress).files
+        return [it.error for it in files if it.error and it.state in (None, "FAILED")]
 
     def _post(self, url: URL, sent: object) -> Answer:
         body = Body.of(msgspec.json.encode(sent))
