@@ -15,9 +15,10 @@ is_plain() { [[ ${1#"$root"} =~ ^[A-Za-z0-9/._+=-]+$ ]]; }
 
 # Sets `draft`, where a file's copy is written, and `note`, which names the request that fetched it.
 # A copy counts only for that request, since the file may have been written anew before the next.
+# Each has its own draft, since a gateway that was paused may still write beside its standby.
 locate() {
-    draft=$root/.carousel-scratch/$(sha256sum <<<"$1" | cut -c -32)
-    note=$draft.request
+    stem=$root/.carousel-scratch/$(sha256sum <<<"$1" | cut -c -32)
+    draft=$stem.draft.$CAROUSEL_REQUEST note=$stem.request
 }
 
 fetch() {
@@ -32,7 +33,7 @@ is_fetched() {  # by this request or, if a poll names none, by any
 
 case $verb in
 stage) for path; do fetch "$path" || exit; done ;;
-release) for path; do locate "$path" && rm -f -- "$path" "$note"; done ;;
+release) for path; do locate "$path" && rm -f -- "$path" "$note" "$stem".draft.*; done ;;
 poll)
     for path; do
         if ! is_plain "$path"; then

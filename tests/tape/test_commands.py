@@ -195,3 +195,19 @@ async def test_the_clusters_own_files_are_not_staged_from_under_the_root(tmp_pat
         assert [piece async for piece in pieces] == [b"bytes"]
     with pytest.raises(SourceBroke, match="own files"):
         await adapter.download(adapter.path_of(name), checksum=False).__aenter__()
+
+
+async def test_two_requests_of_the_hpss_script_share_no_draft(tmp_path, monkeypatch):
+    install(tmp_path, monkeypatch, "hsi", HSI + 'echo "$local" >> "$SITE/drafts"\n')
+    (scratch := tmp_path / "root/.carousel-scratch").mkdir()
+    (tmp_path / "tape/raw/a").write_text("bytes")
+    config = example("hpss.sh", tmp_path, ["stage", "poll", "release"])
+    async with contextlib.aclosing(CommandsAdapter(config, tmp_path)) as site:
+        paths = [site.path_of("/raw/a")]
+        for _ in range(2):
+            await settled(site, request := await site.stage(paths), paths)
+        first, second = (tmp_path / "drafts").read_text().splitlines()
+        assert first != second
+        (scratch / first).write_text("left by a gateway that was killed")
+        await site.release(request, paths)
+    assert not list(scratch.iterdir())

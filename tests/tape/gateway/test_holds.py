@@ -2,8 +2,11 @@
 
 import asyncio
 import shutil
+import sqlite3
+from contextlib import closing
 
 import pytest
+from msgspec import structs
 
 from carousel.errors import Forbidden
 from carousel.net.ports import free_port
@@ -347,3 +350,24 @@ async def test_an_api_whose_old_address_says_that_it_is_down_is_found_again(tmp_
     async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
         await rig.check_bytes(rig.recall(1, "T0"))
     assert front.refused
+
+
+@pytest.mark.parametrize(("floor", "of_0_4_0"), [(0, False), (7, False), (0, True), (7, True)])
+async def test_a_request_is_taken_over_only_if_its_file_is_as_it_was(
+    tmp_path, monkeypatch, floor, of_0_4_0
+):
+    stage, stages = RestAdapter.stage, []
+    monkeypatch.setattr(RestAdapter, "stage", lambda *call: stages.append(1) or stage(*call))
+    async with connected(tmp_path, "dcache", **ONE_FILE) as rig:
+        (read,) = rig.reads("T0")
+        relent = never_serve(rig.remote, [read.path])
+        async with rig.tape():
+            rig.recall(1, "T0", [read])
+            await until(lambda: recorded(rig) == ["held"])
+        if of_0_4_0:
+            with closing(sqlite3.connect(next(tmp_path.rglob("pins.sqlite")))) as database:
+                database.execute("ALTER TABLE pins DROP COLUMN floor")
+        relent()
+        async with rig.tape():
+            await rig.check_bytes(rig.recall(2, "T0", [structs.replace(read, floor=floor)]))
+    assert len(stages) == 1 + bool(floor)

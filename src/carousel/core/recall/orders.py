@@ -241,7 +241,8 @@ class Orders:
                 guard.count(file, size)
             self._visits.expect(copy, visit)
             visit.last_file = file
-            reads.append(Read(copy.id, file, size, self._files.adler32.item(file), copy.store.name))
+            adler32, floor = self._files.adler32.item(file), self._files.floor.item(file)
+            reads.append(Read(copy.id, file, size, adler32, copy.store.name, "", floor))
         self.allowance -= 1
         return True
 

@@ -280,9 +280,15 @@ class Gateway:
         return [visit.waiting.popleft() for _ in batch]
 
     def _adopt(self, visit: Visit) -> None:
-        """A file requested before a restart keeps its place in the site's queue."""
+        """A file requested before a restart keeps its place in the site's queue, unless it has
+        been corrected since.
+        """
         while visit.waiting and (holds := self._inherited.get(visit.waiting[0].path)):
-            job = visit.requested[holds.pop()] = visit.waiting.popleft()
+            job, hold = visit.waiting[0], holds.pop()
+            if hold.floor == job.read.floor:
+                visit.requested[hold] = visit.waiting.popleft()
+            else:
+                self._holds.abandon([hold])
             if not holds:
                 del self._inherited[job.path]
 
@@ -290,7 +296,7 @@ class Gateway:
         """No file fails with others: such a request is halved, since one may be the reason."""
         self._busy += 1
         try:
-            holds = await self._holds.stage([(job.path, job.read.size) for job in batch])
+            holds = await self._holds.stage([(job.path, job.read) for job in batch])
         except (Refused, TooLarge) as refusal:
             if len(batch) == 1:
                 self._failed(batch[0], "media", str(refusal))

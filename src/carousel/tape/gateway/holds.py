@@ -19,6 +19,7 @@ import msgspec
 from carousel.backoff import Backoff
 from carousel.config import GatewayConfig
 from carousel.errors import TooLarge
+from carousel.protocol.tape import Read
 from carousel.tape.gateway.adapter import News, NotDone, Refused, ReplyLost
 from carousel.tape.gateway.calls import Calls, GaveWay
 from carousel.tape.gateway.record import Doubt, Record, State
@@ -39,6 +40,7 @@ class Hold(msgspec.Struct, eq=False):
     perhaps_released: bool = False
     releases: int = 0  # how often it has been due for one
     expires_s: float = 0  # by the wall clock, once it is parked
+    floor: int = 0  # as in the read
 
 
 class Holds:
@@ -66,7 +68,7 @@ class Holds:
         self._emptied: list[str] = []
         self._work = asyncio.Event()
         for pin in (pin for pin in record.found if pin.request):
-            hold = Hold(*pin[:4], True, pin.state == "release_reply_lost")
+            hold = Hold(*pin[:4], True, pin.state == "release_reply_lost", floor=pin.floor)
             hold.expires_s = pin.since_s + self._lifetime_s
             self.free_bytes -= hold.size
             self._open[hold.request] += 1
@@ -94,11 +96,11 @@ class Holds:
             for request in emptied:
                 self._tasks.create_task(self._forget(request))
 
-    async def stage(self, files: Sequence[tuple[str, int]]) -> list[Hold]:
-        """Request files (path, size) that fit in `free_bytes`. It raises what the adapter does,
+    async def stage(self, files: Sequence[tuple[str, Read]]) -> list[Hold]:
+        """Request files (path, read) that fit in `free_bytes`. It raises what the adapter does,
         but waits while the call is not done.
         """
-        holds = [Hold(self._record.new_key(), path, size) for path, size in files]
+        holds = [Hold(self._record.new_key(), path, it.size, floor=it.floor) for path, it in files]
         self.free_bytes -= sum(hold.size for hold in holds)
         await self._note(holds, "staging")
         try:
@@ -258,7 +260,7 @@ class Holds:
 
     async def _note(self, holds: Iterable[Hold], state: State) -> None:
         for hold in holds:
-            self._record.put(hold.key, hold.path, hold.size, hold.request, state)
+            self._record.put(hold.key, hold.path, hold.size, hold.request, state, hold.floor)
         await self._record.sync()
 
     def _note_doubt(self, holds: Sequence[Hold], state: Doubt, cause: object) -> None:
@@ -266,7 +268,7 @@ class Holds:
             "%d files may stay pinned at the site, such as %s: %s", len(holds), holds[0].path, cause
         )
         for hold in holds:
-            self._record.put(hold.key, hold.path, hold.size, hold.request, state)
+            self._record.put(hold.key, hold.path, hold.size, hold.request, state, hold.floor)
 
     def _close(self, holds: Sequence[Hold]) -> None:
         for request in (hold.request for hold in holds if hold.request):

@@ -45,6 +45,7 @@ class Pin(NamedTuple):
     request: str  # empty until the site has answered
     state: State
     since_s: float
+    floor: int = 0  # of the read for which it was requested
 
 
 def pins(data: Path) -> list[Pin]:
@@ -64,6 +65,9 @@ class Record:
         with _explained(self._path):
             self._database = sqlite3.connect(self._path, check_same_thread=False)
             self._database.executescript(_OPEN)
+            columns = self._database.execute("SELECT name FROM pragma_table_info('pins')")
+            if ("floor",) not in columns.fetchall():  # it came with format 3
+                self._database.execute("ALTER TABLE pins ADD COLUMN floor DEFAULT 0")
         self.found = pins(data)
         self._last_key = max((pin.key for pin in self.found), default=0)
         self._changes: dict[int, Pin | None] = {}
@@ -77,8 +81,8 @@ class Record:
         self._last_key += 1
         return self._last_key
 
-    def put(self, key: int, path: str, size: int, request: str, state: State) -> None:
-        self._changes[key] = Pin(key, path, size, request, state, time.time())
+    def put(self, key: int, path: str, size: int, request: str, state: State, floor: int) -> None:
+        self._changes[key] = Pin(key, path, size, request, state, time.time(), floor)
 
     def drop(self, keys: Iterable[int]) -> None:
         self._changes.update(dict.fromkeys(keys))
@@ -95,7 +99,7 @@ class Record:
             gone = [(key,) for key, pin in changes.items() if pin is None]
             database.executemany("DELETE FROM pins WHERE key = ?", gone)
             kept = [pin for pin in changes.values() if pin is not None]
-            database.executemany("REPLACE INTO pins VALUES (?, ?, ?, ?, ?, ?)", kept)
+            database.executemany("REPLACE INTO pins VALUES (?, ?, ?, ?, ?, ?, ?)", kept)
 
 
 @contextlib.contextmanager
