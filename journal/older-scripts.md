@@ -33,7 +33,7 @@ The last asks for less than its script. It holds only for a file that the campai
 | the three rotten-task-list scripts | `coordinator/test_tables_rot.py` | `what_the_catalog_has_loaded_does_not_change_with_the_disk`, `a_rotten_table_is_refused`, `a_rotten_copy_is_replaced_from_the_others` |
 | refused-checkpoint-comes-to-life | `consensus/test_history_refused.py` | `a_refused_checkpoint_whose_files_are_gone_stops_no_start` |
 | from-disk-too-many-files | `consensus/test_restore.py` | `a_backup_opens_one_bulk_file_at_a_time` |
-| lone-needs-more-than-16-mb | `consensus/test_lone_marks.py` | `it_names_the_room_that_its_log_needs` |
+| lone-needs-more-than-16-mb | `consensus/test_lone_marks.py` | `it_returns_at_16_mb_whatever_its_log` |
 | commit-on-a-given-up-node-is-never-repaired | `core/outputs/test_repair.py` | `a_receipt_from_a_node_that_is_given_up_is_stale` |
 | degraded-is-zero-with-most-nodes-gone | `core/outputs/test_repair.py` | `outputs_count_as_degraded_when_most_nodes_fall_silent` |
 | drain-undo-counts-a-removed-copy | `core/outputs/test_repair.py` | `a_target_that_is_drained_and_undrained_in_mid_order_keeps_its_copies` |

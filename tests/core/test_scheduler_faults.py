@@ -86,7 +86,7 @@ def test_a_bad_read_is_tried_on_another_mount():
 
 
 def test_a_file_that_cannot_be_read_holds_only_its_tasks_and_they_stage_no_more():
-    site = Site(tidy(100))
+    site = Site(tidy(110))
     site.submit("all", groups(range(100), 20))
     site.nodes.tape.bad_files.add(21)
     site.until(lambda: site.status("all").state == "held")
@@ -94,6 +94,12 @@ def test_a_file_that_cannot_be_read_holds_only_its_tasks_and_they_stage_no_more(
     assert (status.committed, status.unreadable, status.why.limit) == (4, 1, "cartridge")
     assert "/raw/21 cannot be read from T1" in status.why.message
     assert "the next try is in" in site.engine.scheduler.file_story(21)
+    site.submit("late", [[21, *range(100, 110)]])
+    site.wait(5_000)
+    assert site.status("late").unreadable == 1
+    read = set(site.reads)
+    site.wait(100_000)
+    assert set(site.reads) == read < set(range(110))
     site.nodes.tape.bad_files.clear()
     site.tell("all", "retry")
     site.finish()

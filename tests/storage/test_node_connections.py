@@ -1,4 +1,4 @@
-"""A delete is valid only on the connection that carried it (promise 1)."""
+"""A delete (promise 1) or a delivery is valid only on the connection that carried it."""
 
 import os
 import socket
@@ -8,6 +8,9 @@ import pytest
 
 from carousel.net.link import LeaderLink
 from carousel.protocol import storage as m
+from carousel.protocol.delivery import DeliverOutputs, OpenDestination
+from carousel.storage.export import Exporter
+from tests.support.exports import parcel, tree
 from tests.support.sites import make_site, until
 from tests.support.sizes import both_sizes
 from tests.support.storage import read_of, rig_of
@@ -119,3 +122,24 @@ async def test_a_delete_that_ends_a_long_silence_waits_to_hear_more(rig, monkeyp
             await until(lambda: rig.peer("s1") not in (old, None))
     await rig.barrier()
     assert len(rig.buffer_files()) == (not leads_on)
+
+
+async def test_a_node_that_wakes_to_a_closed_connection_delivers_nothing(
+    rig, tmp_path, monkeypatch
+):
+    ended, carry_out, url = threading.Event(), Exporter.carry_out, str(tmp_path / "to")
+
+    async def watched(*arguments):
+        try:
+            return await carry_out(*arguments)
+        finally:
+            ended.set()
+
+    rig.announce(["s1", "s2"])
+    parcels = [await parcel(rig, 1, {"a": b"x"})]
+    opened = await rig.ask(lambda token: OpenDestination(token, url, "", True))
+    monkeypatch.setattr(Exporter, "carry_out", watched)
+    monkeypatch.setattr(LeaderLink, "is_open", lambda *_: False)  # as the kernel knows
+    rig.send(DeliverOutputs(99, url, opened.mark, parcels))
+    await until(ended.is_set)
+    assert not opened.outage and not tree(tmp_path / "to")

@@ -1,7 +1,6 @@
 """Seeded trials of productions. `bench/trials.py 1 --steps --first SEED` runs one again."""
 
 from collections import Counter
-from itertools import islice
 
 import numpy as np
 import pytest
@@ -48,8 +47,7 @@ def test_a_redo_reaches_as_far_in_small_slices(monkeypatch):
     """The turns are far enough apart for faults to fall between them."""
     monkeypatch.setattr(cascade, "SLICE", 2)
     monkeypatch.setattr(Durations, "between_turns_s", property(lambda _: 2.0, lambda *_: None))
-    repeats = (ProductionTrial(seed).run()["TasksRepeated"] for seed in range(30, 100))
-    assert sum(islice(repeats, 6)) or any(repeats)  # six, and as many more as it takes to meet one
+    assert sum(ProductionTrial(seed).run()["TasksRepeated"] for seed in range(30, 36))
 
 
 def test_intermediate_outputs_never_fill_a_small_area():

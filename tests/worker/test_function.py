@@ -13,6 +13,7 @@ from carousel.errors import BadInput
 from carousel.protocol import template
 from carousel.protocol.shell import FUNCTION
 from carousel.protocol.worker import Resources
+from carousel.worker import fullness
 from tests.support.payloads import alive
 from tests.support.sites import until
 
@@ -141,7 +142,8 @@ async def test_a_cancelled_call_and_a_lack_of_memory_end_the_process(call, bench
     assert not alive(pid)
     pid = int((await call())["pid"])
     assert bench.runner.shed() and bench.runner.shed()  # until its memory is free
-    await until(lambda: not alive(pid) and not list(bench.scratch.glob("*/*/")))
+    await until(lambda: not alive(pid))
+    await until(lambda: all(path.name == fullness.MARK for path in bench.scratch.glob("*/*")))
     bench.runner.shed()
     assert not bench.runner.shed()
 

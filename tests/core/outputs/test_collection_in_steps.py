@@ -85,7 +85,7 @@ def test_a_whole_stays_if_the_step_before_is_cancelled_half_way(tmp_path):
 def test_a_sound_output_stays_if_its_inputs_are_made_again_with_no_file_for_it(delivered):
     delivered("amend", "reco", "--", *writes("other", "line.gz"))
     delivered("redo", "merge", "--name", "again", "--task", 0, "--yes")
-    delivered.client.wait(["merge"])
+    delivered("wait", "merge", status=7)
     assert there(delivered) == [WHOLE]
 
 
