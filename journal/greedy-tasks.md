@@ -84,3 +84,5 @@ The first version lost failures' causes. The worker sent a room to a shepherd th
 
 **Limits.** It is not the kernel that halts a task, so a shepherd that waits for a core while its task has one can still be late by more than the reserve. Only a cgroup would close that.
 Files on a tmpfs and pages copied after a fork do not show in a process's size, and are sampled by the worker as before. It has not been tried under a real Slurm or HTCondor.
+
+Counting page faults would show the copied pages, but also every `malloc` that is freed again, and each needless halt can hand an attempt back. That was not built.

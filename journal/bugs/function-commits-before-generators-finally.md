@@ -11,3 +11,5 @@ Found by a model tester, on real processes.
 **Test.** `test_what_a_scripts_exit_would_write_is_in_the_calls_own_output`.
 
 **Cost, and what else was considered.** A call that keeps a generator pays a new process. C code that opens an output only at the process's exit is still missed: nothing shows it beforehand.
+
+**A second model tester** showed the same for a log handler's own `close`, and for a `Finalize` of `multiprocessing` (`function-commits-before-handlers-close`). Both now count, in the same test.

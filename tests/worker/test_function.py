@@ -166,6 +166,9 @@ def test_a_misspelt_function_is_refused(text):
         "it = type('Writer', (), {'__del__': staticmethod(save)})(); it.cycle = it",
         "kept.append(type('Writer', (), {'__del__': staticmethod(save)})())",
         "import weakref; weakref.finalize(run, save)",
+        "import multiprocessing.util as util; util.Finalize(None, save, exitpriority=0)",
+        "import logging\n"
+        "kept.append(type('Own', (logging.Handler,), {'close': staticmethod(save)})())",
         "def sink(end):\n try: yield\n finally: end()\nkept.append(sink(save)); next(kept[-1])",
         "import io; kept.append(type('File', (io.RawIOBase,), {'close': staticmethod(save)})())",
         "import logging.handlers; file = logging.FileHandler(task.output / 'x', delay=True)\n"

@@ -169,6 +169,12 @@ def _has_finalizers() -> bool:
 
 
 def _ends_in_python(kind: type) -> bool:
+    if kind is getattr(sys.modules.get("multiprocessing.util"), "Finalize", None):
+        return True
+    if getattr(sys.modules.get("logging"), "Handler", None) in kind.__mro__:  # its own only flush
+        return any(
+            "close" in vars(x) and x.__module__.split(".")[0] != "logging" for x in kind.__mro__
+        )
     names = ("__del__", "close") if io.IOBase.__base__ in kind.__mro__ else ("__del__",)
     ends = (vars(base).get(name) for base in kind.__mro__ for name in names)
     of_c = (types.WrapperDescriptorType, types.MethodDescriptorType)
