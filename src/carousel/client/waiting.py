@@ -41,8 +41,10 @@ class Wait:
         pause_s, whole = POLLS.first_s, True
         while True:
             self.watch(list(latest.values()))
-            stopped = behind_held(latest.values())
-            unsettled = [n for n, row in latest.items() if not (self._settled(row) or n in stopped)]
+            settled = {name for name, row in latest.items() if self._settled(row)}
+            failing = {name for name in settled if latest[name].ending is None}
+            settled |= behind_held(latest.values(), failing)
+            unsettled = [name for name in latest if name not in settled]
             if whole and not unsettled:
                 return list(latest.values())
             await asyncio.sleep(pause_s)
@@ -99,9 +101,9 @@ class Wait:
         return campaign.ending is not None
 
 
-def behind_held(rows: Collection[CampaignStatus]) -> set[str]:
-    """Name those of these campaigns that are held, or that stand still for nothing but such."""
-    if not (found := {row.name for row in rows if row.ending == "held"}):
+def behind_held(rows: Collection[CampaignStatus], failing: Collection[str] = ()) -> set[str]:
+    """Name the campaigns that are held or `failing`, or that stand still for nothing but such."""
+    if not (found := {*failing, *(row.name for row in rows if row.ending == "held")}):
         return found
     blocked = {
         row.name: row.why.blockers

@@ -6,7 +6,7 @@ from carousel.core.forecast import proposal, request_proposal
 from carousel.protocol.commands import DrainWorker, HoldCartridge, SetGroup
 from carousel.protocol.worker import Resources, WorkerHello
 from tests.support.productions import Works
-from tests.support.scheduler import Site, each, groups, inventory, tidy
+from tests.support.scheduler import FOR_GOOD, Site, each, groups, inventory, tidy
 
 
 def whole(site, spec, tasks):
@@ -114,3 +114,10 @@ def test_no_end_is_promised_to_a_campaign_that_would_be_queued_for_room():
     site.submit("rows", groups(range(64), 8), estimate_s=20)
     columns = [list(range(first, 64, 8)) for first in range(8)]
     assert "queued" in plan(whole, site, columns).unknown
+
+
+def test_no_end_is_promised_to_the_sharer_of_a_campaign_that_its_held_tasks_have_stopped():
+    site, bad = Site(tidy(400)), dict.fromkeys(range(2, 400, 3), FOR_GOOD)
+    site.submit("reco", each(range(400)), fails=bad, retries=0)
+    site.wait(3_000)
+    assert plan(whole, site, each(range(400))).waits_for == ["reco"]

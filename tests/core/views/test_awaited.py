@@ -239,3 +239,35 @@ def test_healthy_campaigns_that_wait_for_each_other_have_not_stalled(drives):
     for _ in range(40):
         site.wait(30)
         assert not site.status().alarms
+
+
+def test_a_wait_for_a_failing_step_does_not_hang_on_the_parent_that_it_stops():
+    site = Works(300)
+    site.head("reco")
+    site.step("skim", "reco", {"with_raw": True}, fails=dict.fromkeys(range(300), FOR_GOOD))
+    site.wait(3_000)
+    rows = site.status().campaigns
+    assert rows[1].why.limit == "breaker" and not behind_held(rows)
+    assert behind_held(rows, ["skim"]) == {"reco", "skim"}
+
+
+def test_a_sharer_that_a_third_campaign_bars_will_read_nothing_on_a_site_at_rest():
+    site = Works(400)
+    site.head("reco", fails=dict.fromkeys(range(2, 400, 3), FOR_GOOD), retries=0)
+    site.step("skim", "reco", {"with_raw": True})
+    site.head("other")
+    site.wait(6_000)
+    site.engine.scheduler.admission.budgets.barring = frozenset({(1, 2)})
+    assert site.status("other").open and site.status("reco").ending == "held"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/wait-hangs-on-a-busy-site.md"
+)
+def test_a_wait_behind_held_tasks_ends_beside_a_barred_sharer_on_a_busy_site():
+    site = Works(700)
+    site.head("production", each(range(400, 700)), seconds=100, max_running=1)
+    site.head("reco", each(range(400)), fails=dict.fromkeys(range(2, 400, 3), FOR_GOOD), retries=0)
+    site.head("other", each(range(400)))
+    site.wait(10_000)
+    assert site.status("reco").ending == "held"

@@ -161,7 +161,8 @@ def of_cluster(context: Context, of: Parts, measures: Measures) -> Picture:
             is_open = campaign.state == int(TaskState.OPEN)
             want = Want(campaign.id, campaign.tasks, is_open, facts.priority)
             running[campaign.name] = want, measures.work(queue)
-            if queue.live and queue.stalled and context.catalog.patience_s(campaign) is None:
+            stands = queue.stalled or queue.id in of.admission.budgets.standing
+            if queue.live and stands and context.catalog.patience_s(campaign) is None:
                 stalled.add(campaign.name)
     lasting = (it for it in of.queues.swept.values() if of.yielding.left_s(it) is None)
     standing = filter(of.holdups.stands, lasting)

@@ -183,7 +183,7 @@ class Awaited:
 
     def _reads_for(self, other: TaskQueue, queue: TaskQueue) -> bool:
         of, progress = self._of, self._of.admission.progress
-        is_barred = of.admission.holds_up(queue.id, other.id) and self._is_at_rest
+        is_barred = self._is_at_rest and other.id in of.admission.budgets.held_up
         if is_barred or not (progress and of.queues.readers):
             return False
         if other.id in of.admission.budgets.accounts and other.open_tasks:
