@@ -71,3 +71,9 @@ async def test_what_the_manual_advises_does_stop_it(bench, lines):
 )
 async def test_a_sound_line_that_looks_the_same_commits(bench, lines):
     assert await commits(bench, lines)
+
+
+@known("nothing tells which stage wrote to an inherited output")
+async def test_a_reader_may_write_straight_to_an_inherited_output(bench):
+    reader = "python3 -c 'import os; os.write(3, os.read(0, 1))'"
+    assert await commits(bench, f"exec 3> {{output}}/o; yes | {reader}")
