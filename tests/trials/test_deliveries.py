@@ -10,6 +10,7 @@ from carousel.core.outputs import clerk, courier, outlet, redirect, senders
 from carousel.protocol import commands as c
 from tests.trials.checks import Violation
 from tests.trials.meanings import origin
+from tests.trials.production import ProductionTrial
 from tests.trials.releases import Releases
 from tests.trials.sites import OWN
 from tests.trials.trial import Trial
@@ -115,7 +116,10 @@ def test_nothing_counts_as_delivered_that_a_place_has_lost_in_an_outage(monkeypa
 
 
 def with_replaced_folders(seed: int, faults: list[str]) -> Trial:
-    trial = Trial(seed, ["delivered", "split"], ["redirect", *faults])
+    return replacing_folders(Trial(seed, ["delivered", "split"], ["redirect", *faults]))
+
+
+def replacing_folders(trial: Trial) -> Trial:
     (folders := trial.council.destinations).mark()
     for fifth in range(1, 5):
         trial.clock.at(trial.site.span_s * fifth / 5, folders.replace)
@@ -126,6 +130,12 @@ def with_replaced_folders(seed: int, faults: list[str]) -> Trial:
 def test_a_replaced_folder_gets_all_that_the_nodes_have_among_moves_there_and_back(faults):
     trials = (with_replaced_folders(seed, faults) for seed in range(10))
     assert sum((trial.run() for trial in trials), Counter())["folders replaced"]
+
+
+@pytest.mark.parametrize("seed", [12, 46])
+def test_outputs_that_lose_their_folder_and_their_copies_are_reported(seed):
+    trial = ProductionTrial(seed, ["delivered", "split"], delivered=True)
+    assert replacing_folders(trial).run()["folders replaced"]
 
 
 def test_a_replaced_folder_that_is_not_filled_again_is_caught(monkeypatch):

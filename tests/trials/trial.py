@@ -19,6 +19,7 @@ from carousel.protocol.status import Status
 from carousel.sim.clock import Clock
 from carousel.sim.nodes import Nodes
 from carousel.sim.workers import Script
+from carousel.units import count
 from tests.trials import racks, sites
 from tests.trials.checks import Checker, Violation, require
 from tests.trials.leaders import Council, Term
@@ -201,15 +202,20 @@ class Trial:
         if buffer.staged_bytes or buffer.arriving_bytes:
             return "space leaked"
         for number, account in enumerate(checker.books.accounts):
-            flags = leader.engine.context.catalog.campaigns[number].flags
+            campaign = leader.engine.context.catalog.campaigns[number]
+            flags = campaign.flags
             valid = {
-                attempt
+                attempt: bool(flags[task] & TaskFlag.ONCE_DELIVERED)
                 for task, attempt in account.winners.items()
                 if account.states[task] == TaskState.COMMITTED
                 if not flags[task] & TaskFlag.DELIVERED  # which `destinations` has checked
             }
-            kept = valid - checker.dispensable
-            gone = sum(not checker.holders(attempt) for attempt in kept)
+            kept = valid.keys() - checker.dispensable
+            once_delivered = [valid[attempt] for attempt in kept if not checker.holders(attempt)]
+            gone, unseen = once_delivered.count(False), once_delivered.count(True)
+            words = f"no node has {count(unseen, 'output')} of {campaign.name} that went"
+            if unseen and not any(words in it.message for it in leader.engine.outputs.alarms()):
+                return "outputs that are not found are not reported"
             if leader.engine.outputs.lost(number) < gone:
                 return "lost outputs not reported"
             if leader.engine.outputs.lost(number) > gone or leader.engine.outputs.out_of_reach(
