@@ -4,7 +4,9 @@ import pytest
 
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.steps import CUT, UNTOLD
+from carousel.protocol.commands import Destination
 from tests.support.changing_sites import correct
+from tests.support.deliveries import Moving
 from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD, tidy
 
@@ -159,6 +161,23 @@ def test_a_later_step_s_output_stands_if_it_could_never_be_made_again(obstacle):
         site.engine.context.set_phase(site.catalog.campaign("plot").id, Phase.CANCELLED)
     retry()
     assert (sizes(site, "plot"), sizes(site), site.status("total").state) == ([2], [2, 3], "held")
+
+
+def test_a_cancelled_step_s_output_stands_though_only_its_destination_has_it():
+    site = Moving()
+    site.head("calib", fails={3: FOR_GOOD}, retries=0)
+    site.step("total", "calib", ALL)
+    site.step("plot", "total", destination=Destination(url="s3://out", drop=True))
+    site.until(lambda: site.status("calib").held)
+    site.tell("calib", "abandon")
+    site.settle()
+    assert site.status("plot").delivered == 1 and not site.kept("plot")
+    site.engine.context.set_phase(site.catalog.campaign("plot").id, Phase.CANCELLED)
+    site.nodes.farm.scripts["calib"].fails = [0] * 4
+    site.tell("calib", "retry", [3])
+    site.finish("calib")
+    site.wait(100)
+    assert (site.status("plot").committed, site.status("total").state) == (1, "held")
 
 
 def split_by_an_earlier_release(reading=ALL, files=("out",)):

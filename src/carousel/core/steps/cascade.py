@@ -43,10 +43,13 @@ def spent(campaign: Campaign) -> bool:
 def irreplaceable(context: Context, root: Campaign, keys: Ints) -> bool:
     """Say whether one of these outputs, or one made from them, could never be made again.
 
-    As in a redo, a trial's do not count, nor those that a cancelled step no longer has.
+    A trial's do not count, nor those that a cancelled step neither has nor delivered.
     """
     keys = keys[root.versions.states(keys) == TaskState.COMMITTED]
-    at_stake = keys[~(gone(root, keys) | root.is_sample)] if spent(root) else keys
+    nowhere = gone(root, keys)
+    for member, at, rows in root.versions.locate(keys):
+        nowhere[at] &= member.flags[rows] & int(TaskFlag.DELIVERED) == 0
+    at_stake = keys[~(nowhere | root.is_sample)] if spent(root) else keys
     return _can_never_run(context, root, at_stake) or any(
         irreplaceable(context, *later) for later in _readers(root, keys)
     )
