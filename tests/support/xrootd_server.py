@@ -142,8 +142,8 @@ class GridSite(contextlib.ExitStack):
             def do_GET(self):
                 sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 said = answer(json.loads(sent or "null"))
-                body = json.dumps(said).encode()
-                self.send_response(said if isinstance(said, int) else 200)
+                body, status = json.dumps(said).encode(), 404 if said is None else 200
+                self.send_response(said if isinstance(said, int) else status)
                 self.send_header("Content-Length", str(len(body)))
                 self.end_headers()
                 self.wfile.write(body)

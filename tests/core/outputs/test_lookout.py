@@ -112,6 +112,29 @@ def test_no_output_is_collected_whose_successor_went_only_to_the_dead_folder(rou
     assert site.collect("calib").tasks == 1
 
 
+@pytest.mark.parametrize("routed", [False, True])
+@pytest.mark.parametrize("cure", ["old", BLESSED], ids=["mounted again", "marked"])
+def test_a_collect_that_is_the_first_to_meet_a_dead_folder_spares_last_versions(routed, cure):
+    site, routes = site_with_a_folder(), (Route(files=("*",), url=FOLDER),) * routed
+    url = "s3://main" if routed else FOLDER
+    site.head("calib", destination=Destination(url=url, path=OWN, drop=True, routes=routes))
+    site.settle()
+    old = set(site.places[url].files)
+    site.redo("calib", range(4))
+    site.settle()
+    site.places[FOLDER].mark = "new"
+    assert site.collect("calib").tasks == 4
+    site.restart()
+    site.wait(100)
+    assert site.engine.outputs.deliveries.alarms()
+    site.places[FOLDER].mark = cure
+    site.wait(200)
+    assert len(old & set(site.places[url].files)) == 4 * (cure == BLESSED)
+    assert not site.status("calib").uncollected
+    site.collect("calib", unreplaced=True)
+    assert not old & set(site.places[url].files)
+
+
 def test_files_at_a_route_are_collected_though_the_manifests_folder_was_replaced():
     site, routes = site_with_a_folder(), (Route(files=("*",), url="s3://route"),)
     site.head("calib", destination=Destination(url=FOLDER, path=OWN, routes=routes))

@@ -47,6 +47,7 @@ from carousel.protocol.delivery import (
     ReadManifests,
     RemoveFiles,
 )
+from carousel.protocol.location import place_of
 
 REMOVED_FILES = 1_000  # an order ends with the output that passes this
 # A `collect` begins with a batch whose tombstones fit a full folder's reserve. Each makes room
@@ -197,7 +198,35 @@ class Clerk:
             self._sought = [replace(it, templates=self._early, detour="") for it in sought]
             self._rested()
         else:
+            self._post_once_seen(self._heirs_elsewhere(entries), entries)
+
+    def _heirs_elsewhere(self, entries: list[Entry]) -> list[Campaign]:
+        """Give the campaigns whose outputs take the place of the collected ones, and may lie in a
+        folder that the posting does not check.
+        """
+        versions = self._campaign.root.versions
+        rows = np.array([it.task_id for it in filter(_is_tombstone, entries)], np.int64)
+        return [
+            heir
+            for heir, _, its in versions.locate(versions.keys(self._campaign, rows))
+            if len(its) and heir.destination
+            if set(map(place_of, heir.destination.urls)) != {self._outlet.place}
+        ]
+
+    def _post_once_seen(self, heirs: list[Campaign], entries: list[Entry]) -> None:
+        """Post once the folders of these campaigns have been seen. A new one closes this clerk."""
+        context = self._context
+
+        def heard(trouble: str) -> None:
+            rest = heirs if trouble else heirs[1:]
+            context.timers.set(context.now, partial(self._post_once_seen, rest, entries))
+
+        if self._closed:
+            return
+        if not heirs:
             self._outlet.post(Posting(entries, self._holds, self._posted))
+        elif not context.look_at_folders(heirs[0], heard):
+            heard("")
 
     def _is_to_seek(self, parcel: Parcel) -> bool:
         flags = int(self._campaign.flags[task := parcel.key.task])

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from carousel.core.catalog import claims
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskFlag, TaskState
@@ -16,7 +17,7 @@ from carousel.core.catalog.succession import (
 from carousel.core.outputs import parcels
 from carousel.core.outputs.deletion import scope
 from carousel.core.outputs.needs import Tasks
-from carousel.core.outputs.owed import Mask, elsewhere, flagged, has_returned, untold
+from carousel.core.outputs.owed import Mask, elsewhere, flagged, has_returned, to_collect, untold
 from carousel.errors import Conflict
 from carousel.protocol.commands import Collect
 from carousel.protocol.location import place_of
@@ -73,6 +74,21 @@ def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r
         "stay where they went before this destination had manifests of them": away,
     }
     return words + "".join(f"; {n:,} {why}" for why, n in kept.items() if n), records, total
+
+
+def spare_last_versions(now: float, catalog: Catalog, root: Campaign) -> list[r.Record]:
+    """Give the records that stop a `collect`, as a folder is replaced, for the outputs whose
+    delivered successors the nodes may be unable to deliver again.
+    """
+    records: list[r.Record] = []
+    for member in root.family:
+        if not len(rows := np.flatnonzero(to_collect(member, slice(None)))):
+            continue
+        keys = root.versions.keys(member, rows)
+        kept = (root.versions.states(keys) == TaskState.COMMITTED) & ~claims.gone(root, keys)
+        if len(spared := rows[_succeeded(catalog, member, rows) & ~kept]):
+            records.append(r.OutputsUnflagged(now, member.id, r.pack(spared), TaskFlag.DOOMED))
+    return records
 
 
 def _has_lost_only_manifests(member: Campaign) -> bool:
