@@ -8,8 +8,9 @@ If the successors had gone to a dead route, `collect` met no alarm at all (`coll
 **Cause.** Successors were judged only when the command was given, and nothing looked at a folder from which no file was to go.
 
 **Fix.** Before each batch of tombstones, a node looks at the successors' other folders. A replacement stops the `collect` for each output whose delivered successor the nodes no longer have.
+The command says so and exits with 1, which took a counter in the catalog and in `status`.
 
 **Test.** tests/core/outputs/test_lookout.py, `test_a_collect_that_is_the_first_to_meet_a_dead_folder_spares_last_versions`.
 
-**Cost, and what else was considered.** With routes, one small order for each folder and batch, and a `collect` waits while one is away. After a whole copy of a folder with `drop`, `collect` must be given again.
+**Cost, and what else was considered.** With routes, one small order for each folder and batch, and a `collect` waits while one is away. After a whole copy of a folder with `drop`, `collect` must be given again, with `--unreplaced`: the copy is not searched for the dropped successors.
 One look as the command is given, as for a delete, was rejected: it would refuse a `collect` during an outage, and miss a disk that dies during a long one.

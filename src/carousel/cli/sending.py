@@ -30,10 +30,13 @@ def send(cluster: Path, command: AnyCommand, as_json: bool, ask: bool = False) -
     except msgspec.ValidationError as error:
         raise BadInput(str(error)) from None
     with common.connect(cluster) as client:
+        stopped = 0
+        if isinstance(command, commands.Collect):
+            stopped = client.campaign(command.campaign).collects_stopped
         if ask and not command.dry_run:
             effect = client.command(msgspec.structs.replace(command, dry_run=True))
             if not effect.changed:
-                _conclude(client, command, effect, as_json)
+                _conclude(client, command, effect, as_json, stopped)
                 return
             harmless = isinstance(command, commands.Amend) and not effect.removed_outputs
             common.confirm(
@@ -45,21 +48,27 @@ def send(cluster: Path, command: AnyCommand, as_json: bool, ask: bool = False) -
         leaving = isinstance(command, commands.ChangeNode) and command.verb not in STAYING
         if leaving and getattr(command, "node", None) in client.site.cluster.witnesses:
             outcome.message += STILL_A_WITNESS
-        _conclude(client, command, outcome, as_json)
+        _conclude(client, command, outcome, as_json, stopped)
 
 
 def _conclude(
-    client: "Client", command: AnyCommand, outcome: commands.Outcome, as_json: bool
+    client: "Client", command: AnyCommand, outcome: commands.Outcome, as_json: bool, stopped: int
 ) -> None:
-    """Show the outcome. A `collect` succeeds only once its files have left."""
-    left = 0
+    """Show the outcome. A `collect` succeeds only once its files have left.
+
+    `stopped` is its campaign's `collects_stopped` from before the command.
+    """
+    left = staying = 0
     if isinstance(command, commands.Collect) and not command.dry_run:
         left = _await_collection(client, command.campaign)
         more = f". {left:,} have NOT left yet: `carousel wait {command.campaign}` waits for them"
         outcome.message += more * bool(left)
+        staying = max(client.campaign(command.campaign).collects_stopped - stopped, 0)
+        more = f". {staying:,} do NOT leave, since a place has changed meanwhile: `collect` again"
+        outcome.message += more * bool(staying)
     common.emit(outcome, as_json, outcome.message)
-    if left:
-        raise typer.Exit(common.Exit.TIMED_OUT)
+    if left or staying:
+        raise typer.Exit(common.Exit.TIMED_OUT if left else common.Exit.FAILED)
 
 
 def _await_collection(client: "Client", campaign: str) -> int:

@@ -91,6 +91,7 @@ class CampaignStatus(View, kw_only=True):
     group: str | None = None
     undelivered: int = 0  # committed, and still owed to the destination
     uncollected: int = 0  # superseded, and still to leave the destination after a `collect`
+    collects_stopped: int = 0  # of those, ever: they stay, since their place changed meanwhile
     outputs_lost: int  # undelivered, and every node has been searched in vain or is destroyed
     outputs_out_of_reach: int = 0  # undelivered, unreadable now, and not known to be lost
     outputs_degraded: int  # readable as far as is known, but not known to have two copies

@@ -130,7 +130,8 @@ def test_a_collect_that_is_the_first_to_meet_a_dead_folder_spares_last_versions(
     site.places[FOLDER].mark = cure
     site.wait(200)
     assert len(old & set(site.places[url].files)) == 4 * (cure == BLESSED)
-    assert not site.status("calib").uncollected
+    row = site.status("calib")
+    assert (row.uncollected, row.collects_stopped) == (0, 4 * (cure == BLESSED))
     site.collect("calib", unreplaced=True)
     assert not old & set(site.places[url].files)
 

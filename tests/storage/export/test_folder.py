@@ -4,6 +4,7 @@ import asyncio
 import re
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -13,6 +14,7 @@ from tests.support.clusters import Shell, write_files
 from tests.support.exports import standing, tree
 from tests.support.folders import RAW, outage, sh
 from tests.support.s3_bucket import Bucket
+from tests.support.sites import eventually
 
 FILES = 3
 
@@ -206,6 +208,24 @@ def test_a_folder_that_was_copied_without_its_mark_can_be_collected(carousel):
     shutil.rmtree(folder / ".carousel-folder")
     mark_anew(carousel, "copied")
     carousel("collect", "copied", "--yes")
+    assert list(tree(folder).values()) == [b"2\n"] * FILES
+
+
+def test_a_collect_that_a_replacement_stops_says_so_and_can_be_given_again(carousel):
+    folder = carousel.folder / "stopped"
+    run(carousel, "stopped", "echo 1 > out", folder, path="{output_id}", drop=True)
+    redo(carousel, "stopped", "echo 2 > out")
+    carousel("wait", "stopped")
+    shutil.rmtree(folder / ".carousel-folder")
+    with ThreadPoolExecutor() as threads:
+        said = threads.submit(carousel, "collect", "stopped", "--yes", status=1)
+        eventually(lambda: carousel.client.campaign("stopped").uncollected)
+        cure = re.search("`(mkdir [^`]*)`", outage(carousel, "stopped"))
+        subprocess.run(cure[1], shell=True, check=True)
+    assert "3 do NOT leave" in " ".join(said.result().split()) and len(tree(folder)) == 2 * FILES
+    carousel("wait", "stopped")
+    assert "3 stay until their successors" in carousel("collect", "stopped", "--yes")
+    carousel("collect", "stopped", "--unreplaced", "--yes")
     assert list(tree(folder).values()) == [b"2\n"] * FILES
 
 

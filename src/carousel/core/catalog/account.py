@@ -23,7 +23,7 @@ _UNFINISHED = ("open", "held", "unreadable", "deferred", "abandoned")
 _SUMMED = (
     "committed", "ready", "running", "failures", "delivered", "outputs_lost", "outputs_degraded",
     "outputs_out_of_reach", "outputs_unspread", "outputs_deleted", "undelivered", "uncollected",
-    "committed_input_bytes", "output_bytes", "buffer_bytes", "tasks_per_s",
+    "committed_input_bytes", "output_bytes", "buffer_bytes", "tasks_per_s", "collects_stopped",
 )  # fmt: skip
 
 

@@ -115,6 +115,7 @@ class Facts(msgspec.Struct, weakref=True):
     yielded: Yielded | None = None  # the latest, until it has all its claims back
     # Of a root, from a restore until OutputsAccepted: intermediate outputs of lower attempts stay.
     spared_floor: int = 0
+    collects_stopped: int = 0  # listed outputs whose removal was called off, in all
 
 
 class Campaign:

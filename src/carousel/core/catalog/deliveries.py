@@ -50,6 +50,14 @@ def _flagged(campaign: Campaign, record: r.OutputsFlagged) -> None:
     campaign.touch(tasks)
 
 
+def _unflagged(campaign: Campaign, record: r.OutputsUnflagged) -> None:
+    tasks, going = r.unpack(record.tasks), TaskFlag.DOOMED | TaskFlag.LISTED
+    if record.flags & TaskFlag.DOOMED:
+        flags = campaign.flags[tasks] & np.uint16(going | TaskFlag.COLLECTED)
+        campaign.facts.collects_stopped += int(np.count_nonzero(flags == going))
+    _unflag(campaign, tasks, record.flags)
+
+
 def _unflag(campaign: Campaign, tasks: Any, flags: TaskFlag) -> None:
     campaign.flags[tasks] &= ~np.uint16(flags)
     campaign.touch(tasks)
@@ -121,7 +129,7 @@ def _remember_place(campaign: Campaign) -> None:
 
 APPLIERS: dict[type, Callable[[Campaign, Any], None]] = {
     r.OutputsFlagged: _flagged,
-    r.OutputsUnflagged: lambda campaign, it: _unflag(campaign, r.unpack(it.tasks), it.flags),
+    r.OutputsUnflagged: _unflagged,
     r.DeliveriesUndone: _deliveries_undone,
     r.DropsUndone: _drops_undone,
     r.FolderMarked: _folder_marked,

@@ -254,6 +254,7 @@ class Deliveries:
         status.undelivered, alarms = courier.owed, self._alarms(courier)
         if courier.campaign.facts.collects:
             status.uncollected = self._clerks[courier.campaign.id].left(TaskFlag.DOOMED)
+            status.collects_stopped = courier.campaign.facts.collects_stopped
         left, held = self._left(courier) if status.ended else ("", False)
         trouble = "; ".join(alarm.message for alarm in alarms)
         cures = list(dict.fromkeys(command for alarm in alarms for command in alarm.commands))
