@@ -381,6 +381,7 @@ class ProductionTrial(Trial):
         checker.overseers.append(self._note_refusals)
         self._refusals: dict[int, set[int]] = {}  # by epoch, after its last step
         self.owners.meanings = checker
+        self._outrun: set[str] = set()  # the commands for the redos that have lost a race
         self._delivered = delivered  # the steps have destinations too
         self._redos, self._names, self._steps = redos, count(1), []
         self.limit_bytes, self._discards = rng.choice([40, 150, 10**9]), discards
@@ -526,6 +527,9 @@ class ProductionTrial(Trial):
 
         def answered(answer: object) -> None:
             self.checker.seen["redos"] += getattr(answer, "changed", False)
+            if isinstance(answer, CarouselError) and "another redo has just taken" in str(answer):
+                again = f"carousel redo {redo.campaign} --name NEW --revision {redo.revision}"
+                self._outrun.add(again)
 
         self.owners.ask(lambda term, n: term.engine.withdraw(self.clock.now, n, redo), withdrawn)
 
@@ -606,12 +610,17 @@ class ProductionTrial(Trial):
             elif any("--discard-unread" in command for command in row.why.commands):
                 keeper = next(x for x in row.why.commands if "--discard-unread" in x).split()[2]
                 order(c.Amend(campaign=keeper, settings=c.SettingsChange(discard_unread=True)))
-            elif "but its outputs were never redone" in row.why.message or (  # two redos raced
+            elif self._lost_a_race(row) or (
                 row.reads and row.state == "held" and "a cancelled redo" in row.why.message
             ):
                 self.redo_as_advised(row.why.commands[0])
             elif not campaign.reads_tape and row.deferred and row.state != "cancelled":
                 order(c.ChangeTasks(campaign=row.name, verb="retry"))
+
+    def _lost_a_race(self, row: CampaignStatus) -> bool:
+        """A coordinator takes redos in turn. Here one may take the tasks that another has found."""
+        half_done = "but its outputs were never redone" in row.why.message
+        return half_done and row.why.commands[0] in self._outrun
 
     def redo_as_advised(self, command: str) -> None:
         """Redo what a cancelled redo has left, given the command that `why` names for it."""
