@@ -211,5 +211,6 @@ def test_the_next_leader_remakes_those_inputs_if_the_caller_has_gone_too(own, mo
         hasty.command(Redo(campaign="merge.shared", name="again", tasks=["0"]))
     own.local.kill("c1")
     own.local.start("c1")
-    assert own.client.campaign("merge").redone == 2
-    eventually(lambda: own.client.campaign("merge").committed == 2)
+    assert (row := own.client.campaign("merge")).redone == 2 and row.state != "held"
+    own("wait", "merge")
+    assert own.client.campaign("merge").committed == 2

@@ -80,6 +80,7 @@ def fold(catalog: Catalog, status: Status) -> None:
     for campaign in campaigns:  # a parent comes before its steps
         if step := campaign.step:
             _fold_step(step, rows[campaign.id], rows[step.parent.id], campaign)
+            _await_sequel(catalog, campaign, rows[campaign.id])
         elif campaign is campaign.root and len(campaign.family) > 1:
             _fold_family(campaign, rows[campaign.id], [rows[m.id] for m in campaign.family[1:]])
     for campaign, row in zip(campaigns, rows.values(), strict=True):
@@ -91,6 +92,14 @@ def fold(catalog: Catalog, status: Status) -> None:
                 why = Why(limit="owner", message=alarm.message, commands=commands, blocked=True)
                 row.keep_open("held", why)
     status.add_alarms(alarms)
+
+
+def _await_sequel(catalog: Catalog, step: Campaign, row: CampaignStatus) -> None:
+    """A step is not held for inputs that the redo of its shared files is about to have remade."""
+    owing = (catalog.campaign(name).root.supplies for name in catalog.site.sequels_owed)
+    if row.state == "held" and step in owing:
+        message = "the redo of its shared files is being worked out"
+        row.keep_open("queued", Why(limit="none", message=message))
 
 
 def redo_forgotten(campaign: Campaign) -> Alarm | None:
