@@ -8,7 +8,8 @@ from carousel.coordinator.survey import Survey
 from carousel.core.campaigns.intake import Candidate
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import Patterns
-from carousel.protocol.commands import HoldCartridge, SetGroup, SetHook
+from carousel.core.views.awaited import Awaited
+from carousel.protocol.commands import ChangeCampaign, HoldCartridge, SetGroup, SetHook
 from carousel.protocol.worker import Ended, Report
 from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD, each, groups, task_table
@@ -271,3 +272,15 @@ def test_a_wait_behind_held_tasks_ends_beside_a_barred_sharer_on_a_busy_site():
     site.head("other", each(range(400)))
     site.wait(10_000)
     assert site.status("reco").ending == "held"
+
+
+def test_files_that_are_being_deleted_do_not_count_as_kept_by_held_tasks():
+    site = Works(400)
+    site.head("stranger", each(range(200, 400)), seconds=10**5, max_running=1)
+    site.head("reco", each(range(12)), fails=dict.fromkeys((2, 5, 8), FOR_GOOD), retries=0)
+    site.step("skim", "reco", {"with_raw": True})
+    site.wait(3_000)
+    site.engine.command(site.now, 0, ChangeCampaign(campaign="stranger", verb="cancel"), None)
+    site.engine.step(site.now)
+    assert site.engine.scheduler.buffer.deleting
+    assert Awaited(site.engine.context, site.engine.scheduler)._kept_bytes == 3_000

@@ -136,7 +136,10 @@ class Awaited:
         """The least that stays in the buffer until an owner acts. Workers may come unasked, and
         campaigns may keep the same files.
         """
-        of, kept, passing_bytes = self._of, [0.0], 0.0
+        of, kept = self._of, [0.0]
+        # While files come and go, the charges lag behind the room in use.
+        is_exact = self._is_at_rest and not (of.buffer.deleting or of.buffer.busy)
+        passing_bytes: float = 0 if is_exact else of.buffer.used_bytes
         for queue in of.queues.running.values():
             if queue.campaign.reads_tape:
                 charge_bytes = of.holdups.charge_bytes(queue)
