@@ -1,5 +1,8 @@
 """A node looks at each file's whole path, which a task's or a file's name helps to make."""
 
+import os
+import threading
+
 import pytest
 from msgspec.structs import replace
 
@@ -26,6 +29,26 @@ async def test_no_file_goes_into_the_archive_or_another_nodes_data(tmp_path, bar
         answer = await deliver(rig, top, bad, good)
     assert arrived(answer) == [2] and [it.attempt for it in answer.refused] == [1]
     assert tree(top) == before | {"b": b"b"}
+
+
+async def test_an_archive_whose_mount_hangs_stops_no_delivery(tmp_path, monkeypatch):
+    def realpath(path, **how):
+        if str(path) == tape.root:
+            gave_up.append(not back.wait(60))
+        return usual(path, **how)
+
+    site, usual = make_site(tmp_path / "cluster", storage=2), os.path.realpath
+    tape, back, gave_up = (
+        CommandsConfig(root=f"{tmp_path}/raw", staged_bytes=1),
+        threading.Event(),
+        [],
+    )
+    monkeypatch.setattr("carousel.storage.export.MOUNT_PATIENCE_S", 0)
+    async with rig_of(init.save(site.folder, replace(site.cluster, tape=tape))) as rig:
+        monkeypatch.setattr(os.path, "realpath", realpath)
+        answer = await deliver(rig, tmp_path / "out", await parcel(rig, 1, {"a": b"a"}))
+        assert arrived(answer) == [1] and not gave_up
+        back.set()
 
 
 async def test_no_file_goes_under_an_endpoint_that_is_open_to_fewer(tmp_path, monkeypatch):

@@ -41,6 +41,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 PARCELS_AT_ONCE = 4  # of one order
+MOUNT_PATIENCE_S = 5
 TIDY_EVERY_S = 10
 
 
@@ -301,8 +302,16 @@ class Exporter:
 
     @cached_property
     def _barred(self) -> list[Path]:
-        """Only an order's thread may ask, since an archive's mount can hang."""
-        return self._own + [Path(os.path.realpath(root)) for root in self._archives]
+        """An archive's mount can hang, so its real path may join the list only later."""
+        barred = [*self._own, *map(Path, self._archives)]
+
+        def resolve(root: Path) -> None:
+            barred.append(Path(os.path.realpath(root)))
+
+        for root in self._archives:
+            (thread := threading.Thread(target=resolve, args=[root], daemon=True)).start()
+            thread.join(MOUNT_PATIENCE_S)
+        return barred
 
     def _open(self, url: str, known_mounts: Sequence[str] = ()) -> Place:
         if folder := destination.folder_of(url):
