@@ -116,9 +116,13 @@ class _Listed:
 
     def owns(self, link: Path, but: Collection[int]) -> bool:
         """Tell whether it is the tree's own, and leads to no output of these attempts."""
-        if not (found := self._targets.get(os.readlink(link))):
-            return self.leads_here(link)
-        (entry, name), path = found, str(link.relative_to(self._tree))
+        target, path = os.readlink(link), str(link.relative_to(self._tree))
+        if not (found := self._targets.get(target)):
+            names = (target[at:] for at in range(len(target)) if not target[at - 1 : at].isalnum())
+            return self.leads_here(link) and any(
+                _gives(it, None, name, path) for name in names for it in self._templates
+            )
+        entry, name = found
         spared = entry.attempt in but and entry.event != "forgotten"
         return not spared and any(_gives(it, entry, name, path) for it in self._templates)
 
@@ -135,9 +139,9 @@ def _noted_templates(tree: Path) -> list[str]:
     return [paths.DEFAULT_PATH, *map(os.fsdecode, noted)]
 
 
-def _gives(template: str, entry: Entry, name: str, path: str) -> bool:
-    """Tell whether the template could give the entry's file this path."""
-    told = {key: getattr(entry, key) for key in ("task", "attempt", "revision", "output_id")}
+def _gives(template: str, entry: Entry | None, name: str, path: str) -> bool:
+    """Tell whether the template could give this path to that file of the entry, or else of any."""
+    told = {key: getattr(entry, key, _NAME) for key in ("task", "attempt", "revision", "output_id")}
     values = {key: files.in_utf8(str(it)) for key, it in (told | {"file": name}).items()}
     values |= dict.fromkeys((*INPUT_PLACEHOLDERS, "campaign"), _NAME) | {"input_dir": _FOLDERS}
     if {_NAME, _FOLDERS}.isdisjoint(given := paths.render(template, **values)):

@@ -246,6 +246,17 @@ def test_links_into_a_replaced_folder_are_brought_up_to_date(carousel):
     assert list(tree(links).values()) == [b"2\n"] * FILES
 
 
+def test_only_the_trees_own_dead_links_go_after_a_replacement(carousel):
+    folder, links = carousel.folder / "gone", carousel.folder / "gone-links"
+    run(carousel, "gone", "echo 1 > old", folder, drop=True)
+    carousel.client.link("gone", links)
+    shutil.rmtree(folder)
+    folder.mkdir()
+    mark_anew(carousel, "gone")
+    (mine := links / "calibration").symlink_to(folder / "calibration/v3.db")
+    assert carousel.client.link("gone", links).removed == FILES and mine.is_symlink()
+
+
 async def test_a_redo_is_delivered_though_the_store_refuses_to_read_the_old_files(carousel):
     """As it does once its lifecycle has moved them to tape."""
 
