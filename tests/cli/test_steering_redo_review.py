@@ -194,6 +194,10 @@ import os
 from carousel.coordinator import superseding
 superseding._follow_up = lambda *_: os._exit(1)
 """
+PAUSES_BEFORE_THE_SEQUEL = """
+from carousel.coordinator import superseding
+superseding.LOOK_EVERY_S = 1e6
+"""
 
 
 def test_the_next_leader_remakes_those_inputs_if_the_caller_has_gone_too(own, monkeypatch):
@@ -210,7 +214,14 @@ def test_the_next_leader_remakes_those_inputs_if_the_caller_has_gone_too(own, mo
     with Client(own.site, patience_s=0) as hasty, pytest.raises(Unavailable):
         hasty.command(Redo(campaign="merge.shared", name="again", tasks=["0"]))
     own.local.kill("c1")
+    (own.folder / "sitecustomize.py").write_text(PAUSES_BEFORE_THE_SEQUEL)
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(own.folder), prepend=os.pathsep)
+        own.local.start("c1")
+    eventually(lambda: own.client.campaign("merge").unreadable == 2)
+    assert (row := own.client.campaign("merge")).redone == 2 and row.ending is None
+    own.local.kill("c1")
     own.local.start("c1")
-    assert (row := own.client.campaign("merge")).redone == 2 and row.state != "held"
+    own.local.wait_ready()
     own("wait", "merge")
     assert own.client.campaign("merge").committed == 2
