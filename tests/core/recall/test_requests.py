@@ -201,3 +201,17 @@ def test_a_request_is_served_though_a_slow_flood_that_is_past_its_limit_claims_i
     site.command(Limit(lift=True))
     site.until(lambda: site.engine.scheduler.admission.requests.barring)
     assert is_served(site, "bob", groups([5_000, 5_001], width), 500, pools=["grid"])
+
+
+def test_workerless_requests_stop_their_sharers_only_at_the_last_eighth_of_the_buffer():
+    site = new_site(production=False, pilots=(1, 1))
+    site.set_pool("pilots", False)
+    for number in range(80):
+        site.submit_as("ann", f"old{number}", each(pair(number)[0]), pools=["pilots"])
+    site.wait(1_000)
+    served = [
+        is_served(site, "bob", each(pair(number)[0]), 200, pools=["grid"])
+        for number in reversed(range(80))
+    ]
+    assert all(served[:30]) and not all(served)
+    assert site.used_bytes < 0.92 * BUFFER * FILE_BYTES

@@ -135,7 +135,7 @@ class Errands:
         for errand in list(self.by_visit.values()) if visits.changed else ():
             if errand.visit.id not in visits.feeding:
                 self._end(errand)
-        seen = requests.barring, requests.barring_all, sweep.terms
+        seen = requests.barring, requests.bar_requests, sweep.terms
         freed = bool(self.cramped) and self._buffer.used_bytes < self._used_bytes
         due = bool(self.cramped or requests.holds_any) and seen != self._seen
         if self._may_count(due) or requests.is_stale(visits.read_bytes, self._buffer.used_bytes):
@@ -318,7 +318,7 @@ class Errands:
         towards a proof that is not in force.
         """
         sweep, buffer, requests = self._sweep, self._buffer, self._requests
-        barring = set(requests.barring if errand.line.stalled else requests.barring_all)
+        barring = set(requests.barring if errand.line.stalled or requests.bar_requests else ())
         if sweep.spare_bytes < sweep.budgets.kept_bytes + CLEAN_FRACTION * buffer.room_bytes:
             barring |= sweep.budgets.hard
         crowded = set() if errand.line.stalled else set(barring)

@@ -55,7 +55,6 @@ class Requests:
         self.counts = 0  # of the accounts
         self.changed = False  # there may be a stop that no drive has been offered
         self.barring: frozenset[int] = frozenset()  # requests whose files the sweep may not read
-        self.barring_all: frozenset[int] = frozenset()  # of those: nor may a healthy request
         self.stalled_bytes = 0.0  # that requests pin until an owner or a pool acts
         self.last_seen_at = -np.inf  # when there last was a request
         self._unlisted: tuple[dict[int, None], ...] = {}, {}  # the healthy, and the stalled
@@ -321,7 +320,7 @@ class Requests:
                 stalled.append((-stalled_bytes, queue.id, line.lane))
         for _, campaign, lane in sorted(stalled):
             self._stalled.setdefault(_accounts(lane, True)[1], []).append(campaign)
-        self._find_barring()
+        self.barring = self._find_barring()
 
     def _holdings(self, queue: TaskQueue) -> tuple[float, float]:
         """Return the room that a request's claims take, and how much stays until somebody acts."""
@@ -342,27 +341,26 @@ class Requests:
         """Return its owner's requests that pin room until somebody acts, the largest first."""
         return self._stalled.get(_accounts(lane, True)[1], [])
 
-    def _find_barring(self) -> None:
-        """Others' reads leave files on disk for a request, so past a point those must wait. What a
-        healthy one keeps will go, so other requests may add to it until their pool is full.
-        """
+    @property
+    def bar_requests(self) -> bool:
+        """Whether requests hold so much that those which are `barring` stop healthy ones too."""
+        most_bytes = min(self._pool_bytes, (1 - CLEAN_FRACTION) * self._buffer.room_bytes)
+        return bool(self.barring) and self._total_bytes >= most_bytes
+
+    def _find_barring(self) -> frozenset[int]:
+        """Others' reads leave files on disk for a request, so past a point those must wait."""
         self._barred = {
             account
             for account, charge in self._charges.items()
             if charge
             > max(self._limit(account), 0) * (1 if account in self._barred else BARRING_FACTOR)
         }
-        self.barring = self.barring_all = self._in_accounts(self._barred)
-        if self._total_bytes < self._pool_bytes:
-            self.barring_all = self._in_accounts({it for it in self._barred if it.stalled})
-
-    def _in_accounts(self, accounts: set[Account]) -> frozenset[int]:
         return frozenset(
             queue.id
-            for queue in (self._queues.requests.values() if accounts else ())
+            for queue in (self._queues.requests.values() if self._barred else ())
             if queue.single
             and queue.open_tasks
-            and not accounts.isdisjoint(
+            and not self._barred.isdisjoint(
                 _accounts(lane := self.lane_of(queue), queue.stalled)
                 + _accounts(lane, True) * bool(queue.held)
             )
