@@ -340,6 +340,7 @@ async def test_a_sourced_file_cannot_make_a_script_go_on_after_a_failure(bench, 
     [
         "trap 'echo own $? # at' ERR INT",
         "IFS=,; trap - err",
+        "IFS=_; trap : ERR",
         "f() { trap : ERR; source $SET_UP; activate; }; f",
         "set +e; set -e; source $SET_UP",
         "eval 'set -e'; . $SET_UP",

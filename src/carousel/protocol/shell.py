@@ -20,7 +20,7 @@ _SAY_WHERE = (
 # These aliases last only while Bash reads the script's own lines.
 # A trap of its own for ERR would replace ours, so it gets ours at its end.
 _KEEP_TRAP = (
-    """alias trap='${_carousel_trap-} trap'; _carousel_trap=_carousel_trap;"""
+    """alias trap='${_carousel_trap+"$_carousel_trap"} trap'; _carousel_trap=_carousel_trap;"""
     f""" _carousel_strict=$'\\n'{shlex.quote(_BE_STRICT)};"""
     """ _carousel_trap() { local IFS=' '; builtin "$@" || return;"""
     """ [[ ${2-} != -p && " ${*^^} " = *" ERR "* ]] || return 0;"""
