@@ -136,7 +136,7 @@ async def test_a_snapshot_or_a_link_is_no_further_file(tmp_path):
     assert sorted(done.skipped) == ["/.snapshot/", "/run/.zfs/", "/run/latest"]
 
 
-async def of_bucket(folder, monkeypatch, token, fails=lambda page: False):
+async def of_bucket(folder, monkeypatch, token, fails=lambda page: False, key="k{}".format):
     """Scan a store of 12 pages with one object each, which names a next page by `token`."""
 
     async def answer(request):
@@ -145,7 +145,7 @@ async def of_bucket(folder, monkeypatch, token, fails=lambda page: False):
         text = f"<IsTruncated>{str(page < 11).lower()}</IsTruncated>"
         if page < 11 and token:
             text += f"<NextContinuationToken>{token(page)}</NextContinuationToken>"
-        text += f"<Contents><Key>k{page}</Key><Size>1</Size>"
+        text += f"<Contents><Key>{key(page)}</Key><Size>1</Size>"
         text += "<LastModified>2019-05-01T10:00:00Z</LastModified></Contents>"
         return web.Response(text=f"<ListBucketResult>{text}</ListBucketResult>")
 
@@ -171,3 +171,11 @@ async def test_a_bucket_goes_on_from_the_page_that_failed(tmp_path, monkeypatch)
 
     done, names = await of_bucket(tmp_path, monkeypatch, lambda page: page + 1, fails)
     assert (done.listed, len(names), done.unlisted_folders) == (12, 12, 0)
+
+
+async def test_a_snapshot_in_a_bucket_is_no_further_file(tmp_path, monkeypatch):
+    def key(page):
+        return f"run/.snapshot/{page}/a" if page else "run/a"
+
+    done, names = await of_bucket(tmp_path, monkeypatch, lambda page: page + 1, key=key)
+    assert names == ["/run/a"] and "snapshots" in done.skipped["/run/.snapshot/1/a"]

@@ -119,7 +119,7 @@ class _Folder:
             self.skipped[member] = "its name has a control character, or is not UTF-8"
         elif len((self.name + member).encode()) > values.MAX_FILE_NAME_BYTES:
             self.skipped[member] = f"its name is longer than {values.MAX_FILE_NAME_BYTES:,} bytes"
-        elif member.endswith("/") and member[:-1] in SNAPSHOTS:
+        elif not SNAPSHOTS.isdisjoint(member.split("/")[:-1]):
             self.skipped[member] = "it holds snapshots of other files"
         else:
             return True
