@@ -112,3 +112,36 @@ def test_a_scan_finds_the_first_copy_of_a_second(entry, facts, vouched):
 def test_a_second_library_needs_no_cartridge(entry):
     entry.add("main,east", head="file,size,adler32,library,second_library")
     assert entry.places == ("unknown#1", "east:unknown#1")
+
+
+@pytest.mark.parametrize("row", ["east,,,", "east,E,,"])
+@pytest.mark.parametrize("facts", ["6,0a", "5,0b"])
+def test_a_file_that_was_written_anew_in_one_library_is_read_there(entry, row, facts):
+    entry.add(",A,1,", "east,E,1,")
+    assert entry.add(row, facts=facts, correct=True) and entry.places == ("east:E", None)
+
+
+@pytest.mark.parametrize("rows", [["main,A,1,"], ["main,A,1,", "east,E,1,"]])
+def test_a_retired_file_comes_back_in_the_library_that_lists_it(tmp_path, rows):
+    def listing(*rows):
+        (path := tmp_path / "l.csv").write_text(
+            HEAD + "".join(f"\n/a,5,0a,{x}" for x in rows) + "\n"
+        )
+        return inventory.read(path, None, Shelving(SHAPE.sites))
+
+    retired = listing(*rows).append_column("retired", [[True]])
+    (back,) = inventory.compare(retired, listing("east,,,"))[2].to_pylist()
+    assert back["cartridge"].startswith("east:") and not back["second_cartridge"]
+
+
+def test_a_second_copy_at_a_new_place_with_no_checksum_is_corrected_and_not_moved(entry, tmp_path):
+    entry.add(",A,1,", "east,E1,1,", facts="5,")
+    (path := tmp_path / "new.csv").write_text(f"{HEAD}\n/a,5,,,A,1,\n/a,5,,east,E2,1,\n")
+    listing = inventory.read(path, None, Shelving(SHAPE.sites))
+    assert [*map(len, comparison.compare(entry.archive, listing, correct=True))] == [0, 0, 1]
+
+
+def test_a_first_copy_that_is_listed_among_second_copies_stays_the_first(entry):
+    entry.add("east,E,1,")
+    assert not entry.add("east,E,1,2")
+    assert entry.add(",A,1,2") and entry.places == ("east:E", "A")

@@ -456,7 +456,9 @@ def compare(
     if SPARE in offered.column_names:
         lowest = pl.Series(offered[SPARE]).filter(ids != ABSENT).fill_null(0)
         both = _without_spares(both, lowest.set(pl.Series(other), 0))
-    both = unplaced.with_known_places(both, correct, is_named)
+    both = unplaced.with_known_places(
+        both.with_columns(retired=pl.Series(other)), correct, is_named
+    )
     if correct:
         other |= both.select(_rewritten()).to_series().to_numpy()
     dataset = pl.when(pl.col("dataset") != "").then("dataset").otherwise("old_dataset")
@@ -505,7 +507,8 @@ def _matched(both: pl.DataFrame) -> pl.DataFrame:
     to_first, to_second = (unplaced.nearness("", old) for old in ("old_", "old_second_"))
     is_second = pl.col("second_cartridge").is_null() & ((to_second > to_first) | (to_second == 2))
     is_first = pl.col("second_cartridge") == pl.col("cartridge")
-    is_first &= unplaced.has_two_copies("old_") & (to_first > to_second)
+    is_its_only = pl.col("old_second_cartridge").is_null() & _same_place("", "old_")
+    is_first &= is_its_only | (unplaced.has_two_copies("old_") & (to_first > to_second))
     both = both.with_columns(is_first=is_first, lone=pl.col("lone") & ~is_second.fill_null(False))
     both = both.with_columns(unplaced.take("second_", "", is_second))
     return both.with_columns(unplaced.take("second_", "old_second_", pl.col("is_first")))
@@ -520,7 +523,13 @@ def _rewritten() -> pl.Expr:
         return pl.col(column) != pl.col(f"old_{column}")
 
     summed = pl.col("adler32") != NO_CHECKSUM
-    return differs("size") | pl.when(summed).then(differs("adler32")).otherwise(_elsewhere(""))
+    moved = _elsewhere("") | _second_has_moved()
+    return differs("size") | pl.when(summed).then(differs("adler32")).otherwise(moved)
+
+
+def _second_has_moved() -> pl.Expr:
+    seconds = pl.col("second_cartridge", "old_second_cartridge").is_not_null()
+    return pl.all_horizontal(seconds) & _elsewhere("second_")
 
 
 def _refuse_unproven(both: pl.DataFrame) -> None:
@@ -535,10 +544,7 @@ def _refuse_unproven(both: pl.DataFrame) -> None:
             f"{shown(guessed[0])} is in another library already, and its entry has no checksum to "
             "show that this is the same file. If it is, add it with --second-copies"
         )
-    seconds = pl.col("second_cartridge", "old_second_cartridge").is_not_null()
-    moves = (has_first("") & has_first("old_") & _elsewhere("")) | (
-        pl.all_horizontal(seconds) & _elsewhere("second_")
-    )
+    moves = (has_first("") & has_first("old_") & _elsewhere("")) | _second_has_moved()
     doubts = both.filter(moves | (pl.col("adler32") != NO_CHECKSUM)).select("file", moves=moves)
     if doubts.height:
         file, moved = doubts.row(0)

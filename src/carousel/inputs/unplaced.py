@@ -15,6 +15,7 @@ import polars as pl
 
 from carousel.errors import BadInput
 from carousel.inputs.source import Source, shown
+from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.tape import MAIN, TRANCHE, TRANCHE_NAME
 
 GUESSED = -1
@@ -144,15 +145,20 @@ def with_known_places(both: pl.DataFrame, correct: bool, names_libraries: bool) 
 
     A file that is only said to be somewhere in another library has a further copy there, unless
     the listing is to `correct` it. It then moves, but to `main` only if no row just implies that.
+    Likewise a file that is `retired`, or corrected to another content, keeps no other copy's place.
     """
     if not (both["position"].has_nulls() or both["second_position"].has_nulls()):
         return both
     resized = both["size"] != both["old_size"]  # so it cannot be where it was
     doubts = {copy: resized & both[f"{copy}position"].is_null() for copy in COPIES}
-    sole = pl.col("second_cartridge").is_null() & pl.col("position").is_null()
+    is_named = _library(pl.col("cartridge")).is_not_null() | names_libraries
+    summed = pl.min_horizontal("adler32", "old_adler32") != NO_CHECKSUM
+    differs = pl.lit(resized) | (summed & (pl.col("adler32") != pl.col("old_adler32")))
+    anew = (is_named | ~in_tranche("cartridge")) & (pl.col("retired") | (differs & correct))
+    sole = pl.col("second_cartridge").is_null() & pl.col("position").is_null() & ~anew
     known = covers("", "old_") | covers("", "old_second_")
     further = sole & in_tranche("cartridge") & ~known
-    moves = (_library(pl.col("cartridge")).is_not_null() | names_libraries) & correct
+    moves = is_named & correct
     joins = further & ~has_two_copies("old_") & (not correct)
     is_first = joins & pl.col("old_second_cartridge").is_not_null()
     both = both.with_columns(
