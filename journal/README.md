@@ -196,8 +196,14 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | entry | about |
 | --- | --- |
 | [last-copies](last-copies.md) | When a last copy may go |
+| [lost-readers](lost-readers.md) | A lost reader excuses only a stage that wrote to nothing else |
+| [older-scripts](older-scripts.md) | The tests that stand for older scripts with no verdict |
+| [pages-that-disagreed](pages-that-disagreed.md) | Eighteen places where the manual's pages disagreed |
 | [racks-at-the-gate](racks-at-the-gate.md) | Racks at the start gate, and a generation for every start |
 | [resuming-cut-calls](resuming-cut-calls.md) | The tracer finishes a system call that it has cut short |
+| [review-of-loosened-tests](review-of-loosened-tests.md) | Which tests and promises are looser than in 0.3.0 and 0.4.0 |
 | [steps-behind](steps-behind.md) | A parent waits for its step's claims |
 | [testing-the-fixes-of-0.4.0](testing-the-fixes-of-0.4.0.md) | Testing 0.4.0 and its fixes: the rate of finds, and what the fixes cost |
 | [the-lobby](the-lobby.md) | Sent files wait in a lobby until a campaign names them |
+| [waits-for-storage-nodes](waits-for-storage-nodes.md) | Which waits for storage nodes the promises force |
+| [whom-a-campaign-waits-for](whom-a-campaign-waits-for.md) | Whom a campaign waits for |

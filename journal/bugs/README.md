@@ -579,6 +579,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [abandoned-requests-keep-their-room](abandoned-requests-keep-their-room.md) | Ended requests counted against their owner's room |
 | [added-coordinators-are-never-learnt](added-coordinators-are-never-learnt.md) | After one coordinator became three, running nodes knew only the first |
 | [added-node-puts-both-copies-on-one-machine](added-node-puts-both-copies-on-one-machine.md) | After `node add --rack`, both copies of outputs went to one machine |
+| [added-table-forgets-its-estimates](added-table-forgets-its-estimates.md) | A listed table that was added to another cluster lost its mark of estimates |
 | [address-limit-aborts-commands](address-limit-aborts-commands.md) | Commands aborted or hung under a login node's `ulimit -v` |
 | [amend-and-back-disables-collect](amend-and-back-disables-collect.md) | After a move and a move back, `collect` never removed dropped outputs |
 | [amend-back-removes-files-that-collect-left](amend-back-removes-files-that-collect-left.md) | A move back to an earlier folder removed the files that `collect` was to leave there |
@@ -589,37 +590,52 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [audit-reads-sqlites-own-cache](audit-reads-sqlites-own-cache.md) | `audit` passed small outputs that had rotted, because SQLite had them in memory |
 | [audit-reads-the-cache-not-the-disk](audit-reads-the-cache-not-the-disk.md) | `audit` and the scrub read large outputs from the kernel's cache, and passed a rotten copy |
 | [bad-file-on-tape-is-delivered-once-copies-go](bad-file-on-tape-is-delivered-once-copies-go.md) | A refused file on tape counted as delivered once the nodes lost their copies |
+| [bad-hosts-hold-a-lone-task](bad-hosts-hold-a-lone-task.md) | Slow or many bad hosts got a sound task held, beside a host that worked |
 | [bad-sector-in-seed-loses-whole-catalog](bad-sector-in-seed-loses-whole-catalog.md) | One bad sector near the end of a single coordinator's log, and `backup --from-disk` saved nothing |
 | [bare-mount-below-destination](bare-mount-below-destination.md) | Outputs went into a bare mount point below the destination, and were dropped |
 | [cache-keeps-lost-write](cache-keeps-lost-write.md) | A write that the worker's disk lost got into its cache |
 | [cache-serves-a-replaced-calibration](cache-serves-a-replaced-calibration.md) | Workers gave a redo the old calibration, though tape and the buffer had the new one |
 | [call-hangs-on-dead-connection](call-hangs-on-dead-connection.md) | A call hung for ever if its connection died in silence |
+| [campaign-stays-queued-after-a-drain](campaign-stays-queued-after-a-drain.md) | After a drain, a campaign that only just fitted stayed queued on an empty buffer |
+| [campaigns-hook-is-not-told-of-its-stall](campaigns-hook-is-not-told-of-its-stall.md) | A step's hook was not told that its parent was held |
+| [campaigns-hook-is-silent-when-tape-is-down](campaigns-hook-is-silent-when-tape-is-down.md) | A campaign's hook heard nothing while tape was down |
 | [cancel-during-intake-spoils-the-books](cancel-during-intake-spoils-the-books.md) | A cancel during an open campaign's intake spoilt its books |
+| [cancel-stalls-small-files](cancel-stalls-small-files.md) | After a large cancel, small files waited behind all its unlinks |
 | [cancelled-step-lifts-group-outputs](cancelled-step-lifts-group-outputs.md) | A cancelled step lifted a group's `--outputs` |
+| [collect-before-the-cure-takes-last-version](collect-before-the-cure-takes-last-version.md) | A `collect` that was the first to meet a dead folder removed last versions |
+| [collect-ends-at-copied-folder](collect-ends-at-copied-folder.md) | `collect` exited with 0 and removed nothing, at a folder that had been copied |
 | [collect-skips-offline-files](collect-skips-offline-files.md) | `collect` left offline files on tape, and called them collected |
+| [collect-takes-last-version-after-replacement](collect-takes-last-version-after-replacement.md) | `collect` removed a task's last version, whose successor had gone to a dead folder |
 | [companion-is-not-beside-its-file](companion-is-not-beside-its-file.md) | An input's index or log was not beside it on the worker |
+| [conda-python-runs-no-hook](conda-python-runs-no-hook.md) | Command hooks called a function that conda-forge's Python lacks |
 | [container-hides-open-output](container-hides-open-output.md) | In a container, a function's open output went unnoticed and committed cut |
 | [copied-folder-disables-collect](copied-folder-disables-collect.md) | `collect` left the files of a folder that had been copied to a new disk without its mark |
-| [copies-two-and-three-keep-one](copies-two-and-three-keep-one.md) | A file that is listed as copies 2 and 3 keeps only the second |
+| [copies-two-and-three-keep-one](copies-two-and-three-keep-one.md) | A file that was listed as copies 2 and 3 kept only the second |
 | [correct-adds-a-twin](correct-adds-a-twin.md) | `inventory correct` added a file again under its other spelling |
+| [correct-moves-unproven-second-copy](correct-moves-unproven-second-copy.md) | `correct` took a rewritten second copy for a move |
+| [cramped-salvage-calls-outputs-lost](cramped-salvage-calls-outputs-lost.md) | Outputs that a salvage had no room for were called lost |
 | [crashed-store-leaves-cut-files-in-the-way](crashed-store-leaves-cut-files-in-the-way.md) | A cut-off file that a killed rclone left held its campaign |
 | [ctrl-c-is-ignored-after-submit](ctrl-c-is-ignored-after-submit.md) | Ctrl-C did not end a wait in a process that had submitted |
 | [cursor-misses-redo-after-move](cursor-misses-redo-after-move.md) | After a move, no manifest told of a redo until a new output was delivered |
 | [cut-checksum-is-accepted](cut-checksum-is-accepted.md) | A listing that was cut in its last checksum was accepted |
 | [cut-off-follower-honours-revoked-token](cut-off-follower-honours-revoked-token.md) | A follower that was cut off honoured a revoked token for ever |
+| [cut-off-worker-keeps-first-tasks](cut-off-worker-keeps-first-tasks.md) | A worker that had lost the storage nodes kept a campaign's first tasks |
+| [cut-off-worker-keeps-max-running](cut-off-worker-keeps-max-running.md) | A worker that had lost the storage nodes stopped a campaign with `max_running` |
 | [cut-upload-removes-delivered-file](cut-upload-removes-delivered-file.md) | At rclone, a broken upload removed the file that the other holder had delivered |
+| [damaged-database-makes-third-copies](damaged-database-makes-third-copies.md) | Large outputs were copied a third time after their database was damaged |
 | [database-rolled-back-in-place-goes-unseen](database-rolled-back-in-place-goes-unseen.md) | A database that was rolled back under a running node went unseen, and its outputs passed for safe |
 | [dead-rack-bars-restart-with-five-witnesses](dead-rack-bars-restart-with-five-witnesses.md) | A power cut that one of three racks does not survive needs an operator |
 | [dead-route-is-listed-and-dropped](dead-route-is-listed-and-dropped.md) | Outputs were listed and dropped after their route was known to be dead |
 | [defer-loses-its-sweep-in-failover](defer-loses-its-sweep-in-failover.md) | The sweep that `defer` gives was lost in a failover |
 | [delete-across-restore-takes-unfetched](delete-across-restore-takes-unfetched.md) | `--fetch --delete` across a restore deleted outputs that it had never fetched |
+| [delivered-output-on-an-absent-node-is-in-no-count](delivered-output-on-an-absent-node-is-in-no-count.md) | A delivered output whose last copy was on a written-off node was in no count |
 | [detail-tells-of-uncommitted-campaign](detail-tells-of-uncommitted-campaign.md) | `detail` told of a campaign that never became durable |
 | [detour-to-a-dead-library](detour-to-a-dead-library.md) | A failing file was turned to a library that was out |
 | [doomed-attempt-hangs](doomed-attempt-hangs.md) | An attempt that could no longer commit ran for ever |
 | [double-star-skips-top-folder](double-star-skips-top-folder.md) | A pattern with `**/` left out the files in no subfolder |
 | [dry-run-locks-the-old-release-out](dry-run-locks-the-old-release-out.md) | `restore --dry-run` made an earlier release refuse its own folder |
 | [emptied-file-waits-for-ever](emptied-file-waits-for-ever.md) | A file that the site's crash left empty waited for tape for ever |
-| [empty-folders-and-modes-are-dropped](empty-folders-and-modes-are-dropped.md) | An output's empty folders and modes are dropped |
+| [empty-folders-and-modes-are-dropped](empty-folders-and-modes-are-dropped.md) | An output's empty folders and modes were dropped |
 | [ended-campaign-passes-max-priority](ended-campaign-passes-max-priority.md) | An ended campaign carried its priority past a group's highest |
 | [ended-campaigns-keep-their-seats](ended-campaigns-keep-their-seats.md) | Campaigns that ended with an abandoned task kept their seats |
 | [ended-sample-comes-back](ended-sample-comes-back.md) | An ended sample of a step came back to life during a redo |
@@ -630,17 +646,21 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [failed-release-passes-staged-bytes](failed-release-passes-staged-bytes.md) | A refused release stopped counting, and was never made again |
 | [failed-substitution-commits](failed-substitution-commits.md) | A failure in `echo "$(...)"` does not end a script |
 | [failing-file-waits-for-other-clock](failing-file-waits-for-other-clock.md) | A failing file waited for the last leader's clock |
-| [failing-requests-are-never-held](failing-requests-are-never-held.md) | Open: many failing requests on an idle site are not all held |
+| [failing-requests-are-never-held](failing-requests-are-never-held.md) | Many failing requests on an idle site ran for ever, and were not held |
 | [failover-ends-pause-between-retries](failover-ends-pause-between-retries.md) | A failover ended the pause between retries |
 | [failover-forgets-the-straggler](failover-forgets-the-straggler.md) | After a failover, a campaign's last attempt hung with no duplicate |
+| [failover-forgets-uncharged-failures](failover-forgets-uncharged-failures.md) | A failover gave a failing task a new set of tries |
 | [failover-passes-max-running](failover-passes-max-running.md) | A failover let a campaign pass its `max_running` |
 | [failover-puts-retry-off-to-the-end](failover-puts-retry-off-to-the-end.md) | After a failover, retried tasks waited for all the campaign's others to end |
+| [failover-reads-past-held-tasks](failover-reads-past-held-tasks.md) | Each new leader read more for a campaign that its held tasks had stopped |
 | [failover-resolves-alerts](failover-resolves-alerts.md) | A change of leader ended Prometheus alerts whose causes stood |
 | [failure-before-and-commits](failure-before-and-commits.md) | A failure before `&&` does not end a script |
+| [failures-counts-tries-as-held-tasks](failures-counts-tries-as-held-tasks.md) | `failures` counted each try of a bad file as a held task |
 | [fetch-misses-lost-write-and-deletes](fetch-misses-lost-write-and-deletes.md) | `--fetch --delete` deleted outputs whose fetched files the disk had refused |
 | [fetch-takes-links-for-copies](fetch-takes-links-for-copies.md) | `--fetch --delete` into a tree of links copied nothing, and deleted |
 | [fetch-to-fuse-is-never-flushed](fetch-to-fuse-is-never-flushed.md) | `--fetch --delete` flushed nothing on a FUSE file system |
 | [flipped-epoch-keeps-node-out](flipped-epoch-keeps-node-out.md) | One flipped bit of its `epoch` file kept a node out, and nothing said why |
+| [flood-bars-others-requests](flood-bars-others-requests.md) | Requests waited for days behind a flood that claimed their files |
 | [forked-client-hangs-in-submit](forked-client-hangs-in-submit.md) | A forked process with a client of its own hung in `submit` |
 | [former-owners-hook-stays](former-owners-hook-stays.md) | After `assign`, the former owner's webhook still heard of the campaign |
 | [found-output-leaves-steps-held](found-output-leaves-steps-held.md) | When a lost output turned up, its steps stayed held |
@@ -648,33 +668,43 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [front-404-leaks-pins](front-404-leaks-pins.md) | A front's 404 passed for the site's word |
 | [full-destination-cannot-be-collected](full-destination-cannot-be-collected.md) | `collect` freed nothing at a full folder |
 | [full-folder-reserve-goes-to-dead-intents](full-folder-reserve-goes-to-dead-intents.md) | Intents of manifests that did not fit used up a full folder's reserve |
+| [full-node-hides-worker-that-cannot-store](full-node-hides-worker-that-cannot-store.md) | A worker that missed one node of three kept its tasks, if another was full |
+| [full-scratch-by-tmpfile-commits-cut](full-scratch-by-tmpfile-commits-cut.md) | A temporary file with no name filled the scratch unseen |
 | [full-scratch-commits-cut-output](full-scratch-commits-cut-output.md) | A program that ignored a full disk committed its cut output |
 | [function-commits-before-finalizers](function-commits-before-finalizers.md) | A function's output committed before its writer's finalizer had run |
-| [function-commits-before-generators-finally](function-commits-before-generators-finally.md) | Open: a function's output is taken before a kept generator's `finally` |
+| [function-commits-before-generators-finally](function-commits-before-generators-finally.md) | A function's output was taken before a kept generator's `finally` |
 | [function-keeps-imports-default](function-keeps-imports-default.md) | A default that a module set at its import outranked each task's own variable |
 | [given-up-attempt-loses-temporary-code](given-up-attempt-loses-temporary-code.md) | An attempt was ended before it could exit with its temporary code |
 | [half-copied-secrets-are-taken-up](half-copied-secrets-are-taken-up.md) | A node that had got `ROLE.token` and not `ROLE.earlier` showed a token that no server knew |
 | [hand-over-stops-before-collect-ends](hand-over-stops-before-collect-ends.md) | The guide's hand-over shut the cluster down while `collect` was at work |
 | [held-cartridge-stops-other-requests](held-cartridge-stops-other-requests.md) | Requests for a held cartridge stopped their owner's others |
+| [held-cartridge-stops-pairs-unseen](held-cartridge-stops-pairs-unseen.md) | A held cartridge stopped tasks with several inputs, with no alarm |
 | [held-requests-fill-the-buffer](held-requests-fill-the-buffer.md) | One owner's failed requests took the whole buffer |
 | [held-task-keeps-step-deferred](held-task-keeps-step-deferred.md) | After `resume`, one held task of the parent kept a whole group without claims |
 | [hold-hides-the-second-copy](hold-hides-the-second-copy.md) | A hold hid a second copy in the same library |
 | [hold-turns-to-a-bad-second-copy](hold-turns-to-a-bad-second-copy.md) | Undoing a hold did not free files whose second copies had failed |
+| [hung-library-stops-all-deliveries](hung-library-stops-all-deliveries.md) | While one library's mount hung, nothing was delivered to any folder |
 | [ingest-killed-in-clean-up-bars-all-ingests](ingest-killed-in-clean-up-bars-all-ingests.md) | An ingest that was killed as it cleaned up barred all later ones |
-| [inherited-descriptor-before-head-commits-cut](inherited-descriptor-before-head-commits-cut.md) | Open: a loop that writes through an inherited descriptor is excused before `\| head` |
+| [inherited-descriptor-before-head-commits-cut](inherited-descriptor-before-head-commits-cut.md) | A loop that wrote through an inherited descriptor was excused before `\| head` |
 | [input-reads-only-the-first](input-reads-only-the-first.md) | A merge that said `{input}` read one file of each group, and all counted as done |
 | [intermediate-passes-group-outputs](intermediate-passes-group-outputs.md) | A group kept many times its `--outputs` beside a step that only failed |
+| [joined-tasks-wait-for-a-slow-stranger](joined-tasks-wait-for-a-slow-stranger.md) | Campaigns that kept each other's room stood still until an unrelated production ended |
 | [killed-ingest-answers-for-another-folder](killed-ingest-answers-for-another-folder.md) | A killed ingest answered for another folder |
 | [late-destination-omits-removed-outputs](late-destination-omits-removed-outputs.md) | Nothing said that a late destination would never get the removed outputs |
 | [late-write-replaces-delivered-file](late-write-replaces-delivered-file.md) | XRootD's move and rclone could replace a delivered file |
 | [lease-commits-lost-write](lease-commits-lost-write.md) | A lease committed an output of which its disk had lost a part |
 | [lease-lent-again-before-it-lapses](lease-lent-again-before-it-lapses.md) | A task was lent again while its lease had not lapsed |
 | [lease-lent-again-within-grace](lease-lent-again-within-grace.md) | A new leader lent a task again within the grace of its lease |
+| [lease-loop-ends-at-a-run-of-bad-files](lease-loop-ends-at-a-run-of-bad-files.md) | A loop over leases ended after a run of bad files, with sound tasks left |
+| [light-user-waits-behind-flood](light-user-waits-behind-flood.md) | A light user waited behind all the older requests of a flood in his group |
+| [link-fails-after-replaced-folder](link-fails-after-replaced-folder.md) | `outputs --link` called its own links in the way, after a folder was replaced |
 | [link-keeps-forgotten-campaigns-files](link-keeps-forgotten-campaigns-files.md) | `outputs --link` could not update its tree after a restore had forgotten the campaign |
 | [link-of-redo-removes-standing-links](link-of-redo-removes-standing-links.md) | `outputs REDO --link` removed the links of outputs that the redo had not touched |
+| [link-removes-others-links-after-replacement](link-removes-others-links-after-replacement.md) | Once a folder had been replaced, `--link` removed its user's own dead links into it |
 | [link-removes-users-own-links](link-removes-users-own-links.md) | `outputs --link` removed links that its user had made |
 | [links-pass-for-delivered-files](links-pass-for-delivered-files.md) | Symbolic links counted as delivered files, and the nodes dropped their copies |
-| [lobby-pushes-out-one-submits-own-files](lobby-pushes-out-one-submits-own-files.md) | Open: one submit's sent files can push each other out |
+| [listed-table-cannot-be-corrected](listed-table-cannot-be-corrected.md) | `inventory correct` refused the table that `inventory list` had written |
+| [lobby-pushes-out-one-submits-own-files](lobby-pushes-out-one-submits-own-files.md) | One submit's sent files pushed each other out |
 | [lock-file-counts-as-cut](lock-file-counts-as-cut.md) | A lock file counted as a cut output |
 | [logs-gives-older-attempt-by-clock](logs-gives-older-attempt-by-clock.md) | `logs` gave an earlier attempt when leaders' clocks differed |
 | [lone-backup-needs-witnesses](lone-backup-needs-witnesses.md) | A single coordinator that had restarted gave no backup without its witnesses |
@@ -685,6 +715,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [many-engines-end-each-others-loops](many-engines-end-each-others-loops.md) | Many loops over leases ended each other with `TooFast` |
 | [many-owners-waits-give-up](many-owners-waits-give-up.md) | Owners' waits used up one common rate, and gave up |
 | [map-cannot-send-cached-function](map-cannot-send-cached-function.md) | `map` could not run a notebook's function that has `functools.cache` |
+| [map-cannot-use-a-pool](map-cannot-use-a-pool.md) | A mapped function could not give the caller's other functions to a `multiprocessing.Pool` |
 | [map-drops-cached-functions-attributes](map-drops-cached-functions-attributes.md) | A cached function lost its attributes on the way to a task |
 | [map-gives-up-on-run-of-bad-files](map-gives-up-on-run-of-bad-files.md) | A run of bad files cancelled a map, or cut its partial results short |
 | [map-results-lose-the-order-of-files](map-results-lose-the-order-of-files.md) | A map's results were not in the order of its list of files |
@@ -696,33 +727,55 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [moved-witness-is-silently-lost](moved-witness-is-silently-lost.md) | A single coordinator lost a witness that moved to a new address |
 | [moves-reset-the-tries](moves-reset-the-tries.md) | Moves of other files reset a bad file's tries |
 | [named-operator-stages-the-secrets](named-operator-stages-the-secrets.md) | A named operator read the cluster's own token through a task |
+| [new-campaign-hides-replaced-folder](new-campaign-hides-replaced-folder.md) | Last copies went, though their folder had been replaced |
+| [new-files-silence-stall-alarm](new-files-silence-stall-alarm.md) | New files silenced the stall alarm of an open campaign |
+| [new-leader-waits-for-drained-node](new-leader-waits-for-drained-node.md) | A new leader ordered no read for 11 s, for an absent node that could hold nothing |
 | [new-pilots-cut-short-the-wait-for-workers](new-pilots-cut-short-the-wait-for-workers.md) | Pilots that came while the leader hung made a failover repeat attempts |
 | [no-pilot-and-no-yield-for-queued](no-pilot-and-no-yield-for-queued.md) | A campaign that was queued behind a paused one got no pilot, and no yield |
+| [no-slot-group-waits-behind-long-task](no-slot-group-waits-behind-long-task.md) | A group with no slot had its task parked behind another group's long one |
 | [nodes-trust-less-than-the-gateway](nodes-trust-less-than-the-gateway.md) | Storage nodes did not trust the system's folder of authorities |
 | [old-bash-goes-on-after-redirection](old-bash-goes-on-after-redirection.md) | Bash 4.4 goes on after a loop's redirection has failed |
 | [old-campaigns-lost-outputs-fire-no-alert](old-campaigns-lost-outputs-fire-no-alert.md) | Lost outputs of a campaign with 200 later ones fired no alert |
+| [old-destination-has-no-manifests](old-destination-has-no-manifests.md) | A destination that 0.3.0 had filled could not be linked |
+| [on-tape-damage-before-eviction](on-tape-damage-before-eviction.md) | Damage between the last look and the eviction passed for a copy on tape |
 | [on-tape-drops-for-damaged-file](on-tape-drops-for-damaged-file.md) | Both good copies were dropped for a file that was damaged while it waited for tape |
 | [one-listing-spells-a-file-thrice](one-listing-spells-a-file-thrice.md) | One listing made three entries of one file |
 | [open-campaigns-new-files-crash-the-leader](open-campaigns-new-files-crash-the-leader.md) | New files of an open campaign crashed the leader |
+| [open-finds-in-libraries](open-finds-in-libraries.md) | Ten open bugs of scans and of sites with several libraries |
 | [other-redo-passes-for-a-repeat](other-redo-passes-for-a-repeat.md) | A different redo under a used name passed for a repeat |
-| [own-err-trap-ends-strictness](own-err-trap-ends-strictness.md) | Open: a script's own `ERR` trap lets a sourced `set +e` hold |
+| [outage-stops-a-running-attempt](outage-stops-a-running-attempt.md) | When all workers lost the storage nodes, a finished result was thrown away |
+| [own-err-trap-ends-strictness](own-err-trap-ends-strictness.md) | A script's own `ERR` trap let a sourced `set +e` hold |
 | [owner-delivers-into-moved-data-folder](owner-delivers-into-moved-data-folder.md) | Outputs were delivered into a coordinator's data folder |
 | [owner-delivers-into-the-archive](owner-delivers-into-the-archive.md) | Outputs were delivered into the archive |
 | [owner-writes-anothers-manifests](owner-writes-anothers-manifests.md) | An owner could deliver files as another campaign's manifests |
 | [owners-share-nothing-without-a-group](owners-share-nothing-without-a-group.md) | Owners shared nothing until a group existed |
+| [page-calls-a-wrong-token-an-outage](page-calls-a-wrong-token-an-outage.md) | A follower's page called a wrong personal token an outage |
+| [page-counts-waiting-attempts-as-slots](page-counts-waiting-attempts-as-slots.md) | A group's "Slots" counted attempts that held none, and its open campaigns left some out |
+| [page-has-five-small-faults](page-has-five-small-faults.md) | The page misdescribed a cancelled campaign, and had four more small faults |
+| [page-hides-late-campaigns](page-hides-late-campaigns.md) | "Most urgent first" hid late and paused campaigns behind queued requests |
+| [page-is-blind-beside-a-hung-leader](page-is-blind-beside-a-hung-leader.md) | A hung leader blinded the page for 14 s, though another led within 5 |
+| [page-shows-the-wrong-tasks-failure](page-shows-the-wrong-tasks-failure.md) | The page and `failures` showed the log of a task that had committed, and not of those that were held |
 | [parent-outruns-step-with-shared](parent-outruns-step-with-shared.md) | A parent freed files before its `with_raw` step with `shared` had claimed them |
 | [parents-redo-writes-under-a-closed-endpoint](parents-redo-writes-under-a-closed-endpoint.md) | A former member wrote under a closed endpoint by a redo of her step's parent |
+| [parents-retry-undoes-steps-abandon](parents-retry-undoes-steps-abandon.md) | A parent's retry made a new task for a group that the step's owner had abandoned |
 | [partial-results-hide-failed-fetch](partial-results-hide-failed-fetch.md) | Partial results silently left out those that could not be fetched |
 | [passing-error-makes-archived-output-lost](passing-error-makes-archived-output-lost.md) | A passing error of `archiveinfo` made outputs lost that the site had |
 | [path-reaches-under-a-closed-endpoint](path-reaches-under-a-closed-endpoint.md) | A `path` reached under an endpoint that was closed to its owner |
+| [paused-campaigns-room-stops-another-unseen](paused-campaigns-room-stops-another-unseen.md) | A paused campaign's room stopped another, with no alarm |
 | [paused-single-coordinator-is-not-fenced](paused-single-coordinator-is-not-fenced.md) | A single coordinator that had been replaced went on accepting changes |
 | [pilots-inherit-memory-of-their-factory](pilots-inherit-memory-of-their-factory.md) | Pilots took the memory of the job that submitted them |
 | [pilots-on-another-cluster-pass-max](pilots-on-another-cluster-pass-max.md) | Pilots on another Slurm cluster were taken for dead, and `--max` was passed |
 | [pilots-wait-with-no-reason](pilots-wait-with-no-reason.md) | Pilots that Slurm would never start waited with no reason shown |
-| [pipe-to-own-gzip-commits-cut](pipe-to-own-gzip-commits-cut.md) | Open: a stage that writes through its own pipe is excused before `\| head` |
+| [pipe-to-own-gzip-commits-cut](pipe-to-own-gzip-commits-cut.md) | A stage that wrote through its own pipe was excused before `\| head` |
+| [plan-ignores-what-a-task-needs](plan-ignores-what-a-task-needs.md) | `plan` gave every slot to tasks that needed a whole worker |
+| [plan-promises-sharer-of-stopped-campaign](plan-promises-sharer-of-stopped-campaign.md) | `plan` promised an end to the sharer of a held campaign |
+| [plan-promises-what-cannot-run](plan-promises-what-cannot-run.md) | `plan` promised a deadline to a campaign that could not run |
+| [pool-cut-off-from-one-node-never-ends](pool-cut-off-from-one-node-never-ends.md) | A small pool that missed one storage node never ended its campaign |
+| [queued-behind-paused-has-no-alarm](queued-behind-paused-has-no-alarm.md) | A campaign that was queued behind a paused one had no alarm |
 | [quorum-alert-ends-after-a-day](quorum-alert-ends-after-a-day.md) | With two clusters in one Prometheus, `CarouselQuorumLost` ended after a day without a leader |
 | [raw-step-gets-shared-file-twice](raw-step-gets-shared-file-twice.md) | A `with_raw` step got a file twice if it was both a raw file and a shared one |
 | [read-only-disk-strikes-good-copies](read-only-disk-strikes-good-copies.md) | On a disk that had turned read-only, `audit` struck out every sound large copy |
+| [readded-file-is-read-from-retired-copy](readded-file-is-read-from-retired-copy.md) | A file that was listed anew in one library kept only its stale place in another |
 | [readers-large-json-deposes-the-leader](readers-large-json-deposes-the-leader.md) | A reader's large JSON body cost the leader its term |
 | [readers-plans-block-every-submit](readers-plans-block-every-submit.md) | A reader's plans held up every submission and delivery |
 | [readers-upload-stalls-the-leader](readers-upload-stalls-the-leader.md) | An upload with very many row groups stalled the leader |
@@ -733,6 +786,9 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [redo-single-input-step-claims-late](redo-single-input-step-claims-late.md) | Just after a failover, a step with one input a task got its claims late too |
 | [redo-splits-a-group](redo-splits-a-group.md) | After a redo or a retry, one group had two tasks, each with a part of the sum |
 | [redo-step-claims-late](redo-step-claims-late.md) | After a redo of its parent, a `with_raw` step had no claims until the next plan |
+| [refused-recall-stalls-delivery](refused-recall-stalls-delivery.md) | A site that refused to recall a file stalled its delivery for good |
+| [rehearse-calls-a-long-fault-stuck](rehearse-calls-a-long-fault-stuck.md) | `rehearse` called a run stuck while its own fault lasted |
+| [rehearse-drops-deadlines](rehearse-drops-deadlines.md) | `rehearse` left a scenario's deadlines out |
 | [relisted-second-copy-erases-first](relisted-second-copy-erases-first.md) | The second copy's own listing erased the first copy |
 | [removed-database-leaks-every-large-output](removed-database-leaks-every-large-output.md) | Large outputs whose rows were gone were never used, counted or removed |
 | [removed-member-keeps-the-endpoint](removed-member-keeps-the-endpoint.md) | An owner who had left a group still wrote to that group's endpoint |
@@ -740,34 +796,43 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [renew-with-a-named-token-exits-0](renew-with-a-named-token-exits-0.md) | `renew` in a bundle exited with 0, and overwrote the bundle's token |
 | [repair-never-tries-the-neighbour](repair-never-tries-the-neighbour.md) | A repair gave its order to the same failing node for ever, and outputs stayed on one disk |
 | [repairs-fill-the-disk-and-node-cannot-start](repairs-fill-the-disk-and-node-cannot-start.md) | Repairs took a disk's last block, after which its node could neither start nor delete |
+| [repeated-delete-reports-zeros](repeated-delete-reports-zeros.md) | A delete whose first answer was lost reported that it had deleted nothing |
 | [repeated-retry-denies-or-acts-twice](repeated-retry-denies-or-acts-twice.md) | The second try of a `retry` said that nothing had changed, and the third acted again |
 | [replaced-folder-is-never-filled-again](replaced-folder-is-never-filled-again.md) | A campaign was `done` though its replaced folder had one output of six |
 | [replaced-folder-lists-files-it-never-had](replaced-folder-lists-files-it-never-had.md) | A new disk's manifests listed files that had gone to the old one, and the nodes dropped them |
 | [replaced-folder-parent-drops-last-copies](replaced-folder-parent-drops-last-copies.md) | A parent dropped its last copies after its step had found their folder replaced |
-| [replaced-folder-wedges-collect](replaced-folder-wedges-collect.md) | Open: `collect` stalls after a folder is replaced |
+| [replaced-folder-strands-routed-files](replaced-folder-strands-routed-files.md) | Superseded files at a route could not be collected once the main folder was replaced |
+| [replaced-folder-wedges-collect](replaced-folder-wedges-collect.md) | `collect` and the cursor stalled after a folder was replaced |
 | [request-stays-queued-after-workers-come](request-stays-queued-after-workers-come.md) | A request that came before its workers stayed queued |
+| [request-waits-for-the-whole-cartridge](request-waits-for-the-whole-cartridge.md) | A request waited for the end of a production's visit |
 | [requests-take-every-seat](requests-take-every-seat.md) | Requests for a held cartridge took all 200 seats |
 | [reserve-is-written-through-a-link](reserve-is-written-through-a-link.md) | A link in the place of a folder's reserve made a node append to another file |
 | [rest-500-for-one-file-holds-neighbours](rest-500-for-one-file-holds-neighbours.md) | One file that broke a stage held its neighbours |
+| [restarted-gateway-adopts-stale-copy](restarted-gateway-adopts-stale-copy.md) | A restarted gateway took over a copy from before a correction |
 | [restore-before-nodes-are-up-forgets-redo](restore-before-nodes-are-up-forgets-redo.md) | A restore before the storage nodes were up held no campaign for a forgotten redo |
-| [restore-believes-a-rolled-back-witness](restore-believes-a-rolled-back-witness.md) | Open: a restore believes a rolled-back witness |
+| [restore-believes-a-rolled-back-witness](restore-believes-a-rolled-back-witness.md) | A restore believed a rolled-back witness, and held nothing for a forgotten redo |
+| [restore-beside-stopped-witnesses-is-dropped](restore-beside-stopped-witnesses-is-dropped.md) | A restore that was made while all was down was dropped if its coordinator started 5 s late |
 | [restore-deletes-outputs-that-were-saved](restore-deletes-outputs-that-were-saved.md) | Seconds after a restore, outputs that their owner had saved were removed as intermediate |
 | [restore-is-dropped-by-plain-up](restore-is-dropped-by-plain-up.md) | A restore was dropped in silence if its coordinator started half a second late |
+| [restore-repeats-alarm-under-new-id](restore-repeats-alarm-under-new-id.md) | A restore repeats an alarm under a new id |
 | [restore-takes-written-for-on-tape](restore-takes-written-for-on-tape.md) | After a restore, outputs that were only written passed for archived |
-| [resubmit-after-upgrade-is-refused](resubmit-after-upgrade-is-refused.md) | A repeat of a 0.4.0 campaign with `files` can be refused |
+| [resubmit-after-upgrade-is-refused](resubmit-after-upgrade-is-refused.md) | A repeat of a 0.4.0 campaign with `files` was refused after the upgrade |
 | [resume-step-claims-late](resume-step-claims-late.md) | After `resume` of a suspended parent, its step got its claims a plan later |
 | [retired-witness-bars-the-restart](retired-witness-bars-the-restart.md) | A witness that the next start needed was called `drained` |
 | [retry-after-date-is-ignored](retry-after-date-is-ignored.md) | `Retry-After` as a date was ignored |
 | [retry-after-lost-answer-runs-twice](retry-after-lost-answer-runs-twice.md) | One `retry` was carried out twice after a lost answer |
 | [retry-dissolves-a-full-group](retry-dissolves-a-full-group.md) | A `retry` superseded a good merge, for a join that could not fit |
 | [retry-passes-group-campaigns](retry-passes-group-campaigns.md) | `retry` brought ended campaigns back past a group's `--campaigns` |
+| [retry-supersedes-cancelled-steps-delivery](retry-supersedes-cancelled-steps-delivery.md) | A `retry` superseded a cancelled step's delivered output, which nothing could make again |
 | [retry-supersedes-what-cannot-be-remade](retry-supersedes-what-cannot-be-remade.md) | A `retry` superseded a good sum that could never be made again |
 | [rolled-back-rack-loses-accepted-changes](rolled-back-rack-loses-accepted-changes.md) | A rack came back on old disks, and accepted changes were lost |
 | [rolled-back-rack-passes-the-cap](rolled-back-rack-passes-the-cap.md) | After a restore, a rack on old disks could be given an absent node's share |
+| [rotten-sent-file-stalls-unseen](rotten-sent-file-stalls-unseen.md) | A rotten sent file stopped its campaign, and nothing said so |
 | [route-to-own-folder-never-delivers](route-to-own-folder-never-delivers.md) | A route to the destination's own folder stopped all delivery, with no alarm |
 | [s3-bad-object-stops-the-library](s3-bad-object-stops-the-library.md) | One broken S3 object stopped the whole library |
 | [s3-rate-limit-stops-all-reads](s3-rate-limit-stops-all-reads.md) | A store's rate limit stopped all reads |
 | [s3-scan-ends-at-first-page](s3-scan-ends-at-first-page.md) | `scan` ended where a store dropped its continuation token |
+| [s3-scan-takes-snapshots](s3-scan-takes-snapshots.md) | A scan of a bucket added its snapshots as further files |
 | [s3-signed-for-wrong-region](s3-signed-for-wrong-region.md) | Downloads were signed for the wrong region |
 | [salvage-takes-nothing-from-cut-database](salvage-takes-nothing-from-cut-database.md) | A database that lacked its last page, or a bit of its header, gave up no output at all |
 | [same-redo-leaves-cancelled-tasks](same-redo-leaves-cancelled-tasks.md) | The same redo did not take up a cancelled one that was to remake inputs |
@@ -783,6 +848,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [scan-takes-snapshots-and-links-twice](scan-takes-snapshots-and-links-twice.md) | `scan` took snapshots and links for further files |
 | [scratch-too-long-for-sockets](scratch-too-long-for-sockets.md) | `TMPDIR` was too long for a socket in a batch job's scratch |
 | [scrub-never-returns-to-old-outputs](scrub-never-returns-to-old-outputs.md) | While a node took in over 50 MB/s, its scrub never came back to old outputs |
+| [second-copies-erase-a-first-copy](second-copies-erase-a-first-copy.md) | Two sites that mirror each other lost first copies |
 | [second-library-is-ignored](second-library-is-ignored.md) | `second_library` was ignored without `second_cartridge` |
 | [second-map-runs-old-globals](second-map-runs-old-globals.md) | Reading a map's results froze the globals of the caller's classes |
 | [second-recopy-supersedes-the-step](second-recopy-supersedes-the-step.md) | Taking up a cancelled redo of `NAME.shared` superseded every good output of the step |
@@ -791,17 +857,25 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [sent-file-revives-old-script](sent-file-revives-old-script.md) | After `amend --send`, a step's redo remade inputs with a script that had been replaced |
 | [sent-files-fill-every-coordinator](sent-files-fill-every-coordinator.md) | One owner's sent files filled every coordinator's disk, for good |
 | [sent-module-loses-to-standard-one](sent-module-loses-to-standard-one.md) | A sent module lost to a standard one of its name |
-| [single-serves-a-rolled-back-machine](single-serves-a-rolled-back-machine.md) | Open: a single coordinator serves a rolled-back machine |
+| [shared-redo-is-left-half-done](shared-redo-is-left-half-done.md) | A redo of a step's shared files stayed half done if its leader and its caller both went |
+| [simulate-calls-slow-retries-stuck](simulate-calls-slow-retries-stuck.md) | `simulate` called a week of retries stuck |
+| [single-serves-a-rolled-back-machine](single-serves-a-rolled-back-machine.md) | A single coordinator served the old catalog of a rolled-back machine |
+| [small-campaigns-finish-ignores-cores](small-campaigns-finish-ignores-cores.md) | A request's finish ignored its cores |
+| [snakemake-example-fails-whole-batches](snakemake-example-fails-whole-batches.md) | The Snakemake example failed a whole batch for one file's name |
 | [sourced-file-ends-strict-mode](sourced-file-ends-strict-mode.md) | A sourced file's `set +e` let every later failure of a script pass |
 | [sourced-file-goes-on-after-error](sourced-file-goes-on-after-error.md) | A script goes on after an error in arithmetic under `source` or `eval` |
+| [sourced-function-goes-on-after-error](sourced-function-goes-on-after-error.md) | A sourced function went on after a failure, once a set-up file had said `set +e` |
 | [staged-files-take-the-last-inode](staged-files-take-the-last-inode.md) | Staged files took every inode, so no output could be stored and none of them was released |
 | [stale-scratch-copy-passes-for-corrected](stale-scratch-copy-passes-for-corrected.md) | The HPSS script served a copy from before a correction |
 | [stalled-productions-fill-the-buffer](stalled-productions-fill-the-buffer.md) | Productions that stalled one after another filled the buffer |
 | [status-fails-during-assign](status-fails-during-assign.md) | `status` failed just after a queued campaign was assigned to nobody |
 | [steering-ends-pause-between-retries](steering-ends-pause-between-retries.md) | An `amend` that mended nothing ended the pause between retries |
+| [step-behind-paused-parent-has-no-alarm](step-behind-paused-parent-has-no-alarm.md) | A step behind a paused parent had no alarm |
 | [step-on-sample-never-ends](step-on-sample-never-ends.md) | A step that read a step's sample never ended after a redo |
 | [step-stays-abandoned-after-file-returns](step-stays-abandoned-after-file-returns.md) | A `with_raw` step's task stayed abandoned after its retired file had come back |
 | [stop-overwrites-the-folder-put-back](stop-overwrites-the-folder-put-back.md) | A stopping coordinator overwrote the current log that had been put back |
+| [stopped-worker-passes-for-long-tasks](stopped-worker-passes-for-long-tasks.md) | When the last worker was stopped, the alarm blamed its tasks |
+| [submit-after-lost-answer-says-refused](submit-after-lost-answer-says-refused.md) | A `submit` or a `redo` was refused on its own next try, though it had acted |
 | [submit-confirms-a-guess-at-env](submit-confirms-a-guess-at-env.md) | A submission told whether a guess at another's hidden `env` was right |
 | [supplier-stays-in-old-pool](supplier-stays-in-old-pool.md) | `amend STEP --pools` did not reach `STEP.shared` |
 | [suspended-pilot-commits-cut-output](suspended-pilot-commits-cut-output.md) | A pilot that was suspended and resumed committed a cut output |
@@ -816,17 +890,34 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [token-is-logged-with-a-bad-header](token-is-logged-with-a-bad-header.md) | A header that could not be parsed was logged, with its token |
 | [total-row-becomes-a-file](total-row-becomes-a-file.md) | The total under a listing became a file |
 | [tracing-cuts-pipe-writes](tracing-cuts-pipe-writes.md) | Tracing cut a write to a pipe short, and the output committed |
+| [trials-misread-right-answers](trials-misread-right-answers.md) | Four tests failed on answers that were right |
 | [twin-fills-a-second-share](twin-fills-a-second-share.md) | A refused twin got its node's whole share whenever the node had no link |
+| [twin-passes-for-a-move](twin-passes-for-a-move.md) | A second process under a cut-off node's name got its share |
 | [two-commands-get-one-revision](two-commands-get-one-revision.md) | One `amend` could give two commands the same revision |
+| [two-gateways-share-one-hpss-draft](two-gateways-share-one-hpss-draft.md) | A paused gateway's `hsi` cut into the standby's copy, and an input that was half zeros committed |
 | [two-lost-manifests-pass-for-one](two-lost-manifests-pass-for-one.md) | Two lost manifests in a row passed for one |
+| [unacknowledged-call-hangs](unacknowledged-call-hangs.md) | A call hung if it was sent on a connection that had died in silence |
 | [unarchived-output-has-no-alarm](unarchived-output-has-no-alarm.md) | An output waited five days for tape with no alarm |
+| [underscore-in-ifs-breaks-trap](underscore-in-ifs-breaks-trap.md) | After `IFS=_`, a script's `trap` failed with 127 |
 | [unreadable-program-commits-cut-output](unreadable-program-commits-cut-output.md) | A program that the worker may not read committed a cut output after a TERM |
 | [unseen-ends-commit](unseen-ends-commit.md) | A failed `zcat` passed under a parent that ignores CHLD, or after an earlier `>(head)` |
 | [unshared-folder-takes-last-copies](unshared-folder-takes-last-copies.md) | With `drop`, outputs went to a folder on one node's own disk |
+| [up-after-restore-stops-the-nodes-again](up-after-restore-stops-the-nodes-again.md) | `up` of some nodes waited 120 s for one that it had not started, and stopped them again |
+| [up-on-full-disk-loses-a-node](up-on-full-disk-loses-a-node.md) | `up` on a full disk left a node running that `down` could not find |
 | [up-waits-at-half-of-the-witnesses](up-waits-at-half-of-the-witnesses.md) | `up` waited for a leader with just half of the witnesses |
 | [upgrade-reopens-old-deliveries](upgrade-reopens-old-deliveries.md) | An upgrade reopened ended campaigns of a cluster that 0.3.0 had restored |
 | [upgrade-shifts-shared-inputs](upgrade-shifts-shared-inputs.md) | After the upgrade, a running `with_raw` step got another file as `{input3}` |
+| [upgraded-group-is-split](upgraded-group-is-split.md) | A group that 0.4.0 had formed was split by a retry, or stayed split through a redo |
 | [upgraded-manifests-omit-standing-outputs](upgraded-manifests-omit-standing-outputs.md) | After an upgrade and a change of `path`, the manifests left out most standing outputs |
 | [verify-stops-at-a-bad-sector](verify-stops-at-a-bad-sector.md) | `library verify` ended at the first read error, and named no cartridge |
+| [wait-ends-as-a-stranger-frees-room](wait-ends-as-a-stranger-frees-room.md) | `wait` ended early, just as an unrelated campaign freed room |
+| [wait-ends-before-owed-sequel](wait-ends-before-owed-sequel.md) | `wait` exited with 3 just before a new leader finished a redo of shared files |
+| [wait-hangs-behind-failing-step](wait-hangs-behind-failing-step.md) | `wait` never ended for a parent whose step was failing |
+| [wait-hangs-behind-held-tasks](wait-hangs-behind-held-tasks.md) | `wait` never ended once held tasks had stopped all reads |
+| [wait-hangs-on-a-busy-site](wait-hangs-on-a-busy-site.md) | `wait` goes on behind held tasks, beside a barred sharer on a busy site |
+| [wait-hangs-when-step-bars-the-sharer](wait-hangs-when-step-bars-the-sharer.md) | `wait` never ended beside a sharer that a third campaign barred |
+| [worker-cut-off-from-a-rack-swallows-tasks](worker-cut-off-from-a-rack-swallows-tasks.md) | A worker that missed one of two racks got tasks that it could never store |
+| [workerless-requests-take-the-last-room](workerless-requests-take-the-last-room.md) | Requests with no workers took the last room beside a stalled production |
+| [wrapper-before-head-commits-cut](wrapper-before-head-commits-cut.md) | A wrapper before `\| head` hid its child's cut file |
 | [xrootd-redirect-takes-the-token](xrootd-redirect-takes-the-token.md) | Delivery by `root://` took the token wherever it was redirected |
 | [xrootd-takes-no-file-of-authorities](xrootd-takes-no-file-of-authorities.md) | XRootD refused a proxy if `authorities` was a PEM file |
