@@ -402,7 +402,7 @@ async def test_what_a_wiped_gateway_leaves_pinned_is_bounded_and_does_not_last(t
 async def test_calls_cut_off_by_a_crash_are_reported_and_not_made_again(tmp_path):
     with contextlib.closing(record.Record(tmp_path)) as first:
         for key, state in enumerate(["staging", "held", "releasing"]):
-            first.put(key, "/a", 1, "r", state)
+            first.put(key, "/a", 1, "r", state, 0)
         await first.sync()
     with contextlib.closing(record.Record(tmp_path)) as second:
         states = [pin.state for pin in second.found]
