@@ -13,13 +13,25 @@ Each tester is a model that wrote none of the code. The kinds are model-labelled
 | the fixes | start gate, restore, rights, upgrade | 30 | 2 | 1 | 1 | 1 | 1 | 3 |
 | the fixes | workers, client, inventories | 30, a third of them lost | 0 | 0 | 5 | 0 | 7 | 8 |
 | the fixes | steps, requests, gateway | 30 | 0 | 0 | 2 | 2 | 1 | 5 |
+| 7ed42123 | clients' records against the promises: 13,294 commits, 194 faults | 63 | 0 | 0 | 0 | 0 | 4 | not judged |
+| 7ed42123 | operators' tools, disks, deliveries, the newest fixes | 64 | 4 | 0 | 2 | 4 | 4 | 2 |
+| 7ed42123 | workers | about 3; it was cut off for the rest | 0 | 0 | 2 | 0 | 0 | not judged |
+| the second fixes | restore, storage, cut-off workers | 33, half of them lost | 0 | 0 | 0 | 1 | 3 | 1 |
+| the second fixes | verdicts, folders, `on_tape`, groups | 32 | 3 | 0 | 7 | 4 | 1 | 6 |
+| the second fixes | `wait`, alarms, requests, the page | 32 | 0 | 0 | 0 | 4 | 3 | at least 2 |
+| the second fixes | scans, inventories, libraries, caches, leases | 31 | 0 | 0 | 8 | 7 | 4 | 2 |
 
-So 19 of the 30 later finds were made by fixes, each of which had passed its test and its script. Nobody has yet attacked the fixes of those.
+So 19 of the 30 finds in the first fixes were made by those, each of which had passed its test and its script. In the second fixes it was at least 11 of 45. The rate has not fallen in any part but the core's record.
+Nobody has yet attacked the fixes of those 45.
+
+The 208 scripts of the known bugs, without the long scrub, were run once at 89b57a47, with their triggers: 197 hold, 6 show their bug, and 5 cannot set up.
+The six are Bash's four rules, `dead-rack-bars-restart-with-five-witnesses` and `restore-repeats-alarm-under-new-id`. The five are those at the end, and `paused-campaigns-room-stops-another-unseen`, which had too little staged at a load of 100.
 
 ## What went wrong
 
 - **A script counted a refusal as a cure,** [again](bugs/third-copy-listing-is-refused.md).
 - **Mending by itself is dangerous.** A log that is rewritten from memory [destroyed the current one](bugs/stop-overwrites-the-folder-put-back.md), and a group that is formed again [superseded a good sum](bugs/retry-dissolves-a-full-group.md).
+- **Two bugs were recorded as fixed whose scripts still failed,** and [one "regression"](bugs/map-gives-up-on-run-of-bad-files.md) had never been fixed. A unit test had stood in for the script.
 - **Nine suites at once prove little.** At a load of 200, with half of the CPU stolen by the host, 12 trials met pytest's 300 s, and that crashed pytest. One of them took 113 and 121 CPU-seconds on the two releases, side by side, so nothing had slowed. The limit was raised to 1,500 s for two full runs, and then put back.
 
 ## What the scheduler's fixes cost
@@ -36,14 +48,29 @@ So 19 of the 30 later finds were made by fixes, each of which had passed its tes
 
 The referee still finds requests queued too long on 10042. What the fixes cost in real bytes, deliveries and commits a second has not been measured.
 
+The second fixes were measured at 5f0853e8. All 22 workloads meet their targets, `helix` takes 67.38 days, and `dominoes` 42.95. `analysis` and `monday` are unchanged.
+
+| | before | after |
+| --- | --- | --- |
+| `picks`: p99 and longest wait, minutes | 25.4, 41.7 | 25.8, 43.6 |
+| `deluge`: days of `reco` | 6.19 | 6.17 |
+| site 10042: days, longest wait in hours | 24.04, 9.2 | 23.84, 11.5 |
+| site 10044, likewise | 24.32, 236 | **28.11, 293** |
+
+The manual gave 10 h for 10044, but 0.4.0 too takes 236: its [stakes reach their ceiling](bugs/stakes-fill-the-buffer.md). The further 3.8 days came with the four fixes up to 1c7ce1eb, and no later one changes them.
+With no interrupting of long orders it takes the same 28.11 days. With a flood's lateness counted again it takes 31.66. With slots given as before, the run had not ended after five minutes.
+So small changes move this site by days either way, and the cure must lie in the ceiling.
+
+The lab's `pause 1` was run once, at a load of 80. It now came to rest, but the sharer then took about 165 s to end, where 120 are allowed. It has not been run on a quiet machine.
+Site 10021 did not end within 38 CPU-minutes, and 0.4.0 was as slow over its first five days. The 100 random sites were not run again.
+
 ## Older tests that changed
 
-The testers read each change to an older test in their part. These ask for less, or for something else:
+The testers read each change to an older test in their part, and so did [a reviewer](review-of-loosened-tests.md). These ask for less, or for something else:
 
 | test | change |
 | --- | --- |
-| the damaged database in `test_keeper.py` | allows a third copy of large outputs, which now survive their database |
-| the window in `trials/test_deliveries.py` | needs a collected file in one of 80 seeds, not 20 |
+| the window in `trials/test_deliveries.py` | a fixed redo and `collect` stand in for one that had to be drawn in 20 seeds |
 | the gate model's liveness | asks for no start with just half of the witnesses, which was the bug |
 | a drain in `cli/test_nodes.py` | changes the witnesses first, as the product now demands |
 | the twin that takes over in `test_roster.py` | was expected to fail, asked for the bug, and is replaced by its opposite |
