@@ -8,17 +8,20 @@ import shutil
 import subprocess
 import sys
 
+import polars as pl
 import pytest
 
+from carousel.backoff import Backoff
+from carousel.client import AsyncClient
 from carousel.config import XrootdConfig
 from carousel.consensus import die_with_parent
 from carousel.errors import BadInput
 from carousel.net.ports import free_port
-from carousel.tape import xrootd
-from carousel.tape.gateway.adapter import NotDone, Refused
+from carousel.tape import scan, xrootd
+from carousel.tape.gateway.adapter import NotDone, Refused, ReplyLost
 from carousel.tape.xrootd import XrootdAdapter
 from tests.support import site_jobs, xrootd_tape
-from tests.support.sites import PATIENCE_S, eventually, until
+from tests.support.sites import PATIENCE_S, eventually, make_site, until
 
 pytestmark = pytest.mark.skipif(
     not (shutil.which("xrootd") and shutil.which("xrdfs")), reason="XRootD is not installed"
@@ -135,3 +138,65 @@ async def test_a_stage_that_found_no_server_is_not_in_doubt(tmp_path):
             await ours.stage(["/raw/a"])
     with pytest.raises(BadInput, match="roots://host:port"):
         XrootdAdapter(config_for(1, server="127.0.0.1:1094"), tmp_path)
+
+
+async def scanned(site, port, names, links=None):
+    """Scan /raw with these files, which all look alike, and these links."""
+    for name in names:
+        (path := site / "disk/raw" / name).parent.mkdir(parents=True, exist_ok=True)
+        path.write_text("12345")
+        os.utime(path, (1_700_000_000,) * 2)
+    for name, target in (links or {}).items():
+        (site / "disk/raw" / name).symlink_to(target)
+    async with AsyncClient(make_site(site / "cluster", tape=config_for(port))) as client:
+        done = await client.scan_inventory(f"http://127.0.0.1:{port}/raw", to=site / "l.parquet")
+    found = sorted(it.removeprefix("/raw/") for it in pl.read_parquet(site / "l.parquet")["file"])
+    assert done.listed == len(found)
+    return found, sorted(it.removeprefix("/raw/") for it in done.skipped), done.unlisted_folders
+
+
+@pytest.mark.parametrize(
+    ("links", "outcome"),
+    [
+        ({}, (["b", "run1/a"], [], 0)),
+        ({"latest": "run1"}, (["b", "run1/a"], ["latest/a"], 0)),
+        ({"current": "b"}, (["b", "run1/a"], ["current"], 0)),
+        ({"here": ".", "run1/up": ".."}, (["b", "run1/a"], ["here", "run1/up"], 0)),
+        ({"best": "run1"}, (["b"], ["best/a", "run1/a"], 2)),
+        ({"c": "b"}, (["run1/a"], ["b", "c"], 1)),
+    ],
+)
+async def test_a_scan_takes_no_file_under_two_names(site, port, links, outcome):
+    assert await scanned(site, port, ["run1/a", "b"], links) == outcome
+
+
+async def test_a_scan_takes_no_special_file(site, port):
+    os.mkfifo(site / "disk/raw/pipe")
+    assert await scanned(site, port, ["a"]) == (["a"], ["pipe"], 0)
+
+
+async def test_files_that_may_be_links_are_left_out_if_the_server_does_not_say(
+    site, port, monkeypatch
+):
+    async def away(*_):
+        raise ReplyLost("no answer")
+
+    monkeypatch.setattr(XrootdAdapter, "inodes", away)
+    monkeypatch.setattr(scan, "PAUSES", Backoff(0, 0))
+    assert await scanned(site, port, ["a", "b"]) == ([], ["a", "b"], 1)
+
+
+async def test_a_name_that_the_server_cuts_respells_no_other(site, port):
+    names = ["get?x=a%20b", "sub/r%20s"]
+    assert await scanned(site, port, names) == (names[1:], names[:1], 0)
+
+
+@pytest.mark.parametrize("odd", ["caf\udce9", "caf\udce9%20", "a\x01b", "a\x7f0041"])
+async def test_a_name_that_is_no_xml_hides_no_other(site, port, odd):
+    names = ["a", "run1/b", "\uffff"]
+    assert await scanned(site, port, [odd, *names]) == (names, [repr(odd)[1:-1]], 0)
+
+
+async def test_a_listing_that_a_line_break_garbles_invents_no_name(site, port):
+    found, *rest = await scanned(site, port, [*"abcdef", "two\nlines"])
+    assert set(found) <= set("abcdef") and rest == [[""], 1]

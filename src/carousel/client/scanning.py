@@ -1,6 +1,7 @@
 """Keeps what a scan finds on disk, and gives it to the inventory in parts, the oldest first."""
 
 import asyncio
+import contextlib
 import tempfile
 from collections.abc import Awaitable, Callable, Iterator
 from itertools import pairwise
@@ -11,12 +12,14 @@ import polars as pl
 import pyarrow as pa
 
 from carousel.client import exports
-from carousel.config import Site
+from carousel.config import Site, XrootdConfig
 from carousel.inputs import inventory, values
 from carousel.inputs.source import Source
 from carousel.protocol.api import MAX_DIFFERING, InventoryOutcome, Scanned
 from carousel.tape import scan
+from carousel.tape.aliases import Aliases
 from carousel.tape.gateway.adapter import Entry
+from carousel.tape.xrootd import XrootdAdapter
 from carousel.units import count
 
 RUN_FILES = 2**17  # are held in memory before they are written
@@ -36,6 +39,7 @@ class Haul:
         self._runs: list[Path] = []
         self._samples: list[int] = []
         self.files = 0
+        self.struck: list[str] = []  # names that are left out after all
 
     def add(self, files: list[Entry]) -> None:
         self._held += files
@@ -56,11 +60,14 @@ class Haul:
     def rows(self) -> pl.LazyFrame:
         if self._held or not self._runs:
             self._spill()
-        return pl.scan_parquet(self._runs, glob=False)
+        struck = pl.Series(self.struck, dtype=pl.String).implode()
+        return pl.scan_parquet(self._runs, glob=False).filter(~pl.col("file").is_in(struck))
 
-    def parts(self) -> Iterator[pl.DataFrame]:
+    def parts(self, whole_seconds: bool = False) -> Iterator[pl.DataFrame]:
+        """With `whole_seconds`, files of one time are in one part, however many they are."""
         rows, each = self.rows(), PART_FILES * SAMPLES_PER_RUN // RUN_FILES
-        for low, high in pairwise([*np.sort(self._samples)[::each].tolist(), 2**63 - 1]):
+        bounds, bits = np.sort(np.array(self._samples, np.int64)), _SERIAL_BITS * whole_seconds
+        for low, high in pairwise([*np.unique(bounds[::each] >> bits << bits).tolist(), 2**63 - 1]):
             part = rows.filter(pl.col("key").is_between(low, high, "left")).drop("key")
             yield part.collect(engine="streaming").unique("file").sort("file")
 
@@ -96,6 +103,10 @@ async def run(
         haul, walk = Haul(Path(scratch), label), scan.Walk(take, skip)
         await walk.run(start, site.folder)
         done.listed, done.unlisted_folders = walk.files, walk.unlisted
+        if isinstance(start.config, XrootdConfig):
+            async with contextlib.aclosing(XrootdAdapter(start.config, site.folder)) as server:
+                done.unlisted_folders += await _strike_aliases(haul, server, skip)
+            done.listed -= len(haul.struck)
         done.message = f"{count(done.listed, 'file')} listed"
         if to:
             whole = Path(scratch) / "whole"
@@ -107,6 +118,20 @@ async def run(
     if walk.empty:
         done.message += f"; {count(walk.empty, 'empty folder')}"
     return done
+
+
+async def _strike_aliases(haul: Haul, site: XrootdAdapter, skip: Callable[[str, str], None]) -> int:
+    """Leave out what may be a link or a special file. Return how many folders are in doubt."""
+
+    def strike(name: str, why: str) -> None:
+        haul.struck.append(name)
+        skip(name, why)
+
+    aliases, parts = Aliases(site, strike), haul.parts(whole_seconds=True)
+    suspect = pl.struct("size", "modified").is_duplicated() | (pl.col("size") == 0)
+    while (part := await asyncio.to_thread(next, parts, None)) is not None:
+        await aliases.sort_out(part.filter(suspect)["file"].to_list())
+    return len(aliases.doubtful)
 
 
 def _by_folder(top: str) -> pl.Expr:

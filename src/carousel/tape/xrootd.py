@@ -8,19 +8,23 @@ import re
 import shutil
 import time
 import uuid
-from collections.abc import Sequence
-from pathlib import Path
+from collections.abc import AsyncIterator, Sequence
+from pathlib import Path, PurePosixPath
+from typing import NamedTuple
 
 import msgspec
 
 from carousel.config import XrootdConfig
 from carousel.errors import BadInput, Forbidden, TooFast, Unavailable
 from carousel.storage.access import programs
-from carousel.tape.gateway.adapter import News, NotDone, Refused, ReplyLost
+from carousel.tape.gateway import propfind
+from carousel.tape.gateway.adapter import News, NotDone, Page, Refused, ReplyLost
 from carousel.tape.gateway.door import Door, canonical
 
 CALL_TIMEOUT_S = 300
 TAKE_UP_S = 10  # a server may answer a `prepare` before it has begun on it
+STATS_AT_ONCE = 256  # paths in one command line
+_INODE_SHIFT, _TELLING_BITS = 32, 28  # of an `Id`. Some stores leave 0 or 1 in those for every file
 # Left alone, the client tries to connect for ten minutes.
 _ONE_TRY = {"XRD_CONNECTIONRETRY": "1", "XRD_CONNECTIONWINDOW": "30"}
 _SERVER = re.compile(r"x?roots?://[^/?\s]+/*")
@@ -43,6 +47,14 @@ class _File(msgspec.Struct):
 
 class _Answer(msgspec.Struct):
     responses: list[_File]
+
+
+class Inode(NamedTuple):
+    """What all the names of one file or folder have in common."""
+
+    number: int  # 0 if the server has none
+    facts: tuple[str | None, ...]  # its size and times: two servers may use one number
+    is_special: bool
 
 
 class XrootdAdapter(Door):
@@ -95,7 +107,30 @@ class XrootdAdapter(Door):
     async def locality(self, path: str) -> tuple[str | None, str | None]:
         return (await self.poll(str(uuid.uuid4()), [path]))[path].locality
 
-    async def _xrdfs(self, verb: str, *words: str) -> bytes:
+    async def listing(self, path: str, rest: str) -> AsyncIterator[Page]:
+        """The server follows links, so one to a folder above it would be listed without end."""
+        above = [str(it) for it in (PurePosixPath(path), *PurePosixPath(path).parents)]
+        async for page in super().listing(path, rest):
+            members = {path + name: name for name in page.folders if name.isprintable()}
+            inodes = await self.inodes([*above, *members]) if members else {}
+            ours = {inodes[it] for it in above if it in inodes and inodes[it].number}
+            loops = {name for it, name in members.items() if inodes.get(it) in ours}
+            yield propfind.without(page, loops, "it is a link to a folder above it")
+
+    async def inodes(self, paths: Sequence[str]) -> dict[str, Inode]:
+        """Describe those of these paths that the server knows."""
+        found = {}
+        for first in range(0, len(paths), STATS_AT_ONCE):
+            some = paths[first : first + STATS_AT_ONCE]
+            printed = await self._xrdfs("stat", *some, partly=True)
+            for block in printed.decode(errors="replace").split("\n\n"):
+                said = dict(re.findall(r"(?m)^(\w+): +(.*)$", block))
+                if said.get("Path") in some:
+                    found[said["Path"]] = _inode(said)
+        return found
+
+    async def _xrdfs(self, verb: str, *words: str, partly: bool = False) -> bytes:
+        """Return what it prints: if `partly`, also when the server refuses some of the paths."""
         if cut := [word for word in words if "?" in word]:
             raise Refused(f"XRootD would take {cut[0]} to end at its `?`")
         try:
@@ -108,7 +143,9 @@ class XrootdAdapter(Door):
                 what, [*command, *words], self._folder, CALL_TIMEOUT_S, env
             )
         except programs.ProgramFailed as failure:
-            raise self._translated(str(failure), failure.status) from None
+            cause, printed = self._translated(str(failure), failure.status), failure.printed
+            if not (partly and isinstance(cause, Refused)):
+                raise cause from None
         return printed.strip(b"\0 \n")
 
     def _translated(self, detail: str, status: int | None) -> Exception:
@@ -118,6 +155,12 @@ class XrootdAdapter(Door):
             self._credentials.refused()
             return NotDone(Forbidden(f"{detail}; check the token or the certificate in [tape]"))
         return NotDone(Unavailable(detail)) if _NOT_SENT.search(detail) else ReplyLost(detail)
+
+
+def _inode(said: dict[str, str]) -> Inode:
+    number, flags = int(said["Id"]), said["Flags"]
+    tells = (number >> _INODE_SHIFT) % 2**_TELLING_BITS > 1
+    return Inode(number * tells, tuple(map(said.get, ("Size", "MTime", "CTime"))), "Other" in flags)
 
 
 def _news(file: _File, fresh: bool) -> News:

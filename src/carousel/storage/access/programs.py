@@ -19,8 +19,9 @@ _TETHER = (
 
 
 class ProgramFailed(Exception):
-    def __init__(self, detail: str, status: int | None = None) -> None:
+    def __init__(self, detail: str, status: int | None = None, printed: bytes = b"") -> None:
         super().__init__(detail)
+        self.printed = printed
         self.status = status  # None if it had not ended in time
 
 
@@ -60,8 +61,9 @@ async def run(
             raise ProgramFailed(f"{what} has not ended in {duration(timeout_s or 0)}") from None
         stdout.seek(0)
         stderr.seek(0)
+        printed = stdout.read()
         if not status:
-            return stdout.read()
+            return printed
         said = stderr.read().decode(errors="replace").strip("\0 \n").rpartition("\n")[2]
     outcome = "cannot start" if status in _NOT_STARTED else f"ended with status {status}"
-    raise ProgramFailed(f"{what} {outcome}: {said[-MAX_ERROR_CHARACTERS:]}", status)
+    raise ProgramFailed(f"{what} {outcome}: {said[-MAX_ERROR_CHARACTERS:]}", status, printed)

@@ -6,6 +6,7 @@ import uuid
 from collections.abc import AsyncIterator
 from http import HTTPStatus
 from pathlib import Path
+from urllib.parse import unquote
 
 import aiohttp
 from yarl import URL
@@ -78,14 +79,32 @@ class Door:
 
     async def listing(self, path: str, rest: str) -> AsyncIterator[Page]:
         async for page in self._propfind(path, propfind.Reader(path), depth=1):
-            odd = next((name for name in propfind.names_in(page) if "%" in name), None)
-            if odd and self._quotes_names is None:  # XRootD 5 does not
-                self._quotes_names = odd not in await self._echoes(path, odd)
-            page = propfind.unquoted(page) if odd and self._quotes_names else page
-            # XRootD answers for what comes before a `?`, whatever follows it.
+            page = await self._respelt(path, page)
             doubtful = [name for name in propfind.names_in(page) if "?" in name]
-            cut = {name for name in doubtful if await self._echoes(path, name + uuid.uuid4().hex)}
+            cut = {name for name in doubtful if await self._cuts(path, name)}
             yield propfind.without(page, cut, "the site takes its name to end at the `?`")
+
+    async def _respelt(self, folder: str, page: Page) -> Page:
+        """Unquote the names, if the site quotes them: XRootD 5 does not. The proof is the spelling
+        for which it gives a name back as it was listed.
+        """
+        odd = [name for name in propfind.names_in(page) if unquote(name) != name]
+        for name in odd:
+            for quotes, asked in ((False, name), (True, unquote(name))):
+                if self._quotes_names is None and name in await self._echoes(folder, asked):
+                    self._quotes_names = quotes
+        if self._quotes_names is not None:
+            return propfind.unquoted(page) if odd and self._quotes_names else page
+        why, plain = "the site does not find it by its name", map(propfind.plain, odd)
+        fit = [it for it, its in zip(odd, plain, strict=True) if its.isprintable()]
+        page.failed.extend((name, Refused(why)) for name in fit if "?" not in unquote(name))
+        return propfind.without(page, set(odd), why)
+
+    async def _cuts(self, folder: str, name: str) -> bool:
+        """XRootD answers for what comes before a `?`, whatever follows it."""
+        if not await self._echoes(folder, name):
+            return True
+        return bool(await self._echoes(folder, name + uuid.uuid4().hex))
 
     async def _echoes(self, folder: str, name: str) -> list[str]:
         """Ask for one member of a folder, and return the names in the site's answer."""

@@ -1,7 +1,9 @@
 """Reads WebDAV's listing of a folder as it arrives, since one folder may have a million files."""
 
+import codecs
 import contextlib
 import email.utils
+import re
 from functools import partial
 from typing import Any
 from urllib.parse import unquote
@@ -17,6 +19,13 @@ QUESTION = (
     b'<getcontentlength/><getlastmodified/><Checksums xmlns="http://www.dcache.org/2013/webdav"/>'
     b"</prop></propfind>"
 )
+# XRootD sends a name's bytes as they are. Those that XML cannot hold pass the parser in hex.
+_NOT_XML = re.compile(r"[\x00-\x08\x0b\x0c\x0e-\x1f\x7f\ud800-\udfff\ufffe\uffff]")
+_IN_HEX = re.compile(r"\x7f([0-9a-f]{4})")
+# After a name with a line break, it gives each further member's facts in place of its name.
+_FACTS = re.compile(r"/-?\d+ \d+ \d+ \d{9,}( |$)")
+
+plain = partial(unquote, errors="surrogateescape")
 
 
 class Reader:
@@ -26,26 +35,42 @@ class Reader:
         self._parts, self._path = _parts(path), path
         self._parser: Any = ElementTree.XMLPullParser(["start", "end"])
         self._top: Any = None  # the outermost element
+        self._decoder = codecs.getincrementaldecoder("utf-8")("surrogateescape")
+        self._held: ElementTree.Element | None = None  # a member, until the next shows it sound
+        self._is_garbled = False
 
     def feed(self, chunk: bytes) -> Page:
         """Return what this piece completes. An empty one is the answer's end."""
         page = Page([], [], [], [])
+        text = _NOT_XML.sub(lambda it: f"\x7f{ord(it[0]):04x}", self._decoder.decode(chunk))
         try:
-            self._parser.feed(chunk) if chunk else self._parser.close()
+            self._parser.feed(text) if chunk else self._parser.close()
             for event, element in self._parser.read_events():
                 self._top = element if self._top is None else self._top
                 if self._top.tag != "{DAV:}multistatus":
                     raise ElementTree.ParseError("it is not WebDAV's")
                 if event == "end" and element.tag == "{DAV:}response":
-                    self._add(page, element)
+                    self._hold(page, element)
                     self._top.clear()
         except ElementTree.ParseError as error:
             raise ReplyLost(f"the listing of {self._path} makes no sense: {error}") from None
+        if not chunk:
+            self._hold(page, None)
         return page
+
+    def _hold(self, page: Page, response: ElementTree.Element | None) -> None:
+        if self._is_garbled:
+            return
+        if response is not None and _FACTS.search(response.findtext("{DAV:}href", "")):
+            self._is_garbled = True
+            page.failed.append(("", Refused("a name with a line break garbles its listing")))
+        elif self._held is not None:
+            self._add(page, self._held)
+        self._held = response
 
     def _add(self, page: Page, response: ElementTree.Element) -> None:
         said = {it.tag: (it.text or "") for it in response.iter() if it.text or not len(it)}
-        href = said.get("{DAV:}href", "")
+        href = _IN_HEX.sub(lambda it: chr(int(it[1], 16)), said.get("{DAV:}href", ""))
         parts, size = _parts(href)[2 * href.startswith(("http://", "https://")) :], None
         is_folder = "{DAV:}collection" in said
         with contextlib.suppress(ValueError):
@@ -90,7 +115,6 @@ def names_in(page: Page) -> list[str]:
 
 
 def unquoted(page: Page) -> Page:
-    plain = partial(unquote, errors="surrogateescape")
     files = [file._replace(name=plain(file.name)) for file in page.files]
     return page._replace(files=files, folders=list(map(plain, page.folders)))
 
