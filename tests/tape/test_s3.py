@@ -113,11 +113,17 @@ async def test_wrong_keys_are_waited_out_and_a_wrong_bucket_is_named(tmp_path, m
 
 
 @pytest.mark.parametrize(
-    ("status", "code", "cause"), [(503, "SlowDown", TooFast), (500, "InternalError", Unavailable)]
+    ("status", "code", "cause"),
+    [
+        (503, "SlowDown", TooFast),
+        (500, "InternalError", Unavailable),
+        (404, "NoSuchBucket", Unavailable),
+        *((status, "", Unavailable) for status in (400, 401, 403, 404)),
+    ],
 )
 async def test_a_store_in_trouble_fails_no_file(tmp_path, status, code, cause):
     async def answer(request):
-        return web.Response(status=status, text=f"<Error><Code>{code}</Code></Error>")
+        return web.Response(status=status, text=code and f"<Error><Code>{code}</Code></Error>")
 
     async with (
         RawTestServer(answer, host="127.0.0.1") as server,
@@ -126,8 +132,9 @@ async def test_a_store_in_trouble_fails_no_file(tmp_path, status, code, cause):
         with pytest.raises(NotDone) as failure:
             await site.stage(["a"])
         assert isinstance(failure.value.cause, cause)
-        with pytest.raises(NotDone):
-            await site.poll("", ["a"])
+        for call in (site.poll("", ["a"]), site.ping()):
+            with pytest.raises(NotDone):
+                await call
 
 
 @pytest.mark.parametrize(

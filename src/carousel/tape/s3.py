@@ -40,6 +40,7 @@ SIGNED_FOR_S = 6 * 3_600  # a download may wait its turn at a storage node
 DAY_S = 86_400
 _ARCHIVED = "InvalidObjectState"  # to a read; to a restore it means the opposite
 _NEEDS_NO_RESTORE = (_ARCHIVED, "ObjectAlreadyInActiveTierError", "RestoreAlreadyInProgress")
+_OF_THE_OBJECT = (*_NEEDS_NO_RESTORE, "NoSuchKey", "InvalidRange")
 _BAD_KEYS = (
     "InvalidAccessKeyId",
     "SignatureDoesNotMatch",
@@ -105,7 +106,7 @@ class S3Adapter(Door):
         return self._prefix + name.removeprefix("/")
 
     async def connect(self) -> None:
-        await self.ping()
+        await asyncio.to_thread(self._read_no_key)
         await asyncio.to_thread(self._move_to_its_region)
 
     def _move_to_its_region(self) -> None:
@@ -124,6 +125,13 @@ class S3Adapter(Door):
         await asyncio.wrap_future(self._threads.submit(self._ping))
 
     def _ping(self) -> None:
+        """A front may answer anything while the store is away."""
+        try:
+            self._read_no_key()
+        except Refused as refusal:
+            raise NotDone(Unavailable(str(refusal))) from None
+
+    def _read_no_key(self) -> None:
         """Read a key that never was. Without the right to list the bucket, that is denied."""
         try:
             with self._translated(path := self.path_of(str(uuid.uuid4()))):
@@ -235,13 +243,17 @@ class S3Adapter(Door):
         self._call("get_object", path, Range="bytes=0-0")["Body"].close()
 
     def _call(self, name: str, path: str, **more: Any) -> Any:
-        """An error of the store's own is put down to the object, if a ping works."""
+        """An error that may be the whole store's is put down to the object if a ping works."""
         try:
             with self._translated(path):
                 return getattr(self._client, name)(Bucket=self._bucket, Key=path, **more)
         except _Broke as failure:
             self._ping()
             raise _Answered("", str(failure)) from None
+        except _Answered as refusal:
+            if refusal.code not in _OF_THE_OBJECT:
+                self._ping()
+            raise
 
     @contextlib.contextmanager
     def _translated(self, path: str) -> Iterator[None]:
