@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from carousel.config import CommandsConfig, Site
+from carousel.storage import mounted
 from carousel.storage.client import SourceBroke
 from carousel.tape.commands import CommandsAdapter
 from carousel.tape.gateway.adapter import NotDone, Refused
@@ -211,3 +212,22 @@ async def test_two_requests_of_the_hpss_script_share_no_draft(tmp_path, monkeypa
         (scratch / first).write_text("left by a gateway that was killed")
         await site.release(request, paths)
     assert not list(scratch.iterdir())
+
+
+async def test_a_mount_that_hangs_takes_no_thread_from_another(tmp_path, monkeypatch):
+    async def size_of(path):
+        async with mounted.reading(str(path.parent), str(path)) as (size_bytes, _):
+            return size_bytes
+
+    (tmp_path / "east").mkdir()
+    os.mkfifo(hung := tmp_path / "east/a")
+    (sound := tmp_path / "b").write_text("12345")
+    try:
+        with monkeypatch.context() as patch:
+            patch.setattr(mounted, "SILENCE_S", 30)
+            reads = [asyncio.create_task(size_of(hung)) for _ in range(mounted.MAX_THREADS)]
+            await asyncio.sleep(0)
+            assert await size_of(sound) == 5
+    finally:
+        with open(os.open(hung, os.O_RDWR), "rb"):
+            await asyncio.gather(*reads, return_exceptions=True)

@@ -3,15 +3,18 @@
 import contextlib
 import errno
 import os
+import threading
 
 import polars as pl
 import pytest
 from aiohttp import web
+from msgspec.structs import replace
 
 from carousel.backoff import Backoff
 from carousel.client import AsyncClient
 from carousel.config import CommandsConfig, RestConfig, S3Config
 from carousel.net.ports import free_port
+from carousel.site import init
 from carousel.tape import folders, scan
 from tests.support import s3_servers
 from tests.support.sites import make_site
@@ -80,8 +83,14 @@ async def test_a_name_that_the_site_cuts_at_its_question_mark_is_skipped(tmp_pat
         "/f": {"": FILE},
     }
     done, names = await of_webdav(tmp_path, lambda it: site.get(it.split("?")[0].rstrip("/"), {}))
-    assert names == ["/f", "/q/a", "/why?"]
-    assert sorted(done.skipped) == ["/f?x", "/q?x"]
+    assert names == ["/f", "/q/a"]
+    assert sorted(done.skipped) == ["/f?x", "/q?x", "/why?"]
+
+
+async def test_a_name_that_the_site_finds_in_neither_spelling_is_not_guessed(tmp_path):
+    site = {"/": {"": FOLDER, "a": FILE, "r%20s": FILE}}
+    done, names = await of_webdav(tmp_path, lambda path: site.get(path, {}))
+    assert (names, list(done.skipped), done.unlisted_folders) == (["/a"], ["/r%20s"], 1)
 
 
 async def test_empty_folders_are_counted(tmp_path):
@@ -179,3 +188,20 @@ async def test_a_snapshot_in_a_bucket_is_no_further_file(tmp_path, monkeypatch):
 
     done, names = await of_bucket(tmp_path, monkeypatch, lambda page: page + 1, key=key)
     assert names == ["/run/a"] and "snapshots" in done.skipped["/run/.snapshot/1/a"]
+
+
+def test_a_library_whose_mount_hangs_stops_no_scan_of_another(tmp_path, monkeypatch):
+    def realpath(path, **how):
+        if str(path) == east.root:
+            gave_up.append(not back.wait(20))
+        return usual(path, **how)
+
+    main, east = (CommandsConfig(root=f"{tmp_path}/{it}", staged_bytes=1) for it in "ab")
+    (tmp_path / "a").symlink_to("real")
+    site = make_site(tmp_path / "cluster", tape=main)
+    site = init.save(site.folder, replace(site.cluster, library={"east": east}))
+    usual, back, gave_up = os.path.realpath, threading.Event(), []
+    monkeypatch.setattr(os.path, "realpath", realpath)
+    start = scan.start_of(site, f"{tmp_path}/real/raw")
+    assert (start.library, start.folder, gave_up) == ("main", "/raw/", [])
+    back.set()

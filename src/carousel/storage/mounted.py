@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import functools
 import os
-from collections.abc import AsyncIterator, Callable, Sequence
+import threading
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from io import FileIO
 from pathlib import Path
 from typing import TypeVar
@@ -16,14 +18,28 @@ T = TypeVar("T")
 SCHEME = "file://"  # before the path, which is not escaped
 SILENCE_S = 300.0
 PIECE_BYTES = 4 << 20
-MAX_THREADS = 256
-
-# Not the loop's own few threads, which a hung mount would all take up.
-threads = Threads(MAX_THREADS, "mounted")
+MAX_THREADS = 256  # for each root
 
 
 class Unreadable(Exception):
     """The mount has failed. It is no `OSError`, which a storage node puts down to its own disk."""
+
+
+@functools.cache
+def threads_of(root: str) -> Threads:
+    """Each root has threads of its own, since a hung mount takes up all that it is given."""
+    return Threads(MAX_THREADS, "mounted")
+
+
+def resolve(roots: Iterable[Path], take: Callable[[Path, Path], None], patience_s: float) -> None:
+    """Give each root and its real path to `take`. One whose mount hangs comes later, if ever."""
+
+    def look(root: Path) -> None:
+        take(root, Path(os.path.realpath(root)))
+
+    for root in roots:
+        (thread := threading.Thread(target=look, args=[root], daemon=True)).start()
+        thread.join(patience_s)
 
 
 @contextlib.asynccontextmanager
@@ -48,18 +64,19 @@ async def reading(
 
     async def pieces() -> AsyncIterator[bytes]:
         piece_bytes = min(PIECE_BYTES, size_bytes + 1)
-        while piece := await _patiently(lambda: file.read(piece_bytes), path):
+        while piece := await _patiently(lambda: file.read(piece_bytes), root, path):
             yield piece
 
-    file, size_bytes = await _patiently(find, path)
+    file, size_bytes = await _patiently(find, root, path)
     try:
         yield size_bytes, pieces()
     finally:
-        threads.submit(file.close)
+        threads_of(root).submit(file.close)
 
 
-async def _patiently(work: Callable[[], T], path: str) -> T:
+async def _patiently(work: Callable[[], T], root: str, path: str) -> T:
+    done = threads_of(root).submit(work)
     try:
-        return await asyncio.wait_for(asyncio.wrap_future(threads.submit(work)), SILENCE_S)
+        return await asyncio.wait_for(asyncio.wrap_future(done), SILENCE_S)
     except OSError as error:
         raise Unreadable(f"{path}: {error.strerror or 'the mount does not answer'}") from None

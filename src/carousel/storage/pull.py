@@ -172,7 +172,7 @@ class Puller:
         self._loop = asyncio.get_running_loop()
         tapes, self._own = site.cluster.libraries.values(), site.own_paths
         self._roots = [tape.root for tape in tapes if isinstance(tape, CommandsConfig)]
-        for threads in (_threads, mounted.threads):
+        for threads in (_threads, *map(mounted.threads_of, self._roots)):
             threads.started()
         self._trusts: dict[bytes, Tls] = {}
         self._pulls: set[_Pull] = set()

@@ -20,11 +20,13 @@ from carousel.config import (
 )
 from carousel.errors import BadInput, Unavailable
 from carousel.inputs import values
+from carousel.storage import mounted
 from carousel.tape.adapters import adapter_for
 from carousel.tape.folders import SNAPSHOTS
 from carousel.tape.gateway.adapter import Adapter, Entry, NotDone, Page, Refused, ReplyLost
 
 FOLDERS_AT_ONCE = 8
+MOUNT_PATIENCE_S = 5  # for a library's real path; then its `root` is taken as it is written
 TRIES, PAUSES = 8, Backoff(1, 60)  # for a folder, once the site has given some listing
 FIRST_TRIES = 2  # until then
 MAX_FAILED_IN_A_ROW = 32  # folders that the site did not answer for: then it is taken to be down
@@ -45,12 +47,18 @@ class Start(NamedTuple):
 def start_of(site: Site, url: str) -> Start:
     """Find the nearest library above a URL or a local folder."""
     wanted, found, known = _parts(url), [], []
+    roots = (it.root for it in site.cluster.libraries.values() if isinstance(it, CommandsConfig))
+    real = {Path(root): Path(root) for root in roots}
+    if wanted[0] == "file:":
+        mounted.resolve(list(real), real.__setitem__, MOUNT_PATIENCE_S)
     for name, tape in site.cluster.libraries.items():
         if isinstance(tape, LibraryConfig):
             continue
         for root in _roots(tape):
             known.append(root)
-            if wanted[: len(above := _parts(root))] == above:
+            is_local = isinstance(tape, CommandsConfig)
+            above = ["file:", *real[Path(root)].parts[1:]] if is_local else _parts(root)
+            if wanted[: len(above)] == above:
                 folder = "".join(f"{part}/" for part in ["", *wanted[len(above) :]])
                 found.append(Start(name, tape, folder, above[-1].rpartition("/")[2]))
     if found:

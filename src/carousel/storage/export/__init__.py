@@ -22,6 +22,7 @@ from carousel.protocol import destination, paths
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.location import is_grid
 from carousel.protocol.worker import OutputFile
+from carousel.storage import mounted
 from carousel.storage.export import manifests, mounts
 from carousel.storage.export.archive import NotOnTapeYet
 from carousel.storage.export.bucket import Bucket
@@ -304,13 +305,7 @@ class Exporter:
     def _barred(self) -> list[Path]:
         """An archive's mount can hang, so its real path may join the list only later."""
         barred = [*self._own, *map(Path, self._archives)]
-
-        def resolve(root: Path) -> None:
-            barred.append(Path(os.path.realpath(root)))
-
-        for root in self._archives:
-            (thread := threading.Thread(target=resolve, args=[root], daemon=True)).start()
-            thread.join(MOUNT_PATIENCE_S)
+        mounted.resolve(self._archives, lambda _, real: barred.append(real), MOUNT_PATIENCE_S)
         return barred
 
     def _open(self, url: str, known_mounts: Sequence[str] = ()) -> Place:
