@@ -25,9 +25,10 @@ class Entry:
     def __init__(self, folder):
         self._path, self.archive = folder / "listing.csv", Archive()
 
-    def add(self, *rows, head=HEAD, facts="5,0a", **options):
+    def add(self, *rows, head=HEAD, facts="5,0a", second=False, **options):
         self._path.write_text("".join([f"{head}\n", *(f"/a,{facts},{row}\n" for row in rows)]))
-        return self.take(inventory.read(self._path, None, Shelving(SHAPE.sites)), **options)
+        shelving = Shelving(SHAPE.sites, second=second)
+        return self.take(inventory.read(self._path, None, shelving), **options)
 
     def take(self, listing, **options):
         """Return whether anything changed."""
@@ -145,3 +146,28 @@ def test_a_first_copy_that_is_listed_among_second_copies_stays_the_first(entry):
     entry.add("east,E,1,")
     assert not entry.add("east,E,1,2")
     assert entry.add(",A,1,2") and entry.places == ("east:E", "A")
+
+
+MIRRORS = [["east,E2,1,2", "east,E1,1,1"], ["east,E1,1,", "east,E2,1,"], ["east,E1,,", "east,E2,,"]]
+
+
+@pytest.mark.parametrize("mirror", MIRRORS)
+@pytest.mark.parametrize("before", [[",A,1,"], [",A,1,", "east,E0,1,"], [",A,1,", "east,E2,1,"]])
+def test_a_mirror_with_two_copies_gives_its_lowest_as_the_second(entry, before, mirror):
+    entry.add(*before)
+    for changes in (True, False):
+        assert entry.add(*mirror, second=True) == changes and entry.places == ("A", "east:E1")
+
+
+@pytest.mark.parametrize("mirror", MIRRORS)
+def test_a_file_that_only_such_a_mirror_has_keeps_both(entry, mirror):
+    for changes in (True, False):
+        assert entry.add(*mirror, second=True) == changes and entry.places == ("east:E1", "east:E2")
+
+
+@pytest.mark.parametrize(("second", "surplus"), [("east,E2,1,", 1), (",A,1,", 0)])
+def test_a_scan_counts_a_copy_for_which_an_entry_has_no_room(entry, second, surplus):
+    entry.add("east,E1,1,", second)
+    found = pl.DataFrame({"file": "/a", "size": 5, "adler32": -1, "modified": 0, "dataset": "d"})
+    sifted = comparison.sift(entry.archive, inventory.of_scan(found, "main"), SHAPE, True)
+    assert (len(sifted.news), sifted.surplus) == (0, surplus)

@@ -171,7 +171,7 @@ def test_a_name_and_a_size_do_not_show_that_another_library_has_the_same_file(cl
     cluster.sites["east"] = cluster.sites["main"]
     cluster.scan(("/a", 5, -1), ("/b", 5, 7))
     cluster.scan(("/a", 5, 7), ("/b", 5, -1), library="east")
-    assert (cluster["second_cartridge"], cluster.left_out) == ([None, "east:unknown#1"], [1, 0])
+    assert (cluster["second_cartridge"], cluster.left_out) == ([None, "east:unknown#1"], [1, 0, 0])
     with pytest.raises(Conflict, match="--second-copies"):
         cluster.add("file,cartridge,size", "/a,east:unknown#,5")
     assert cluster.add("file,cartridge,size,copy", "/a,east:unknown#,5,2") == (0, 1, 0)
@@ -181,7 +181,7 @@ def test_a_scan_offers_no_correction_of_another_librarys_file(cluster):
     cluster.sites["east"] = cluster.sites["main"]
     cluster.scan(("/a", 5, -1))
     assert cluster.scan(("/a", 3, -1), library="east") == ((0, 0, 0), [])
-    assert cluster.left_out == [0, 1]
+    assert cluster.left_out == [0, 1, 0]
 
 
 def test_a_scenario_must_know_every_place(tmp_path):

@@ -45,9 +45,10 @@ async def scanned(folder, kind, where, **keys):
     return done, pl.read_parquet(folder / "found.parquet")
 
 
-def assert_whole(done, rows, prefix="/raw/", timed=True):
-    assert (done.skipped, done.unlisted_folders) == ({}, 0)
-    assert sorted(rows["file", "size"].rows()) == sorted((prefix + k, v) for k, v in SIZES.items())
+def assert_whole(done, rows, prefix="/raw/", timed=True, but=()):
+    assert (list(done.skipped), done.unlisted_folders) == ([prefix + it for it in but], 0)
+    wanted = sorted((prefix + k, v) for k, v in SIZES.items() if k not in but)
+    assert sorted(rows["file", "size"].rows()) == wanted
     assert not timed or (rows["modified"] == rows["size"] + FIRST_S).all()
 
 
@@ -62,7 +63,7 @@ async def test_xrootd_is_listed_with_the_credentials_of_the_gateway(tmp_path, gr
         with pytest.raises(BadInput, match=r"403.*check the token"):
             await scanned(tmp_path, XrootdConfig, url, **keys)
         keys[key] = str(grid.folder / name)
-        assert_whole(*await scanned(tmp_path, XrootdConfig, url, **keys))
+        assert_whole(*await scanned(tmp_path, XrootdConfig, url, **keys), but=["why?"])
         with pytest.raises(BadInput, match="404"):
             await scanned(tmp_path, XrootdConfig, f"{url}/absent", **keys)
 
@@ -194,3 +195,17 @@ def test_a_plain_folder_goes_from_a_scan_to_outputs_and_grows(tmp_path):
         assert not carousel.json("inventory", "correct", "back.csv", "--yes")["changed"]
     got = {it.stem: gzip.decompress(it.read_bytes()) for it in tmp_path.glob("got/*.gz")}
     assert got == contents == {it.name: it.read_bytes() for it in tmp_path.glob("raw/*")}
+
+
+def test_a_file_of_a_library_that_has_left_the_settings_gains_its_copy_in_main(tmp_path):
+    carousel, settings = Shell(tmp_path), tmp_path / "cluster/cluster.toml"
+    write_files(tmp_path / "raw", 3, 100)
+    mirror = shutil.copytree(tmp_path / "raw", tmp_path / "mirror")
+    carousel.init("--cap", "600kB", "--archive", "raw", "--coordinators", 1)
+    east = f'\n[library.east]\nkind = "commands"\nroot = "{mirror}"\nstaged_bytes = 9999\n'
+    settings.write_text((alone := settings.read_text()) + east)
+    with carousel.cluster():
+        carousel("inventory", "scan", mirror)
+    settings.write_text(alone)
+    with carousel.cluster():
+        assert "3 got a second copy" in carousel("inventory", "scan", "raw", "--second-copies")

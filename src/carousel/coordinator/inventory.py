@@ -65,7 +65,7 @@ async def _with_news(leading: LeaderContext, outcome: InventoryOutcome) -> Inven
 def _shape(leading: LeaderContext) -> Shape:
     tapes = leading.site.cluster.libraries.items()
     sites = {name: tape if isinstance(tape, GatewayConfig) else None for name, tape in tapes}
-    return Shape(sites, leading.catalog.files.total_bytes)
+    return Shape(sites, leading.catalog.files.total_bytes, tuple(leading.catalog.site.reliefs))
 
 
 async def _publish(leading: LeaderContext, path: Path) -> tuple[str, FileBatch] | None:

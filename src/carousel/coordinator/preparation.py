@@ -35,7 +35,9 @@ def compare_inventory(
         offered = comparison.under_known_names(archive, offered, 1 if has_keys else 2)
     if request.verb == "scan":
         sifted = comparison.sift(archive, offered, shape, request.unchanged)
-        offered, differing, found.unproven, found.namesakes = sifted
+        offered, differing, found.unproven, found.namesakes, surplus = sifted
+        if surplus:
+            found.notes.append(f"left out {count_of(surplus, 'file')} with two copies elsewhere")
         found.differing_count, found.differing = len(differing), differing[:MAX_DIFFERING].rows()
     if request.verb == "retire":
         changes = comparison.retire(archive, offered)

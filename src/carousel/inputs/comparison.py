@@ -73,6 +73,7 @@ class Sifted(NamedTuple):
     differing: pl.DataFrame  # known files whose first copy has changed
     unproven: int  # files that may be copies of another library's
     namesakes: int  # files that differ from another library's of their name
+    surplus: int  # files whose entries have two copies elsewhere
 
 
 def sift(archive: Archive, found: pa.Table, shape: Shape, vouched: bool = False) -> Sifted:
@@ -89,14 +90,17 @@ def sift(archive: Archive, found: pa.Table, shape: Shape, vouched: bool = False)
     summed = pl.min_horizontal("adler32", "old_adler32") != NO_CHECKSUM
     differs = pl.col("size") != pl.col("old_size")
     differs |= summed & (pl.col("adler32") != pl.col("old_adler32"))
-    others = both.filter(~(own := in_same_library(shape.sites)))
+    libraries = [*shape.sites, *shape.recorded]
+    others = both.filter(~(own := in_same_library(libraries, "old_")))
+    surplus = ~differs & has_two_copies("old_") & ~in_same_library(libraries, "old_second_")
     alike = others.filter(~differs, ~has_two_copies("old_"))
     copies = alike.filter((pl.col("old_adler32") != NO_CHECKSUM) | vouched)
     bare = copies.with_columns(dataset=pl.lit(""), adler32=pl.lit(NO_CHECKSUM, pl.Int64))
     more = bare.select(found.column_names).to_arrow().cast(found.schema)
     news = pa.concat_tables([found.filter(ids == ABSENT), more])
     differing = both.filter(differs, own).select("file", "size", "adler32")
-    return Sifted(news, differing, len(alike) - len(copies), len(others.filter(differs)))
+    left_out = len(alike) - len(copies), len(others.filter(differs)), len(others.filter(surplus))
+    return Sifted(news, differing, *left_out)
 
 
 def placed(files: pa.Table, shape: Shape, archive: Archive | None = None) -> pa.Table:

@@ -37,6 +37,7 @@ ORDERS = ("order", "second_order")
 WITH_ORDERS = pa.schema([*SCHEMA, *(pa.field(name, pa.int64()) for name in ORDERS)])
 # A listing's last column: a file's lowest `copy`, up to 3, if it has a copy over 2 and no first.
 SPARE = "spare"
+_ALL_SECONDS = 1  # in that column instead: the file has two copies in a listing of second copies
 _STATED_BASES: dict[str, values.Base] = {"adler32_hex": 16, "adler32_decimal": 10}
 _OFFSET_BITS = 41  # of an order that stands for SECTION+OFFSET: a section may have 2 TB
 _TOTAL = r"(?i)^\W*(?:grand |sub-?)?(?:totals?|totale|totaal|sum|summe|(?:ins)?gesamt)\W*$"
@@ -88,7 +89,7 @@ def read(path: Path, paths: Path | None = None, shelving: Shelving | None = None
     source, cells = _cells(path, paths)
     is_named = names_libraries(cells, shelving := shelving or Shelving())
     cells = shelved(source, cells, shelving)
-    table = _from_cells(path, source, cells)
+    table = _from_cells(path, source, cells, shelving.second)
     if is_named and table["position"].null_count:
         return table.replace_schema_metadata((table.schema.metadata or {}) | _LIBRARIES_NAMED)
     return table
@@ -117,8 +118,8 @@ def of_scan(found: pl.DataFrame, library: str) -> pa.Table:
     return _to_arrow(found.with_columns(**nowhere, cartridge=pl.lit(stem), order=order))
 
 
-def _from_cells(path: Path, source: Source, cells: pl.DataFrame) -> pa.Table:
-    """It empties `cells`, to save their memory."""
+def _from_cells(path: Path, source: Source, cells: pl.DataFrame, seconds: bool = False) -> pa.Table:
+    """Make a listing, perhaps of `seconds`. It empties `cells`, to save their memory."""
     ordinal = "position" not in cells.columns and "order" in cells.columns
     copies = _copies(source, cells, "order" if ordinal else "position")
     if not ordinal and "order" in cells.columns:
@@ -146,6 +147,14 @@ def _from_cells(path: Path, source: Source, cells: pl.DataFrame) -> pa.Table:
     files = layout.one_row_a_file(copies)
     lowest = files["copy"].fill_null(1).clip(upper_bound=3).cast(pl.Int8)
     spare = (lowest > 2) | ((lowest == 2) & files.select(unplaced.has_two_copies("")).to_series())
+    if seconds:
+        spare = files.select(unplaced.has_two_copies("")).to_series()
+        lowest = pl.repeat(_ALL_SECONDS, files.height, dtype=pl.Int8, eager=True)
+        files = files.with_columns(
+            pl.when(spare).then(f"second_{it}").otherwise(it).alias(f"second_{it}")
+            for it in unplaced.PLACE
+            if it in files.columns
+        )
     table = _to_arrow(files)
     if spare.any():
         table = table.append_column(SPARE, (lowest * spare.cast(pl.Int8)).to_arrow())
@@ -484,16 +493,16 @@ def _without_spares(both: pl.DataFrame, lowest: pl.Series) -> pl.DataFrame:
     """Keep copies after the second from displacing others, unless they show another content.
 
     A row of such copies alone gets the places of its entry. One that begins with copy 2 tells only
-    of that, if its entry has a first copy elsewhere, and that second or none.
+    of that, if its entry has a first copy elsewhere, and that second or none. So does any row of a
+    listing of second copies, unless it begins with its entry's first.
     """
     summed = pl.min_horizontal("adler32", "old_adler32") != NO_CHECKSUM
     same = pl.col("size") == pl.col("old_size")
     same &= ~summed | (pl.col("adler32") == pl.col("old_adler32"))
     second = pl.col("cartridge")
-    has_first = (pl.col("old_cartridge") != second) & (
-        pl.col("old_second_cartridge").fill_null(second) == second
-    )
-    both = both.with_columns(unplaced.take("second_", "", same & has_first & (lowest == 2)))
+    is_second = (pl.col("old_second_cartridge").fill_null(second) == second) & (lowest == 2)
+    is_second = (pl.col("old_cartridge") != second) & (is_second | (lowest == _ALL_SECONDS))
+    both = both.with_columns(unplaced.take("second_", "", same & is_second))
     same &= lowest > 2
     return both.with_columns(
         column for copy in unplaced.COPIES for column in unplaced.take(copy, f"old_{copy}", same)

@@ -33,8 +33,6 @@ def shelved(source: Source, cells: pl.DataFrame, shelving: Shelving) -> pl.DataF
 
     if (default := shelving.library or MAIN) not in shelving.known:
         raise NotFound(unknown(default))
-    if shelving.second:
-        cells = cells.with_columns(copy=pl.lit(2, pl.Int64))
     if len(shelving.known) == 1:  # a site's listing may name its own robots
         return cells
     library, prefixes = pl.lit(default), {it: qualified(it, "") for it in shelving.known}

@@ -46,6 +46,7 @@ class Shape(NamedTuple):
 
     sites: Mapping[str, Tape | None]  # by library; None if it cannot find a file by its name
     known_bytes: int = 0  # in the inventory so far
+    recorded: tuple[str, ...] = ()  # libraries that have been in use, even if they are no longer
 
     def tranche_bytes(self, stem: str, new_bytes: int) -> int:
         """Return how much goes into each tranche whose name is `stem` and a number."""
@@ -110,9 +111,9 @@ def _library(cartridge: pl.Expr) -> pl.Expr:
     return cartridge.str.extract("^([^:]*):")
 
 
-def in_same_library(libraries: Collection[str]) -> pl.Expr:
-    """Say whether an offered copy is in the library of its entry. A label too may have a colon."""
-    one, two = (_library(pl.col(name)) for name in ("cartridge", "old_cartridge"))
+def in_same_library(libraries: Collection[str], other: str) -> pl.Expr:
+    """Say whether an offered copy is in the library of another. A label too may have a colon."""
+    one, two = (_library(pl.col(name)) for name in ("cartridge", f"{other}cartridge"))
     return one.eq_missing(pl.when(two.is_in(list(libraries)), two != MAIN).then(two))
 
 
