@@ -4,9 +4,11 @@ import asyncio
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from carousel.consensus import forgotten
 from carousel.consensus.interface import ANY_CAMPAIGN, Entry, Restored
+from carousel.site import init
 from tests.support.logs import Rig, answering, carousel, needs_etcd, started
 
 REDONE = 7
@@ -86,8 +88,11 @@ async def test_a_restarted_witness_does_not_speak_for_a_late_one(
         cluster.roll_back("s1")
         await carousel(cluster.site, "restore", path, "--yes")
         cluster.start("s1", "s3")
+        if size == 1 and not comes:  # a single coordinator waits until it is called gone
+            fewer = replace(cluster.site.cluster, witnesses=["s1", "s3"], gone_witnesses=["s2"])
+            init.save(cluster.site.folder, fewer)
         holds = asyncio.create_task(held(cluster))
         if comes:
-            await cluster.until(lambda: holds.done() or "s2 to say" in str(cluster.waiting()))
+            await cluster.until(lambda: holds.done() or "witnesses s2" in str(cluster.waiting()))
             cluster.start("s2")
         assert await holds == {REDONE if comes else ANY_CAMPAIGN}

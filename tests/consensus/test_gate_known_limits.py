@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.logs import needs_etcd, serve_old_copy, started
+from tests.support.logs import needs_etcd, started
 
 known = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -29,11 +29,3 @@ async def test_three_racks_outlast_a_blackout_that_one_does_not_survive(tmp_path
         stuck = "nothing else can show"
         await cluster.until(lambda: not (why := cluster.waiting()["c2"]) or stuck in why)
         assert cluster.waiting()["c2"] is None
-
-
-@known
-async def test_a_copy_from_just_after_a_restore_waits_for_the_last_witness(tmp_path: Path) -> None:
-    async with started(tmp_path, 1) as cluster:
-        await serve_old_copy(cluster, lost=1)
-        await cluster.until(lambda: cluster.keepers["c1"].term or "s3: " in str(cluster.waiting()))
-        assert not cluster.keepers["c1"].term

@@ -12,7 +12,7 @@ from carousel.consensus.interface import Entry
 from carousel.consensus.witness import Ask, Witness
 from carousel.net import ports
 from carousel.site import init
-from tests.support.logs import OLD, Rig, carousel, rig, serve_old_copy, started
+from tests.support.logs import OLD, Rig, answering, carousel, rig, serve_old_copy, started
 
 
 async def leave_old_copy(cluster: Rig) -> None:
@@ -51,11 +51,51 @@ async def test_it_waits_for_the_last_witness_if_another_may_have_gone_back_with_
         await cluster.all_wait_for(OLD)
 
 
+@pytest.mark.parametrize("made_by", ["init", "restore", "a change of witnesses"])
+async def test_a_copy_of_a_folder_that_has_yet_to_start_waits_for_it_too(tmp_path, made_by):
+    path = tmp_path / "backup.tar"
+    async with rig(tmp_path, 1, storage=4) as cluster:
+
+        def name_witnesses(*names: str) -> None:
+            init.save(cluster.site.folder, replace(cluster.site.cluster, witnesses=[*names]))
+
+        name_witnesses(*(["s4"] if "change" in made_by else ["s1", "s2", "s3"]))
+        cluster.start(*(nodes := ["s1", "s2", "s3", "s4"]))
+        await answering(cluster, nodes)
+        if made_by != "init":
+            cluster.start("c1")
+            await cluster.write(1)
+            await carousel(cluster.site, "backup", path)
+            await cluster.stop("c1")
+        if made_by == "restore":
+            await carousel(cluster.site, "restore", path, "--yes")
+        name_witnesses("s1", "s2", "s3")
+        for name in "c1", "s1":
+            cluster.copy_disk(name)
+        cluster.start("c1")
+        await cluster.leader()
+        await cluster.stop("s3")
+        cluster.wipe("s3")  # as if it had gone before the first mark
+        await cluster.write(3)
+        await cluster.stop("c1", "s1", "s2")
+        for name in "c1", "s1":
+            cluster.roll_back(name)
+        cluster.start("c1", "s1", "s3")
+        await cluster.until(lambda: cluster.keepers["c1"].term or "s2: " in str(cluster.waiting()))
+        assert not cluster.keepers["c1"].term
+        cluster.start("s2")
+        await cluster.all_wait_for(OLD)
+
+
+@pytest.mark.parametrize("restored", [False, True])
 @pytest.mark.parametrize("cure", ["an empty disk", "gone_witnesses"])
-async def test_it_gets_over_a_power_cut_that_destroys_a_witness(tmp_path, cure) -> None:
+async def test_it_gets_over_a_power_cut_that_destroys_a_witness(tmp_path, cure, restored) -> None:
     async with started(tmp_path, 1) as cluster:
+        await carousel(cluster.site, "backup", path := tmp_path / "backup.tar")
         await cluster.stop_all()
         cluster.wipe("s2")
+        if restored:
+            await carousel(cluster.site, "restore", path, "--yes")
         cluster.start("c1", "s1", "s3")
         await cluster.all_wait_for("the witnesses s2: ")
         if cure == "an empty disk":
@@ -74,7 +114,7 @@ async def test_a_fork_that_has_grown_longer_is_still_an_old_copy(tmp_path: Path)
         await cluster.write(20)
         await cluster.stop("c1")
         cluster.start("c1", "s3")
-        await cluster.all_wait_for("has seen another entry 7")
+        await cluster.all_wait_for("has seen another entry 6")
 
 
 async def test_a_longer_log_from_before_a_restore_is_an_old_copy(tmp_path: Path) -> None:

@@ -2,13 +2,18 @@
 
 import os
 import resource
+import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from carousel.config import Site
 from carousel.consensus import backup, gate
+from carousel.consensus.restore import restore
 from carousel.errors import Unavailable
 from carousel.protocol.base import first_id
 from carousel.site import init
@@ -21,17 +26,48 @@ async def restart(cluster: Rig) -> None:
     await cluster.settled()
 
 
+@contextmanager
+def out_of_sight(cluster: Rig, *names: str) -> Iterator[None]:
+    for name in names:
+        cluster.site.data(name).rename(cluster.site.folder / name)
+    yield
+    for name in names:
+        (cluster.site.folder / name).rename(cluster.site.data(name))
+
+
 async def restore_unheard(cluster: Rig, path: Path) -> None:
-    """As if the witnesses were down on other machines."""
+    """Restore as 0.4.0 would while the witnesses were down."""
     await cluster.stop(*cluster.witnesses)
-    for name in cluster.witnesses:
-        cluster.copy_disk(name)
-        cluster.wipe(name)
-    await carousel(cluster.site, "restore", path, "--name", "c1", "--yes")
-    for name in cluster.witnesses:
-        cluster.site.data(name).mkdir()
-        cluster.roll_back(name)
+    with out_of_sight(cluster, "c2", "c3", *cluster.witnesses):
+        await carousel(cluster.site, "restore", path, "--name", "c1", "--yes")
     cluster.start(*cluster.witnesses)
+
+
+@needs_etcd
+@pytest.mark.parametrize("others", ["here", "on other hosts", "in other bundles"])
+async def test_a_restore_that_the_others_could_miss_is_refused(tmp_path: Path, others) -> None:
+    path = tmp_path / "backup.tar"
+    async with started(tmp_path) as cluster:
+        site, config = cluster.site, cluster.site.cluster
+        await carousel(site, "backup", path)
+        await cluster.kill(*cluster.coordinators, "s2", "s3")
+        hidden = ["s2", "s3"] + ["c2", "c3"] * (others != "here")
+        if others == "on other hosts":
+            far = [replace(node, host="127.0.0.2") for node in config.coordinator[1:]]
+            site = init.save(
+                site.folder, replace(config, coordinator=[config.coordinator[0], *far])
+            )
+        if others == "in other bundles":
+            site = Site(shutil.copytree(site.folder, tmp_path / "c1", ignore=lambda *_: hidden))
+        before = (seed := site.data("c1") / "consensus" / "seed").exists() and seed.read_bytes()
+        with out_of_sight(cluster, *hidden), pytest.raises(Unavailable, match="s2, s3"):
+            await restore(site, "c1", site.data("c1"), path)
+        assert (seed.exists() and seed.read_bytes()) == before
+        init.save(cluster.site.folder, config)
+        with out_of_sight(cluster, "s3"):
+            await carousel(cluster.site, "restore", path, "--yes")
+        cluster.start("c2", "c3", "s2", "s3")
+        await cluster.all_wait_for("c1: the witnesses know of a restore")
 
 
 @needs_etcd

@@ -9,15 +9,18 @@ from collections.abc import AsyncIterator, Coroutine
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
+import msgspec
 import pytest
 import typer
 from typer.testing import CliRunner
 
 from carousel.cli import recovery
 from carousel.config import Site
-from carousel.consensus import frames, witness
+from carousel.consensus import frames, rules, witness
 from carousel.consensus.binary import find_etcd
+from carousel.consensus.folder import Folder
 from carousel.consensus.frames import GENESIS, Head
 from carousel.consensus.history import piece_together
 from carousel.consensus.interface import BACKUP_PATH, Checkpoint, Entry, Lost, Restored, Term
@@ -307,11 +310,9 @@ async def all_marking(cluster: Rig) -> None:
 
 
 async def serve_old_copy(cluster: Rig, lost: int) -> None:
-    """Take c1 and s2 back to just after a restore, which needs no third witness. Only s3 knows."""
-    await carousel(cluster.site, "backup", path := cluster.site.folder / "backup.tar")
-    await cluster.stop("c1")
-    await carousel(cluster.site, "restore", path, "--yes")
-    await cluster.stop("s1")
+    """Start an old copy as 0.4.0 did, which noted the silent s3 and did not wait for it."""
+    await all_marking(cluster)
+    await cluster.stop("c1", "s1")
     for name in "c1", "s2":  # as when they share a machine
         cluster.copy_disk(name)
     cluster.start("c1")
@@ -319,4 +320,8 @@ async def serve_old_copy(cluster: Rig, lost: int) -> None:
     await cluster.stop("c1", "s2", "s3")
     for name in "c1", "s2":
         cluster.roll_back(name)
-    cluster.start("c1", "s1", "s2")
+    folder = Folder(cluster.site, "c1", cluster.site.data("c1"))
+    (folder.path / "unheard-s3").write_bytes(msgspec.json.encode(folder.salvage().greatest))
+    with patch.object(rules, "lone_obstacle", return_value=None):
+        cluster.start("c1", "s1", "s2")
+        await cluster.leader()

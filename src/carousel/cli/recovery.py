@@ -80,7 +80,7 @@ def restore(
     """Put the catalog back as it was at a backup, and say what that loses.
 
     Stop the coordinators first, and leave the storage nodes running. Run this on one coordinator's
-    machine only. Then start that coordinator, and the others after it.
+    machine only. Then start them all.
     """
     from carousel.config import Site
     from carousel.consensus.restore import restore
@@ -94,9 +94,7 @@ def restore(
             return common.emit(report, as_json, f"{_losses(report)}\nNothing was changed.")
         common.confirm(f"{_losses(report)}\nRestore it on {name}?", yes)
     report = asyncio.run(restore(site, name, folder, file))
-    text = (
-        f"{_losses(report)}\nRestored on {name}. Start {name} first, then any other coordinators."
-    )
+    text = f"{_losses(report)}\nRestored on {name}. Start the coordinators."
     common.emit(report, as_json, text)
 
 

@@ -6,7 +6,7 @@ seed       the whole log, as it stood when this coordinator last started or was 
 live/      what has been written since: etcd's data, or the local log's segments
 damaged/   a seed and a live/ that could not be read to their end, until a member serves again
 unsealed   left by a restore of which too few witnesses have heard
-unheard-*  where the log ended when a single coordinator first started without that witness,
+unheard-*  where the log ended when a single coordinator of 0.4.0 started without that witness,
            if the others could not vouch for the log
 blobs/     bulk files
 probe      written to time the disk
@@ -80,10 +80,6 @@ class Folder:
         except (FileNotFoundError, msgspec.DecodeError):
             return None
         return since if since.generation >= head.origin else None
-
-    def record_unheard(self, witness: str, head: Head) -> None:
-        if not self.unheard_since(witness, head):
-            files.write_atomic(self._unheard(witness), msgspec.json.encode(head))
 
     def record_heard(self, witness: str) -> None:
         self._unheard(witness).unlink(missing_ok=True)

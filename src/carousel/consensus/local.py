@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import secrets
-import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -136,18 +135,13 @@ class LocalLog:
         """Waits until enough witnesses have answered, and have found no fault with this log."""
         roster, usual = self._peers.roster, self._obstacle
         head = None if history.head == EMPTY else history.head
-        enough_at = time.monotonic()
         while True:
             heard = await self._peers.testimonies(head, seal, sealer)
             if head is None:  # no log names the former witnesses, if there are any
                 heard |= await self._peers.bystanders()
             await self._check(history, heard)
-            if obstacle := rules.witnesses_obstacle(roster, head, heard):
-                enough_at = time.monotonic()
-            elif not forgotten.last_restore(history):  # which is the operator's word for the log
-                obstacle = rules.lone_obstacle(roster, head, heard)
-            elif not seal and time.monotonic() < enough_at + forgotten.LATE_S:
-                obstacle = forgotten.awaited(history, roster, heard)
+            obstacle = rules.witnesses_obstacle(roster, head, heard)
+            obstacle = obstacle or rules.lone_obstacle(roster, head, heard)
             if not obstacle:
                 self._obstacle = usual
                 return heard
@@ -207,13 +201,9 @@ class LocalLog:
     def _begin(
         self, generation: int, heard: dict[str, Testimony], others: dict[str, Testimony]
     ) -> History:
-        roster = self._peers.roster
-        history = self._segments.open(roster, generation, others | heard)
+        history = self._segments.open(self._peers.roster, generation, others | heard)
         for name in heard:
             self._folder.record_heard(name)
-        if not rules.vouch(roster, {n: heard[n] for n in roster.witnesses if n in heard}):
-            for name in {*roster.witnesses} - {*heard}:
-                self._folder.record_unheard(name, history.head)
         return history
 
     async def _history(self) -> History:

@@ -21,7 +21,8 @@ from carousel.consensus.interface import Restored
 from carousel.consensus.peers import Peers, poll
 from carousel.consensus.rules import Unsealed
 from carousel.consensus.witness import Ask, Testimony, tell_stopped
-from carousel.errors import Conflict, Corrupt
+from carousel.errors import Conflict, Corrupt, Unavailable
+from carousel.net import security
 from carousel.protocol.base import EPOCH_SHIFT
 from carousel.waits import in_thread
 
@@ -101,19 +102,45 @@ async def restore(
             head = roster.stamp(replace(head, digest=frames.digest_of(link)))
             seed = History(history.base, [*history.links, link], head)
             note = Unsealed(generation, max(known.knew, max(heads).generation), time.time())
-            await in_thread(lambda: _plant(site, folder, path, seed, note))
-            await _announce(peers, folder, generation)
+            await _put_in_force(peers, name, folder, path, seed, note)
     return report
 
 
-async def _announce(peers: Peers, folder: Folder, generation: int) -> None:
-    """Tell the witnesses, who then make the other coordinators wait for the restored one."""
-    seal, roster = Ask(generation, restores=True), peers.roster
-    _, silent = await poll(roster.witnesses, lambda witness: peers.ask(witness, seal))
-    for name in silent:
-        await tell_stopped(peers.site, name, seal)
-    if len(silent) < roster.marks_needed:
+async def _put_in_force(
+    peers: Peers, name: str, folder: Folder, path: Path, seed: History, note: Unsealed
+) -> None:
+    """Plant the seed, and tell the witnesses, who make the other coordinators wait for it."""
+    site, roster = peers.site, peers.roster
+    needed = roster.marks_needed * _may_have_rivals(site, name)
+
+    async def tell(ask: Ask, otherwise: str) -> int:
+        _, silent = await poll(roster.witnesses, lambda witness: peers.ask(witness, ask))
+        untold = [it for it in sorted(silent) if not await tell_stopped(site, it, ask)]
+        if len(roster.witnesses) - len(untold) < needed:
+            raise Unavailable(
+                f"{otherwise}: {needed} of the witnesses must hear of it, or the other "
+                f"coordinators could go on from their own logs. Start {', '.join(untold)}, on "
+                "empty disks if theirs are gone, and restore again"
+            )
+        return len(silent)
+
+    await tell(Ask(), "nothing was restored")
+    await in_thread(lambda: _plant(site, folder, path, seed, note))
+    seal = Ask(seed.head.generation, restores=True)
+    if await tell(seal, "the restore is unfinished") < roster.marks_needed:
         folder.record_unsealed(None)  # whoever forms a generation will hear of this one
+
+
+def _may_have_rivals(site: Site, name: str) -> bool:
+    """Say whether another coordinator has a log, or runs from a folder that cannot be seen here."""
+    host = site.coordinator(name).host
+    return any(
+        other.host != host
+        or not security.etcd_files(site, other.name).key.exists()
+        or (site.data(other.name) / "consensus" / "live").exists()
+        for other in site.cluster.coordinator
+        if other.name != name
+    )
 
 
 def _shows_redos(roster: rules.Roster, known: _Evidence, saved: Head, generation: int) -> bool:

@@ -259,9 +259,15 @@ def witnesses_obstacle(
 def lone_obstacle(
     roster: Roster, head: Head | None, testimonies: Mapping[str, Testimony]
 ) -> str | None:
-    """Says what else a single coordinator must wait for. No other disk can speak for its log."""
-    lacking = missed(roster.of(head), testimonies) if head else []
-    if awaited := _names(name for name in lacking if name not in roster.gone):
+    """Says what else a single coordinator must wait for. No other disk can speak for its log.
+
+    A folder that has yet to start with these witnesses may be a copy of one that has.
+    """
+    lacking = {
+        *missed(roster, testimonies),
+        *(missed(roster.of(head), testimonies) if head else ()),
+    }
+    if awaited := _names(sorted(lacking - {*roster.gone})):
         return (
             f"the witnesses {awaited}: nothing else can show that the log here is not an old copy. "
             "Start them, on empty disks if theirs are gone, or move any that are lost for good "

@@ -139,10 +139,12 @@ def routes(site: Site, data: Path) -> list[web.RouteDef]:
     return [procedure(PATH, Ask, Witness(data / FOLDER, site.cluster.id).answer)]
 
 
-async def tell_stopped(site: Site, name: str, ask: Ask) -> None:
-    """Put a request to a witness that has its folder on this machine, unless it is running."""
+async def tell_stopped(site: Site, name: str, ask: Ask) -> bool:
+    """Put a request to a stopped witness, and say whether it has a folder here that took it."""
     data = site.data(name)
     with suppress(CarouselError, OSError):  # then it is one more that is out of reach
         if (data / FOLDER / "mark").exists():
             with files.locked(data):
                 await Witness(data / FOLDER, site.cluster.id).answer(ask)
+                return True
+    return False
