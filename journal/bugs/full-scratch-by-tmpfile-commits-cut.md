@@ -10,4 +10,4 @@ Found by a model tester, on real processes.
 
 **Test.** `so_is_one_whose_exit_removes_a_file_with_no_name`.
 
-**Cost, and what else was considered.** One more stop for each process. Still open: a program that fills the disk and closes or truncates that file between two looks. A stop at every `close` would slow all programs, and holding such files open would itself fill the disk.
+**Cost, and what else was considered.** One more stop for each process. It missed [a file that is closed between two looks](scratch-full-between-two-looks.md).

@@ -40,6 +40,13 @@ async def so_is_one_whose_exit_removes_a_file_with_no_name(bench):
         assert (await bench.fail(*command)).cause == "scratch full"
 
 
+async def so_is_one_that_has_the_room_back_with_its_next_call(bench):
+    fills = "import os; f = os.open('t', os.O_CREAT | os.O_RDWR); os.remove('t');"
+    for frees in ["os.close(f)", "os.ftruncate(f, 0)"] * 5:
+        code = f"{fills} n = os.write(f, bytes(3_000_000)); {frees}; print(n)"
+        assert (await bench.fail(sys.executable, "-Sc", code, ">", "x")).cause == "scratch full"
+
+
 async def so_is_one_whose_neighbour_has_filled_the_disk_and_gone(bench):
     waits = WAITS.partition("until")[0] + 'read line < "$PIDS.go"'
     os.mkfifo(go := bench.pids.with_suffix(".go"))
@@ -57,6 +64,7 @@ async def so_is_one_whose_neighbour_has_filled_the_disk_and_gone(bench):
         ending_on_a_full_disk_is_the_workers_trouble,
         one_that_has_made_room_again_is_handed_back_and_fails_in_the_end,
         so_is_one_whose_exit_removes_a_file_with_no_name,
+        so_is_one_that_has_the_room_back_with_its_next_call,
         so_is_one_whose_neighbour_has_filled_the_disk_and_gone,
     ],
 )

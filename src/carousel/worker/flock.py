@@ -69,7 +69,7 @@ class Flock:
             raise OSError(CANNOT_TRACE, UNTRACEABLE)
         self._child.release()
         os.chdir("/")
-        self._look_at_disk = partial(fullness.look, order.scratch)
+        self._scratch, self._look_at_disk = order.scratch, partial(fullness.look, order.scratch)
         self._tracer = tracer.Tracer(self.pid, self._look_at_disk, shortcut.paths(order.scratch))
         self._printed = Log(keep=False)
         processes = self._tracer.processes if self._traced else _descendants
@@ -96,7 +96,7 @@ class Flock:
     def follow_on(self, order: Order, remind: Reminder, lingers: bool = False) -> bool:
         """Go on after `follow`. If it `lingers`, its work is done, and it should end soon."""
         due, called = 0.0, False
-        look_at = time.monotonic() + fullness.safe_for_s(order.scratch)
+        look_at = time.monotonic() + self._disk_is_safe_for_s()
         while self._runs and not self.status and not called:
             if (now := time.monotonic()) >= self._deadline:
                 break
@@ -106,7 +106,7 @@ class Flock:
                 due = remind()
             if now >= look_at:
                 self._look_at_disk()
-                look_at = now + fullness.safe_for_s(order.scratch)
+                look_at = now + self._disk_is_safe_for_s()
             if now >= self._weigh_at:
                 self._weigh()
                 self._look_at_disk()
@@ -126,6 +126,11 @@ class Flock:
                 else:
                     called = True
         return called
+
+    def _disk_is_safe_for_s(self) -> float:
+        safe_s = fullness.safe_for_s(self._scratch)
+        self._tracer.stop_at_each_call(self._traced and safe_s <= fullness.LEAST_GAP_S)
+        return safe_s
 
     def _weigh(self) -> None:
         """The kernel keeps each process's own peak, but not that of several together."""
@@ -222,6 +227,8 @@ class Flock:
                 if not (info := os.waitid(os.P_ALL, 0, LOOK)):
                     return True
                 if info.si_code == os.CLD_TRAPPED:
+                    if self._tracer.stops_at_each_call:
+                        self._look_at_disk(at_quota=False)
                     self._growth.stopped(info.si_pid)
                     self._tracer.stopped(info.si_pid, info.si_status)
                 else:

@@ -2,6 +2,7 @@
 
 Many programs ignore a write that fails, and exit with 0. The disk may have room again by then,
 since tasks remove their files. So whoever finds it full touches a mark, which all shepherds see.
+A shepherd looks before the disk can have filled: by the clock, or at each call once it is *tight*.
 
 This file imports only the standard library, as the warden does.
 """
@@ -21,7 +22,7 @@ FASTEST_BYTES_PER_S, LEAST_GAP_S = 1e10, 0.005
 PROBE = b"?" * 8_192
 
 
-def look(scratch: str) -> bool:
+def look(scratch: str, at_quota: bool = True) -> bool:
     """Say whether the disk is full now, and if so, tell the others."""
     try:
         disk = os.statvfs(scratch)
@@ -29,14 +30,14 @@ def look(scratch: str) -> bool:
         return False
     margin_blocks = min(MARGIN_BYTES / (disk.f_frsize or 1), MARGIN_FRACTION * disk.f_blocks)
     has_no_room = disk.f_bavail < margin_blocks or disk.f_favail == 0 < disk.f_files
-    if is_full := has_no_room or _is_over_quota(scratch):
+    if is_full := has_no_room or (at_quota and _is_over_quota(scratch)):
         with contextlib.suppress(OSError):
             os.utime(f"{scratch}/{MARK}", ns=(time.time_ns(),) * 2)
     return is_full
 
 
 def safe_for_s(scratch: str) -> float:
-    """Say how long the disk takes to fill, at the least."""
+    """Say how long the disk takes to fill, at the least. It is `LEAST_GAP_S` for a tight one."""
     with contextlib.suppress(OSError):
         disk = os.statvfs(scratch)
         return max(disk.f_bavail * disk.f_frsize / FASTEST_BYTES_PER_S, LEAST_GAP_S)

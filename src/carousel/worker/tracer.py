@@ -134,6 +134,7 @@ class Tracer:
         self._before_removal, self._files = before_removal, Files(scratch)
         self.signalled: tuple[int, str] | None = None  # the first signal from outside, and to whom
         self.cut_short = ""  # a process that may have lost part of a write
+        self.stops_at_each_call = False
         self.removed_in: set[str] = set()  # folders
         self._ended_cpu_s = 0.0
         self._ends: dict[End, Process] = {}  # each kind once, in order
@@ -186,13 +187,18 @@ class Tracer:
                 self._at_call(thread)
             elif not event:
                 self._takes(thread, *_sent(ptrace.ask(ptrace.GETSIGINFO, thread, SIGINFO_BYTES)))
-        steps = (
-            waits or thread in self._stepped or thread in self._asked or self._cuts.follows(thread)
-        )
-        onward = ptrace.SYSCALL if steps or self._resumer.follows(thread) else ptrace.CONT
+        steps = waits or self.stops_at_each_call or thread in self._stepped or thread in self._asked
+        is_followed = self._cuts.follows(thread) or self._resumer.follows(thread)
+        onward = ptrace.SYSCALL if steps or is_followed else ptrace.CONT
         if event == EVENT_STOP and number != SIGTRAP:
             onward = ptrace.LISTEN
         ptrace.order(onward, thread, 0 if event or number == RETURNED else number)
+
+    def stop_at_each_call(self, is_wanted: bool) -> None:
+        """Have every thread stop before and after each of its system calls, or no longer."""
+        for thread in self._live if is_wanted and not self.stops_at_each_call else ():
+            ptrace.interrupt(thread)
+        self.stops_at_each_call = is_wanted
 
     def ended(self, thread: int, status: int) -> None:
         """Note an end, before the thread is reaped. `status` is negative for a signal."""
