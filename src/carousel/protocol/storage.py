@@ -110,6 +110,7 @@ class StorageHello(Message):
     last_sharing: Sharing = Sharing()  # likewise
     rack: str = ""  # if cluster.toml names one
     more_pages: int = 0  # so many StagedPages follow at once
+    last_joining: int = 0  # as in the last SetShare, also before its start
 
 
 class StagedPage(Message):
@@ -137,6 +138,7 @@ class SetShare(Message):
     read_floor: int = 0  # and none with a lower number, even if begun: its service was relieved
     sharing: Sharing = Sharing()
     spared: list[int] = []  # copies below the floor that other libraries have on order
+    joining: int = 0  # for its disk to remember, so that a copy from before is known as one
 
 
 class Delete(Message):

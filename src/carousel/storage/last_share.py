@@ -24,16 +24,24 @@ class LastShare:
         self._saving: asyncio.Future[None] | None = None
         self._sharing_path = path.with_name("sharing")
         self.share_bytes: int | None = None
-        self.sharing = Sharing()
+        self.sharing, self.joining = Sharing(), 0
         with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
+            share, _, joining = path.read_bytes().partition(b"\n")
+            self.joining = int(joining or 0)
             self.sharing = msgspec.json.decode(self._sharing_path.read_bytes(), type=Sharing)
-            self.share_bytes = int(path.read_bytes())  # it proves nothing without the other
+            self.share_bytes = int(share)  # it proves nothing without the other
         self._saved_sharing = self.sharing
 
-    def set(self, share_bytes: int, sharing: Sharing) -> None:
-        if (share_bytes, sharing) != (self.share_bytes, self.sharing):
-            self.share_bytes, self.sharing, loop = share_bytes, sharing, asyncio.get_running_loop()
-            self._saving = loop.run_in_executor(self._thread, self._save, share_bytes, sharing)
+    def set(self, share_bytes: int, sharing: Sharing, joining: int = 0) -> None:
+        if (new := (share_bytes, sharing, joining)) != (
+            self.share_bytes,
+            self.sharing,
+            self.joining,
+        ):
+            self.share_bytes, self.sharing, self.joining = new
+            self._saving = asyncio.get_running_loop().run_in_executor(
+                self._thread, self._save, *new
+            )
 
     def when_saved(self, then: Callable[[], None]) -> None:
         """The leader gives a node's room to others once it has confirmed its smaller share."""
@@ -45,7 +53,7 @@ class LastShare:
     def close(self) -> None:
         self._thread.shutdown()
 
-    def _save(self, share_bytes: int, sharing: Sharing) -> None:
+    def _save(self, share_bytes: int, sharing: Sharing, joining: int) -> None:
         """A share may have to shrink on a full disk, so it has a file of its own."""
         try:
             if sharing != self._saved_sharing:
@@ -57,6 +65,6 @@ class LastShare:
                 with contextlib.suppress(OSError):  # or a restore would take new copies for old
                     self._sharing_path.unlink()
         try:
-            files.write_in_place(self._path, b"%20d\n" % share_bytes)
+            files.write_in_place(self._path, b"%20d\n%20d\n" % (share_bytes, joining))
         except OSError as error:  # the node still has to serve what it has
             log.error("%s cannot be written: %s", self._path, error)

@@ -25,7 +25,7 @@ from carousel.protocol.base import Message
 from carousel.protocol.delivery import Order
 from carousel.protocol.room import SyncCopies, TakeCopy
 from carousel.protocol.worker import Input
-from carousel.storage import port_demux, probe, salvage, scrub, server
+from carousel.storage import in_use, port_demux, probe, salvage, scrub, server
 from carousel.storage.buffer import Buffer
 from carousel.storage.client import StorageClient
 from carousel.storage.export import Exporter, identity
@@ -68,7 +68,10 @@ async def run(site: Site, name: str, data: Path, journal: Path | None = None) ->
             files.claim_folder(data, "storage", f"{site.cluster.id}/{name}")
             began = time.monotonic()
             try:
-                with contextlib.closing(EventLog(journal, f"storage-{name}")) as events:
+                with (
+                    in_use.marked(data, site.storage(name)),
+                    contextlib.closing(EventLog(journal, f"storage-{name}")) as events,
+                ):
                     await StorageNode(site, name, data, events).run()
             except Damaged as damage:
                 log.error("examining the outputs' database", extra={"cause": str(damage)})
@@ -200,6 +203,7 @@ class StorageNode:
             self._last_share.share_bytes,
             self._last_share.sharing,
             rack=self._site.cluster.named_rack(self._config) or "",
+            last_joining=self._last_share.joining,
         )
         for page in listing.paged(hello, staged):
             self._link.send(page)
@@ -218,9 +222,9 @@ class StorageNode:
                 self._answer(lambda: self.buffer.sync(copies))
             case m.Barrier(token):
                 self._barrier(token)
-            case m.SetShare(share_bytes, read_floor, sharing, spared):
+            case m.SetShare(share_bytes, read_floor, sharing, spared, joining):
                 self.buffer.set_share(share_bytes)
-                self._last_share.set(share_bytes, sharing)
+                self._last_share.set(share_bytes, sharing, joining)
                 self.buffer.set_read_floor(read_floor, spared)
             case m.Directory():
                 self._client.update(message)

@@ -8,7 +8,7 @@ from carousel.core.peers.shares import options
 from carousel.core.views import peers
 from carousel.errors import Conflict
 from carousel.protocol.commands import ChangeCampaign, ChangeNode, ChangeTasks
-from carousel.protocol.storage import BarrierPassed, Complaints, Silence, StorageHello
+from carousel.protocol.storage import BarrierPassed, Complaints, SetShare, Silence, StorageHello
 from tests.support.core import GRACE_S, Harness, inventory
 from tests.support.expected_failures import known
 
@@ -259,20 +259,44 @@ def test_a_new_disk_at_a_new_address_does_not_pass_for_a_move(away_s, new_leader
     assert gets_in(core, "twin", 2)
 
 
+def folder_of_s1(core: Harness, url: str, incarnation: int) -> StorageHello:
+    """Return the hello with which its folder, as it is now, would start at that address."""
+    orders = [it for peer, it in core.sent if peer == core.peer["s1"] and isinstance(it, SetShare)]
+    told = orders[-1].share_bytes, orders[-1].sharing, "", 0, orders[-1].joining
+    return StorageHello("s1", url, incarnation, 600, 0, b"", [], 0, 100, *told)
+
+
 def test_a_node_may_move_with_its_disk_or_get_a_new_one_where_it_is():
     core = Harness()
     core.submit("reco", [[0]])
+    for incarnation, url in enumerate(["moved", "url/s1", "moved"], 2):
+        hello = folder_of_s1(core, url, incarnation)
+        core.leave("s1")
+        core.connect("s1", hello)
+        assert core.catalog.site.nodes[0].url == url
     core.leave("s1")
-    core.connect("s1", StorageHello("s1", "moved", 2, 600, 0, b"", [], 0, 100, 300))
-    assert core.catalog.site.nodes[0].url == "moved"
-    core.leave("s1")
-    assert gets_in(core, "moved", 3) and shares(core) == [300, 300, 300]
+    assert gets_in(core, "moved", 9) and shares(core) == [300, 300, 300]
 
 
-@known("journal/bugs/twin-passes-for-a-move.md")
-def test_a_copy_of_an_absent_nodes_folder_does_not_pass_for_a_move():
+@pytest.mark.parametrize("new_leader", [False, True])
+def test_a_copy_of_an_absent_nodes_folder_does_not_pass_for_a_move(new_leader, monkeypatch):
     core = Harness()
     core.submit("reco", [[0]])
+    copy = folder_of_s1(core, "copy", 3)  # while it is stopped, or the copy would not even start
+    core.leave("s1")
+    core.join("s1", 2)
     core.say("s1", Silence())
-    core.connect("s1", StorageHello("s1", "copy", 2, 600, 0, b"", [], 0, 100, 300))
+    if new_leader:
+        monkeypatch.setattr(Harness, "join", lambda *_: None)
+        core = Harness(core.catalog, epoch=2)
+    core.connect("s1", copy)
     assert core.catalog.site.nodes[0].url != "copy"
+
+
+def test_a_folder_that_a_move_left_behind_does_not_pass_for_a_move_back():
+    core = Harness()
+    core.submit("reco", [[0]])
+    for hello in folder_of_s1(core, "moved", 2), folder_of_s1(core, "url/s1", 3):
+        core.leave("s1")
+        core.connect("s1", hello)
+        assert core.catalog.site.nodes[0].url == "moved"

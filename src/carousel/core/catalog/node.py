@@ -30,7 +30,8 @@ class Node(msgspec.Struct):
     rack: str = ""  # these two as in the latest NodeJoined
     takes_outputs: bool = True
     voids: list[Void] = []  # further copies that are never used, the highest floor last
-    twin: tuple[int, str] | None = None  # as in the latest NodeJoined
+    twin: tuple[int, str] | None = None  # these two as in the latest NodeJoined
+    joining: int = 0
 
     def keep_copies(self, voids: list[Void]) -> None:
         """Use its copies from before a restore, but for these. They may be far along the sweep, so

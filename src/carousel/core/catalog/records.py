@@ -339,6 +339,7 @@ class NodeJoined(Record):
     rack: str = ""  # if cluster.toml names one
     takes_outputs: bool = True  # false if its output area has no size
     twin: tuple[int, str] | None = None  # the incarnation and URL of a newer process with its name
+    joining: int = 0  # rises with each of these records
 
 
 class ShareChanged(Record):

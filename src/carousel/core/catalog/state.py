@@ -612,7 +612,7 @@ class Catalog:
             self.site.nodes[-1].backup_copy_floor = self.site.backup_files_edition
         node = self.site.nodes[self.node_ids[record.name]]
         node.incarnation, node.url, node.twin = record.incarnation, record.url, record.twin
-        node.most_bytes, node.standing = record.most_bytes, "good"
+        node.most_bytes, node.standing, node.joining = record.most_bytes, "good", record.joining
         node.rack, node.takes_outputs = record.rack, record.takes_outputs
 
     def _share_changed(self, record: r.ShareChanged) -> None:

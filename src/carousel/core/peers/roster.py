@@ -54,10 +54,12 @@ class Roster:
             return False
         if hello.url == facts.url:  # it may have been a restart, and the older hello only late
             refused = facts.twin == (hello.incarnation, hello.url) and node.peer is not None
-        else:  # a node that has moved brings its disk, which remembers a share
+        else:  # a node that has moved brings its disk, which remembers its last joining
             is_in_use = bool(facts.url and self._context.catalog.campaigns)
             is_known = facts.twin is not None and facts.twin[1] == hello.url
-            refused = is_known or (is_in_use and _has_new_disk(hello))
+            has_other_disk = _has_new_disk(hello) or hello.last_joining < facts.joining
+            is_older = hello.incarnation == node.predecessor
+            refused = is_known or (is_in_use and has_other_disk and not is_older)
         if refused:
             node.twin_refused_at, node.twin_url = self._context.now, hello.url
         return refused
@@ -69,7 +71,7 @@ class Roster:
         takes_outputs = hello.output_limit_bytes > 0
         claimed = (hello.incarnation, hello.url, hello.most_bytes, hello.rack, takes_outputs)
         if not facts or facts.standing != "good" or _as_joined(facts) != claimed:
-            context.record(r.NodeJoined(context.now, hello.name, *claimed, twin=twin))
+            context.record(r.NodeJoined(context.now, hello.name, *claimed, twin, context.next_id))
         context.node_at[peer] = node = self.node(hello.name)
         if not node.facts.share_known:
             self._learn_share(node.facts, hello)
@@ -277,7 +279,7 @@ class Roster:
         left_bytes = max(facts.share_bytes + min(spare_bytes, 0), 0)
         floor = context.catalog.site.read_floor
         sharing = replace(self._sharing, voids=facts.all_voids())
-        order = SetShare(min(left_bytes, due_bytes), floor, sharing, node.spared)
+        order = SetShare(min(left_bytes, due_bytes), floor, sharing, node.spared, facts.joining)
         # Work may come, or the target rise again, before the node has answered.
         node.granted_bytes = min(node.granted_bytes, order.share_bytes)
         _set_usable(node)
