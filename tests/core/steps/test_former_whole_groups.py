@@ -224,3 +224,28 @@ def test_a_group_that_an_earlier_release_cut_for_room_ends_after_the_upgrade():
     total.step.closure.values[:] = UNTOLD
     site.settle()
     assert sizes(site) == [2, 2]
+
+
+@pytest.mark.parametrize("failover", [False, True])
+def test_a_group_that_its_owner_abandoned_stays_so_until_the_step_is_retried(failover):
+    site = Works(6)
+    site.head("reco", fails={4: FOR_GOOD, 5: FOR_GOOD}, retries=0)
+    site.step("total", "reco", ALL)
+    site.step("plot", "total")
+    site.tell("total", "pause")
+    site.until(lambda: site.status("reco").held == 2)
+    site.tell("reco", "abandon")
+    site.until(lambda: site.status("total").tasks)
+    site.tell("total", "abandon", [0])
+    site.tell("total", "resume")
+    site.nodes.farm.scripts["reco"].fails = [0] * 6
+    for task in (4, 5):
+        if failover:
+            site.restart()
+        site.tell("reco", "retry", [task])
+        site.settle()
+        row = site.status("total")
+        assert (row.tasks, row.committed, row.abandoned) == (1, 0, 1)
+    site.tell("total", "retry", [2])
+    site.settle()
+    assert sizes(site) == [6] and site.status("plot").committed == 1

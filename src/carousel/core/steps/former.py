@@ -4,6 +4,7 @@ Only tasks are durable. Each leader finds again the outputs that wait for others
 
 After a retry or a redo of the parent, a group of `group_by` can gain outputs when it has a task
 already. That task is then dissolved, so that one task reads the whole group as in a first run.
+If its owner had abandoned it, the new one is abandoned too.
 A group that an earlier release split is joined likewise, when its step next comes to its end.
 """
 
@@ -294,31 +295,53 @@ class Former:
         outgrown: list[int] = []
         for span in spans:
             tasks = earlier.get(span.start, [])
+            abandoned = self._campaign.state[self._step.row.values[tasks]] == TaskState.ABANDONED
             if tasks and span not in fitting:
                 self._stirred[span] = None
             elif len(tasks) + bool(self._groups[span].keys) < 2 or not fitting[span]:
                 self._close(span, COMPLETE)
+            elif abandoned.all():
+                self._join_abandoned(span, np.array(tasks))
+            elif abandoned.any():
+                self._hold_apart(span, "and another part was abandoned")
             elif cascade.irreplaceable(self._context, self._campaign, np.array(tasks)):
-                self._hold_apart(span)
+                self._hold_apart(span, "whose results could not be made again")
             else:
                 outgrown += tasks
         if outgrown:
             context, campaign, keys = self._context, self._campaign, np.sort(outgrown)
-            why = f"their groups have gained outputs of {self._step.parent.name}"
             list(
                 cascade.supersede(context, [(campaign, keys)], "a larger group", {}, remakes=False)
             )
-            cascade.dissolve(context, campaign, self._step, self._step.row.values[keys], why)
+            self._dissolve(keys)
 
-    def _hold_apart(self, span: Span) -> None:
+    def _dissolve(self, tasks: Ints) -> None:
+        why = f"their groups have gained outputs of {self._step.parent.name}"
+        rows = self._step.row.values[tasks]
+        cascade.dissolve(self._context, self._campaign, self._step, rows, why)
+
+    def _join_abandoned(self, span: Span, tasks: Ints) -> None:
+        """Give the whole group one task, which is abandoned like those that it replaces. That is
+        done in one step, so no leader finds the outputs without a task.
+        """
+        group, keys = self._groups[span], self._step.sources_of(tasks)[0]
+        group.keys += keys[~self._versions.given_up(keys)].tolist()
+        group.size_bytes += int(self._step.size.values[tasks].sum())
+        self._dissolve(tasks)
+        why = "their groups were abandoned before they gained outputs"
+        self._close_as(span, TaskState.ABANDONED, why)
+
+    def _hold_apart(self, span: Span, why: str) -> None:
         """The group can only have a second task, which runs if its owner asks for it."""
+        self._close_as(span, TaskState.DEFERRED, f"each has only a part of its group, {why}")
+
+    def _close_as(self, span: Span, state: TaskState, why: str) -> None:
         self._record()
         self._close(span, COMPLETE)
         first = self._step.count
         self._record()
         if len(rows := np.arange(first, self._step.count)):
-            why = "each has only a part of its group, whose results could not be made again"
-            self._context.set_tasks(self._campaign.id, rows, TaskState.DEFERRED, why)
+            self._context.set_tasks(self._campaign.id, rows, state, why)
 
     def _uncut_tasks(self, index: _Index, spans: list[Span]) -> dict[int, list[int]]:
         """Return the spans' tasks by first label, but for spans that were rightly cut in parts."""
