@@ -39,6 +39,7 @@ oss.localroot {site}/disk
 xrootd.chksum adler32
 ofs.preplib libXrdOfsPrepGPI.so -admit all -maxfiles 1024 -maxreq 64 -maxresp 1m -run {site}/prepare
 """
+PREPARE = (3021).to_bytes(2)  # the code of that request
 
 
 def config_for(port, **keys):
@@ -200,3 +201,31 @@ async def test_a_name_that_is_no_xml_hides_no_other(site, port, odd):
 async def test_a_listing_that_a_line_break_garbles_invents_no_name(site, port):
     found, *rest = await scanned(site, port, [*"abcdef", "two\nlines"])
     assert set(found) <= set("abcdef") and rest == [[""], 1]
+
+
+@pytest.mark.parametrize("call", ["stage", "release"])
+async def test_a_call_that_counts_pins_is_not_sent_again_when_its_connection_breaks(
+    site, port, call
+):
+    async def relay(asking, answering):
+        async def pump(source, sink):
+            while (data := await source.read(2**16)) and not (data[2:4] == PREPARE and breaks()):
+                sink.write(data)
+            sink.close()
+
+        answers, questions = await asyncio.open_connection("127.0.0.1", port)
+        await asyncio.gather(
+            pump(asking, questions), pump(answers, answering), return_exceptions=True
+        )
+
+    def breaks():
+        sent.append(1)
+        return len(sent) == 1
+
+    sent = []
+    async with await asyncio.start_server(relay, "127.0.0.1") as front:
+        config = config_for(front.sockets[0].getsockname()[1])
+        async with contextlib.aclosing(XrootdAdapter(config, site)) as it:
+            with pytest.raises(ReplyLost, match="broke"):
+                await (it.stage(["/raw/a"]) if call == "stage" else it.release("1", ["/raw/a"]))
+    assert len(sent) == 1

@@ -4,16 +4,20 @@ The bytes come from the site's HTTPS door. As in EOS, a pin is taken to be a cou
 lowers, so a release is never repeated.
 """
 
+import contextlib
+import os
 import re
 import shutil
+import signal
 import time
 import uuid
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
 import msgspec
 
+from carousel import files
 from carousel.config import XrootdConfig
 from carousel.errors import BadInput, Forbidden, TooFast, Unavailable
 from carousel.storage.access import programs
@@ -27,6 +31,11 @@ STATS_AT_ONCE = 256  # paths in one command line
 _INODE_SHIFT, _TELLING_BITS = 32, 28  # of an `Id`. Some stores leave 0 or 1 in those for every file
 # Left alone, the client tries to connect for ten minutes.
 _ONE_TRY = {"XRD_CONNECTIONRETRY": "1", "XRD_CONNECTIONWINDOW": "30"}
+# It also sends a request again if its connection breaks, and no setting stops that. But it first
+# logs so, in its only line of this topic and level. A log that is past `ulimit -f` ends it there.
+_LOG_RESENDS = {"XRD_LOGLEVEL": "Info", "XRD_LOGMASK": "None", "XRD_LOGMASK_INFO": "XRootDMsg"}
+_FULL_LOG_BYTES = 2**26
+_LIMITED = ("sh", "-c", f'ulimit -c 0; ulimit -f {_FULL_LOG_BYTES // 1024}; exec "$@"', "sh")
 _SERVER = re.compile(r"x?roots?://[^/?\s]+/*")
 _ANSWERED = 54  # the status of `xrdfs` after an error from the server
 _OVERLOADED = "[3024]"
@@ -78,7 +87,7 @@ class XrootdAdapter(Door):
         await self._xrdfs("query config", "version")
 
     async def stage(self, paths: Sequence[str]) -> str:
-        printed = await self._xrdfs("prepare -s", *paths)
+        printed = await self._xrdfs("prepare -s", *paths, once=True)
         if not (request := printed.decode(errors="replace")):
             raise ReplyLost(f"{self.endpoint} gave the request no id")
         self._made_s[request] = time.monotonic()
@@ -99,7 +108,7 @@ class XrootdAdapter(Door):
         await self._xrdfs("prepare -a", request, *paths)
 
     async def release(self, request: str, paths: Sequence[str]) -> None:
-        await self._xrdfs("prepare -e", *paths)
+        await self._xrdfs("prepare -e", *paths, once=True)
 
     async def forget(self, request: str) -> None:
         self._made_s.pop(request, None)
@@ -129,8 +138,12 @@ class XrootdAdapter(Door):
                     found[said["Path"]] = _inode(said)
         return found
 
-    async def _xrdfs(self, verb: str, *words: str, partly: bool = False) -> bytes:
-        """Return what it prints: if `partly`, also when the server refuses some of the paths."""
+    async def _xrdfs(
+        self, verb: str, *words: str, partly: bool = False, once: bool = False
+    ) -> bytes:
+        """Return what it prints: if `partly`, also when the server refuses some of the paths.
+        A request that may be sent only `once` raises `ReplyLost` if its connection breaks.
+        """
         if cut := [word for word in words if "?" in word]:
             raise Refused(f"XRootD would take {cut[0]} to end at its `?`")
         try:
@@ -139,9 +152,11 @@ class XrootdAdapter(Door):
             raise NotDone(error) from None
         what, command = f"xrdfs {self.endpoint} {verb}", ["xrdfs", self.endpoint, *verb.split()]
         try:
-            printed = await programs.run(
-                what, [*command, *words], self._folder, CALL_TIMEOUT_S, env
-            )
+            with _full_log() if once else contextlib.nullcontext(dict[str, str]()) as logging:
+                command = [*_LIMITED * once, *command, *words]
+                printed = await programs.run(
+                    what, command, self._folder, CALL_TIMEOUT_S, env | logging
+                )
         except programs.ProgramFailed as failure:
             cause, printed = self._translated(str(failure), failure.status), failure.printed
             if not (partly and isinstance(cause, Refused)):
@@ -149,12 +164,22 @@ class XrootdAdapter(Door):
         return printed.strip(b"\0 \n")
 
     def _translated(self, detail: str, status: int | None) -> Exception:
+        if status == 128 + signal.SIGXFSZ:
+            return ReplyLost(f"the connection to {self.endpoint} broke before its answer")
         if status == _ANSWERED:
             return NotDone(TooFast(detail)) if _OVERLOADED in detail else Refused(detail)
         if _NOT_LOGGED_IN.search(detail):
             self._credentials.refused()
             return NotDone(Forbidden(f"{detail}; check the token or the certificate in [tape]"))
         return NotDone(Unavailable(detail)) if _NOT_SENT.search(detail) else ReplyLost(detail)
+
+
+@contextlib.contextmanager
+def _full_log() -> Iterator[dict[str, str]]:
+    """Give the environment in which a `_LIMITED` client cannot send a request again."""
+    with open(files.in_memory("log"), "wb") as log:
+        log.truncate(_FULL_LOG_BYTES)
+        yield _LOG_RESENDS | {"XRD_LOGFILE": f"/proc/{os.getpid()}/fd/{log.fileno()}"}
 
 
 def _inode(said: dict[str, str]) -> Inode:
