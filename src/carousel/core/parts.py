@@ -30,7 +30,7 @@ class Parts:
         self.libraries = Libraries(context, lambda: self.visits.rested())
         self.media = media = Media(context, queues, self.libraries)
         self.visits: Visits = Visits(context, buffer, media)
-        visits, self.outages = self.visits, Outages(context, self.visits)
+        visits, self.outages = self.visits, Outages(context, self.visits, media)
         self.admission = admission = Admission(context, buffer, queues, visits, media)
         self.replanner = Replanner(context, (buffer, queues, visits, media, admission))
         self.entrance = self.replanner.entrance

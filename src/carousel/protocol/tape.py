@@ -13,7 +13,15 @@ MAX_LIBRARIES = 10
 MAX_NAMED = 5  # files, in an alarm
 FAILURES_IN_A_ROW = 10  # with no file between them, after which all reads are slowed
 ObstacleKind = Literal[
-    "unreachable", "credentials", "busy", "failing", "expiring", "overdue", "download", "unreleased"
+    "unreachable",
+    "credentials",
+    "busy",
+    "failing",
+    "expiring",
+    "overdue",
+    "download",
+    "unreleased",
+    "pinned",
 ]
 WARNINGS = "expiring", "unreleased"  # the kinds that stop no read as yet
 FailureCause = Literal["taken_back", "node", "drive", "media", "cartridge", "missing"]
@@ -129,7 +137,8 @@ class Obstacle(Row):
     `unreachable`, `credentials`, `busy` and `failing` concern the whole site: the last says that it
     answers, but serves no file. `overdue`: these files have long been queued there, and their
     visits have given up their drives. `download`: these are staged there, but cannot be fetched.
-    `WARNINGS` are not trouble yet.
+    `pinned`: no more can be requested, for pins that cannot be released. `WARNINGS` are not trouble
+    yet.
     """
 
     kind: ObstacleKind

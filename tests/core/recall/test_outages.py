@@ -2,7 +2,8 @@
 
 import pytest
 
-from carousel.protocol.commands import Limit
+from carousel.protocol.commands import HoldCartridge, Limit
+from carousel.protocol.tape import Obstacle, ReadFailure, Recall, TakeBack, TapeReport
 from tests.support.scheduler import FILE_BYTES, Site, each, inventory
 
 COUNT = 100  # files in each library
@@ -195,3 +196,68 @@ def test_a_limit_on_the_drives_counts_all_libraries_together():
         site.wait(5)
         at_once.append(sum(len(tape.drives.visits()) for tape in site.nodes.tapes))
     assert max(at_once) == 3
+
+
+def stall(tape):
+    """Make it queue its orders and call them overdue, as a gateway does. Return what mends it."""
+    receive, queued = tape.receive, {}
+
+    def keep(message, now):
+        report = TapeReport()
+        if isinstance(message, Recall):
+            queued.update({read.copy: (message, read) for read in message.reads})
+            report.ended = [message.visit]
+        elif isinstance(message, TakeBack):
+            back = [copy for copy in message.copies if queued.pop(copy, None)]
+            report.failed = [ReadFailure(copy, "taken_back", "") for copy in back]
+        report.obstacles = [Obstacle("overdue", "", [], list(queued))] * bool(queued)
+        tape.send(report)
+
+    def mend(now):
+        tape.receive = receive
+        for order, read in queued.values():
+            receive(Recall(order.visit, order.cartridge, [read], True, 0), now)
+        tape.send(TapeReport(obstacles=[]))
+
+    tape.receive, mend.queued = keep, queued
+    return mend
+
+
+@pytest.mark.parametrize("tasks", [each(EAST), each(EAST[:1]), [[n, n + 50] for n in EAST[:50]]])
+def test_reads_that_it_only_queues_are_made_by_another(tasks):
+    site = two_libraries(doubled=True)
+    stall(east_of(site))
+    site.submit("all", tasks)
+    site.wait(2_000)
+    assert site.status("all").committed == len(tasks)
+    assert set(site.reads.values()) == {1}
+
+
+@pytest.mark.parametrize("other", ["absent", "held", "down"])
+def test_reads_that_no_other_can_make_keep_their_place_in_its_queue(other):
+    site = two_libraries(doubled=other != "absent")
+    if other == "held":
+        site.command(HoldCartridge(cartridge="copy0"))
+    if other == "down":
+        site.nodes.tape.kill(site.now)
+    mend = stall(east_of(site))
+    site.submit("one", each(EAST[:1]))
+    site.until(lambda: mend.queued)
+    first = list(mend.queued)
+    site.wait(LONG_S)
+    assert list(mend.queued) == first
+    mend(site.now)
+    site.finish()
+
+
+def test_two_that_only_queue_do_not_pass_a_read_to_and_fro():
+    site = two_libraries(doubled=True)
+    mends, copies = [stall(tape) for tape in (east_of(site), site.nodes.tape)], set()
+    site.submit("one", each(EAST[:1]))
+    while site.now < LONG_S:
+        site.wait(50)
+        copies.update(*(mend.queued for mend in mends))
+    assert 2 <= len(copies) <= 4
+    mends[0](site.now)
+    site.wait(4 * LONG_S)
+    assert site.status("one").committed == 1

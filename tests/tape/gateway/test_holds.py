@@ -274,8 +274,9 @@ async def test_a_refused_release_still_counts_and_is_made_again(tmp_path, monkey
     front = Front(monkeypatch, lambda request: 409 * ("/release/" in request.path))
     async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
         await rig.check_bytes(rig.recall(1, "T0"))
+        await until(lambda: obstacles(rig) == ["unreleased"])
         reads = rig.recall(2, "T1")
-        await until(lambda: len(front.refused) >= 3 and obstacles(rig) == ["unreleased"])
+        await until(lambda: len(front.refused) >= 3 and obstacles(rig) == ["unreleased", "pinned"])
         assert len(recorded(rig)) == 1
         front.refuse = lambda request: None
         await rig.check_bytes(reads)
@@ -371,3 +372,21 @@ async def test_a_request_is_taken_over_only_if_its_file_is_as_it_was(
         async with rig.tape():
             await rig.check_bytes(rig.recall(2, "T0", [structs.replace(read, floor=floor)]))
     assert len(stages) == 1 + bool(floor)
+
+
+@pytest.mark.parametrize("from_call", ["stage", "poll", "download"])
+async def test_a_read_is_handed_back_while_the_site_is_too_busy(tmp_path, monkeypatch, from_call):
+    def is_first(request):
+        calls = {"stage": request.method == "POST", "poll": "id" in request.match_info}
+        return calls.get(from_call, "/raw/" in request.path)
+
+    front = Front(monkeypatch, lambda request: 429 * bool(front.refused or is_first(request)))
+    async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
+        reads = rig.recall(1, "T0")
+        await until(lambda: front.refused)
+        rig.send(TakeBack([reads[0].copy]))
+        assert await rig.outcomes(reads) == ["taken_back"]
+        front.refuse = lambda request: None
+        await rig.check_bytes(rig.recall(2, "T1"))
+        assert await rig.outcomes(reads) == ["taken_back"]
+    assert_clean(rig)

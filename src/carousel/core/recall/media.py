@@ -14,7 +14,7 @@ from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints, distinct
 from carousel.core.recall.failing import FailingFiles
 from carousel.core.recall.holding import Holding
-from carousel.core.recall.libraries import Libraries
+from carousel.core.recall.libraries import Libraries, Library
 from carousel.core.recall.obstacles import trouble
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
@@ -56,6 +56,12 @@ class Media:
         first, out = int(self._files.cartridge[file]), self.libraries.out
         twin = self._twin(file) if first in out else None
         return twin[0] if twin and twin[0] not in out else first
+
+    def sound_source(self, file: int) -> Library | None:
+        """Return the library from which the file would be read, unless it would wait there."""
+        cartridge = self.cartridge(file)
+        waits = file in self.failing or cartridge in self.unreadable or cartridge in self._held
+        return None if waits else self.libraries.of(cartridge)
 
     def may_read(self, file: int, cartridge: int) -> bool:
         if detour := self.detours.get(file):

@@ -35,6 +35,7 @@ _WORDING = {
     "overdue": "the tape site is long overdue with {files}, while the drives go on with others",
     "download": "the tape site has staged {files}, which cannot be downloaded",
     "unreleased": "the tape site refuses to release files; reads stop if they fill staged_bytes",
+    "pinned": "files that the tape site has not released fill staged_bytes, so reads wait",
 }
 
 

@@ -3,7 +3,7 @@
 A library is *out* once it has been down for a few mounts. Its reads are then taken back, and plans
 treat its cartridges as closed: no task that needs one is started, and files that have another copy
 are read from that. A library that answers and gives no file is out for a spell, and is then tried
-again. It keeps its reads meanwhile, since only those can show that it has mended.
+again. It keeps the reads that no other library can make, which will show when it has mended.
 """
 
 import math
@@ -14,6 +14,7 @@ from carousel.core.catalog import records as r
 from carousel.core.context import Context
 from carousel.core.recall.failing import mount_cost_s
 from carousel.core.recall.libraries import Library
+from carousel.core.recall.media import Media
 from carousel.core.recall.visits import Visits
 
 PATIENT_MOUNTS = 4  # giving up a library's reads costs each of its drives about two
@@ -28,10 +29,15 @@ class _Watch:
     spells: int = 0
     spell_ends_at: float = 0
     void_at: float | None = None  # when to write off the reads that it has not handed back
+    turned_at: float = -math.inf  # when reads were last turned from it to another library
+    turns: int = 0  # spells since its last file in which some were
+    rests_until: float = 0  # the end of the latest of those
+    look_at: float = 0  # for more reads to turn
 
 
 class Outages:
-    def __init__(self, context: Context, visits: Visits) -> None:
+    def __init__(self, context: Context, visits: Visits, media: Media) -> None:
+        self._media = media
         self._context, self._visits, self._libraries = context, visits, visits.libraries
         self._watches = {library: _Watch() for library in self._libraries if not library.alone}
 
@@ -46,6 +52,8 @@ class Outages:
                 self._take_back(library, watch)
             else:
                 watch.void_at = None
+                if out:
+                    self._turn_reads(library, watch)
         return changed
 
     def _is_out(self, library: Library, watch: _Watch) -> bool:
@@ -55,6 +63,11 @@ class Outages:
             return True
         if not down and library.last_file_at >= watch.since:
             watch.since, watch.spells, watch.spell_ends_at = math.inf, 0, 0
+        if library.last_file_at > watch.turned_at:
+            watch.turns, watch.rests_until = 0, 0
+        if library.out and now < watch.rests_until and self._stand_ins(library):
+            context.wake(watch.rests_until)  # its trouble may have ended only with its reads
+            return True
         if not (down or library.obstacles.troubled):
             if watch.since < math.inf:
                 watch.earlier_s, watch.back_at = 0 if library.out else now - watch.since, now
@@ -62,8 +75,7 @@ class Outages:
             return False
         if library.out and not down and now >= watch.spell_ends_at:
             watch.since = math.inf
-        mount_s = mount_cost_s(library.timing) if library.timing else 0
-        patience_s = max(PATIENT_MOUNTS * mount_s, context.durations.down_s)
+        mount_s, patience_s = _mount_s(library), self._patience_s(library)
         relapse = down and watch.back_at > max(library.last_file_at, now - patience_s)
         watch.since = min(watch.since, now - relapse * watch.earlier_s)
         due_at = watch.since + patience_s
@@ -81,6 +93,34 @@ class Outages:
         if not down:
             context.wake(watch.spell_ends_at)
         return True
+
+    def _patience_s(self, library: Library) -> float:
+        return max(PATIENT_MOUNTS * _mount_s(library), self._context.durations.down_s)
+
+    def _stand_ins(self, library: Library) -> list[Library]:
+        """Return the libraries to which its reads may be turned. One that has lost reads itself
+        waits ever longer for that, or two with long queues would pass a read to and fro for ever.
+        """
+        return [
+            other
+            for other, its in self._watches.items()
+            if other is not library and other.usable_drives and not other.out
+            if self._context.now - its.turned_at
+            >= _mount_s(other) * SPELL_MOUNTS.last_s * (2**its.turns - 1)
+        ]
+
+    def _turn_reads(self, library: Library, watch: _Watch) -> None:
+        """Take back the reads that another library can make."""
+        visits, now = self._visits, self._context.now
+        if now >= watch.look_at:
+            watch.look_at, others = now + self._patience_s(library), self._stand_ins(library)
+            for copy in list(visits.on_order(library)) if others else ():
+                if self._media.sound_source(copy.file) in others:
+                    visits.take_back(copy)
+                    visits.close(visits.visit_of[copy])
+                    watch.turns += now >= watch.rests_until
+                    watch.turned_at, watch.rests_until = now, watch.spell_ends_at
+        self._context.wake(watch.look_at)
 
     def _take_back(self, library: Library, watch: _Watch) -> None:
         visits, context = self._visits, self._context
@@ -118,3 +158,7 @@ class Outages:
         service = presence.name if presence else ""
         context.record(r.TapeRelieved(context.now, service, context.next_id, library.name))
         self._visits.write_off(library)
+
+
+def _mount_s(library: Library) -> float:
+    return mount_cost_s(library.timing) if library.timing else 0

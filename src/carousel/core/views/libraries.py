@@ -39,7 +39,9 @@ def outage(context: Context, of: Observed, library: Library) -> Why | None:
     elif not of.drives:
         message, command = "every drive is lent out", "carousel limit --lift"
     elif library.out:
-        return next(map(from_alarm, library.obstacles.alarms()), None)
+        if alarm := next(library.obstacles.alarms(), None):
+            return from_alarm(alarm)
+        message = "no file came for long, so other libraries stand in until it is tried again"
     else:
         return None
     message = f"in library {library.name}, " * (not library.alone) + message

@@ -147,8 +147,15 @@ class Gateway:
                 self._turns.down = calls.down
                 self._turns.renew_patience()
                 self._send(TapeReport(drives=self._turns.describe()))
+            if calls.troubles:
+                self._hand_back_unwanted()
             self._report_obstacles()
             await asyncio.sleep(self._poll_s / 4)
+
+    def _hand_back_unwanted(self) -> None:
+        """The leader need not wait for a site in trouble to undo their requests."""
+        for job in [job for job in self._jobs.values() if job.unwanted and not job.copying]:
+            self._fail(job, "taken_back")
 
     def _count(self, error: str | None, path: str = "") -> None:
         """Count a failure, or with None a file that has come. Many in a row slow all requests,
@@ -179,6 +186,12 @@ class Gateway:
             found.append(Obstacle("expiring", warning, []))
         for hold, why in itertools.islice(self._holds.unreleased.items(), 1):
             found.append(Obstacle("unreleased", f"{hold.path}: {why}", []))
+        if stuck := self._holds.stuck:
+            room_bytes = self._config.staged_bytes - sum(hold.size for hold in stuck)
+            heads = [visit.waiting[0] for visit in self._turns.visits.values() if visit.waiting]
+            if starved := [job for job in heads if job.read.size > room_bytes]:
+                hold, why = next(iter(stuck.items()))
+                found.append(Obstacle("pinned", f"{hold.path}: {why}", _names(starved)))
         if overdue := {h: j for visit in self._turns.overdue for h, j in visit.requested.items()}:
             hold, job = next(iter(overdue.items()))
             detail = f"ask it about request {hold.request}, for cartridge {job.visit.cartridge}"
@@ -426,13 +439,16 @@ class Gateway:
         tries = 0
         while True:
             await asyncio.sleep(max(self._downloads_at_s - time.monotonic(), 0))
+            if job.over:
+                return True
+            job.copying = True
             try:
                 self._copied(job, await self._copier.copy(job.read, job.path))
                 return True
             except SourceBroke as broke:
                 error, busy = str(broke), broke.status == HTTPStatus.TOO_MANY_REQUESTS
                 wait_s = max(broke.retry_after_s, self._poll_s * busy)
-            self._blocked[job] = error
+            self._blocked[job], job.copying = error, False
             self._downloads_at_s = max(self._downloads_at_s, time.monotonic() + wait_s * busy)
             self._calls.changed.set()
             if busy and not job.unwanted:
@@ -479,6 +495,9 @@ class Gateway:
         self._finish(job, ReadFailure(job.read.copy, cause, detail))
 
     def _finish(self, job: Job, failure: ReadFailure | None) -> None:
+        if job.over:
+            return
+        job.over = True
         del self._jobs[job.read.copy]
         if self._reported:
             self._calls.changed.set()

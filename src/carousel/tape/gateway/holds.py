@@ -82,6 +82,12 @@ class Holds:
     def settled(self) -> bool:
         return not (self._releasing or self._undoing)
 
+    @property
+    def stuck(self) -> dict[Hold, str]:
+        """The counted holds that the site has failed to give up, and how."""
+        parked = (hold for holds in self._parked.values() for hold in holds if hold.counted)
+        return {hold: f"no news of request {hold.request}" for hold in parked} | self.unreleased
+
     async def run(self) -> None:
         """Release in batches, and delete the requests that are done with."""
         self._tasks.create_task(self._watch_parked())
