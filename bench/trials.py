@@ -22,7 +22,9 @@ sys.path.insert(0, str(Path(__file__).parent.parent))
 
 from tests.trials.changing import ChangingTrial
 from tests.trials.checks import Violation
+from tests.trials.clocks import with_skewed_clocks
 from tests.trials.crowded_redos import CrowdedRedoTrial
+from tests.trials.limits import LimitTrial
 from tests.trials.nemesis import FAULTS
 from tests.trials.production import ProductionTrial
 from tests.trials.sites import TRAITS
@@ -41,7 +43,10 @@ def trial(args: argparse.Namespace, seed: int) -> Trial:
         kind = partial(CrowdedRedoTrial, libraries=seed % 5 == 0)
     if args.slow_plans:
         kind = SlowPlanTrial
+    if args.limits:
+        kind = LimitTrial
     made = kind(seed, args.traits, args.faults, requests=args.requests)
+    made = with_skewed_clocks(made) if args.skewed else made
     return with_yielding(made) if args.yielding else made
 
 
@@ -65,6 +70,8 @@ def main() -> int:
     parser.add_argument("--with-raw", action="store_true", help="add steps that read tape too")
     parser.add_argument("--crowded-redos", action="store_true", help="and redos that lack room")
     parser.add_argument("--slow-plans", action="store_true", help="or plans that outlast tasks")
+    parser.add_argument("--limits", action="store_true", help="of campaigns, leases and groups")
+    parser.add_argument("--skewed", action="store_true", help="give new leaders wrong clocks")
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--traits", nargs="*", choices=TRAITS, help="default: drawn for each seed")
     parser.add_argument("--faults", nargs="*", choices=FAULTS, help="default: drawn for each seed")
