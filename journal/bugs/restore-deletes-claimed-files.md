@@ -42,3 +42,12 @@ the second is expected to fail. `tests/consensus/test_backup.py` checks the entr
 Nothing was built. Lists with no bound would be exact, but a node's greeting carries them, and one that passes the size of a message keeps the node out for good.
 Sparing the copies that are older than the forgotten correction does little, since the window moves on within a day. A higher bound only moves the case.
 An exact cure needs each copy to carry its file's version, on the node's disk and in its listings. The harm stays at most one buffer of tape, read twice.
+
+## From 64 places to 4,096
+
+The lists allowed 64 changes of 64 spans each, and a site has few changes. One correction of a few hundred scattered files could therefore void most of the buffer, while nearly all of that room was unused.
+The latest changes now share 4,096 spans, and each earlier one keeps its 64. A node's voids are no longer joined again, and a listing is checked against them by bisection.
+At worst the list that goes with a share is twice as long as before. `test_unchanged_files_outlast_a_restore_that_forgets_scattered_corrections` failed for 65 places and for 4,000, and is expected to fail for 4,200.
+
+Two exact cures were weighed. To mark the copies of corrected files by their numbers would keep the old bytes on a node that had yet to delete them.
+To refuse a correction past the bound would in time refuse all, since any backup may yet be restored.

@@ -10,7 +10,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.protocol import listing
 from carousel.protocol.base import first_id
-from carousel.protocol.storage import Sharing, StorageHello
+from carousel.protocol.storage import FilesChange, Sharing, StorageHello
 from tests.support.changing_sites import correct
 from tests.support.expected_failures import known, need
 from tests.support.restores import last_orders
@@ -107,6 +107,7 @@ def test_no_history_of_corrections_and_restores_makes_a_copy_pass_for_other_byte
     """Any backup may be restored, of any branch. Nodes miss events, and may never have deleted."""
     monkeypatch.setattr(editions, "MAX_CHANGES", 3)
     monkeypatch.setattr(editions, "MAX_SPANS", 3)
+    monkeypatch.setattr(editions, "LEAST_SPANS", 1)
     draw, table = random.Random(seed), tidy(40)
     site, early = (Backups(it, pools={"grid": (1, 1)}) for it in (table, table.slice(0, 8)))
     site.blobs = early.blobs
@@ -157,15 +158,36 @@ def test_unchanged_files_outlast_the_restore_of_a_correction_that_was_undone():
     assert len(before.keys() & site.staged().keys()) == 19
 
 
-@known("journal/bugs/restore-deletes-claimed-files.md")
-def test_unchanged_files_outlast_a_restore_that_forgets_corrections_in_over_64_places():
-    site, backup = staging(200)
-    correct(site, tidy(200), [0, *range(2, 192, 3)])  # 65 places, the nearest on each side of 1
-    site.wait(1_000)
+@pytest.mark.parametrize(
+    "places",
+    [
+        [65],
+        [2_000, 2_000],
+        pytest.param([4_200], marks=known("journal/bugs/restore-deletes-claimed-files.md")),
+    ],
+    ids=str,
+)
+def test_unchanged_files_outlast_a_restore_that_forgets_scattered_corrections(places):
+    site, backup = staging(count := 3 * sum(places))
+    files = [0, *range(2, count - 3, 3)]  # the nearest are on each side of 1
+    for turn in range(len(places)):
+        correct(site, tidy(count), files[turn :: len(places)])
+        site.wait(1_000)
     need(len(before := site.staged()) == 20)
     site.restore(backup)
     site.wait(2_000)
-    assert 1 not in {before[copy] for copy in before.keys() - site.staged().keys()}
+    read_again = {before[copy] for copy in before.keys() - site.staged().keys()}
+    assert read_again == {file for file in files if file < 20}
+
+
+def test_what_nodes_remember_of_corrections_is_bounded():
+    changes = []
+    for edition in range(100):
+        ids = range(edition, 10**6, 150)
+        changes = editions.with_change(
+            changes, FilesChange((edition,), editions.spans_of(ids, ids))
+        )
+    assert sum(len(change.spans) for change in changes) <= 2 * editions.MAX_SPANS
 
 
 def test_files_from_before_another_restore_outlast_a_second_one_of_the_same_backup():

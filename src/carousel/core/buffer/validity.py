@@ -1,5 +1,7 @@
 """Whether a copy has the bytes that the inventory now means by its file: for one, and for many."""
 
+from itertools import groupby
+from operator import attrgetter
 from typing import Any
 
 import numpy as np
@@ -26,8 +28,10 @@ def are_valid(inventory: Files, store: Store, rows: Rows) -> Flags:
     files = rows["file"].astype(np.intp)
     valid = are_known(inventory, files) & (look_up(inventory.size, files) == rows["size"])
     floor = np.maximum(look_up(inventory.floor, files), store.node.facts.copy_floor)
-    for void in store.node.facts.voids:
-        valid &= (rows["copy"] >= void.floor) | (files < void.first_file) | (files > void.last_file)
+    for void_floor, voids in groupby(store.node.facts.voids, attrgetter("floor")):
+        firsts, lasts = np.sort([(void.first_file, void.last_file) for void in voids], axis=0).T
+        outside = firsts.searchsorted(files, "right") == lasts.searchsorted(files)
+        valid &= (rows["copy"] >= void_floor) | outside
     return np.asarray(valid & (rows["copy"] >= floor))
 
 

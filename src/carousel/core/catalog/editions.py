@@ -13,30 +13,38 @@ from numpy.typing import ArrayLike
 from carousel.protocol.storage import FilesChange, Sharing, Void
 
 MAX_CHANGES = 64  # that nodes are told of one by one
-MAX_SPANS = 64  # of ids in each. Past that, the nearest ones are joined
+MAX_SPANS = 4_096  # of ids in the latest ones together. Past that, the nearest spans are joined
+LEAST_SPANS = 64  # that each of the earlier ones may keep
 NO_LAST_FILE = 2**31 - 1
 
 Span = tuple[int, int]  # the first file's id, and the last one's
 
 
-def spans_of(firsts: ArrayLike, lasts: ArrayLike) -> tuple[Span, ...]:
-    """Return a few spans that cover all of these, and as few other ids as they can."""
+def spans_of(firsts: ArrayLike, lasts: ArrayLike, most: int = NO_LAST_FILE) -> tuple[Span, ...]:
+    """Return up to `most` spans that cover all of these, and as few other ids as they can."""
     order = np.argsort(firsts := np.asarray(firsts, np.int64))
     firsts, lasts = firsts[order], np.maximum.accumulate(np.asarray(lasts, np.int64)[order])
     gaps = firsts[1:] - lasts[:-1]
     cuts = np.flatnonzero(gaps > 1)
-    cuts = np.sort(cuts[np.argsort(-gaps[cuts], kind="stable")[: MAX_SPANS - 1]])
+    cuts = np.sort(cuts[np.argsort(-gaps[cuts], kind="stable")[: most - 1]])
     starts, ends = np.r_[firsts[:1], firsts[cuts + 1]], np.r_[lasts[cuts], lasts[-1:]]
     return tuple(zip(starts.tolist(), ends.tolist(), strict=True))
 
 
 def with_change(changes: list[FilesChange], change: FilesChange) -> list[FilesChange]:
     """Add a change. If they are then too many, the oldest two count as one."""
-    if len(changes) < MAX_CHANGES:
-        return [*changes, change]
-    first, second, *rest = changes
-    spans = spans_of(*zip(*first.spans, *second.spans, strict=True))
-    return [FilesChange(first.since + second.since, spans), *rest, change]
+    if len(changes) >= MAX_CHANGES:
+        first, second, *rest = changes
+        changes = [FilesChange(first.since + second.since, first.spans + second.spans), *rest]
+    kept, room = [], MAX_SPANS
+    for each in change, *reversed(changes):
+        spans, most = each.spans, max(room, LEAST_SPANS)
+        if len(spans) > most:
+            firsts, lasts = zip(*spans, strict=True)
+            spans = spans_of(firsts, lasts, most)
+        kept.append(FilesChange(each.since, spans))
+        room -= len(spans)
+    return kept[::-1]
 
 
 def voids_since(
