@@ -1,6 +1,7 @@
 """What every long-running process does first: its event loop, its log and its signals."""
 
 import asyncio
+import faulthandler
 import logging
 import os
 import resource
@@ -18,6 +19,7 @@ from carousel.threads import Threads
 log = logging.getLogger(__name__)
 
 MAX_OPEN_FILES = 65_536
+STDERR = 2
 # Set by a parent that holds the other end of stdin: stop when that closes, since it has died.
 LIFELINE = "CAROUSEL_STOP_WITH_STDIN"
 _RECORD_FIELDS = frozenset(vars(logging.makeLogRecord({})))
@@ -47,6 +49,7 @@ class JsonLines(logging.Formatter):
 def run(name: str, main: Coroutine[Any, Any, object]) -> None:
     """Run `main` until it returns, or until SIGTERM or SIGINT cancels it. Logs go to stderr."""
     log_as(name)
+    faulthandler.enable(STDERR)  # or an abort in native code would leave no line
     allow_many_files()
     uvloop.run(_until_signalled(main))
 
