@@ -135,6 +135,11 @@ class LimitTrial(Trial):
         def then(_: object) -> None:
             if not self.checker.books.account(name):
                 self.owners.refused.add(name)
+            elif self._rng.random() < 0.3:  # it ends, and begins again while others are under way
+                order = partial(self.owners.command, council)
+                order(c.ChangeTasks(campaign=name, verb="abandon"), [*range(tasks.count)])
+                retry = partial(order, c.ChangeTasks(campaign=name, verb="retry"), [0])
+                self.clock.after(self._rng.uniform(0, self.site.span_s / 2), retry)
 
         self.owners.ask(make, then)
 
