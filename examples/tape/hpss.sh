@@ -18,7 +18,13 @@ is_plain() { [[ ${1#"$root"} =~ ^[A-Za-z0-9/._+=-]+$ ]]; }
 # Each has its own draft, since a gateway that was paused may still write beside its standby.
 locate() {
     stem=$root/.carousel-scratch/$(sha256sum <<<"$1" | cut -c -32)
-    draft=$stem.draft.$CAROUSEL_REQUEST note=$stem.request
+    draft=$stem.draft.$CAROUSEL_REQUEST.$$ note=$stem.request
+}
+
+# Removes this run's draft once it and its hsi have ended. A cancel kills their whole process group.
+tidy_afterwards() {
+    exec 9> >(setsid sh -c 'read -r _; rm -f -- "$1"/*.draft."$2"' sh \
+        "$root/.carousel-scratch" "$CAROUSEL_REQUEST.$$")
 }
 
 fetch() {
@@ -32,7 +38,7 @@ is_fetched() {  # by this request or, if a poll names none, by any
 }
 
 case $verb in
-stage) for path; do fetch "$path" || exit; done ;;
+stage) tidy_afterwards && for path; do fetch "$path" || exit; done ;;
 release) for path; do locate "$path" && rm -f -- "$path" "$note" "$stem".draft.*; done ;;
 poll)
     for path; do

@@ -10,4 +10,4 @@ Found by a model tester, on real processes.
 
 **Test.** `test_two_requests_of_the_hpss_script_share_no_draft`, in `tests/tape/test_commands.py`.
 
-**Cost, and what else was considered.** Sites must copy the script anew. A killed request's draft takes room until its file is next released.
+**Cost, and what else was considered.** Sites must copy the script anew. It let [drafts pile up](hpss-drafts-of-a-bad-file-fill-scratch.md).

@@ -231,3 +231,18 @@ async def test_a_mount_that_hangs_takes_no_thread_from_another(tmp_path, monkeyp
     finally:
         with open(os.open(hung, os.O_RDWR), "rb"):
             await asyncio.gather(*reads, return_exceptions=True)
+
+
+@pytest.mark.parametrize("end", ["exit 72", "sleep 600"])
+async def test_a_stage_of_the_hpss_script_that_fails_or_is_killed_leaves_no_draft(
+    tmp_path, monkeypatch, end
+):
+    install(tmp_path, monkeypatch, "hsi", HSI + f'touch "$SITE/begun"; {end}\n')
+    (scratch := tmp_path / "root/.carousel-scratch").mkdir()
+    (tmp_path / "tape/raw/a").write_text("bytes")
+    config = example("hpss.sh", tmp_path, ["stage", "poll", "release"])
+    async with contextlib.aclosing(CommandsAdapter(config, tmp_path)) as site:
+        request = await site.stage(paths := [site.path_of("/raw/a")])
+        await until((tmp_path / "begun").exists)
+        await site.cancel(request, paths)
+        await until(lambda: not list(scratch.iterdir()))

@@ -176,10 +176,12 @@ def pins(
 
     site = Site(cluster)
     _gateway(site, name)
-    folder = data or site.data(site.cluster.services_of(name)[0])
-    if not folder.is_dir():
-        raise BadInput(f"{folder} does not exist: run this where the tape service runs")
-    found = record.pins(folder)
+    folders = [data] if data else list(map(site.data, site.cluster.services_of(name)))
+    if (absent := [folder for folder in folders if not folder.is_dir()]) == folders:
+        raise BadInput(f"{absent[0]} does not exist: run this where the tape service runs")
+    for folder in absent:
+        common.warn(f"{folder.name} has a record of its own: run this where that runs too.")
+    found = [pin for folder in folders for pin in record.pins(folder)]
     rows = [
         (pin.state, f"{datetime.fromtimestamp(pin.since_s, UTC):%F %T}", pin.request, pin.path)
         for pin in found

@@ -8,13 +8,17 @@ from contextlib import closing
 import pytest
 from msgspec import structs
 
+from carousel.config import CommandsConfig
 from carousel.errors import Forbidden
 from carousel.net.ports import free_port
 from carousel.protocol.tape import TakeBack, TapeReport
+from carousel.site import init
 from carousel.tape import conditions
 from carousel.tape.gateway.adapter import Refused, ReplyLost
+from carousel.tape.gateway.record import Record
 from carousel.tape.rest import rehearsal
 from carousel.tape.rest.adapter import RestAdapter
+from tests.support.clusters import Shell
 from tests.support.expected_failures import known, need
 from tests.support.gateways import (
     POLL_S,
@@ -29,7 +33,7 @@ from tests.support.gateways import (
     recorded,
     states,
 )
-from tests.support.sites import until
+from tests.support.sites import make_site, until
 from tests.support.tape import never_serve
 
 ONE_FILE = {"sizes": [SMALL], "staged_bytes": SMALL // SCALE}  # a hold that stays stops the next
@@ -390,3 +394,16 @@ async def test_a_read_is_handed_back_while_the_site_is_too_busy(tmp_path, monkey
         await rig.check_bytes(rig.recall(2, "T1"))
         assert await rig.outcomes(reads) == ["taken_back"]
     assert_clean(rig)
+
+
+@pytest.mark.parametrize("here", [["tape", "tape2"], ["tape2"]])
+def test_the_pins_of_a_standby_are_listed_too(tmp_path, here):
+    tape = CommandsConfig(root=str(tmp_path / "raw"), staged_bytes=1)
+    site = make_site(tmp_path / "cluster", tape=tape)
+    init.save(site.folder, structs.replace(site.cluster, tape_services=["tape", "tape2"]))
+    for name in here:
+        site.data(name).mkdir(parents=True, exist_ok=True)
+        with closing(Record(site.data(name))) as record:
+            record.put(1, f"/of-{name}", 1, "r", "held", 0)
+    listed = Shell(tmp_path).json("library", "pins")
+    assert [pin["path"] for pin in listed] == [f"/of-{name}" for name in here]
