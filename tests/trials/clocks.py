@@ -1,9 +1,10 @@
-"""Gives each new leader of a trial a clock that is off by seconds, hours or a month."""
+"""Gives each leader of a trial a clock that is off by seconds, hours or a month."""
 
 import inspect
 import math
 from collections.abc import Callable
 from copy import copy
+from functools import partial
 from random import Random
 from typing import Any, TypeVar
 
@@ -12,11 +13,13 @@ from msgspec.structs import replace
 from carousel.core.catalog.records import Record
 from carousel.core.engine import Engine
 from carousel.core.interface import Ready
+from tests.trials.leaders import Term
 from tests.trials.trial import Trial
 
 T = TypeVar("T", bound=Trial)
 
 SKEWS_S = (5, 60, 3_600, 30 * 86_400)
+DATE_S = 2 * max(SKEWS_S)  # of a trial's start, since no clock shows a negative time
 _TIMED = {
     name
     for name, method in inspect.getmembers(Engine, inspect.isfunction)
@@ -49,11 +52,10 @@ def with_skewed_clocks(trial: T) -> T:
     council: Any = trial.council
     checker: Any = trial.checker
     rng, clock, skews_s = Random(f"clocks {trial.seed}"), trial.clock, {1: 0.0}
-    elect: Callable[[], None] = council._elect
     durable, decided = checker.durable, checker.decided
 
-    def elect_with_a_skew() -> None:
-        now, skew_s = clock.now, rng.choice(SKEWS_S) * rng.choice([-1, 1])
+    def with_a_skew(elect: Callable[[], None]) -> None:
+        now, skew_s = clock.now, DATE_S + rng.choice(SKEWS_S) * rng.choice([-1, 1])
         clock.now += skew_s
         elect()
         term = council.terms[-1]
@@ -68,6 +70,8 @@ def with_skewed_clocks(trial: T) -> T:
         shown.records = [corrected(record, epoch) for record in ready.records]
         decided(epoch, shown, *rest)
 
-    council._elect, checker.decided = elect_with_a_skew, show
+    council.terms.clear()
+    with_a_skew(lambda: council.terms.append(Term(council, 1)))
+    council._elect, checker.decided = partial(with_a_skew, council._elect), show
     checker.durable = lambda record: durable(corrected(record, max(skews_s)))
     return trial
