@@ -15,8 +15,7 @@ SICKNESSES = ("none", "none", "none", "paused", "no worker", "bad files", "bad f
 
 
 class SickSite:
-    def __init__(self, seed: int, excuses_failing: bool = True) -> None:
-        self._excuses_failing = excuses_failing
+    def __init__(self, seed: int) -> None:
         self.seed, self._rng, self.seen = seed, Random(f"sick {seed}"), Counter()
         rng, pools = self._rng, {"grid": (3, 4), "away": (1, 4)}
         shares, drives = [rng.choice([10, 20, 40])] * 3, rng.choice([2, 4])
@@ -109,8 +108,6 @@ class SickSite:
     def _fail_over_at_rest(self) -> None:
         """Work that a new leader starts shows a missed wake-up, or stale books."""
         site = self.site
-        if self._excuses_failing and any("failing" in line for line in self.story):
-            return  # a known issue: a new leader tries its tasks anew
         if site.now < max(at for _, at in self._marks.values()) + SILENCE_S / 2:
             return
         before = {row.name: row.committed for row in site.status().campaigns}

@@ -4,7 +4,6 @@ from collections import Counter
 
 import pytest
 
-from tests.support.expected_failures import known
 from tests.trials.sick import SickSite
 
 
@@ -23,6 +22,6 @@ def test_half_read_tasks_do_not_keep_each_other_out_until_a_slow_production_has_
     assert trial.site.status("c1").committed > 1
 
 
-@known("a new leader tries a failing campaign's tasks anew, and that frees room")
-def test_no_work_waits_for_a_failover_beside_a_campaign_whose_tasks_all_fail():
-    SickSite(131, excuses_failing=False).run()
+@pytest.mark.parametrize("seed", [131, 169, 1057, 1059])
+def test_no_work_waits_for_a_failover_beside_a_campaign_whose_tasks_all_fail(seed):
+    assert SickSite(seed).run()["failovers at rest"]

@@ -47,6 +47,7 @@ class SiteFacts(msgspec.Struct):
     files_changes: list[FilesChange] = []  # see `editions`
     suspicions: dict[int, dict[int, suspicion.Suspicion]] = {}  # by campaign, then by task
     sequels_owed: list[str] = []  # see SequelOwed
+    spells: dict[int, suspicion.Spell] = {}  # by campaign, of those whose tasks all fail
 
     def owe_sequel(self, record: r.SequelOwed) -> None:
         others = [name for name in self.sequels_owed if name != record.supplier]
@@ -70,3 +71,8 @@ class SiteFacts(msgspec.Struct):
                 del known[task]
             if not known:
                 del self.suspicions[campaign]
+        for campaign, spell in record.spells.items():
+            if spell:
+                self.spells[campaign] = spell
+            else:
+                del self.spells[campaign]

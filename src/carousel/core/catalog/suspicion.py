@@ -1,4 +1,4 @@
-"""What the next leader must know of a task's failures that have yet to use up a retry."""
+"""What the next leader must know of failures that have yet to use up a retry."""
 
 import msgspec
 
@@ -18,3 +18,12 @@ class Suspicion(msgspec.Struct, array_like=True, frozen=True):
 
 
 NONE = Suspicion()
+
+
+class Spell(msgspec.Struct, array_like=True, frozen=True):
+    """The lasting part of a campaign's tripped breaker."""
+
+    trust_from: int = 0  # a success of this attempt, or of a later one, ends the spell
+    scout: int | None = None  # a task that is read from elsewhere on tape, as a probe
+    scouts: int = 0  # how many have been sought
+    scouted_bytes: int = 0

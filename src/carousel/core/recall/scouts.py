@@ -2,12 +2,12 @@
 all over it are read past its budget, one at a time, for its breaker to probe with.
 """
 
-from dataclasses import dataclass
-
 import numpy as np
+from msgspec.structs import replace
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog.records import TaskState
+from carousel.core.catalog.suspicion import Spell
 from carousel.core.plan.demand import Ints
 from carousel.core.plan.progress import Progress
 from carousel.core.recall.budgets import Budgets
@@ -22,17 +22,9 @@ LEFT_FRACTION = (
 CHOICE = 64  # neighbouring tasks, of which the one with least to read is taken
 
 
-@dataclass(slots=True)
-class _Spell:
-    tripped_at: float
-    scouts: int = 0
-    spent_bytes: int = 0
-
-
 class Scouts:
     def __init__(self, buffer: Buffer, budgets: Budgets) -> None:
         self._buffer, self._budgets = buffer, budgets
-        self._spells: dict[int, _Spell] = {}  # by campaign
 
     def wanting(self) -> list[TaskQueue]:
         """Those that get no more reads, and whose quick probes have all failed."""
@@ -41,42 +33,36 @@ class Scouts:
 
     def files(self, queue: TaskQueue, progress: Progress, closed: frozenset[int]) -> list[int]:
         """What the campaign's scout lacks, if there is room for all of it."""
-        breaker, spell = queue.breaker, self._spells.get(queue.id)
-        if spell is None or spell.tripped_at != breaker.tripped_at:
-            spell = self._spells[queue.id] = _Spell(breaker.tripped_at)
-        task = breaker.scout
-        if task is None or task in breaker.failed or queue.campaign.state_at[task]:
-            task = self._choose(queue, spell, progress, closed)
-        files = [] if task is None else _lacking(queue, task, progress)
+        spell, failed = queue.breaker.spell, queue.breaker.failed
+        if spell.scout is None or spell.scout in failed or queue.campaign.state_at[spell.scout]:
+            spell = self._with_next(queue, spell, progress, closed)
+        files = [] if spell.scout is None else _lacking(queue, spell.scout, progress)
         cost_bytes, room_bytes = _bytes(files, progress), self._buffer.room_bytes
         kept_bytes = sum([max(a.reserve - a.charge, 0) for a in self._budgets.accounts.values()])
         free_bytes = self._buffer.free_bytes - self._budgets.owed_bytes - kept_bytes
         has_room = free_bytes - cost_bytes >= max(cost_bytes, LEFT_FRACTION * room_bytes)
-        queue.scout_with(task, has_room or not files)
+        queue.scout_with(spell, has_room or not files)
         return files if has_room else []
 
-    def _choose(
-        self, queue: TaskQueue, spell: _Spell, progress: Progress, closed: frozenset[int]
-    ) -> int | None:
-        while spell.scouts < MAX_SCOUTS:
-            spell.scouts += 1
+    def _with_next(
+        self, queue: TaskQueue, spell: Spell, progress: Progress, closed: frozenset[int]
+    ) -> Spell:
+        """Return the spell with its next scout, or with none if it has had its last."""
+        for number in range(spell.scouts + 1, MAX_SCOUTS + 1):
             tasks = np.flatnonzero(queue.campaign.state == TaskState.OPEN)
             costs: dict[int, int] = {
                 task: _bytes(files, progress)
-                for task in _candidates(tasks, spell.scouts, queue.breaker.failed)
+                for task in _candidates(tasks, number, queue.breaker.failed)
                 if (files := _lacking(queue, task, progress))
                 and closed.isdisjoint(progress.plan.demand.cartridge[files].tolist())
             }
             if costs:
-                task, earlier_bytes = min(costs, key=costs.__getitem__), spell.spent_bytes
-                spell.spent_bytes += costs[task]
-                if (
-                    not earlier_bytes
-                    or spell.spent_bytes <= SPELL_FRACTION * self._buffer.room_bytes
-                ):
-                    return task
-                spell.scouts = MAX_SCOUTS
-        return None
+                task = min(costs, key=costs.__getitem__)
+                all_bytes = spell.scouted_bytes + costs[task]
+                if spell.scouted_bytes and all_bytes > SPELL_FRACTION * self._buffer.room_bytes:
+                    break
+                return replace(spell, scout=task, scouts=number, scouted_bytes=all_bytes)
+        return replace(spell, scout=None, scouts=MAX_SCOUTS)
 
 
 def _candidates(tasks: Ints, scout: int, failed: set[int]) -> list[int]:

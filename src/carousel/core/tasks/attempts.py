@@ -16,6 +16,7 @@ from carousel.core.interface import Peer
 from carousel.core.peers.presence import Presence
 from carousel.core.plan.fairness import Party
 from carousel.core.tasks.backlog import Backlog
+from carousel.core.catalog.suspicion import Spell
 from carousel.core.tasks.breaker import Breaker
 from carousel.core.tasks.overflow import Entry
 from carousel.core.tasks.runtimes import MIN_SAMPLES, RunTimes
@@ -284,8 +285,8 @@ class TaskQueue(Backlog):
     def probe_at(self, when: float) -> None:
         self.breaker.probe_at = when
 
-    def scout_with(self, task: int | None, has_room: bool) -> None:
-        self.breaker.scout, self.breaker.scout_has_room = task, has_room
+    def scout_with(self, spell: Spell, has_room: bool) -> None:
+        self.breaker.spell, self.breaker.scout_has_room = spell, has_room
 
 
 class Host:

@@ -15,7 +15,8 @@ campaign has had no success, and it fails quickly, it is tried on a few hosts th
 Bad tasks can also make every host seem bad, so a host is blamed for one task only a few times.
 
 What is not yet charged goes into the log too. A new leader knows nothing of the hosts, so it takes
-such failures up only once their task has failed again.
+such failures up only once their task has failed again. It keeps a campaign's breaker tripped, or it
+would read for that campaign as for a healthy one.
 """
 
 import math
@@ -27,7 +28,7 @@ from carousel.backoff import Backoff
 from carousel.core.buffer.moves import Mover
 from carousel.core.catalog import records as r
 from carousel.core.catalog.records import TaskState
-from carousel.core.catalog.suspicion import NONE, Suspicion, Uncharged
+from carousel.core.catalog.suspicion import NONE, Spell, Suspicion, Uncharged
 from carousel.core.context import Context
 from carousel.core.tasks.attempts import (
     FRESH_FRACTION,
@@ -93,6 +94,18 @@ class Blame:
             if campaign in context.catalog.unfinished:
                 self._inherited[campaign] = {task: its.failures for task, its in tasks.items()}
                 queues.all[campaign].deaths |= {t: x.deaths for t, x in tasks.items() if x.deaths}
+        for campaign, spell in context.catalog.site.spells.items():
+            if campaign in context.catalog.unfinished:
+                self._resume_spell(queues.all[campaign], spell)
+
+    def _resume_spell(self, queue: TaskQueue, spell: Spell) -> None:
+        if spell.scout is not None and queue.campaign.state_at[spell.scout] == TaskState.COMMITTED:
+            return
+        breaker = queue.breaker
+        breaker.set(tripped=True, next_attempt=spell.trust_from)
+        breaker.spell, breaker.quick_probes = spell, QUICK_PROBES
+        breaker.pause_s = self._run_s(queue)
+        breaker.probe_at = breaker.tripped_at = self._context.now
 
     @property
     def unsettled(self) -> bool:
@@ -128,6 +141,27 @@ class Blame:
                 if scout is not None and queue.campaign.state_at[scout] == TaskState.COMMITTED:
                     queue.breaker.accused = set(failed) - {scout}
         self._record_suspicions()
+        self._record_spells()
+
+    def _record_spells(self) -> None:
+        known = self._context.catalog.site.spells
+        changes = {
+            campaign: spell
+            for campaign in (*known, *self._queues.troubled)
+            if (spell := self._spell(campaign)) != known.get(campaign)
+        }
+        if changes:
+            self._context.record(r.Suspected(self._context.now, [], changes))
+
+    def _spell(self, campaign: int) -> Spell | None:
+        """Return what the next leader is to go on with. That is nothing while a spared host may be
+        showing that the release works.
+        """
+        if campaign not in self._context.catalog.unfinished:
+            return None
+        queue = self._queues.all[campaign]
+        breaker = queue.breaker
+        return breaker.spell if breaker.is_failing and not (breaker.spared and queue.runs) else None
 
     def _recheck(self, campaign: int) -> None:
         """Note the tasks against which less may be held now. Deaths count while a task is open."""

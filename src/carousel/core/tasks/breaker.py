@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from carousel.core.catalog.suspicion import Spell
+
 # Of the attempts handed out since the streak began. Failures are often quick, so a streak alone
 # proves nothing while most of those attempts are still running.
 FAILED_FRACTION = 2 / 3
@@ -23,7 +25,7 @@ class Breaker:
 
     __slots__ = (
         "accused", "doubted", "failed", "failed_on", "lapses", "losses", "pardons", "pause_s",
-        "probe_at", "probes", "proven", "quick_probes", "scout", "scout_has_room", "spared",
+        "probe_at", "probes", "proven", "quick_probes", "scout_has_room", "spared", "spell",
         "streak", "tripped", "tripped_at", "trust_from", "won", "won_on",
     )  # fmt: skip
 
@@ -36,7 +38,7 @@ class Breaker:
         self.probes = 0  # attempts that may start although it has tripped
         self.quick_probes = 0  # so many more may each follow a failed one without a pause
         self.failed: set[int] = set()  # the tasks that tripped it, or have failed since
-        self.scout: int | None = None  # a task that is read from elsewhere on tape, as a probe
+        self.spell = Spell()
         self.scout_has_room = False  # in the buffer
         # They failed before a scout succeeded. If they fail after it too, it is their own doing.
         self.accused: set[int] = set()
@@ -53,6 +55,10 @@ class Breaker:
         self.proven: set[str] = set()  # the hosts on which it has ever succeeded
         self.pardons: dict[int, int] = {}  # by task: how often a host was blamed in its place
         self.pause_s = self.probe_at = self.tripped_at = 0.0
+
+    @property
+    def scout(self) -> int | None:
+        return self.spell.scout
 
     @property
     def is_failing(self) -> bool:
@@ -109,6 +115,6 @@ class Breaker:
 
     def set(self, *, tripped: bool, next_attempt: int) -> None:
         self.tripped, self.trust_from = tripped, next_attempt
-        self.streak, self.probes, self.scout = [], 0, None
+        self.streak, self.probes, self.spell = [], 0, Spell(next_attempt)
         self.pardons = {}
         self.failed_on, self.spared, self.lapses, self.losses = set(), set(), 0, {}

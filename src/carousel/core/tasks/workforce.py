@@ -119,8 +119,9 @@ class Workforce:
             pool.slots += worker.slots
             self.last_hello_at = context.now  # one that merely changes its link brings no news
             host.workers += 1
-            self.newcomers.add(host.name)
             is_new = hello.is_new or hello.connection == 1
+            if is_new or context.now >= self._grace_ends_at():
+                self.newcomers.add(host.name)
             self.returned += hello.connection > 1 and not is_new
             if not is_new or self._quiet_since is None:  # new pilots never stop coming
                 self._quiet_since = context.now
