@@ -1,5 +1,7 @@
 """A failover gives a failing task no new set of tries."""
 
+import pytest
+
 from carousel.core.tasks.blame import MAX_DEATHS
 from carousel.protocol.commands import Amend
 from tests.support.failing_pilots import starts
@@ -49,3 +51,35 @@ def test_nor_are_the_workers_forgotten_that_a_task_has_killed():
         site.dial()
     site.wait(600)
     assert (site.status("one").held, starts(site)[0]) == (1, MAX_DEATHS)
+
+
+def with_a_bad_release() -> Site:
+    site = Site(tidy(400), shares=(20, 20, 20))
+    site.submit("reco", each(range(400)), fails=dict.fromkeys(range(400), FOR_GOOD))
+    site.wait(6_000)
+    return site
+
+
+def test_a_new_leader_reads_nothing_more_for_a_campaign_whose_tasks_all_fail():
+    site = with_a_bad_release()
+    reads = len(site.reads)
+    for _ in range(3):
+        site.fail_over()
+        site.wait(1_000)
+    row = site.status("reco")
+    assert (len(site.reads), row.open, row.why.limit) == (reads, 400, "breaker")
+
+
+@pytest.mark.parametrize("cure", ["amend", "by itself", "cancel"])
+def test_a_spell_of_failures_ends_under_a_new_leader_too(cure):
+    site = with_a_bad_release()
+    site.fail_over()
+    if cure == "cancel":
+        site.tell("reco", "cancel")
+    else:
+        site.nodes.farm.works[0].fails[:] = 0
+        if cure == "amend":
+            site.command(Amend(campaign="reco", command=["mended"]))
+        site.until(lambda: site.status("reco").committed > 100)
+    site.wait(1)
+    assert not site.catalog.site.spells
