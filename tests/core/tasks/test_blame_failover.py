@@ -77,7 +77,7 @@ def test_a_spell_of_failures_ends_under_a_new_leader_too(cure):
     if cure == "cancel":
         site.tell("reco", "cancel")
     else:
-        site.nodes.farm.works[0].fails[:] = 0
+        site.nodes.farm.scripts["reco"].fails = [0] * 400
         if cure == "amend":
             site.command(Amend(campaign="reco", command=["mended"]))
         site.until(lambda: site.status("reco").committed > 100)

@@ -171,9 +171,7 @@ class TaskQueue(Backlog):
         """One whose breaker has tripped must go on reading until it has a task to probe with."""
         if not self.slots or self.campaign.facts.paused or (self.parent_is_sick and not self.runs):
             return True
-        return self.only_probed and (
-            not self.live or any((self.ready, self.again, self.runs, self.resting))
-        )
+        return self.only_probed and (not self.live or self.at_work or self.breaker.seeks_tasks)
 
     @property
     def standing(self) -> bool:

@@ -103,7 +103,7 @@ class Blame:
             return
         breaker = queue.breaker
         breaker.set(tripped=True, next_attempt=spell.trust_from)
-        breaker.spell, breaker.quick_probes = spell, QUICK_PROBES
+        breaker.spell, breaker.quick_probes, breaker.seeks_tasks = spell, QUICK_PROBES, True
         breaker.pause_s = self._run_s(queue)
         breaker.probe_at = breaker.tripped_at = self._context.now
 
@@ -120,7 +120,8 @@ class Blame:
             for queue in live
         )
 
-    def advance(self) -> None:
+    def advance(self, *, tasks_known: bool) -> None:
+        """`tasks_known` says that the leader has queued every task that is staged."""
         if self._failures:
             failures, self._failures = self._failures, []
             self._context.record(r.Failed(self._context.now, failures))
@@ -129,6 +130,9 @@ class Blame:
             self._give_up(queue, [task], reason)
         newcomers = self.workforce.take_newcomers()
         for queue in list(self._queues.troubled.values()):
+            if tasks_known and queue.breaker.seeks_tasks:
+                queue.breaker.seeks_tasks = False
+                self._queues.upset()
             if newcomers and queue.breaker.tripped:
                 queue.breaker.spare(newcomers)
                 self._queues.upset()

@@ -25,8 +25,8 @@ class Breaker:
 
     __slots__ = (
         "accused", "doubted", "failed", "failed_on", "lapses", "losses", "pardons", "pause_s",
-        "probe_at", "probes", "proven", "quick_probes", "scout_has_room", "spared", "spell",
-        "streak", "tripped", "tripped_at", "trust_from", "won", "won_on",
+        "probe_at", "probes", "proven", "quick_probes", "scout_has_room", "seeks_tasks", "spared",
+        "spell", "streak", "tripped", "tripped_at", "trust_from", "won", "won_on",
     )  # fmt: skip
 
     def __init__(self) -> None:
@@ -39,6 +39,7 @@ class Breaker:
         self.quick_probes = 0  # so many more may each follow a failed one without a pause
         self.failed: set[int] = set()  # the tasks that tripped it, or have failed since
         self.spell = Spell()
+        self.seeks_tasks = False  # a new leader has yet to find those that are staged
         self.scout_has_room = False  # in the buffer
         # They failed before a scout succeeded. If they fail after it too, it is their own doing.
         self.accused: set[int] = set()
