@@ -259,7 +259,8 @@ class Scheduler(Observed):
         )
 
     def _settle_failures(self) -> None:
-        self.blame.advance()
+        is_seeking = self.awaits_workers or self.queues.searching or self.buffer.taking_in
+        self.blame.advance(tasks_known=not is_seeking)
         self.production.advance(workers_known=not self.awaits_workers)
         if self.workforce.changed:
             self.workforce.count_slots()

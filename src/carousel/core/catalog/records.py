@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from carousel.core.catalog.suspicion import Suspicion
+from carousel.core.catalog.suspicion import Spell, Suspicion
 from carousel.protocol.base import Row
 from carousel.protocol.commands import CampaignSpec, Destination, PersonRole, Redo, SetHook
 from carousel.protocol.people import Notice
@@ -327,6 +327,7 @@ class Suspected(Record):
     """What is now held against these tasks, and has yet to use up a retry."""
 
     tasks: list[tuple[int, int, Suspicion]]  # each after its campaign
+    spells: dict[int, Spell | None] = {}  # by campaign; None if its spell is over
 
 
 class NodeJoined(Record):

@@ -11,12 +11,12 @@ import numpy as np
 from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskState
+from carousel.core.catalog.suspicion import Spell
 from carousel.core.durations import Durations
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import Presence
 from carousel.core.plan.fairness import Party
 from carousel.core.tasks.backlog import Backlog
-from carousel.core.catalog.suspicion import Spell
 from carousel.core.tasks.breaker import Breaker
 from carousel.core.tasks.overflow import Entry
 from carousel.core.tasks.runtimes import MIN_SAMPLES, RunTimes
