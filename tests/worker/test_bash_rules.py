@@ -35,7 +35,6 @@ def old_env(tmp_path):
         "zcat {input} > o && cksum o",
         'echo "$(zcat {input})"',
         "(trap 'rm t' EXIT; echo > t; seq 500000; mv t {output}) | head -n 1",
-        "exec 3> t; python3 -c 'import os\nwhile os.write(3, bytes(1)): print(1)' | head -n 1",
         "eval :; echo 'set +'e > s; (source ./s; zcat {input}; echo)",
         "{ seq 500000; echo > {output}/o; } | head -n 1",
         "eval :; echo 'f() { set +e; }' > s; source ./s; f; zcat {input}",
@@ -71,9 +70,3 @@ async def test_what_the_manual_advises_does_stop_it(bench, lines):
 )
 async def test_a_sound_line_that_looks_the_same_commits(bench, lines):
     assert await commits(bench, lines)
-
-
-@known("nothing tells which stage wrote to an inherited output")
-async def test_a_reader_may_write_straight_to_an_inherited_output(bench):
-    reader = "python3 -c 'import os; os.write(3, os.read(0, 1))'"
-    assert await commits(bench, f"exec 3> {{output}}/o; yes | {reader}")

@@ -115,6 +115,13 @@ BROKEN = [
     "bash -c 'exec {{to}}> all; while echo a >&$to; do echo a; done | head -n 1'",
     "exec 3> $CAROUSEL_OUTPUT/all;"
     ' "$PYTHON" -c "import os\nwhile os.write(3, b\'.\'): print(1)" | head -n 1',
+    'exec 3> all; "$PYTHON" -c "$WRITES_TO_3" | head -n 1',
+    'exec 3> $IN.2; "$PYTHON" -c "$WRITES_TO_3" | head -n 1',
+    'exec 3> $CAROUSEL_OUTPUT/all; "$PYTHON" -c "$WRITES_TO_3" | head -n 1 >&3',
+    '{ exec 3> all; "$PYTHON" -c "$WRITES_TO_3" | head -n 1; } | cat',
+    """bash -c 'exec 3> >(gzip > all); "$PYTHON" -c "$WRITES_TO_3" | head -n 1'""",
+    "bash -c 'exec > >(head -n 1); (echo a > 1; seq 500000 || exit; echo a > 2) & wait $!; exit 0'",
+    "mkfifo f; for n in 1 2; do echo a > $n; seq 500000 || exit; done > f & head -n 1 f; wait",
     "seq 500000 | awk '{ print | \"gzip > $PWD/all\"; print }' | head -n 1",
     "seq 500000 | awk '{ print | \"sort | gzip > all\"; print }' | head -n 1",
     "sh -c '{ tail --pid=$$ -s 0.01 -f /dev/null; sh -c \"echo > all\"; } & exec yes' | head -n 1",
@@ -186,6 +193,7 @@ SOUND = [
     "(exec 3>&1 4>&2 > log 2>&1; yes | head -n 1)",
     "exec 3> o; yes | sed -n -e 'w /dev/fd/3' -e q",
     "exec 3> log; yes | \"$PYTHON\" -c 'import os; os.write(3, bytes(1))'",
+    "exec 3> $CAROUSEL_OUTPUT/o; yes | \"$PYTHON\" -c 'import os; os.write(3, os.read(0, 1))'",
     "cd $CAROUSEL_OUTPUT; exec 3> o; yes | head -n 1 >&3",
     "bash -c 'exec 5> $CAROUSEL_OUTPUT/t; BASH_XTRACEFD=5; set -x; (yes; exit) | head -n 1'",
     "{ yes 2> err | cat; } | head -n 1",
@@ -301,6 +309,7 @@ def env(tmp_path):
         "PYTHON": sys.executable,
         "CHECKS_FOR_ITSELF": CHECKS_FOR_ITSELF,
         "SELECTS": SELECTS,
+        "WRITES_TO_3": "import os\nwhile os.write(3, bytes(1)): print(1)",
     }
 
 

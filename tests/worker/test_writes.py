@@ -1,4 +1,4 @@
-"""The tracer reads a call's path, but never waits for a file system to get it."""
+"""What it costs to see a stage's files: no wait for a file system, and no stop for others."""
 
 import ctypes
 import mmap
@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from carousel.worker import proc
+from carousel.worker import proc, resuming
 
 # The name lies in a page of a file that nothing has touched. Another is at no valid address.
 OPENS = """
@@ -33,3 +33,17 @@ def test_a_path_is_not_read_from_a_page_that_has_yet_to_come(tmp_path):
 async def test_it_is_read_after_the_call(bench):
     command = "sh", "-c", 'printf cut > name; "$0" -c "$OPENS" | head', sys.executable, ">", "x"
     assert "work/cut" in (await bench.fail(*command, env={"OPENS": OPENS})).log_tail
+
+
+@pytest.mark.skipif(not resuming.WORKS_HERE, reason="all processes are watched on this machine")
+@pytest.mark.parametrize("place", ["LOOP", "( LOOP )", "echo | { LOOP; }", "sh -c 'LOOP'"])
+async def test_redirections_stop_no_process_that_cannot_lose_a_reader(bench, place):
+    loop = "for n in $(seq 2000); do echo > /dev/null; done"
+    loop += "; while read -r a b; do echo $a $b; done < /proc/self/status"
+    status = (await bench.run("bash", "-c", place.replace("LOOP", loop), ">", "x"))["x"]
+    assert int(status.partition(b"\nvoluntary_ctxt_switches:")[2].split()[0]) < 1_000
+
+
+async def test_a_process_that_has_given_up_its_powers_can_still_be_watched(bench):
+    found = await bench.run("grep", "NoNewPrivs", "/proc/self/status", ">", "x")
+    assert found["x"].split()[1] == b"1"

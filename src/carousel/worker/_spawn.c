@@ -65,8 +65,8 @@ static int execute(void) {
     if (place(open(child.input, O_RDONLY | O_CLOEXEC), 0)) return errno;
     if (place(*child.output ? open(child.output, create, 0666) : child.log, 1)) return errno;
     if (place(child.log, 2)) return errno;
-    /* Without a capability a filter takes this, after which setuid programs gain nothing. */
-    if (child.filter.len && filter() && !prctl(PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L)) filter();
+    /* Any of its processes may then install a filter, and setuid programs gain nothing. */
+    if (child.filter.len && !prctl(PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L)) filter();
     sigemptyset(&none);
     sigprocmask(SIG_SETMASK, &none, NULL);
     for (char **program = child.programs; *program; program++) {

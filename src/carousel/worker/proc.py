@@ -111,6 +111,11 @@ def memory(thread: int, address: int, size_bytes: int) -> bytes:
         return os.pread(file.fileno(), size_bytes, address)
 
 
+def write_memory(thread: int, address: int, data: bytes) -> None:
+    with open(f"/proc/{thread}/mem", "r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), data, address)
+
+
 def link(pid: int, descriptor: int | str) -> str:
     """Give what a descriptor is open on, such as `pipe:[7]`. It is empty for a closed one."""
     try:

@@ -14,12 +14,15 @@ This file imports only the standard library, as the warden does.
 """
 
 import os
+import stat
 from collections.abc import Callable
 from signal import SIGCHLD, SIGINT, SIGQUIT
 
 from carousel.worker import last_job, proc
 from carousel.worker.verdict import End, Role
 from carousel.worker.writes import USERS_DESCRIPTORS, Files, Writes
+
+MOST_WATCHED = 32  # descriptors in one filter, whose jumps are short
 
 Report = Callable[[End, "Process"], None]
 
@@ -36,6 +39,9 @@ class Process:
         self.writes: Writes = Writes(pid, files, [each.writes for each in self.ancestors])
         self._given: dict[int, str] = parent._given if parent else {}  # its shell's descriptors
         self._feeds: set[str] = set()  # the pipes to each `>(...)` that it has started
+        self._can_be_watched: bool = bool(parent and parent._can_be_watched)
+        self._watched: set[int] = parent._watched if parent else set()  # as `watching` has them
+        self._to_watch: set[int] = set()
         self._lost_reader: bool = False
         self.program: str = parent.program if parent else ""
         self.reader: Process | None = None  # the next stage, which helps to find this one
@@ -75,9 +81,18 @@ class Process:
             earlier.becomes("job")
         self._may_become_job = True
         self._born_deaf = _is_deaf(status or proc.Status(self.pid))
+        if self._own_pipes or self.writes.files.has_fifo or self._prints_to_pipe():
+            self._may_lose_reader()
         shell._lost_reader = shell._lost_reader and bool(shell._unread_outputs())
 
-    def started_program(self) -> None:
+    def newly_watched(self) -> set[int]:
+        """Give the descriptors for which it must now install a filter."""
+        new, self._to_watch = self._to_watch, set()
+        self._watched = self._watched | new
+        return new
+
+    def started_program(self, can_be_watched: bool) -> None:
+        self._can_be_watched = can_be_watched
         if self._may_become_job and _is_deaf(proc.Status(self.pid)):
             self._is_marked()
         if (child := self._last_child) and (child.runs or (child._doubted_id and child._has_marks)):
@@ -89,7 +104,17 @@ class Process:
         if self._is_shell and not is_first:  # Make hands a whole pipe to all that it starts
             reads, writes = proc.pipe_ends(self.pid, proc.links(self.pid))
             self._whole_pipes = reads.keys() & writes.keys()
-        self.writes.started_program(self._given)
+        if is_first:
+            self.writes.files.log = proc.link(self.pid, 2)
+        elif self._prints_to_pipe():
+            self._may_lose_reader()
+        watched = self._watched | self._to_watch if can_be_watched else set()
+        self.writes.started_program(self._given, watched)
+
+    def writes_to(self, descriptor: int) -> None:
+        """It is about to write straight there, which a shell does only for `set -x`."""
+        if not self._is_shell:
+            self.writes.takes(descriptor)
 
     def names(self, path: str) -> None:
         """It is about to write there, perhaps for a stage that has already ended."""
@@ -161,6 +186,19 @@ class Process:
             self._role = role
             if self._end:
                 self._report(self._end._replace(role=role), self)
+
+    def _prints_to_pipe(self) -> bool:
+        is_logged = proc.link(self.pid, 1) == self.writes.files.log
+        return not is_logged and stat.S_ISFIFO(proc.mode_of(f"/proc/{self.pid}/fd/1"))
+
+    def _may_lose_reader(self) -> None:
+        """Watch how it comes by files, and its writes to those that its shell has given it."""
+        if not self._can_be_watched:
+            return
+        feeds = {pipe for each in self.ancestors for pipe in each._feeds}
+        files = (n for n, file in self._given.items() if file.startswith("/") or file in feeds)
+        wanted = {1, *(n for n in files if n > 2 and self.writes.has_kept(n, self._given[n]))}
+        self._to_watch = set(sorted(wanted - self._watched)[:MOST_WATCHED])
 
     def _unread_outputs(self) -> set[str]:
         """Give its output, if it has no reader. A shell may redirect that for one command."""

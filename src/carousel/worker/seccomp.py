@@ -4,9 +4,9 @@ This file imports only the standard library, as the warden does.
 """
 
 import ctypes
+import functools
 import os
 import struct
-from collections.abc import Sequence
 from typing import NamedTuple
 
 ALLOW, TRACE = 0x7FFF_0000, 0x7FF0_0000
@@ -14,6 +14,9 @@ SET_MODE_FILTER, KEEP_SPECULATION = 1, 4
 LOAD, JUMP_IF_EQUAL, JUMP_IF_ANY, RETURN = 0x20, 0x15, 0x45, 0x06
 CALL_AT, ARCHITECTURE_AT, ARGUMENTS_AT = 0, 4, 16
 PR_SET_NO_NEW_PRIVS = 38
+HEADER = struct.Struct("HP")
+
+Rule = tuple[int, tuple[int | None, ...], int]  # a call, its first arguments or None, a verdict
 
 
 class AnyOf(int):
@@ -79,8 +82,9 @@ NAMINGS = dict(
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
-def program(*rules: tuple[int, Sequence[int | None], int]) -> bytes:
-    """Each rule is a call, its first arguments (None for any), and a verdict. The first counts."""
+@functools.lru_cache(16)
+def program(*rules: Rule) -> bytes:
+    """Give the filter in which the first rule that fits a call counts."""
     # Each step: the operation, the steps to skip if equal and if not, the operand.
     steps = [(LOAD, 0, 0, ARCHITECTURE_AT), (JUMP_IF_EQUAL, 1, 0, CALLS.architecture)]
     steps += [(RETURN, 0, 0, ALLOW), (LOAD, 0, 0, CALL_AT)]
@@ -100,13 +104,15 @@ def program(*rules: tuple[int, Sequence[int | None], int]) -> bytes:
     return b"".join(struct.pack("HBBI", *step[:3], step[3] & 0xFFFF_FFFF) for step in steps)
 
 
+def header(steps: bytes, address: int) -> bytes:
+    """Give what `seccomp` is passed for a filter that lies at this address."""
+    return HEADER.pack(len(steps) // 8, address)
+
+
 def install(steps: bytes) -> int:
     """For this process and all that it starts. Negative where the machine does not allow it."""
     code = ctypes.create_string_buffer(steps)
-    header = struct.pack("HP", len(steps) // 8, ctypes.addressof(code))
-    arguments = (CALLS.seccomp, SET_MODE_FILTER, KEEP_SPECULATION, header)
-    if (answer := _libc.syscall(*arguments)) < 0:
-        # Without a capability it takes this, after which setuid programs gain nothing.
-        _libc.prctl(PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
-        answer = _libc.syscall(*arguments)
-    return int(answer)
+    # Any of them may then install a filter, and setuid programs gain nothing.
+    _libc.prctl(PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+    described = header(steps, ctypes.addressof(code))
+    return int(_libc.syscall(CALLS.seccomp, SET_MODE_FILTER, KEEP_SPECULATION, described))

@@ -7,9 +7,8 @@ when it forks, execs or gets a signal, and otherwise lets it run at full speed.
 A signal says who sent it, except KILL, one that is left pending, and one that `sigwait` takes
 without asking. A seccomp filter therefore shows the shepherd the signals that the command itself
 sends, and any other is the machine's. It also shows each `sigwait` and `signalfd`, which take a
-signal without a stop; each change of standard input, for `roles`; each way to come by a file, for
-`writes`; and each removal of a file, which can then no longer be asked whether its disk has lost
-any of it.
+signal without a stop; each change of standard input, for `roles`; what `watching` asks for; and
+each removal of a file, which can then no longer be asked whether its disk has lost any of it.
 
 This file imports only the standard library, as the warden does.
 """
@@ -42,7 +41,7 @@ from signal import (
     SIGXCPU,
 )
 
-from carousel.worker import cuts, proc, ptrace, resuming, seccomp
+from carousel.worker import cuts, proc, ptrace, resuming, seccomp, watching
 from carousel.worker.roles import Process
 from carousel.worker.seccomp import ALLOW, CALLS, NAMINGS, TRACE
 from carousel.worker.verdict import End, Stopper
@@ -69,15 +68,11 @@ REMEMBERED = 1_024
 MOST_FOLDERS = 1_000
 BUSY_S = 1.0  # for so long after a stop, a thread may take a signal that has woken another
 ID_UNUSED_S = 1.0  # after that, an ended process's id may be a stranger's
-FOR_WRITING = seccomp.AnyOf(os.O_WRONLY | os.O_RDWR)
 
 # The calls that send a signal take it second, except `tgkill`.
 FILTER = seccomp.program(
-    *((call, (None, target), TRACE) for call in (CALLS.dup2, CALLS.dup3) for target in (0, 1)),
-    *(
-        (call, (*[None] * naming.flags, FOR_WRITING) if naming.flags else (), TRACE)
-        for call, naming in NAMINGS.items()
-    ),
+    *((call, (None, 0), TRACE) for call in (CALLS.dup2, CALLS.dup3)),
+    *watching.FOR_ALL,
     (CALLS.close, (0,), TRACE),
     (CALLS.exit_group, (), TRACE),
     (CALLS.unlink, (), TRACE),
@@ -156,6 +151,7 @@ class Tracer:
         self._calls: dict[int, list[int]] = {}  # by thread: one that may return with a signal
         self._put_off: dict[int, list[int]] = {}  # by thread: one whose path cannot be read yet
         self._resumer, self._cuts = resuming.Resumer(), cuts.Cuts()
+        self._installer = watching.Installer()
         self._busy_until: dict[int, float] = {}  # by thread
         self._was_suspended = False  # from outside
 
@@ -183,12 +179,14 @@ class Tracer:
             elif event == EVENT_SECCOMP:
                 self._filtered(thread, call := _call_of(thread))
                 waits = call[0] == CALLS.sigtimedwait or thread in self._put_off
+            elif number == RETURNED and self._installer.follows(thread):
+                self._installer.at_call(thread)
             elif number == RETURNED:
                 self._at_call(thread)
             elif not event:
                 self._takes(thread, *_sent(ptrace.ask(ptrace.GETSIGINFO, thread, SIGINFO_BYTES)))
         steps = waits or self.stops_at_each_call or thread in self._stepped or thread in self._asked
-        is_followed = self._cuts.follows(thread) or self._resumer.follows(thread)
+        is_followed = any(x.follows(thread) for x in (self._cuts, self._resumer, self._installer))
         onward = ptrace.SYSCALL if steps or is_followed else ptrace.CONT
         if event == EVENT_STOP and number != SIGTRAP:
             onward = ptrace.LISTEN
@@ -280,6 +278,7 @@ class Tracer:
     def _is_process(self, pid: int, parent: int, fields: proc.Status | None) -> None:
         self._processes[pid] = Process(pid, self._processes.get(parent), self._report, self._files)
         self._processes[pid].born(fields)
+        self._installer.ask(pid, self._processes[pid].newly_watched())
 
     def _gone(self, thread: int) -> None:
         self._live.discard(thread)
@@ -289,6 +288,7 @@ class Tracer:
         self._busy_until.pop(thread, None)
         self._put_off.pop(thread, None)
         self._cuts.forget(thread)
+        self._installer.forget(thread)
         self._calls.pop(thread, None)
         if process := self._processes.get(thread):
             process.ended()
@@ -340,7 +340,8 @@ class Tracer:
         if (former := ptrace.other_id(process)) != process:
             self._early.discard(former)
             self._gone(former)
-        self._process(process).started_program()
+        self._process(process).started_program(watching.is_possible(process))
+        self._installer.ask(process, self._process(process).newly_watched())
 
     def _filtered(self, thread: int, call: list[int]) -> None:
         """Deal with a call that the filter shows, now or else once it has read its own path."""
@@ -355,7 +356,11 @@ class Tracer:
             self._names(thread, naming, arguments)
         elif call in (CALLS.dup2, CALLS.dup3) and second == 1:
             if process := self._processes.get(thread):
-                process.writes.replaces_output(first)
+                process.writes.takes(first)
+        elif call in watching.WRITES:
+            self._process(self._leader_of(thread)).writes_to(arguments[watching.WRITES[call]])
+        elif call in watching.MAKES_FIFO:
+            self._files.has_fifo = True
         elif call in (CALLS.dup2, CALLS.dup3, CALLS.close):
             if process := self._processes.get(thread):
                 process.replaces_input(None if call == CALLS.close else first)

@@ -1,9 +1,9 @@
 """Tells whether a process, or any that it has started, has written to more than its own output.
 
 A stage that loses its reader leaves work undone. That is harmless only if all its work went down
-that pipe. So each way to come by a file is watched: naming it in a call, inheriting it, and making
-it the standard output. What is open when the reader is lost counts too, wherever it lies.
-See journal/lost-readers.md.
+that pipe. So each way to come by a file is watched: naming it in a call, making it the standard
+output, and writing to an inherited descriptor. Where that write cannot be seen, inheriting counts.
+So does what is open when the reader is lost, wherever it lies. See journal/lost-readers.md.
 
 This file imports only the standard library, as the warden does.
 """
@@ -39,6 +39,8 @@ class Files:
         self._scratch = tuple(f"{path}/" for path in scratch)
         self.for_errors: dict[str, int] = {}  # and when that was last so, in nanoseconds
         self.with_writer: dict[str, None] = {}  # those that a known process writes
+        self.log = ""  # the pipe that the shepherd reads
+        self.has_fifo = False  # which any process might take for its output
 
     def is_own(self, file: str) -> bool:
         """Whether it is the task's. Programs also keep caches, which are nobody's result."""
@@ -66,8 +68,8 @@ class Writes:
         if self.files.is_own(path):
             self._add(path, Use("named", self, proc.link(self._pid, 0), proc.about(path)))
 
-    def replaces_output(self, source: int) -> None:
-        """It is about to take a descriptor for its output."""
+    def takes(self, source: int) -> None:
+        """It is about to write to a descriptor, or to take that for its output."""
         file = proc.link(self._pid, source)
         if source == 2:
             _keep(self.files.for_errors, file, time.monotonic_ns())
@@ -77,16 +79,20 @@ class Writes:
         elif not stat.S_ISCHR(proc.mode_of(f"/proc/{self._pid}/fd/{source}")):
             self._add(file, Use("redirected", self, proc.link(self._pid, 0)))
 
-    def started_program(self, given: dict[int, str]) -> None:
+    def started_program(self, given: dict[int, str], watched: set[int]) -> None:
         """Note its errors' file, and those among its shell's that it might write unseen."""
-        self._note_errors(proc.link(self._pid, 1), proc.link(self._pid, 2))
+        self._note_errors(output := proc.link(self._pid, 1), proc.link(self._pid, 2))
+        _keep(self.files.with_writer, output, None)
         for number, file in given.items():
             is_other = file not in (given.get(1), given.get(2)) and self.files.is_output(file)
-            is_kept = is_other and proc.link(self._pid, number) == file
-            if is_kept and proc.may_write(self._pid, number):
+            if is_other and number not in watched and self.has_kept(number, file):
                 if proc.has_written(self._pid):  # so its shell traces, perhaps to this very file
                     _keep(self.files.with_writer, file, None)
                 self._add(file, Use("inherited", self, before=proc.about(file)))
+
+    def has_kept(self, descriptor: int, file: str) -> bool:
+        """Whether it can still write to a file that it has inherited."""
+        return proc.link(self._pid, descriptor) == file and proc.may_write(self._pid, descriptor)
 
     def lost_reader(self, outputs: set[str], given: dict[int, str]) -> None:
         """Note what it and its descendants have open, but for what its shell has `given` it."""
