@@ -10,6 +10,7 @@ from carousel.errors import NotFound, TooFast, Unavailable
 from carousel.protocol.status import PAGE_CAMPAIGNS, CampaignQuery, CampaignStatus
 
 POLLS = Backoff(0.1, 1.0, factor=1.02)
+MAX_GAP_S = 3  # between two answers: any more was an outage, and says nothing of the tasks
 MAX_PROBED_TASKS = 64  # probes thin out, so they would never get through many more
 
 Ask = Callable[[CampaignQuery], Awaitable[list[CampaignStatus]]]
@@ -30,7 +31,8 @@ class Wait:
     never_up: Callable[[Unavailable], bool]
     watch: Callable[[list[CampaignStatus] | Unavailable], object]
     breaker_patience_s: float
-    _failing_since: dict[str, float] = field(default_factory=dict)
+    # By campaign: for how long it has been seen to fail, and when it last was.
+    _failing: dict[str, tuple[float, float]] = field(default_factory=dict)
 
     async def until_settled(self, names: Sequence[str]) -> list[CampaignStatus]:
         """Each poll asks about them all. If they are very many, only the first and last polls do,
@@ -95,9 +97,12 @@ class Wait:
 
     def _settled(self, campaign: CampaignStatus) -> bool:
         if campaign.why.limit == "breaker":
-            since = self._failing_since.setdefault(campaign.name, time.monotonic())
-            return time.monotonic() - since >= self.breaker_patience_s
-        self._failing_since.pop(campaign.name, None)
+            now = time.monotonic()
+            seen_s, then = self._failing.get(campaign.name, (0, now))
+            seen_s = 0 if campaign.why.promising else seen_s + min(now - then, MAX_GAP_S)
+            self._failing[campaign.name] = seen_s, now
+            return seen_s >= self.breaker_patience_s
+        self._failing.pop(campaign.name, None)
         return campaign.ending is not None
 
 

@@ -57,6 +57,7 @@ class Why(View, kw_only=True):
     # For `breaker`: the first probes go on, or a task that has yet to fail runs or is being read.
     probing: bool = False
     untried: bool = False  # likewise: such a task is or will be staged, for a later probe
+    promising: bool = False  # likewise: no probe has failed yet, or one outlasts all that did
 
 
 class CampaignStatus(View, kw_only=True):

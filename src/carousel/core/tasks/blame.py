@@ -407,8 +407,9 @@ class Blame:
             if breaker.spared:
                 self._queues.upset()
             breaker.note_failing_host(host.name, run.attempt)
-            if run.attempt >= breaker.trust_from and breaker.quick_probes:
-                breaker.probes, breaker.quick_probes = 1, breaker.quick_probes - 1
+            if run.attempt >= breaker.trust_from:
+                age_s = 0 if run.started == NOT_STARTED else self._context.now - run.started
+                breaker.note_failed_probe(max(age_s, ended.seconds))
         if breaker.tripped or run.attempt < breaker.trust_from or not current:
             self.workforce.run_again(run, first=not breaker.tripped)
             return

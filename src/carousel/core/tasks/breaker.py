@@ -24,9 +24,9 @@ class Breaker:
     """Attempt ids rise with time. A success speaks only for the attempts assigned before it."""
 
     __slots__ = (
-        "accused", "doubted", "failed", "failed_on", "lapses", "losses", "pardons", "pause_s",
-        "probe_at", "probes", "proven", "quick_probes", "scout_has_room", "seeks_tasks", "spared",
-        "spell", "streak", "tripped", "tripped_at", "trust_from", "won", "won_on",
+        "accused", "doubted", "failed", "failed_on", "failure_s", "lapses", "losses", "pardons",
+        "pause_s", "probe_at", "probes", "proven", "quick_probes", "scout_has_room", "seeks_tasks",
+        "spared", "spell", "streak", "tripped", "tripped_at", "trust_from", "won", "won_on",
     )  # fmt: skip
 
     def __init__(self) -> None:
@@ -38,6 +38,7 @@ class Breaker:
         self.probes = 0  # attempts that may start although it has tripped
         self.quick_probes = 0  # so many more may each follow a failed one without a pause
         self.failed: set[int] = set()  # the tasks that tripped it, or have failed since
+        self.failure_s: float | None = None  # the longest that a probe has taken to fail
         self.spell = Spell()
         self.seeks_tasks = False  # a new leader has yet to find those that are staged
         self.scout_has_room = False  # in the buffer
@@ -100,6 +101,11 @@ class Breaker:
         if self.lapses >= MAX_LAPSES:
             self.spared.clear()
 
+    def note_failed_probe(self, seconds: float) -> None:
+        self.failure_s = max(self.failure_s or 0, seconds)
+        if self.quick_probes:
+            self.probes, self.quick_probes = 1, self.quick_probes - 1
+
     def note_success(self, host: str) -> None:
         self.proven.add(host)
         if self.doubted or self.losses or self.pardons:
@@ -117,5 +123,5 @@ class Breaker:
     def set(self, *, tripped: bool, next_attempt: int) -> None:
         self.tripped, self.trust_from = tripped, next_attempt
         self.streak, self.probes, self.spell = [], 0, Spell(next_attempt)
-        self.pardons = {}
+        self.pardons, self.failure_s = {}, None
         self.failed_on, self.spared, self.lapses, self.losses = set(), set(), 0, {}

@@ -1,6 +1,7 @@
 """What limits a campaign now, and the commands that would help."""
 
 import shlex
+from itertools import chain, islice
 
 from msgspec.structs import replace
 
@@ -36,6 +37,7 @@ from carousel.protocol.tape import count_places
 from carousel.units import count, duration, size
 
 TELLING_TASKS = BREAKER_TASKS + QUICK_PROBES  # fewer failing ones may be a run of bad files
+PROMISING_FACTOR = 2  # times the longest failure: a probe that runs so long may well be sound
 LASTING_RUNS = 4
 HELD_UP_FRACTION = 1 / 2
 
@@ -155,6 +157,18 @@ def _gets_more_files(of: Observed, queue: TaskQueue) -> bool:
     return is_request and requests.allow(requests.line_of(queue), int(queue.task_bytes))
 
 
+def _has_a_promising_probe(context: Context, queue: TaskQueue) -> bool:
+    """Say whether an attempt has outlasted every failed probe, and does not seem to hang."""
+    failure_s, patience_s = queue.breaker.failure_s, queue.patience_s(context.durations)
+    if failure_s is None:
+        is_due = queue.breaker.seeks_tasks or (queue.slots and queue.startable_tasks())
+        is_early = context.now < queue.breaker.tripped_at + patience_s
+        return bool(is_early and (queue.runs or is_due))
+    runs = chain.from_iterable(islice(queue.runs.values(), MAX_RUNS_EXAMINED))
+    ages_s = (context.now - run.started for run in runs if run.started != NOT_STARTED)
+    return any(PROMISING_FACTOR * failure_s < age_s < patience_s for age_s in ages_s)
+
+
 def _by_owner(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     name, counts = queue.campaign.name, queue.campaign.facts.counts
     if queue.failing:
@@ -167,6 +181,7 @@ def _by_owner(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
             blocked=True,
             probing=queue.probing or (untried and len(queue.breaker.failed) < TELLING_TASKS),
             untried=untried,
+            promising=_has_a_promising_probe(context, queue),
         )
     over_budget = queue.id in of.admission.budgets.soft and queue.held_bytes > queue.backlog_bytes
     if queue.open_tasks and not over_budget:

@@ -1,0 +1,60 @@
+"""When `wait` gives up on a campaign whose tasks all fail, in a simulated site's time."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from carousel.client import waiting
+from tests.support.scheduler import FOR_GOOD, Site, each, tidy
+
+PATIENCE_S = 30
+
+
+def with_bad_files(count: int, failure_s: float = 1) -> Site:
+    site = Site(tidy(40, 40), shares=(60, 60, 60), pools={"grid": (1, 4)})
+    seconds = [failure_s] * count + [300] * (40 - count)
+    fails = dict.fromkeys(range(count), FOR_GOOD)
+    site.submit("reco", each(range(40)), seconds, fails, retries=0)
+    site.tell("reco", "pause")
+    site.wait(1_000)
+    site.tell("reco", "resume")
+    site.until(lambda: site.status("reco").why.limit == "breaker")
+    return site
+
+
+@pytest.fixture
+def wait(monkeypatch):
+    async def until_settled(site: Site, outage_s: float = 0):
+        gaps_s = [1, outage_s]
+
+        async def ask(_):
+            site.wait(gaps_s.pop(0) if gaps_s else 1)
+            return [site.status("reco")]
+
+        monkeypatch.setattr(waiting, "time", SimpleNamespace(monotonic=lambda: site.now))
+        monkeypatch.setattr(waiting, "POLLS", waiting.Backoff(0, 0))
+        (row,) = await waiting.Wait(ask, ask, bool, list, PATIENCE_S).until_settled(["reco"])
+        return row
+
+    return until_settled
+
+
+async def test_it_does_not_while_a_sound_probe_runs(wait):
+    row = await wait(with_bad_files(12))
+    assert (row.ending, row.committed) == ("held", 28)
+
+
+async def test_an_outage_does_not_count_as_time_in_which_tasks_failed(wait):
+    site = with_bad_files(40)
+    site.wait(100)
+    back_at = site.now + 100
+    await wait(site, outage_s=100)
+    assert site.now - back_at == pytest.approx(PATIENCE_S, abs=5)
+
+
+@pytest.mark.parametrize("failure_s", [1, 200])
+async def test_it_gives_up_on_a_bad_release_soon_after_the_first_probe(wait, failure_s):
+    site = with_bad_files(40, failure_s)
+    began = site.now
+    assert (await wait(site)).why.limit == "breaker"
+    assert site.now - began < 2 * failure_s + PATIENCE_S + 5
