@@ -5,8 +5,8 @@ bench/why.py                    the hard workloads
 bench/why.py --sites 100 139    random sites (sites.py), with their outages
 
 Every few days the simulation is forked, once as it is and once for each remedy: twice the workers
-in a pool, or a campaign suspended. A remedy's *gain* for a campaign is how much faster that commits
-over the next day. An answer
+in a pool, a campaign suspended, or a bad release replaced. A remedy's *gain* for a campaign is how
+much faster that commits over the next day. An answer
 
 - *misses* if some remedy gains half as much again, and none that it names gains half of that;
 - is *idle* if it names pools or campaigns, and all their remedies together gain under a twentieth.
@@ -25,7 +25,7 @@ from pathlib import Path
 from forecast import HARD, generate
 
 from carousel.core.scheduler import Scheduler
-from carousel.protocol.commands import ChangeCampaign
+from carousel.protocol.commands import Amend, ChangeCampaign
 from carousel.protocol.status import CampaignStatus
 from carousel.sim import scenario, world
 from carousel.sim.workers import Worker
@@ -34,11 +34,13 @@ EVERY_S, HORIZON_S = 3.7 * 86_400, 86_400
 LARGE_GAIN, LEAST_GAIN = 1 / 2, 1 / 20
 LEAST_TASKS = 20  # open: with fewer, chance decides
 POOL = "pool "  # before a pool's name, since a campaign may have the same one
+MEND = "mend "  # before the name of a campaign whose release is bad
 
 
 def _named(row: CampaignStatus) -> frozenset[str]:
     pools = [POOL + name for name in row.why.blockers if row.why.limit == "slots"]
-    return frozenset(pools + row.why.blockers) - {row.name}
+    mends = [MEND + row.name] * (f"carousel amend {row.name} -- COMMAND" in row.why.commands)
+    return frozenset(pools + mends + row.why.blockers) - {row.name}
 
 
 class Trying(world._World):
@@ -59,8 +61,9 @@ class Trying(world._World):
         rows = [row for row in rows if row.state == "running" and row.open >= LEAST_TASKS]
         pools = sorted({POOL + pool for row in rows for pool in self._queue(row.name).pools})
         others = [c.name for c in self._catalog.campaigns if c.active and c.unfinished]
-        remedies = [frozenset([name]) for name in pools + others * (len(others) > 1)]
-        named = {row.name: _named(row) & {*pools, *others} for row in rows}
+        mends = [MEND + row.name for row in rows if self._is_broken(row.name)]
+        remedies = [frozenset([name]) for name in pools + mends + others * (len(others) > 1)]
+        named = {row.name: _named(row) & {*pools, *mends, *others} for row in rows}
         paces = {}
         for remedy in dict.fromkeys([frozenset(), *remedies, *named.values()] if rows else ()):
             paces[remedy] = self._paces(remedy, pools)
@@ -80,6 +83,10 @@ class Trying(world._World):
             text += f" [{its:+.0%}; {'+'.join(best)} {min(gains[best], 99):+.0%}]"
             self.rows.append({"verdict": verdict, "limit": row.why.limit, "text": text})
 
+    def _is_broken(self, name: str) -> bool:
+        spells = self._nodes.farm.scripts[name].broken
+        return any(from_s <= self._clock.now < to_s for from_s, to_s in spells)
+
     def _queue(self, name: str):
         return self._engine.scheduler.queues.all[self._catalog.campaign(name).id]
 
@@ -98,6 +105,13 @@ class Trying(world._World):
         finally:
             os._exit(0)
 
+    def _command(self, remedy: str) -> Amend | ChangeCampaign:
+        if not remedy.startswith(MEND):
+            return ChangeCampaign(campaign=remedy, verb="suspend")
+        script = self._nodes.farm.scripts[name := remedy.removeprefix(MEND)]
+        script.broken = [spell for spell in script.broken if spell[0] > self._clock.now]
+        return Amend(campaign=name, command=["mended"])
+
     def _try(self, remedy: frozenset[str], pools: list[str]) -> dict[str, float]:
         nodes, clock, began = self._nodes, self._clock, self._clock.now
         campaigns = [c for c in self._catalog.campaigns if c.unfinished]
@@ -106,7 +120,7 @@ class Trying(world._World):
             place = old.pool, f"{old.host}-more", old.slots
             nodes.workers.append(Worker(nodes.wire, self._recorder, nodes.farm, *place))
         for name in sorted(remedy - {*pools}):
-            self._engine.command(began, 0, ChangeCampaign(campaign=name, verb="suspend"), None)
+            self._engine.command(began, 0, self._command(name), None)
         self._dial()
         while clock.now < began + HORIZON_S:
             if clock.next_s <= clock.now:

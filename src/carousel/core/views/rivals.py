@@ -8,6 +8,8 @@ from carousel.core.views.observed import Observed
 MAX_RIVALS = 3  # that are named, those with the most first
 LEAST_RIVAL_FRACTION = 1 / 10  # of the drives' reading: a campaign with less is not in the way
 FULL_FRACTION = 0.85  # of a pool's slots: it is rarely quite full, since files come in bursts
+SLOWER_FACTOR = 1.25  # its slots are a limit once they need so many times as long as its reads
+LEAST_SHARED_FRACTION = 1 / 4  # of its unread bytes: a sharer that keeps out less is not in the way
 
 
 def blockers(of: Observed, queue: TaskQueue) -> set[int]:
@@ -66,7 +68,32 @@ def in_its_pools(of: Observed, queue: TaskQueue) -> list[TaskQueue]:
     return [it for it in of.figures.ranking.by_runs if it is not queue and it.pools & queue.pools]
 
 
-def short_of_slots(of: Observed, queue: TaskQueue) -> bool:
+def with_backlogs(of: Observed, queue: TaskQueue) -> list[TaskQueue]:
+    """Those that are over budget, and so keep a large part of its unread files on tape."""
+    budgets, progress = of.admission.budgets, of.admission.progress
+    if not (progress and queue.id in budgets.accounts):
+        return []
+    shared = budgets.shared[own := progress.column[queue.id]]
+    return [
+        of.queues.all[one]
+        for one, other in sorted(budgets.barring)
+        if other == queue.id and shared[progress.column[one]] > LEAST_SHARED_FRACTION * shared[own]
+    ]
+
+
+def soon_short_of_slots(of: Observed, queue: TaskQueue) -> bool:
+    """Whether more slots would make it faster, though some are free at this moment."""
+    load = of.admission.outlook.loads.get(queue.id)
+    if not (load and load.slots and 0 < len(queue.runs) < queue.open_tasks):
+        return False
+    if queue.max_running <= queue.slots or load.buffer_s >= (all_s := load.slot_s / load.slots):
+        return False
+    reading_s = load.drive_s / max(on_the_drives(of, queue)[0] * of.drives, 1)
+    starting_s = all_s * (queue.open_tasks - max(len(queue.runs), queue.slots)) / queue.open_tasks
+    return starting_s > SLOWER_FACTOR * reading_s or short_of_slots(of, queue, FULL_FRACTION)
+
+
+def short_of_slots(of: Observed, queue: TaskQueue, full_fraction: float = 1) -> bool:
     """A campaign that has first call on the drives is fed just what its slots can take. So it may
     have no backlog, though more slots are all that it lacks.
     """
@@ -78,4 +105,4 @@ def short_of_slots(of: Observed, queue: TaskQueue) -> bool:
     if not (allotment and allotment.express and allotment.appetite < of.drives and queue.runs):
         return False
     rivals = in_its_pools(of, queue) if queue.id in of.queues.waiting or allotment.critical else []
-    return sum([len(other.runs) for other in (queue, *rivals)]) >= FULL_FRACTION * queue.slots
+    return sum([len(other.runs) for other in (queue, *rivals)]) >= full_fraction * queue.slots

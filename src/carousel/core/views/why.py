@@ -291,13 +291,10 @@ def _silent_tape(context: Context, of: Observed, silent_s: float) -> Why:
 
 
 def _by_workers(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
-    pools = sorted(queue.pools)
-    more = [f"carousel worker --pool {pool}" for pool in pools if not queue.external]
     if not queue.slots:
         message, undo = _no_worker(context, of, queue)
-        return Why(
-            limit="slots", message=message, blockers=pools, commands=undo + more, blocked=True
-        )
+        pools, commands = sorted(queue.pools), undo + _ways_to_slots(queue)
+        return Why(limit="slots", message=message, blockers=pools, commands=commands, blocked=True)
     waiting = queue.id in of.queues.waiting
     if waiting and of.dispatcher.outputs_blocked and not queue.frees_room:
         message = f"{shortage(context)}, so no task is started"
@@ -312,9 +309,15 @@ def _by_workers(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         )
         amend = f"carousel amend {queue.campaign.name} --max-running N"
         return Why(limit="slots", message=message, commands=[amend])
-    if not rivals.short_of_slots(of, queue):
-        return None
-    tasks = f"{count(queue.ready_tasks(), 'task')} ready"
+    return _by_slots(of, queue) if rivals.short_of_slots(of, queue) else None
+
+
+def _ways_to_slots(queue: TaskQueue) -> list[str]:
+    return [f"carousel worker --pool {pool}" for pool in sorted(queue.pools) if not queue.external]
+
+
+def _by_slots(of: Observed, queue: TaskQueue) -> Why:
+    pools, tasks = sorted(queue.pools), f"{count(queue.ready_tasks(), 'task')} ready"
     if queue.ready_tasks() < len(queue.runs):
         tasks = f"{count(min(len(queue.runs), queue.slots), 'task')} running"  # the rest are queued
     message = f"it has {tasks}, and {count(queue.slots, 'slot')} in {', '.join(pools)}"
@@ -323,7 +326,8 @@ def _by_workers(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         message += f" and {count(len(others) - MAX_RIVALS, 'other')}" * (len(others) > MAX_RIVALS)
         message += _outranked(queue, others[:MAX_RIVALS])
     names = [other.campaign.name for other in others[:MAX_RIVALS]]
-    return Why(limit="slots", message=message, blockers=pools + names, commands=more)
+    commands = _ways_to_slots(queue)
+    return Why(limit="slots", message=message, blockers=pools + names, commands=commands)
 
 
 def _no_worker(context: Context, of: Observed, queue: TaskQueue) -> tuple[str, list[str]]:
@@ -427,7 +431,24 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Reason:
         return Why(limit="buffer", message="reads wait while the buffer drains for a new plan")
     if found := room.kept_idle(of, queue, queue.task_bytes) or _passed_over(of, queue):
         return found
-    return _by_pace(context, of, queue, libraries, labels)
+    found = _by_pace(context, of, queue, libraries, labels)
+    return _with_next_limits(of, queue, found) if isinstance(found, Why) else found
+
+
+def _with_next_limits(of: Observed, queue: TaskQueue, found: Why) -> Why:
+    """Add what holds it back over the next hours, besides what does so at this moment."""
+    if sharers := rivals.with_backlogs(of, queue)[:MAX_RIVALS]:
+        found.message += f"; the files that it shares with {listed(sharers)} wait for a backlog"
+        found.blockers += [it.campaign.name for it in sharers]
+    if rivals.soon_short_of_slots(of, queue):
+        slots = _by_slots(of, queue)
+        found = Why(
+            limit="slots",
+            message=f"{slots.message}; besides, {found.message}",
+            blockers=slots.blockers + found.blockers,
+            commands=slots.commands + found.commands,
+        )
+    return replace(found, blockers=list(dict.fromkeys(found.blockers)))
 
 
 def _passed_over(of: Observed, queue: TaskQueue) -> Reason | None:
