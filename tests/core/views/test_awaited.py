@@ -262,16 +262,16 @@ def test_a_sharer_that_a_third_campaign_bars_will_read_nothing_on_a_site_at_rest
     assert site.status("other").open and site.status("reco").ending == "held"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/wait-hangs-on-a-busy-site.md"
-)
 def test_a_wait_behind_held_tasks_ends_beside_a_barred_sharer_on_a_busy_site():
     site = Works(700)
     site.head("production", each(range(400, 700)), seconds=100, max_running=1)
     site.head("reco", each(range(400)), fails=dict.fromkeys(range(2, 400, 3), FOR_GOOD), retries=0)
     site.head("other", each(range(400)))
     site.wait(10_000)
-    assert site.status("reco").ending == "held"
+    assert (row := site.status("reco")).ending == "held"
+    site.tell("production", "cancel")
+    site.wait(3_000)
+    assert site.status("reco").committed == row.committed
 
 
 def test_files_that_are_being_deleted_do_not_count_as_kept_by_held_tasks():

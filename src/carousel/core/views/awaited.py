@@ -15,7 +15,7 @@ from carousel.core.catalog.claims import passes_through
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.ties import head_of
 from carousel.core.context import Context
-from carousel.core.recall.budgets import LADEN_FACTOR
+from carousel.core.recall.budgets import FULL_FACTOR, LADEN_FACTOR, SPILL_FRACTION
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.readers import WIDE_READERS
 from carousel.core.views import rivals, room, steps
@@ -190,8 +190,9 @@ class Awaited:
         if is_barred or not (progress and of.queues.readers):
             return False
         if other.id in of.admission.budgets.accounts and other.open_tasks:
-            shared = of.admission.budgets.shared
-            return bool(shared[progress.column[queue.id], progress.column[other.id]] >= 1)
+            columns = progress.column[queue.id], progress.column[other.id]
+            shared_bytes = float(of.admission.budgets.shared[columns])
+            return shared_bytes >= 1 and not self._bars_for_good(queue, other, shared_bytes)
         files = np.unique(
             other.campaign.tasks.inputs_of(some_open_tasks(other, TaskState.DEFERRED))
         )
@@ -201,6 +202,16 @@ class Awaited:
                 files[~of.buffer.servable[files]], WIDE_READERS
             )
         )
+
+    def _bars_for_good(self, queue: TaskQueue, other: TaskQueue, shared_bytes: float) -> bool:
+        """Say whether its held tasks would keep out the files that it shares even if all else left
+        the buffer. Scouts are read past any bar, and so may a task with several inputs be.
+        """
+        if other.breaker.tripped or not (queue.single and other.single):
+            return False
+        left_bytes = self._of.buffer.extent_bytes - self._kept_bytes
+        is_full = queue.held_bytes > FULL_FACTOR * left_bytes
+        return is_full and shared_bytes > SPILL_FRACTION * left_bytes
 
 
 def _cures(nearest: Why, cause: Why) -> list[str]:
