@@ -143,3 +143,12 @@ def test_an_alarm_that_is_found_after_a_restore_says_that_it_may_be_a_repeat(cor
     restored.now += RETOLD_S
     restored.look(20)
     assert [notice.maybe_repeat for notice in restored.queue] == [True, False]
+
+
+def test_an_alarm_that_was_cleared_after_the_backup_and_rises_again_passes_for_no_repeat(core):
+    backup = core.successor()
+    assert core.look(10, DOWN) + core.look(20) == ["alarm_raised", "alarm_cleared"]
+    backup.catalog.apply(r.RestoredFromBackup(core.now, first_id(backup.context.epoch + 1)))
+    restored = backup.successor()
+    assert restored.look(10, DOWN) == ["alarm_raised"]
+    assert restored.queue[0].id not in [notice.id for notice in core.queue]
