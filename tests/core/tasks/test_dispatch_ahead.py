@@ -52,3 +52,13 @@ def test_a_group_with_no_slot_does_not_wait_behind_one_long_task(files, which):
     site.until(lambda: site.reads[files[-1]])
     lengthen_a_waiting_task(site, which)
     site.until(lambda: site.fates["flats", "committed"] == len(files), within_s=1_500)
+
+
+def test_a_group_with_no_slot_goes_before_the_attempts_that_already_wait_on_workers():
+    site = Site(tidy(40), shares=(120,), pools={"grid": (3, 1)})
+    site.command(SetGroup(name="calibration", share=0.01))
+    site.submit("reco", each(range(39)), seconds=1_000)
+    site.wait(400)
+    site.submit("flats", each([39]), group="calibration")
+    site.finish("flats")
+    assert site.fates["reco", "committed"] <= 3

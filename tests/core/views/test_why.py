@@ -10,7 +10,6 @@ BENCH = Path(__file__).parents[3] / "bench/why.py"
 
 
 @pytest.mark.timeout(900)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/r19-why-misses.md")
 def test_why_names_each_remedy_that_helps_much_and_no_useless_one(tmp_path):
     command = [sys.executable, BENCH, "--sites", "4104", "4105", "--work", tmp_path]
     said = subprocess.run(command, capture_output=True, text=True, check=True).stdout

@@ -41,6 +41,7 @@ from carousel.protocol.worker import Assign, Attempt, Input, Payload, Resources
 # queued. With fewer, one could wait on one worker while another had nothing to do.
 PREFETCH_BACKLOG = 1 / 8
 MAX_ASSIGNED_PER_STEP = 2_000
+MAX_MOVED_ASIDE = 64  # waiting attempts, in a round: each may have fetched its inputs in vain
 TURNS_PER_WORKER = 8  # among groups or owners: the parts in which its free slots are given out
 MAX_RUNS_EXAMINED = 4_096  # the oldest, in one look for stragglers
 DUPLICATE_FRACTION = 1 / 50  # of a campaign's running tasks may have a second attempt
@@ -260,7 +261,7 @@ class Dispatcher:
 
     def rebalance(self) -> None:
         """Take back attempts that wait on busy workers while others have free slots, or while their
-        owner has no slot.
+        owner or another group has no slot.
         """
         parked = _of_owners_with_no_slot(self._queues.running.values())
         self._workforce.cancel(parked, only_waiting=True)
@@ -271,6 +272,7 @@ class Dispatcher:
             queue.retry_anywhere()
         for pool in self._workforce.pools.values():
             self._workforce.recall_passed(pool)
+            self._make_way(pool)
         for pool in self._workforce.pools.values():
             free = sum([worker.slots - worker.load for worker in pool.idle])
             if not free or any(
@@ -288,6 +290,23 @@ class Dispatcher:
                 if _is_movable(run) and pool.name in run.queue.pools
             ]
             self._workforce.cancel(waiting[:free], only_waiting=True)
+
+    def _make_way(self, pool: Pool) -> None:
+        """Take back the attempts that would get the next slots ahead of a group that has none."""
+        startable, now = self._startable(pool, self.outputs_blocked), self._context.now
+        lacking = {
+            queue.parties[0]: queue
+            for queue in startable
+            if queue.slots and not (queue.failing or pool.holdings[queue.parties[0]].attempts)
+        }
+        in_the_way = (
+            run
+            for worker in (pool.workers.values() if lacking else ())
+            if worker.load > worker.slots and any(worker.suits(it, now) for it in lacking.values())
+            for run in worker.runs.values()
+            if _is_movable(run) and _waits_for_a_slot(run)
+        )
+        self._workforce.cancel(list(islice(in_the_way, MAX_MOVED_ASIDE)), only_waiting=True)
 
     def _serve(
         self, pool: Pool, queues: list[TaskQueue], urgency: Urgency, floor: int, *, ahead: bool
