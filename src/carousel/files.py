@@ -1,6 +1,7 @@
 """Writes that survive a power cut, and the lock and marker of a data folder. All of it blocks."""
 
 import ctypes
+import errno
 import fcntl
 import os
 import secrets
@@ -14,6 +15,7 @@ import msgspec
 from carousel.errors import BadInput, Conflict, Corrupt, VersionMismatch
 
 LOCK_FILE = "lock"
+_NO_MODES = errno.EPERM, errno.EACCES, errno.EROFS, errno.ENOTSUP, errno.ENOSYS, errno.EINVAL
 FORMAT = 3  # of nodes' folders, the log and backups. tests/formats/schemas.py says when it rises
 MARKER_FILE = "format.json"
 MAX_MARKER_BYTES = 4_096
@@ -68,6 +70,16 @@ def make_folder(folder: Path, mode: int = 0o777) -> None:
         make_folder(folder.parent)
         folder.mkdir(mode, exist_ok=True)
         sync(folder.parent)
+
+
+def let_run(file: Path | str | int) -> None:
+    """Let all who may read a file execute it, where the disk has modes and the file is ours."""
+    mode = os.stat(file).st_mode
+    try:
+        os.chmod(file, mode | (mode & 0o444) >> 2)
+    except OSError as error:
+        if error.errno not in _NO_MODES:
+            raise
 
 
 def move(source: Path, target: Path) -> None:

@@ -12,7 +12,6 @@ from itertools import takewhile
 from pathlib import Path, PurePosixPath
 from typing import Any
 
-import msgspec
 import pyarrow.parquet as pq
 
 from carousel import files, waits
@@ -65,7 +64,7 @@ class Layout:
 
     def tree(self, row: Row) -> tuple[list[Path], list[Path]]:
         """Give an output's empty folders, if the path keeps its folders, and its executables."""
-        tree = msgspec.json.decode(row.get("tree") or "{}", type=Tree)
+        tree = Tree.decoded(row.get("tree"))
         folders = tree.empty_folders if self.template.endswith("{file}") else []
         return self._paths(row, None, folders), self._paths(row, None, tree.executables)
 
@@ -243,7 +242,7 @@ class Fetch:
         folders, executables = self._layout.tree(row)
         self._empty_folders += [(row["task"], folder) for folder in folders]
         for path in its.keys() & executables:
-            _let_run(path)
+            files.let_run(path)
         self._verified.append((row["task"], list(its.values())))
         self._result.files += len(paths)
         self._result.already_there += there
@@ -257,13 +256,6 @@ class Fetch:
         except FileExistsError:
             if not file.is_there():
                 raise _in_the_way(Path(file.path)) from None
-
-
-def _let_run(path: Path) -> None:
-    """Let all who may read a file execute it, where the disk has modes and the file is ours."""
-    mode = path.stat().st_mode
-    with contextlib.suppress(OSError):
-        path.chmod(mode | (mode & 0o444) >> 2)
 
 
 def _flaw(its: list[_File]) -> Exception | None:

@@ -32,6 +32,7 @@ from carousel.storage.client import StorageClient
 from carousel.waits import first, in_thread
 from carousel.worker import pilot, writeback
 from carousel.worker.collect import collect
+from carousel.worker.folder import complete_inputs
 from carousel.worker.inputs import fetch_each
 from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
 from carousel.worker.lending import LendingWorker
@@ -46,7 +47,7 @@ RECEIPT = "receipt.json"
 CAUSE_CHARACTERS, LOG_CHARACTERS = 200, 4_096
 
 Run = Callable[[Coroutine[Any, Any, Any]], Any]  # runs a call on the client's loop, and waits
-_input_paths = Template([EXTERNAL], []).input_paths
+_TEMPLATE = Template([EXTERNAL], [])
 
 
 class Lease:
@@ -56,7 +57,7 @@ class Lease:
         attempt, loop = job.attempt, asyncio.get_running_loop()
         self.campaign, self.name, self.attempt = job.payload.name, attempt.name, attempt.attempt
         self.names = [wanted.path for wanted in attempt.inputs]  # as the inventory has them
-        self.inputs = list(map(Path, _input_paths(str(folder), self.names)))
+        self.inputs = list(map(Path, _TEMPLATE.input_paths(str(folder), attempt.inputs)))
         self.input, self.output = self.inputs[0], folder / "out"
         self.columns = dict(attempt.fields or {})
         self.dataset = self.columns.pop("dataset", "")
@@ -210,6 +211,9 @@ class _Lender:
             async with self._lanes:
                 lease.output.mkdir(parents=True)
                 await fetch_each(job, fetch)
+                if (inputs := job.attempt.inputs)[-1].part:
+                    folder, paths = str(lease.output.parent), list(map(str, lease.inputs))
+                    await in_thread(lambda: complete_inputs(folder, inputs, paths, _TEMPLATE))
             self.ready.append(lease)
         finally:
             self.fetching -= 1

@@ -8,7 +8,6 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from functools import partial
-from operator import attrgetter
 from typing import Any, TypeVar, TypeVarTuple
 
 from carousel.config import Site
@@ -390,11 +389,15 @@ class Leader:
 
 
 def _is_long(assign: Assign) -> bool:
-    return sum(map(len, map(attrgetter("inputs"), assign.attempts))) > MAX_ASSIGNED_INPUTS
+    return sum(map(_inputs_of, assign.attempts)) > MAX_ASSIGNED_INPUTS
 
 
 def _inputs_of(attempt: Attempt) -> int:
-    return len(attempt.inputs)
+    """Count its inputs, and one more for each thousand characters of their empty folders."""
+    inputs = attempt.inputs
+    if not (inputs and inputs[-1].part):
+        return len(inputs)
+    return len(inputs) + sum([len(x.part.empty_folders or "") for x in inputs if x.part]) // 1_000
 
 
 def _add_names(catalog: Catalog, sends: list[tuple[Peer, Message]]) -> None:

@@ -8,7 +8,7 @@ from carousel.coordinator.replica import Replica
 from carousel.core.interface import Commit, Lookup
 from carousel.core.outputs.needs import Tasks
 from carousel.errors import Unavailable
-from carousel.protocol.worker import OutputFile
+from carousel.protocol.worker import OutputFile, Tree
 
 
 async def commits(replica: Replica, offload: Offload, wanted: Lookup) -> list[Commit] | str:
@@ -27,11 +27,21 @@ def read(pages: Pages, campaign: int, tasks: Tasks, most_files: int | None = Non
         tasks = _first(ledger, campaign, tasks, most_files)
     if not len(tasks):
         return []
-    names = "task_id", "attempt", "revision", "files", "sha256", "at", "seconds"
+    names = "task_id", "attempt", "revision", "files", "sha256", "at", "seconds", "tree"
     rows = _rows(ledger, campaign, tasks).select(names).collect().iter_rows()
     return [
-        Commit(campaign, task, attempt, revision, [OutputFile(**file) for file in files], *rest)
-        for task, attempt, revision, files, *rest in rows
+        Commit(
+            campaign,
+            task,
+            attempt,
+            revision,
+            [OutputFile(**it) for it in files],
+            sha256,
+            at,
+            seconds,
+            Tree.decoded(tree),
+        )
+        for task, attempt, revision, files, sha256, at, seconds, tree in rows
     ]
 
 
@@ -42,7 +52,8 @@ def _rows(ledger: pl.LazyFrame, campaign: int, tasks: Tasks) -> pl.LazyFrame:
 
 
 def _first(ledger: pl.LazyFrame, campaign: int, tasks: Tasks, most_files: int) -> Tasks:
-    """The tasks up to the one with which their outputs have so many files."""
-    counts = _rows(ledger, campaign, tasks).select("task_id", n=pl.col("files").list.len())
+    """The tasks up to the one with which their outputs list about so many names."""
+    others = pl.col("tree").str.count_matches('","', literal=True).fill_null(0)
+    counts = _rows(ledger, campaign, tasks).select("task_id", n=pl.col("files").list.len() + others)
     before = pl.col("n").cum_sum() - pl.col("n")
     return counts.sort("task_id").filter(before < most_files).collect()["task_id"].to_numpy()

@@ -14,7 +14,7 @@ from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
 from carousel.protocol.tape import MAIN, TAPE
-from carousel.protocol.worker import OutputFile, Result
+from carousel.protocol.worker import OutputFile, Result, Tree
 
 Peer = int  # one connection; a node that reconnects is a new peer, and opens with its hello
 News = list[tuple[Peer, list[Message] | None]]  # None: the connection has closed
@@ -56,12 +56,19 @@ class Commit:
     sha256: bytes = b""  # of the whole output
     at: float = 0  # when it committed
     seconds: float = 0  # that its attempt ran
+    tree: Tree = field(default_factory=Tree)
+
+    @property
+    def weight(self) -> int:
+        """Count the names that it lists."""
+        return len(self.files) + len(self.tree.empty_folders)
 
     @classmethod
     def of(cls, result: Result, at: float = 0) -> "Commit":
         files = [OutputFile(f.name, f.size, f.sha256 or result.sha256) for f in result.files]
         key = result.campaign, result.task, result.attempt
-        return cls(*key, result.revision, files, result.sha256, at, result.seconds)
+        tree = Tree.decoded(result.tree)
+        return cls(*key, result.revision, files, result.sha256, at, result.seconds, tree)
 
 
 @dataclass(slots=True)

@@ -7,7 +7,7 @@ import msgspec
 
 from carousel.protocol.base import Message, Row
 from carousel.protocol.storage import OutputKey
-from carousel.protocol.worker import OutputFile
+from carousel.protocol.worker import OutputFile, Tree
 
 MANIFESTS = ".carousel-manifests"  # the folder of all manifests at a destination
 MARKS = ".carousel-folder"  # the folder of the marks that tell one folder from another
@@ -36,6 +36,14 @@ class ListedFile(msgspec.Struct, gc=False):
     route: str = ""  # the URL of the route that it took, if any
 
 
+class ListedFolder(msgspec.Struct, gc=False):
+    """One empty folder of an output. Only a destination that is a folder has it."""
+
+    name: str
+    path: str  # empty unless the template ends with {file}
+    route: str = ""
+
+
 class Entry(msgspec.Struct, gc=False):
     """One line of a manifest. An output stands if its last line says delivered or reinstated."""
 
@@ -47,6 +55,17 @@ class Entry(msgspec.Struct, gc=False):
     attempt: int
     revision: int
     files: list[ListedFile] = []
+    empty_folders: list[ListedFolder] = []
+    executables: list[str] = []  # names of its files
+
+    @property
+    def listed(self) -> list[ListedFile | ListedFolder]:
+        """Give all that has a path."""
+        return [*self.files, *(it for it in self.empty_folders if it.path)]
+
+    @property
+    def weight(self) -> int:
+        return len(self.files) + len(self.empty_folders) or 1
 
 
 class ManifestPage(msgspec.Struct):
@@ -71,6 +90,7 @@ class Parcel(Row):
     elsewhere: dict[str, list[str]] = {}  # templates by earlier URL, where it is looked for too
     detour: str = ""  # the template to use if a forgotten output has its paths, or could take them
     former_datasets: list[str] = []  # under which it is looked for too
+    tree: Tree = msgspec.field(default_factory=Tree)
 
     def namings(self) -> list["Parcel"]:
         """Give the parcel under each name that its dataset has had, the present one first."""

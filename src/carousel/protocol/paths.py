@@ -8,7 +8,7 @@ from hashlib import blake2b
 
 from carousel.errors import Conflict
 from carousel.protocol.commands import Route
-from carousel.protocol.delivery import MANIFESTS, MARKS, Parcel, Target
+from carousel.protocol.delivery import MANIFESTS, MARKS, ListedFolder, Parcel, Target
 
 PLACEHOLDERS = ("campaign", "task", "file", "attempt", "revision", "output_id")
 PLACEHOLDER = re.compile(r"\{([^{}]*)\}")
@@ -57,6 +57,20 @@ def paths_of(parcel: Parcel, template: str) -> list[str]:
     """Give the path of each of the parcel's files."""
     values = _values(parcel)
     return [render(template, file=file.name, **values) for file in parcel.files]
+
+
+def empty_folders(
+    parcel: Parcel, template: str, routes: Sequence[Route | Target]
+) -> list[ListedFolder]:
+    """Give each of the parcel's empty folders the path and the routes that a file would get."""
+    if not (names := parcel.tree.empty_folders):
+        return []
+    values, template = _values(parcel), template * template.endswith("{file}")
+    return [
+        ListedFolder(names[n], render(template, file=names[n], **values), url)
+        for url, share in shares(names, routes).items()
+        for n in share
+    ]
 
 
 def _values(parcel: Parcel) -> dict[str, object]:

@@ -14,9 +14,11 @@ from carousel.errors import BadInput
 from carousel.protocol import shell
 from carousel.protocol.braces import NUMBERED, Scope
 from carousel.protocol.commands import is_external
+from carousel.protocol.worker import Input
 
 NAME_LIMIT_BYTES = 255  # of one component of a path
 MOST_FOLDERS_DEEP = 500  # of a file in an output, so that any program can make its folders
+SUBFOLDERS_BYTES = 2_048  # of an input's path, so that the whole is never too long
 NO_COLUMNS = Scope()
 
 _SCRIPT = re.compile(r"""[\s;&|<>()$`'"]""")
@@ -111,18 +113,29 @@ class Template:
         name = self._plain(PurePosixPath(path).name if last in ("", ".") else last)
         return name if len(name.encode()) <= NAME_LIMIT_BYTES else "input"
 
-    def input_paths(self, folder: str, names: Sequence[str]) -> list[str]:
+    def input_paths(self, folder: str, inputs: Sequence[Input]) -> list[str]:
         """Give each input's path in an attempt's folder.
 
         Those of one folder in the archive stay together, since programs look for an index or a
-        header beside its file. One whose name is taken there gets a folder of its own.
+        header beside its file. Those of one output lie as they were written. A file or a subfolder
+        whose name is taken there gets a folder of its own.
         """
-        firsts, taken, paths = dict[str, int](), set[tuple[int, str]](), []
-        for place, name in enumerate(names):
-            first, file = firsts.setdefault(dirname(name), place), self.file_name(name)
-            key = first, normalize("NFD", file).casefold()  # as some file systems compare names
-            paths.append(f"{folder}/in/{place if key in taken else first}/{file}")
-            taken.add(key)
+        firsts, owners, paths = dict[str, int](), dict[str, object](), []
+
+        def take(path: str, owner: object) -> bool:
+            key = normalize("NFD", path).casefold()  # as some file systems compare names
+            return owners.setdefault(key, owner) == owner
+
+        for place, wanted in enumerate(inputs):
+            depth, file = wanted.part.depth if wanted.part else 0, self.file_name(wanted.path)
+            source, *below = dirname(wanted.path).rsplit("/", depth)
+            home = str(firsts.setdefault(source, place))
+            for name in below:
+                home, source = f"{home}/{self.file_name(name)}", f"{source}/{name}"
+                if len(home.encode()) > SUBFOLDERS_BYTES or not take(home, source):
+                    home = str(firsts.setdefault(dirname(wanted.path), place))
+                    break
+            paths.append(f"{folder}/in/{home if take(f'{home}/{file}', place) else place}/{file}")
         return paths
 
     def fill(self, values: Values) -> Invocation:

@@ -9,6 +9,7 @@ from carousel.protocol.braces import Scope
 from carousel.protocol.commands import Sent
 
 MAX_PAYLOAD_CHARACTERS = 6 * 2**20  # Linux starts no program with more
+MAX_EMPTY_FOLDERS_CHARACTERS = 4_000_000  # of the names of those among one task's inputs
 # These go into the log as they come, where one that no column can hold would stay for good.
 _Number = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 _Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
@@ -67,6 +68,10 @@ class OutputPart(Row):
     sha256: bytes  # of this file
     nodes: list[str]  # that hold the output, the best first
     output_sha256: bytes  # of the whole, without which a worker may not read it
+    depth: int = 0  # how many of the last folders in its path are within the output
+    executable: bool = False
+    # The output's own come with its first file, joined by NULs. None if the task has too many.
+    empty_folders: str | None = ""
 
 
 class Input(Row):
@@ -138,6 +143,17 @@ class Tree(msgspec.Struct, omit_defaults=True):
 
     def encoded(self) -> str:
         return msgspec.json.encode(self).decode() if self.empty_folders or self.executables else ""
+
+    @classmethod
+    def decoded(cls, text: str | None) -> "Tree":
+        """The log has a worker's text unchecked, so a bad one must not stop its reader."""
+        try:
+            return msgspec.json.decode(text, type=cls) if text else _BARE
+        except msgspec.DecodeError:
+            return _BARE
+
+
+_BARE = Tree()
 
 
 class Result(Row):

@@ -87,7 +87,9 @@ def _list(folder: Path | str, log_tail: str) -> tuple[dict[str, int], Tree]:
         if name.count("/") > MOST_FOLDERS_DEEP:
             raise _failure("output too deep", f"at most {MOST_FOLDERS_DEEP} folders", log_tail)
         names_bytes += len(name)
-        if len(sizes) > MAX_OUTPUT_FILES or names_bytes > MAX_NAMES_BYTES:
+        most = max(len(sizes), len(tree.empty_folders))
+        if most > MAX_OUTPUT_FILES or names_bytes > MAX_NAMES_BYTES:
             limits = f"at most {MAX_OUTPUT_FILES} files, with {MAX_NAMES_BYTES} bytes of names"
+            limits += ", and as many empty folders"
             raise _failure("too many output files", limits, log_tail)
     return sizes, tree

@@ -1,18 +1,20 @@
 """The work on an attempt's folder. It all blocks, and runs outside the worker's own process."""
 
 import contextlib
+import errno
 import hashlib
 import os
 import stat
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
 
-from carousel import streams
+from carousel import files, streams
 from carousel.errors import BadInput
 from carousel.protocol import attachments, counters
-from carousel.protocol.template import Values
-from carousel.protocol.worker import Input, Tree
+from carousel.protocol.template import Template, Values
+from carousel.protocol.worker import MAX_EMPTY_FOLDERS_CHARACTERS, Input, Tree
 from carousel.storage.survey import Survey, survey
 from carousel.worker import fullness, spares, writeback
 from carousel.worker.collect import collect, empty_output, files_under
@@ -32,7 +34,7 @@ def lay_out(folder: str, inputs: list[Input], values: Values, spare: str) -> Non
     for name in ("in", "work", "out"):
         os.mkdir(f"{folder}/{name}")
     for path in set(map(os.path.dirname, values.inputs)):
-        os.mkdir(path)
+        os.makedirs(path, exist_ok=True)
     if spare:
         with contextlib.suppress(OSError):
             os.rename(f"{spare}/{spares.NAME}", values.inputs[0])
@@ -42,6 +44,29 @@ def lay_out(folder: str, inputs: list[Input], values: Values, spare: str) -> Non
         for wanted, path in zip(inputs, values.inputs, strict=True)
     ]
     streams.write_new(values.inputs_file, msgspec.json.encode(listing))
+
+
+def complete_inputs(
+    folder: str, inputs: list[Input], paths: Sequence[str], template: Template
+) -> None:
+    """Give the outputs among these inputs, which have come, their modes and empty folders."""
+    for place, wanted in enumerate(inputs):
+        if not (part := wanted.part):
+            continue
+        if part.executable:
+            files.let_run(paths[place])
+        if part.empty_folders is None:
+            limit = f"their names have over {MAX_EMPTY_FOLDERS_CHARACTERS:,} characters"
+            advice = f"{limit}: give the step `files`, or a smaller `files_per_task`"
+            raise NoResult("failed", "too many empty folders among the inputs", advice)
+        for name in filter(None, part.empty_folders.split("\0")):
+            below = "/".join(map(template.file_name, name.split("/")))
+            try:
+                os.makedirs(f"{folder}/in/{place}/{below}", exist_ok=True)
+            except OSError as error:
+                if error.errno not in (errno.EEXIST, errno.ENOTDIR, errno.ENAMETOOLONG):
+                    raise
+                raise NoResult("failed", "an input's folder cannot be made", str(error)) from None
 
 
 def unpack_if_sound(path: Path, sha256: str, target: Path) -> bool:

@@ -51,7 +51,7 @@ class Program:
             task=attempt.name,
             attempt=attempt.attempt,
             input_name=attempt.inputs[0].path,
-            inputs=self.template.input_paths(folder, [wanted.path for wanted in attempt.inputs]),
+            inputs=self.template.input_paths(folder, attempt.inputs),
             inputs_file=f"{folder}/inputs.json",
             output=f"{folder}/out",
             fields=attempt.fields or {},

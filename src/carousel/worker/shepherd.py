@@ -113,6 +113,7 @@ class Shepherd:
         values = program.values(attempt, begin.folder)
         call = program.template.fill(values)
         targets = (go := self._prepare(begin, values)).targets
+        folder.complete_inputs(begin.folder, attempt.inputs, values.inputs, program.template)
         self._in_place.drop_unused_mounts(program.payload.in_place)
         self._check_fitness()
         order = program.order(begin.folder, values, call, go.gpus)

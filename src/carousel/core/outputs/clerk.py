@@ -329,7 +329,7 @@ def _one_order(sought: list[Parcel]) -> list[Parcel]:
 
 def _one_removal(tombstones: list[Entry]) -> list[Entry]:
     """Give as many of the first as one order can remove within its time limit."""
-    files = np.cumsum([len(it.files) for it in tombstones[:MAX_ORDER_OUTPUTS]])
+    files = np.cumsum([it.weight for it in tombstones[:MAX_ORDER_OUTPUTS]])
     return tombstones[: 1 + int(np.count_nonzero(files[:-1] < REMOVED_FILES))]
 
 

@@ -44,7 +44,7 @@ class Posting:
 
     @property
     def weight(self) -> int:
-        return sum(len(entry.files) or 1 for entry in self.entries)
+        return sum(entry.weight for entry in self.entries)
 
     def collects(self) -> bool:
         return any(entry.event == "collected" for entry in self.entries)

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from itertools import product
+from typing import TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,12 +16,13 @@ from carousel.core.outputs.needs import Tasks
 from carousel.protocol import paths
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.commands import Routes
-from carousel.protocol.delivery import Arrival, Entry, Event, ListedFile, Parcel
+from carousel.protocol.delivery import Arrival, Entry, Event, ListedFile, ListedFolder, Parcel
 from carousel.protocol.location import place_of
 from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import OutputFile
 
 REDONE = "redone/{output_id}/"  # goes before a template that would give a redo's outputs old paths
+_Listed = TypeVar("_Listed", ListedFile, ListedFolder)
 
 
 def _remade(campaign: Campaign, tasks: Tasks, template: str) -> NDArray[np.bool_]:
@@ -107,6 +109,7 @@ def parcels(catalog: Catalog, campaign: Campaign, commits: Sequence[Commit]) -> 
             [REDONE + template] * again + [template],
             dataset=dataset,
             detour="" if again else detour,
+            tree=commit.tree,
         )
         for commit, name, again, dataset in zip(commits, names, remade, datasets, strict=True)
     ]
@@ -156,9 +159,14 @@ def tombstone(campaign: Campaign, listed: Entry) -> Entry:
     """Make the tombstone of a delivery. Files stay at a route that the campaign has left."""
     routes = {place_of(it.url): it.url for it in campaign.destinations[-1].routes}
     routes |= {campaign.place: ""}
-    found = ((routes.get(place_of(it.route)) if it.route else "", it) for it in listed.files)
-    files = {(url, it.path): replace(it, route=url) for url, it in found if url is not None}
-    return replace(listed, event="collected", files=list(files.values()))
+
+    def present(its: list[_Listed]) -> list[_Listed]:
+        found = ((routes.get(place_of(it.route)) if it.route else "", it) for it in its)
+        once = {(url, it.path): replace(it, route=url) for url, it in found if url is not None}
+        return list(once.values())
+
+    files, folders = present(listed.files), present(listed.empty_folders)
+    return replace(listed, event="collected", files=files, empty_folders=folders, executables=[])
 
 
 def delivered(parcel: Parcel, arrival: Arrival, routes: Routes) -> Entry:
@@ -179,8 +187,9 @@ def entry(
     each set of routes takes them.
     """
     sums = {n: f"{adler32:08x}" for n, adler32 in enumerate(adler32s) if adler32 != NO_CHECKSUM}
-    its, files = parcel.files, list[ListedFile]()
+    its, files, folders = parcel.files, list[ListedFile](), list[ListedFolder]()
     for template, routes in product(templates, routed):
+        folders += paths.empty_folders(parcel, template, routes)
         found = paths.paths_of(parcel, template)
         files += (
             ListedFile(
@@ -190,4 +199,5 @@ def entry(
             for n in share
         )
     key, names = parcel.key, (parcel.output_id, parcel.campaign, parcel.task)
-    return Entry(event, *names, key.task, key.attempt, parcel.revision, files)
+    executables = parcel.tree.executables if files else []
+    return Entry(event, *names, key.task, key.attempt, parcel.revision, files, folders, executables)

@@ -100,7 +100,7 @@ class Senders:
         takers = [node for node in nodes if node != without and self.takes_more(node, failed)]
         for node in takers:
             self._senders[node].queue[commit.task] = commit
-        self._unweighed_files += len(commit.files)
+        self._unweighed_files += commit.weight
         if not takers:
             self._client.release(commit.task)
 
@@ -162,7 +162,7 @@ class Senders:
             taken.append(commit)
             size_bytes += sum(file.size for file in commit.files)
             listed_bytes += sum(len(file.name) + LISTED_BYTES_PER_FILE for file in commit.files)
-            listed_bytes += parcel_bytes
+            listed_bytes += parcel_bytes + len(commit.tree.encoded())
         self._unqueue(taken)
         commits = []
         for commit in taken:
@@ -227,4 +227,4 @@ class Senders:
 
 
 def _files(queue: dict[int, Commit]) -> int:
-    return sum(len(commit.files) for commit in queue.values())
+    return sum(commit.weight for commit in queue.values())

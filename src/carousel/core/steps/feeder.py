@@ -26,7 +26,7 @@ from carousel.core.steps.selection import Chosen, Selection
 from carousel.core.steps.shared_files import SharedFiles
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
-from carousel.protocol.worker import Input, OutputPart
+from carousel.protocol.worker import MAX_EMPTY_FOLDERS_CHARACTERS, Input, OutputPart
 
 WINDOW_FILES = 400_000
 SCAN_ROWS = 1 << 17
@@ -119,10 +119,13 @@ class Feeder:
             self.offer(np.array([row]))
             context.wake(context.now)
             return None
+        room = MAX_EMPTY_FOLDERS_CHARACTERS
         for commit, chosen in self._sources[row]:
             member = context.catalog.campaigns[commit.campaign]
             path = f"{member.root.name}/{member.tasks.names[commit.task]}/{chosen.file.name}"
-            inputs.append(self._input(row, commit, chosen, path))
+            inputs.append(one := self._input(row, commit, chosen, path))
+            if (room := room - len(chosen.empty_folders)) < 0 and one and one.part:
+                one.part.empty_folders = None
         for name, commit, copy, is_inherited in self.shared.files if self.shared else ():
             if is_inherited:
                 continue
@@ -146,10 +149,9 @@ class Feeder:
             return None
         if (task + row) % 2:
             names.reverse()
-        file, offset = chosen
-        part = OutputPart(
-            member.id, task, commit.attempt, offset, file.sha256, names, commit.sha256
-        )
+        file, offset, executable, empty_folders = chosen
+        where = member.id, task, commit.attempt, offset, file.sha256, names, commit.sha256
+        part = OutputPart(*where, file.name.count("/"), executable, empty_folders)
         return Input(NO_NODE, NO_NODE, names[0], file.size, path=path, part=part)
 
     def _try_later(self, row: int) -> None:

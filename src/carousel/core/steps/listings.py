@@ -33,7 +33,7 @@ class Listings:
 
     def learn(self, commits: dict[int, Commit]) -> None:
         self.known |= commits
-        self._files += sum([len(commit.files) for commit in commits.values()])
+        self._files += sum([commit.weight for commit in commits.values()])
 
     def forget(self) -> None:
         """Some outputs were superseded, so an answer that is on its way may be out of date."""
@@ -44,7 +44,7 @@ class Listings:
         if len(self.known) <= MAX_KNOWN and self._files <= MAX_KNOWN_FILES:
             return
         latest = list(self.known.items())[-MAX_KNOWN // 2 :]
-        files = np.cumsum([0, *(len(commit.files) for _, commit in reversed(latest))])
+        files = np.cumsum([0, *(commit.weight for _, commit in reversed(latest))])
         most = int(np.searchsorted(files, MAX_KNOWN_FILES // 2, side="right")) - 1
         needed = {key: self.known[key] for key in self._needed if key in self.known}
         self.known, self._files = needed | dict(latest[len(latest) - most :]), int(files[most])
@@ -58,7 +58,7 @@ class Listings:
         if not len(keys):
             return np.zeros(0, np.bool_)
         known, (distinct, from_end) = self.known, np.unique(keys[::-1], return_index=True)
-        files = np.array([len(known[k].files) if k in known else -1 for k in distinct.tolist()])
+        files = np.array([known[k].weight if k in known else -1 for k in distinct.tolist()])
         lacking, weights = distinct[files < 0], np.zeros(len(keys), np.int64)
         weights[len(keys) - 1 - from_end] = files.clip(0)  # so that an output's pieces go together
         whole, enough = ~any_in_runs(np.isin(keys, lacking), counts), weights.sum() >= BATCH_FILES

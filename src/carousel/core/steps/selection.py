@@ -12,6 +12,8 @@ from carousel.protocol.worker import OutputFile, log_name
 class Chosen(NamedTuple):
     file: OutputFile
     offset: int  # within its output
+    executable: bool = False
+    empty_folders: str = ""  # as in OutputPart
 
 
 class Selection:
@@ -33,6 +35,16 @@ class Selection:
         return {f.name for f in commit.files if not (self._matches(f.name) or _is_log(f, commit))}
 
     def of(self, commit: Commit) -> list[Chosen]:
+        """Choose its files. The first brings the empty folders that the patterns match."""
+        chosen, tree = self._files_of(commit), commit.tree
+        if executables := set(tree.executables):
+            chosen = [one._replace(executable=one.file.name in executables) for one in chosen]
+        if chosen and tree.empty_folders:
+            folders = "\0".join(filter(self._matches, tree.empty_folders))
+            chosen[0] = chosen[0]._replace(empty_folders=folders)
+        return chosen
+
+    def _files_of(self, commit: Commit) -> list[Chosen]:
         """A log that was kept is no result, and so is no input."""
         files = commit.files
         if len(files) == 1 and self._matches(files[0].name) and not _is_log(files[0], commit):

@@ -20,7 +20,7 @@ from carousel.errors import CarouselError, Conflict, Corrupt, NotFound, Unavaila
 from carousel.protocol import delivery as m
 from carousel.protocol import destination, paths
 from carousel.protocol.base import NO_CHECKSUM
-from carousel.protocol.location import is_grid
+from carousel.protocol.location import is_folder, is_grid
 from carousel.protocol.worker import OutputFile
 from carousel.storage import mounted
 from carousel.storage.export import manifests, mounts
@@ -121,7 +121,7 @@ class Exporter:
                 await self._deliver_all(work, order.parcels[::-1], delivery)
                 delivery.mounts = work.other_mounts()
             elif isinstance(order, m.RemoveFiles):
-                for route in {file.route for entry in order.entries for file in entry.files}:
+                for route in {it.route for entry in order.entries for it in entry.listed}:
                     await work.at(route, partial(Job.remove, tombstones=order.entries, route=route))
             else:
                 with self._working_on(Drafts.name(order.url, order.token)):
@@ -277,6 +277,11 @@ class Exporter:
                 sums[file] = adler32
         if not final:
             raise NotOnTapeYet("a site has yet to archive it")
+        folders = paths.empty_folders(parcel, parcel.templates[0], work.routes)
+        for route in {it.route for it in folders if it.path}:
+            if is_folder(work.targets[route].url):
+                wanted = [it.path for it in folders if it.route == route]
+                await work.at(route, partial(Job.add_empty_folders, wanted=wanted))
         known = any(adler32 != NO_CHECKSUM for adler32 in sums)
         return m.Arrival(parcel.key.attempt, parcel.templates[0], sums * known)
 
@@ -341,7 +346,7 @@ class Exporter:
         if is_grid(job.target.url):
             self._endpoints.check_paths(job.target.url, [path for path, _ in files])
         contested = paths.may_clash(parcel, template) or bool(parcel.detour)
-        writes = []
+        writes, executables = [], set(parcel.tree.executables)
         for (path, file), start in zip(files, starts, strict=True):
             paths.check_path(path)
             write = Write(
@@ -354,6 +359,7 @@ class Exporter:
                 contested,
                 job.check_wanted,
                 parcel.output_id not in path,
+                file.name in executables,
             )
             writes.append(write)
         try:

@@ -182,7 +182,7 @@ class Folder:
 
     def add(self, write: Write) -> bool:
         draft, target = write.draft, self._target(write.draft.path)
-        try:
+        with _refusing(target):
             self._make_folder(draft.path.rpartition("/")[0])
             if target.is_symlink():
                 raise Conflict(f"{target} is a link, and no copy")
@@ -194,11 +194,11 @@ class Folder:
             if not added and target.is_file():
                 files.sync(target)
             files.sync(target.parent)
-        except OSError as error:
-            if error.errno in _PATH_ERRORS:
-                raise Conflict(f"{target}: {error.strerror}") from None
-            raise
         return added
+
+    def add_empty_folder(self, path: str) -> None:
+        with _refusing(self._target(path)):
+            self._make_folder(path)
 
     def _make_folder(self, path: str) -> None:
         """Make it durably, once for all the files of an order."""
@@ -224,6 +224,8 @@ class Folder:
                     closing.callback(
                         os.close, held := os.open(f"{OPEN}/{file.fileno()}", os.O_PATH)
                     )
+                    if write.executable:
+                        files.let_run(file.fileno())
                     sha256 = _write_and_read_back(file, write)
                 if sha256 != write.sha256:
                     raise Corrupt(f"{write.draft.path} did not read back as it was committed")
@@ -252,7 +254,11 @@ class Folder:
 
     def remove(self, path: str, output_id: str) -> None:
         with _absence():
-            (target := self._target(path)).unlink()
+            if (target := self._target(path)).is_dir() and not target.is_symlink():
+                with contextlib.suppress(OSError):  # somebody may have put a file in it
+                    target.rmdir()
+            else:
+                target.unlink()
             files.sync(target.parent)
         with contextlib.suppress(OSError):
             for folder in Path(path).parents:
@@ -265,6 +271,17 @@ class Folder:
 
     def _part(self, draft: Draft) -> Path:
         return (self.root / draft.path).with_name(f".carousel-{draft.attempt}-{draft.node}.part")
+
+
+@contextlib.contextmanager
+def _refusing(target: Path) -> Iterator[None]:
+    """Turn the errors that are about this one path into a Conflict."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno in _PATH_ERRORS:
+            raise Conflict(f"{target}: {error.strerror}") from None
+        raise
 
 
 @contextlib.contextmanager

@@ -78,6 +78,15 @@ class Job:
             raise refusal
         return write.adler32()
 
+    def add_empty_folders(self, wanted: list[str]) -> None:
+        if isinstance(self.place, Folder):
+            self.check()
+            for path in wanted:
+                paths.check_path(path)
+                self.check_wanted()
+                self.place.add_empty_folder(path)
+            self.check()
+
     def seek(self, parcel: m.Parcel) -> m.Arrival | None:
         """No node has this output, but it may have been delivered without the catalog knowing."""
         for _ in range(2):  # the second time, the destination has just shown that it works
@@ -95,7 +104,8 @@ class Job:
     def remove(self, tombstones: list[m.Entry], route: str) -> None:
         self.check()
         for entry in tombstones:
-            for path in (file.path for file in entry.files if file.route == route):
+            listed = entry.listed if isinstance(self.place, Folder) else entry.files
+            for path in (it.path for it in listed if it.route == route):
                 if not entry.output_id or entry.output_id not in path:
                     raise Conflict(f"{path} lacks its output's id, and is never removed")
                 self.check_wanted()

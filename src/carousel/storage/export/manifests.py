@@ -132,11 +132,13 @@ def read_page(place: Place, order: ReadManifests, answer: OrderDone) -> None:
             raise _missing(order.folder, name.previous)
         entries = _entries(place, order.folder, name)
         if not (order.whole or intent):
-            entries = [replace(entry, files=entry.files[:1]) for entry in entries]
+            entries = [
+                replace(it, files=it.files[:1], empty_folders=[], executables=[]) for it in entries
+            ]
         answer.through, answer.intent, answer.previous = name.number, intent, name.previous
         answer.entries += entries
         answer.numbers += [answer.through] * len(entries)
-        weight += sum(len(entry.files) or 1 for entry in entries)
+        weight += sum(entry.weight for entry in entries)
         if intent or weight >= READ_FILES:
             break
 

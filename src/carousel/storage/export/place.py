@@ -43,6 +43,7 @@ class Write:
     contested: bool  # another task may be given the same path
     check_wanted: Callable[[], None]  # raises once the order has lapsed
     plain: bool = False  # its path lacks the output's id, so a restore could give it to another
+    executable: bool = False
 
     def adler32(self) -> int:
         """Read the node's copy through, and raise Corrupt unless it is the one committed."""
