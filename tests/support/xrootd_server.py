@@ -183,7 +183,10 @@ class GridSite(contextlib.ExitStack):
                 server.kill()
 
     def with_tape(
-        self, recalls: list[str] | None = None, refusal: int = 404, progress: dict | None = None
+        self,
+        recalls: list[str] | None = None,
+        refusal: int = 404,
+        progress: dict | int | None = None,
     ) -> dict[str, dict]:
         """Offer `archiveinfo`. It says DISK, unless the result answers for that name or path.
         With `recalls`, offer `stage` too, and note its paths there. A poll gets `progress`.
@@ -195,6 +198,8 @@ class GridSite(contextlib.ExitStack):
             return {"path": path} | said.get(path.rpartition("/")[2], said.get(path, usual))
 
         def answer(sent: dict | None) -> object:
+            if sent is None and recalls is None:
+                return progress
             if sent is None:
                 return {"files": [{"path": path} | (progress or {}) for path in recalls]}
             if "paths" in sent:

@@ -157,3 +157,51 @@ def test_an_ended_campaign_learns_that_its_folder_is_another():
     site.places[FOLDER] = Place("new")
     site.wait(10_000)
     assert site.engine.outputs.deliveries.alarms()
+
+
+def redone_at_a_route(drop=True):
+    site, routes = site_with_a_folder(), (Route(files=("*",), url=FOLDER),)
+    site.head("calib", destination=Destination(url="s3://main", path=OWN, drop=drop, routes=routes))
+    site.settle()
+    site.redo("calib", range(4))
+    site.settle()
+    return site
+
+
+@pytest.mark.parametrize(
+    "change", [{"remove": True}, {"routes": ()}, {"routes": (Route(files=("*",), url="s3://b"),)}]
+)
+def test_no_last_version_goes_for_a_successor_in_a_folder_that_was_left(change):
+    site = redone_at_a_route()
+    before, site.places[FOLDER].mark = set(site.places["s3://main"].files), "new"
+    assert site.collect("calib").tasks == 4
+    site.amend(site.catalog.campaigns[-1].name, **change)
+    site.wait(200)
+    assert site.status("calib").collects_stopped == 4
+    assert "4 stay until their successors" in site.collect("calib").message
+    assert set(site.places["s3://main"].files) == before
+    assert site.collect("calib", unreplaced=True).tasks == 4
+
+
+def test_a_successor_counts_again_once_its_campaign_is_back_at_the_folder():
+    site = redone_at_a_route()
+    site.amend("calib", remove=True)
+    site.amend("calib", url="s3://main")
+    assert site.collect("calib").tasks == 4
+
+
+def test_a_successor_counts_if_it_was_delivered_anew_before_it_was_dropped():
+    site = redone_at_a_route(drop=False)
+    site.amend("calib", routes=(), drop=True)
+    site.wait(200)
+    assert not site.kept("calib") and site.collect("calib").tasks == 4
+
+
+@pytest.mark.parametrize("change", [{"remove": True}, {"url": "s3://other"}])
+def test_a_collect_that_a_move_stops_is_counted(change):
+    site = redone_at_a_route(drop=False)
+    site.dead.add("s3://main")
+    assert site.collect("calib").tasks == 4
+    assert "`collect` stops, with 4 outputs" in site.amend("calib", **change).message
+    site.wait(10_000)
+    assert site.status("calib").collects_stopped == 4

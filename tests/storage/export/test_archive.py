@@ -144,7 +144,7 @@ def evicted(rig, grid, deliver):
         said, its = grid.with_tape(**settings), await parcel(rig, 1, {"a": SMALL}, OWN)
         await deliver(its)
         (grid.out / "1-id/a").unlink()
-        said["a"] = {"locality": "TAPE"}
+        said["a"], make.said = {"locality": "TAPE"}, said
         return its
 
     return make
@@ -159,6 +159,23 @@ async def test_a_site_that_refuses_to_recall_is_taken_at_its_word(evicted, deliv
 async def test_a_site_that_cannot_recall_now_is_waited_for(evicted, deliver, status):
     answer = await deliver(await evicted(refusal=status))
     assert not answer.arrived and f"stage answered {status}" in answer.outage
+
+
+@pytest.mark.parametrize("status", [400, 401])
+async def test_a_site_that_answers_a_poll_alike_is_down_and_has_not_refused(
+    evicted, deliver, status
+):
+    answer = await deliver(await evicted(refusal=status, progress=status))
+    assert not answer.arrived and f"stage answered {status}" in answer.outage
+
+
+@pytest.mark.parametrize("recalled", [SMALL, SMALL[::-1]], ids=["sound", "damaged"])
+async def test_an_offline_file_is_checked_though_no_node_has_it(evicted, grid, deliver, recalled):
+    sought = replace(await evicted(recalls=(recalls := [])), holders=[])
+    assert (await deliver(sought)).archiving == [1] and recalls
+    (grid.out / "1-id/a").write_bytes(recalled)
+    evicted.said["a"] = BOTH
+    assert bool((await deliver(sought)).arrived) == (recalled == SMALL)
 
 
 @pytest.mark.parametrize("state", [{"state": "FAILED"}, {}], ids=["states", "no-states"])

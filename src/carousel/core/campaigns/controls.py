@@ -256,7 +256,8 @@ class Controls:
             changes.append(self._amend_work(self._live(amend.campaign), amend))
         if amend.destination is not None:
             campaign, now = self._catalog.campaign(amend.campaign), self._context.now
-            changes.append(_Change(*change_destination(now, campaign, amend.destination)))
+            moved = change_destination(now, self._catalog, campaign, amend.destination)
+            changes.append(_Change(*moved))
         records = [record for change in changes for record in change.records]
         what = [change.what for change in changes]
         what += [f"its command is `{shell.shown(words)}`"] if words else []

@@ -13,7 +13,9 @@ from carousel.core.catalog.claims import unreadable
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import NONE, Ints, any_in_runs
+from carousel.protocol.commands import Destination
 from carousel.protocol.delivery import REPLACES
+from carousel.protocol.location import is_folder, place_of
 
 Flags = NDArray[np.bool_]
 Chain = list[tuple[Campaign, Step]]
@@ -31,8 +33,16 @@ def has_lost_a_folder(member: Campaign) -> bool:
 
 def is_delivered(member: Campaign, rows: Ints) -> Flags:
     """Say which of these outputs were delivered, and not just to a folder that may have died."""
+    flags, left = member.flags[rows], np.uint16(TaskFlag.DROPPED | TaskFlag.ONCE_DELIVERED)
     proof = np.uint16(TaskFlag.DELIVERED | TaskFlag.LISTED * has_lost_a_folder(member))
-    return np.asarray(member.flags[rows] & proof == proof)
+    unseen = (flags & left == left) & bool(folders_left(member, member.destination))
+    return np.asarray((flags & proof == proof) & ~unseen)
+
+
+def folders_left(member: Campaign, present: Destination | None) -> set[str]:
+    """Give the folders that it has had, and at which no node looks under this destination."""
+    ever = {place_of(url) for there in member.destinations for url in there.urls if is_folder(url)}
+    return ever.difference(map(place_of, present.urls if present else ()))
 
 
 def through(

@@ -291,6 +291,8 @@ class Clerk:
         return parcels.entry("superseded", parcel)
 
     def _holds(self, entry: Entry) -> bool:
+        if _is_tombstone(entry) and not int(self._campaign.flags[entry.task_id]) & TaskFlag.DOOMED:
+            return False
         stands = self._campaign.state_at[entry.task_id] == COMMITTED
         return not self._closed and stands == (entry.event in ("delivered", "reinstated"))
 

@@ -77,8 +77,8 @@ def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r
 
 
 def spare_last_versions(now: float, catalog: Catalog, root: Campaign) -> list[r.Record]:
-    """Give the records that stop a `collect`, as a folder is replaced, for the outputs whose
-    delivered successors the nodes may be unable to deliver again.
+    """Give the records that stop a `collect`, as a folder is replaced or left, for the outputs
+    whose delivered successors the nodes may be unable to deliver again.
     """
     records: list[r.Record] = []
     for member in root.family:

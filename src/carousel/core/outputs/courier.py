@@ -258,6 +258,9 @@ class Courier:
             dropped |= may_go_unasked(self._context.catalog, self.campaign, tasks, arrived=True)
         self._settle(tasks[dropped], SETTLED)
         self._settle(tasks[~dropped], TaskFlag.DELIVERED)
+        if len(again := tasks[flagged(self.campaign, tasks, TaskFlag.ONCE_DELIVERED)]):
+            change = self.campaign.id, r.pack(again), TaskFlag.ONCE_DELIVERED
+            self._context.record(r.OutputsUnflagged(self._context.now, *change))
 
     def _settle(self, tasks: Tasks, flags: TaskFlag, proof: TaskFlag = TaskFlag.LISTED) -> None:
         if len(tasks):

@@ -248,13 +248,13 @@ class Deliveries:
         """A campaign has not ended while its destination lacks an output that is not lost, or
         while its manifests are behind.
         """
-        courier = self._couriers.get(self._context.catalog.campaign_ids[status.name])
-        if courier is None:
+        campaign = self._context.catalog.campaign(status.name)
+        status.collects_stopped = campaign.facts.collects_stopped
+        if (courier := self._couriers.get(campaign.id)) is None:
             return
         status.undelivered, alarms = courier.owed, self._alarms(courier)
         if courier.campaign.facts.collects:
             status.uncollected = self._clerks[courier.campaign.id].left(TaskFlag.DOOMED)
-            status.collects_stopped = courier.campaign.facts.collects_stopped
         left, held = self._left(courier) if status.ended else ("", False)
         trouble = "; ".join(alarm.message for alarm in alarms)
         cures = list(dict.fromkeys(command for alarm in alarms for command in alarm.commands))

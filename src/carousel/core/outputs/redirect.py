@@ -6,8 +6,9 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.state import COMMITTED
-from carousel.core.catalog.succession import forgotten_redo
+from carousel.core.catalog.state import COMMITTED, Catalog
+from carousel.core.catalog.succession import folders_left, forgotten_redo
+from carousel.core.outputs.collection import spare_last_versions
 from carousel.core.outputs.listings import OF_THE_PLACE
 from carousel.core.outputs.needs import Tasks
 from carousel.core.outputs.owed import SETTLED, Mask, elsewhere, flagged, owed, to_collect
@@ -49,7 +50,7 @@ def _refuse_written_routes(destination: Destination) -> None:
 
 
 def change_destination(
-    now: float, campaign: Campaign, change: DestinationChange
+    now: float, catalog: Catalog, campaign: Campaign, change: DestinationChange
 ) -> tuple[str, list[r.Record]]:
     """Give the words and the records that the change comes to."""
     records: list[r.Record] = []
@@ -62,20 +63,24 @@ def change_destination(
         waiting += len(due := np.flatnonzero(owed(member, slice(None))))
         if new is None and len(due):
             records.append(r.OutputsFlagged(now, member.id, r.pack(due), r.TaskFlag.KEPT))
+        if member.destinations and not (new and _places(new) <= _places(member.destinations[-1])):
+            spared += int(np.count_nonzero(going := to_collect(member, slice(None))))
+            records += _end_collection(now, member, bool(new) | going)
+        if folders_left(member, new) - folders_left(member, member.destination):
+            records += spare_last_versions(now, catalog, member.root)
+            records += _leave(now, member, r.TaskFlag.LISTED, False)
         if new and member.destinations and _asks_more(member.destination, new):
             flags = _settled(member)
             records += _owe_anew(now, member, kept := np.flatnonzero(flags == DELIVERED), new)
             anew += len(kept)
             left_behind += int(np.count_nonzero(flags == SETTLED))
-            if not _places(new) <= _places(member.destinations[-1]):
-                spared += int(np.count_nonzero(to_collect(member, slice(None))))
-                records += _end_collection(now, member)
         if new and _asks_more(member.destination, new):
             removed += int(np.count_nonzero(_settled(member) == r.TaskFlag.DROPPED))
         records.append(r.DestinationChanged(now, member.id, new))
+    stops = f"; `collect` stops, with {count(spared, 'output')} left to remove" * bool(spared)
     if change.remove:
         stay = f"; what it has not delivered stays on the nodes ({count(waiting, 'output')})"
-        return f"{campaign.name} has no destination" + stay * bool(waiting), records
+        return f"{campaign.name} has no destination" + stay * bool(waiting) + stops, records
     parts = [f"{campaign.name} delivers to {after[0][1]}"]
     if anew:
         parts.append(f"{count(anew, 'output')} delivered before will be delivered anew")
@@ -88,9 +93,7 @@ def change_destination(
             f"it will never get the {count(removed, 'output')} already removed from the nodes: "
             "only a `redo` makes those again"
         )
-    if spared:
-        parts.append(f"`collect` stops, with {count(spared, 'output')} left to remove")
-    return "; ".join(parts), records
+    return "; ".join(parts) + stops, records
 
 
 def replace_folder(now: float, root: Campaign, place: str, mark: str) -> list[r.Record]:
@@ -115,10 +118,10 @@ def _places(destination: Destination) -> set[str]:
     return set(map(place_of, destination.urls))
 
 
-def _end_collection(now: float, member: Campaign) -> list[r.Record]:
+def _end_collection(now: float, member: Campaign, which: Mask) -> list[r.Record]:
     """A `collect` holds only for the places that it named."""
     doomed = flagged(member, slice(None), r.TaskFlag.DOOMED) & (member.state != COMMITTED)
-    tasks = r.pack(np.flatnonzero(doomed))
+    tasks = r.pack(np.flatnonzero(doomed & which))
     return [r.OutputsUnflagged(now, member.id, tasks, r.TaskFlag.DOOMED)] if tasks else []
 
 

@@ -2,6 +2,7 @@
 
 import re
 import time
+import uuid
 from typing import TypeVar
 
 import msgspec
@@ -84,12 +85,23 @@ class Archive:
         for at in range(0, len(new), PATHS_AT_ONCE):
             some = new[at : at + PATHS_AT_ONCE]
             files = [{"path": self._whole(it), "diskLifetime": RECALLED_FOR} for it in some]
-            if (answer := self._post(url, {"files": files})).status == 401:
-                answer = self._post(url, {"files": files})  # the token may just have expired
+            if (answer := self._post(url, {"files": files})).status in _NO_RECALLS:
+                self._rule_out_an_outage(url, answer)
+                answer = self._post(url, {"files": files})  # one may just have ended
             if answer.status in _NO_RECALLS:
                 return False
             recalled |= dict.fromkeys(some, _decode(answer, _Accepted).request_id)
         return True
+
+    def _rule_out_an_outage(self, stage: URL, refusal: Answer) -> None:
+        """Raise if a call that needs no right to stage is refused alike. dCache answers 400 to all
+        while its bulk service is down.
+        """
+        poll = self._client.request("GET", stage / str(uuid.uuid4()))
+        if poll.status in (400, 401, 429) or (poll.status >= 500 and poll.status != 501):
+            raise Unavailable(
+                f"{refusal.request} answered {refusal.status}, and a poll {poll.status}"
+            )
 
     def _errors(self, request: URL) -> list[str]:
         """Give the site's words for each file of this request that it has given up."""

@@ -28,6 +28,10 @@ class _Seen(NamedTuple):
     shown: Facts | None
 
     @property
+    def can_be_read(self) -> bool:
+        return bool(self.shown and self.said.on_disk)
+
+    @property
     def can_be_checked(self) -> bool:
         return bool(self.shown and (self.said.on_disk or self.shown.adler32 != NO_CHECKSUM))
 
@@ -62,8 +66,7 @@ class TapeFolder:
             for it, write in zip(files, writes, strict=True)
             if write.size and not it.can_be_checked
         ]
-        if unseen and self._folder.recall(unseen):
-            raise NotOnTapeYet("the site has yet to recall it, so that it can be checked")
+        self._await_recall(unseen)
         sums = list(map(self._sum, writes))
         for write in writes:
             self._sums.pop(write.sha256, None)
@@ -77,7 +80,13 @@ class TapeFolder:
             return None
         if not final:
             raise NotOnTapeYet("the site has yet to archive it")
+        # With no copy there is no Adler-32 to compare the site's with.
+        self._await_recall([it.path for it, file in files if file.size and not it.can_be_read])
         return [it.shown.adler32 if it.shown else NO_CHECKSUM for it, _ in files]
+
+    def _await_recall(self, paths: list[str]) -> None:
+        if paths and self._folder.recall(paths):
+            raise NotOnTapeYet("the site has yet to recall it, so that it can be checked")
 
     def remove(self, path: str, output_id: str) -> None:
         """Only the site's word tells whether a file that its server hides has gone."""
