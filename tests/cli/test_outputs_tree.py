@@ -44,7 +44,20 @@ def test_a_folder_gets_the_tree_and_collect_removes_all_of_it(carousel):
     carousel("wait", "build")  # so that this one's tree comes from the ledger
     carousel("amend", "build", "--destination", out, "--destination-path", "{output_id}/{file}")
     carousel("wait", "build")
-    carousel("redo", "build", "--name", "fix", "--revision", 1, "--env", "A=1", "--yes")
+    carousel(
+        "redo",
+        "build",
+        "--name",
+        "fix",
+        "--revision",
+        1,
+        "--yes",
+        "--",
+        "sh",
+        "-c",
+        f"{MAKE}; :",
+        "{output}",
+    )
     carousel("wait", "build")
     old, new = sorted(out.glob("[0-9]*"))
     for got in (old, new):
@@ -55,3 +68,17 @@ def test_a_folder_gets_the_tree_and_collect_removes_all_of_it(carousel):
     assert [it["path"] for it in entry["empty_folders"]] == [f"{old.name}/repo/refs"]
     carousel("collect", "build", "--yes")
     assert list(out.glob("[0-9]*")) == [new]
+
+
+def test_a_fetch_takes_back_the_tree_of_a_superseded_output(carousel):
+    parent(carousel, "build", ["sh", "-c", f"{MAKE}; mkdir PASSED kept full", "{output}"])
+    carousel("wait", "build")
+    carousel("outputs", "build", "--fetch", "got")
+    anew = "cd {output}; mkdir repo kept full; echo b | tee run repo/refs full/x"
+    carousel("redo", "build", "--name", "fix", "--revision", 1, "--script", anew, "--yes")
+    carousel("wait", "build")
+    carousel("outputs", "build", "--fetch", "got", "--overwrite")
+    got = carousel.folder / "got/0"
+    names = sorted(str(it.relative_to(got)) for it in got.rglob("*"))
+    assert names == ["full", "full/x", "kept", "repo", "repo/refs", "run"]
+    assert (got / "repo/refs").is_file() and not os.access(got / "run", os.X_OK)

@@ -202,8 +202,12 @@ def test_results_are_in_the_order_of_a_list_of_files(client):
     assert client.map(lambda path: path.name, files=files).results() == [
         Path(x).name for x in files
     ]
-    with pytest.raises(BadInput, match="2 times"):
-        client.map(str, files=files * 2)
+    for kind in (list, np.array, iter):
+        with pytest.raises(BadInput, match="2 times"):
+            client.map(str, files=kind(files * 2))
+    with pytest.raises(BadInput, match="which is `shared`"):
+        client.map(str, files=files, shared=files[:1])
+    assert len(client.map(str, files=iter(files)).results()) == len(files)
 
 
 def test_partial_results_leave_out_none_that_exists(client, monkeypatch):

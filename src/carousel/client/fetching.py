@@ -62,11 +62,11 @@ class Layout:
     def paths(self, row: Row, campaign: str | None = None) -> list[Path]:
         return self._paths(row, campaign, [file["name"] for file in row["files"]])
 
-    def tree(self, row: Row) -> tuple[list[Path], list[Path]]:
+    def tree(self, row: Row, campaign: str | None = None) -> tuple[list[Path], list[Path]]:
         """Give an output's empty folders, if the path keeps its folders, and its executables."""
         tree = Tree.decoded(row.get("tree"))
         folders = tree.empty_folders if self.template.endswith("{file}") else []
-        return self._paths(row, None, folders), self._paths(row, None, tree.executables)
+        return self._paths(row, campaign, folders), self._paths(row, campaign, tree.executables)
 
     def _paths(self, row: Row, campaign: str | None, names: list[str]) -> list[Path]:
         if not names:
@@ -105,8 +105,8 @@ class Layout:
                 claim(needed, task)
 
     def remove(self, path: Path) -> None:
-        """Remove a file, and each folder that this leaves empty."""
-        path.unlink()
+        """Remove a file or an empty folder, and each folder that this leaves empty."""
+        (path.rmdir if _is_empty_folder(path) else path.unlink)()
         with contextlib.suppress(OSError):
             for folder in path.relative_to(self.folder).parents[:-1]:
                 (self.folder / folder).rmdir()
@@ -192,20 +192,34 @@ class Fetch:
     def _deal_with_superseded(self, valid: Path, root: str, superseded: Path) -> None:
         """Only a file that still has a superseded output's content is ever taken for one."""
         suspects: defaultdict[Path, set[str]] = defaultdict(set)  # with their checksums
+        folders, executables = set[Path](), set[Path]()
         for row in rows_of(superseded):
             for campaign in {self._layout.campaign, row["made_by"]}:
                 for path, file in zip(self._layout.paths(row, campaign), row["files"], strict=True):
                     if path.is_file():
                         suspects[path].add(file["sha256"])
-        for row in rows_of(valid) if suspects else ():
+                empty, runs = self._layout.tree(row, campaign)
+                folders.update(filter(_is_empty_folder, empty))
+                executables.update(path for path in runs if os.access(path, os.X_OK))
+        for row in rows_of(valid) if suspects or folders else ():
             for campaign in {self._layout.campaign, root, row["made_by"]}:
                 for path, file in zip(self._layout.paths(row, campaign), row["files"], strict=True):
                     suspects.get(path, set()).discard(file["sha256"])
+                empty, runs = self._layout.tree(row, campaign)
+                executables.difference_update(runs)
+                for path in (*empty, *self._layout.paths(row, campaign)) if folders else ():
+                    folders.difference_update(path.parents)
+                folders.difference_update(empty)
         stale = [path for path, sums in suspects.items() if sums and sha256_of(path).hex() in sums]
+        stale += sorted(folders)
         if not self._overwrite:
             self._result.superseded = len(stale)
             self._result.superseded_paths = [str(path) for path in stale[:MAX_PROBLEMS]]
             return
+        for path in executables.intersection(suspects):
+            if not (suspects[path] or path.is_symlink()):  # its successor has the same bytes
+                with contextlib.suppress(OSError):
+                    path.chmod(path.stat().st_mode & ~0o111)
         for path in stale:
             self._layout.remove(path)
         self._result.removed = len(stale)
@@ -256,6 +270,10 @@ class Fetch:
         except FileExistsError:
             if not file.is_there():
                 raise _in_the_way(Path(file.path)) from None
+
+
+def _is_empty_folder(path: Path) -> bool:
+    return path.is_dir() and not (path.is_symlink() or any(path.iterdir()))
 
 
 def _flaw(its: list[_File]) -> Exception | None:

@@ -7,6 +7,8 @@ import functools
 import io
 import pickle
 import sys
+from abc import ABCMeta
+from enum import Enum
 from multiprocessing.reduction import ForkingPickler
 from pathlib import Path
 from types import FunctionType
@@ -14,6 +16,7 @@ from typing import Any
 
 import cloudpickle
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID as KNOWN_CLASSES
+from cloudpickle.cloudpickle import _make_skeleton_class, _make_skeleton_enum
 
 FUNCTION, RESULT = "function.pickle", "result.pickle"
 PYTHON = f"{sys.version_info.major}.{sys.version_info.minor}"
@@ -29,23 +32,38 @@ def _cannot_be_imported(value: Any) -> bool:
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    """Also sends a function that has `functools.cache` and cannot be imported, with no cache."""
+    """Also sends a function that has `functools.cache` and cannot be imported, with no cache.
+    A class keeps its slots, and the members of an enumeration their attributes.
+    """
 
     def reducer_override(self, value: Any) -> Any:
         if type(value) is _CACHED and _cannot_be_imported(value):
             parts = value.__wrapped__, value.cache_parameters()
             own = {name: it for name, it in vars(value).items() if name != "cache_parameters"}
             return (lambda function, keys: functools.lru_cache(**keys)(function)), parts, own
-        return super().reducer_override(value)
+        reduced = super().reducer_override(value)
+        maker = reduced[0] if isinstance(reduced, tuple) else None
+        if maker is _make_skeleton_enum:
+            reduced[2][1].update({it.name: _attributes(it) for it in value})
+        elif maker is _make_skeleton_class and type(value) in (type, ABCMeta):
+            if "__slots__" in vars(value) and not issubclass(value, tuple):  # NamedTuple refuses
+                reduced[1][3]["__slots__"] = value.__slots__
+        return reduced
 
 
-class ResultReader(pickle.Unpickler):
-    """Reads a result, and leaves alone the classes that this process already has.
+def _attributes(member: Enum) -> dict[str, Any]:
+    """Give those that are not the `enum` module's own."""
+    return {name: it for name, it in vars(member).items() if not name[0] == name[-1] == "_"}
 
-    cloudpickle would give them the task's copies of their methods, with the task's globals.
+
+class Reader(pickle.Unpickler):
+    """Makes each class once, and leaves alone those that this process already has.
+
+    cloudpickle would give them the task's copies of their methods, with the task's globals. It also
+    makes spare classes, which a hook such as `__init_subclass__` would see.
     """
 
-    def __init__(self, file: io.BufferedReader) -> None:
+    def __init__(self, file: io.BufferedIOBase) -> None:
         super().__init__(file)
         self._new: dict[str, type] = {}
 
@@ -65,9 +83,11 @@ class ResultReader(pickle.Unpickler):
                 kind = new[parts[-2]] = found(*parts)
             return kind
 
-        def fill(kind: type, state: object) -> None:
+        def fill(kind: Any, state: Any) -> None:
             if kind in new.values():
                 found(kind, state)
+                for member, attributes in state[1].items():
+                    vars(kind[member]).update(attributes)
 
         ours = {"_make_skeleton_class": make, "_make_skeleton_enum": make, "_class_setstate": fill}
         return ours.get(name, found) if module.startswith("cloudpickle.") else found
@@ -87,7 +107,7 @@ def unpack(sent: Path) -> Any:
             "give `map` a `container`, or an `env` whose PATH leads to the same version"
         )
     KNOWN_CLASSES.clear()  # or it would get the last task's classes again
-    loaded = (reader := pickle.Unpickler(io.BytesIO(function))).load()
+    loaded = (reader := Reader(io.BytesIO(function))).load()
     _PARTS.clear()
     classes = set(map(id, KNOWN_CLASSES.values()))
     for number, part in reader.memo.copy().items():

@@ -10,7 +10,7 @@ import shutil
 import sys
 import tempfile
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -46,10 +46,7 @@ def submit(client: "Client", function: Callable[..., object], keys: dict[str, An
         )
     inputs = {key: keys.pop(key) for key in INPUT_KEYS if key in keys}
     inputs |= keys.pop("inputs", {})
-    if isinstance(files := inputs.get("files"), list | tuple):
-        for name, times in Counter(map(str, files)).most_common(1):
-            if times > 1:
-                raise BadInput(f"`files` has {name!r} {times} times, and would give one result")
+    _refuse_repeats(inputs)
     label = re.sub(r"[^A-Za-z0-9_]", "", getattr(function, "__name__", ""))[:40].strip("_")
     path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ.get('PATH', os.defpath)}"
     env = {**({} if keys.get("container") else {"PATH": path}), **keys.pop("env", {})}
@@ -69,6 +66,21 @@ def submit(client: "Client", function: Callable[..., object], keys: dict[str, An
             ],
         }
         return client.submit(AsNamed(campaign)).name
+
+
+def _refuse_repeats(inputs: dict[str, Any]) -> None:
+    """Each name in `files` must give a result. A generator among the `inputs` becomes a list."""
+    names: dict[str, list[str]] = {}
+    for key in ("files", "shared"):
+        if isinstance(inputs.get(key), Iterator):
+            inputs[key] = list(inputs[key])
+        is_many = isinstance(its := inputs.get(key, []), Iterable) and not isinstance(its, str)
+        names[key] = list(map(str, its if is_many else [its]))
+    for name, times in Counter(names["files"]).most_common(1):
+        if times > 1:
+            raise BadInput(f"`files` has {name!r} {times} times, and would give one result")
+    if both := set(names["shared"]).intersection(names["files"]):
+        raise BadInput(f"`files` has {min(both)!r}, which is `shared`, and would give no result")
 
 
 def _parts(function: Callable[..., object], folder: Path) -> list[Path]:
@@ -122,7 +134,7 @@ class Mapped:
             for inputs, path in zip(rows["inputs"], paths, strict=True):
                 if path.exists():
                     with path.open("rb") as file:
-                        yield inputs[0].as_py(), mapped_task.ResultReader(file).load()
+                        yield inputs[0].as_py(), mapped_task.Reader(file).load()
 
     def cancel(self) -> None:
         self._client.command(ChangeCampaign(campaign=self.name, verb="cancel"))

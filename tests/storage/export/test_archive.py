@@ -198,6 +198,13 @@ async def test_a_file_whose_recall_fails_is_refused_and_asked_for_again(
     assert (await deliver(its)).archiving == [1] and len(recalls) == 2
 
 
+@pytest.mark.parametrize("state", ["FAILED", "CANCELLED"])
+async def test_a_recall_may_fail_with_no_words(evicted, deliver, state):
+    its = await evicted(recalls=[], progress={"state": state})
+    assert (await deliver(its)).archiving == [1]
+    assert state in str((await deliver(its)).refused)
+
+
 async def test_no_file_is_recalled_whose_checksum_the_site_shows(rig, grid, deliver):
     said, its = grid.with_tape(recalls := []), await parcel(rig, 1, FILES, OWN)
     await deliver(its)

@@ -108,7 +108,10 @@ class Archive:
         if (answer := self._client.request("GET", request)).status in _NO_RECALLS:
             return []
         files = _decode(answer, _Progress).files
-        return [it.error for it in files if it.error and it.state in (None, "FAILED")]
+        failed = (
+            it for it in files if it.state in ("FAILED", "CANCELLED") or (it.error and not it.state)
+        )
+        return [it.error or str(it.state) for it in failed]
 
     def _post(self, url: URL, sent: object) -> Answer:
         body = Body.of(msgspec.json.encode(sent))

@@ -1,0 +1,64 @@
+"""Classes that are sent by value behave in a task as they do by hand."""
+
+import dataclasses
+import enum
+import io
+from typing import Generic, NamedTuple, TypeVar
+
+import pytest
+
+from carousel.client import mapped_task
+
+
+@pytest.fixture
+def mapped(tmp_path):
+    def call(function):
+        (tmp_path / mapped_task.FUNCTION).write_bytes(mapped_task.pack(function))
+        callers = dict(mapped_task.KNOWN_CLASSES)
+        mapped_task._Pickler(result := io.BytesIO()).dump(mapped_task.unpack(tmp_path)())
+        mapped_task.KNOWN_CLASSES.update(callers)
+        return mapped_task.Reader(io.BytesIO(result.getvalue())).load()
+
+    return call
+
+
+def test_a_hook_sees_each_subclass_once(mapped):
+    class Correction:
+        factor = 1
+
+    Correction.__init_subclass__ = classmethod(lambda cls: cls.ALL.append(cls))
+    Correction.ALL = []
+
+    class Energy(Correction):
+        factor = 2
+
+    assert mapped(lambda: [kind.factor for kind in Energy.ALL]) == [2]
+
+
+def test_the_members_of_an_enumeration_keep_their_attributes(mapped):
+    class Particle(enum.Enum):
+        MUON = 105.7, -1
+        ANTIMUON = 105.7, 1
+
+        def __init__(self, mass, charge):
+            self.mass, self._charge = mass, charge
+
+    Particle.MUON.twin = Particle.ANTIMUON
+    found = mapped(lambda: (Particle.MUON.mass, Particle.MUON.twin._charge, Particle.MUON))
+    assert found == (105.7, 1, Particle.MUON)
+
+
+@pytest.mark.parametrize("frozen", [False, True])
+def test_a_result_may_have_slots(mapped, frozen):
+    T = TypeVar("T")
+
+    class Pair(NamedTuple):
+        left: int
+
+    @dataclasses.dataclass(slots=True, frozen=frozen)
+    class Summary(Generic[T]):
+        pair: Pair
+        size: int = 3
+
+    sent = Summary(Pair(1), 2)
+    assert mapped(lambda: (sent, Summary(Pair(0)))) == (sent, Summary(Pair(0)))
