@@ -45,10 +45,15 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         maker = reduced[0] if isinstance(reduced, tuple) else None
         if maker is _make_skeleton_enum:
             reduced[2][1].update({it.name: _attributes(it) for it in value})
-        elif maker is _make_skeleton_class and type(value) in (type, ABCMeta):
-            if "__slots__" in vars(value) and not issubclass(value, tuple):  # NamedTuple refuses
-                reduced[1][3]["__slots__"] = value.__slots__
+        elif maker is _make_skeleton_class and _takes_slots(value):
+            reduced[1][3]["__slots__"] = value.__slots__
         return reduced
+
+
+def _takes_slots(kind: type) -> bool:
+    """A NamedTuple refuses to be given them, as may any other metaclass."""
+    is_plain = type(kind) in (type, ABCMeta) and not issubclass(kind, tuple)
+    return is_plain and "__slots__" in vars(kind)
 
 
 def _attributes(member: Enum) -> dict[str, Any]:
