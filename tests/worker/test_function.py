@@ -1,11 +1,13 @@
 """A campaign's `function`, in a Python process that lives on for many tasks."""
 
 import asyncio
+import atexit
 import os
 import signal
 import subprocess
 import sys
 import textwrap
+from unittest.mock import Mock
 
 import pytest
 
@@ -13,7 +15,7 @@ from carousel.errors import BadInput
 from carousel.protocol import template
 from carousel.protocol.shell import FUNCTION
 from carousel.protocol.worker import Resources
-from carousel.worker import fullness
+from carousel.worker import fullness, function_host
 from tests.support.payloads import alive
 from tests.support.sites import until
 
@@ -207,3 +209,12 @@ def test_a_sent_module_may_have_the_name_of_a_standard_one(tmp_path, name):
     (tmp_path / f"{name}.py").write_text("run = 'sent'")
     code = f"os.environ['CAROUSEL_SENT'] = os.getcwd(); print(load('{name}').run)"
     assert host(tmp_path, code) == "sent\n"
+
+
+def test_a_sent_modules_exit_work_is_seen_though_its_home_has_another_path(monkeypatch):
+    monkeypatch.setattr(atexit, "register", Mock())
+    process = function_host.Process("/link/home")
+    process._given = {"CAROUSEL_SENT": "/scratch/home/sent"}
+    module = compile("import atexit; atexit.register(int)", "/scratch/home/sent/m.py", "exec")
+    exec("exec(module, {})", {"__name__": "importlib._bootstrap", "module": module})
+    assert process._has_exit_work

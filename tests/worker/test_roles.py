@@ -116,6 +116,8 @@ BROKEN = [
     "exec 3> $CAROUSEL_OUTPUT/all;"
     ' "$PYTHON" -c "import os\nwhile os.write(3, b\'.\'): print(1)" | head -n 1',
     'exec 3> all; "$PYTHON" -c "$WRITES_TO_3" | head -n 1',
+    '"$PYTHON" -c "$LOCKS" all | head -n 1',
+    '"$PYTHON" -c "from signal import *; signal(13, SIG_DFL); $LOCKS" $CAROUSEL_OUTPUT/o | :',
     'exec 3> $IN.2; "$PYTHON" -c "$WRITES_TO_3" | head -n 1',
     'exec 3> $CAROUSEL_OUTPUT/all; "$PYTHON" -c "$WRITES_TO_3" | head -n 1 >&3',
     '{ exec 3> all; "$PYTHON" -c "$WRITES_TO_3" | head -n 1; } | cat',
@@ -201,6 +203,7 @@ SOUND = [
     "exec 3> o; sh -c 'while echo; do :; done' >&3 & until [ -s o ]; do :; done;"
     " yes | head; kill $!",
     "echo 'while True: print(1)' > m.py; \"$PYTHON\" -E -c 'import m' | head -n 1",
+    "\"$PYTHON\" -EX pycache_prefix=. -c 'import json\nwhile True: print(1)' | head -n 1",
     "mkfifo f; for n in 1 2; do yes; done > f & head -n 1 f; wait",
     "mkfifo f; sh -c 'trap \"exit 1\" TERM; : > f; while :; do :; done' & cat f; kill $!; wait",
 ]
@@ -291,6 +294,12 @@ first = s.Popen(["zcat", os.environ["IN"]], stdout=s.PIPE)
 s.run(["sort"], stdin=first.stdout)
 assert first.wait() == s.run(first.args, capture_output=True).returncode == 1
 """
+LOCKS = """import fcntl, sys
+fcntl.flock(file := open(sys.argv[1], "w"), fcntl.LOCK_EX)
+file.write("buffered")
+while True:
+    print(1)
+"""
 SELECTS = """
 import sqlite3
 (base := sqlite3.connect("db")).executescript("pragma journal_mode = wal; create table t (x)")
@@ -309,6 +318,7 @@ def env(tmp_path):
         "PYTHON": sys.executable,
         "CHECKS_FOR_ITSELF": CHECKS_FOR_ITSELF,
         "SELECTS": SELECTS,
+        "LOCKS": LOCKS,
         "WRITES_TO_3": "import os\nwhile os.write(3, bytes(1)): print(1)",
     }
 

@@ -3,11 +3,13 @@
 import ctypes
 import mmap
 import os
+import subprocess
 import sys
+from unittest.mock import Mock
 
 import pytest
 
-from carousel.worker import proc, resuming
+from carousel.worker import proc, resuming, roles, writes
 
 # The name lies in a page of a file that nothing has touched. Another is at no valid address.
 OPENS = """
@@ -47,3 +49,13 @@ async def test_redirections_stop_no_process_that_cannot_lose_a_reader(bench, pla
 async def test_a_process_that_has_given_up_its_powers_can_still_be_watched(bench):
     found = await bench.run("grep", "NoNewPrivs", "/proc/self/status", ">", "x")
     assert found["x"].split()[1] == b"1"
+
+
+def test_a_program_that_prints_on_with_no_reader_is_searched_for_files_once(monkeypatch):
+    monkeypatch.setattr(proc, "family_of", search := Mock(wraps=proc.family_of))
+    with subprocess.Popen("cat", stdin=subprocess.PIPE, stdout=subprocess.PIPE) as stage:
+        stage.stdout.close()
+        process = roles.Process(stage.pid, None, Mock(), writes.Files([]))
+        for _ in range(3):
+            process.got_sigpipe()
+    assert search.call_count == 1

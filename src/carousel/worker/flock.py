@@ -13,7 +13,17 @@ from collections.abc import Callable
 from functools import partial
 
 from carousel.protocol import excuses
-from carousel.worker import footprint, fullness, proc, reaping, resuming, shortcut, tracer, verdict
+from carousel.worker import (
+    footprint,
+    fullness,
+    proc,
+    reaping,
+    resuming,
+    sentry,
+    shortcut,
+    tracer,
+    verdict,
+)
 from carousel.worker.growth import Growth
 from carousel.worker.log import Log
 from carousel.worker.orders import Answer, LogEnd, Order, Setup
@@ -85,6 +95,7 @@ class Flock:
         self._printed = Log(keep=bool(order.keep_log))
         self._deadline = time.monotonic() + (order.time_limit_s or math.inf)
         self._weigh_at, self._peak_bytes = time.monotonic() + WEIGH_S, 0
+        self._calm_at, self._awake_ns = time.monotonic(), sentry.awake_ns()
         if until < 0:
             return self.follow_on(order, remind)
         self._sources.register(until, select.POLLIN)
@@ -125,7 +136,19 @@ class Flock:
                     self._tether.read()
                 else:
                     called = True
+            self._look_for_suspension(wake_at)
         return called
+
+    def _look_for_suspension(self, due: float) -> None:
+        """One may have cut a write short. Its time, past when a look was `due`, is not counted."""
+        since, before_ns = self._calm_at, self._awake_ns
+        self._calm_at, self._awake_ns = time.monotonic(), sentry.awake_ns()
+        if self._awake_ns == before_ns:
+            return
+        self._deadline += max(self._calm_at - max(due, since), 0)
+        self._signals.add(signal.SIGCONT)
+        self._runs = self._runs and (self._growth.must_wait or self._attend())
+        self._tracer.was_held_up(since)
 
     def _disk_is_safe_for_s(self) -> float:
         safe_s = fullness.safe_for_s(self._scratch)

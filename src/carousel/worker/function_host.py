@@ -152,7 +152,8 @@ class Process:
     def _note_exit_work(self, *arguments: object, **more: object) -> object:
         """Replaces `atexit.register`. What a library registers as it loads is for no task."""
         frame = sys._getframe(1)
-        self._has_exit_work |= bool(self._given) and frame.f_code.co_filename.startswith(self._home)
+        if sent := self._given.get("CAROUSEL_SENT"):
+            self._has_exit_work |= frame.f_code.co_filename.startswith(sent)
         while frame.f_back and frame.f_globals.get("__name__") != "importlib._bootstrap":
             frame = frame.f_back
         self._has_exit_work |= not frame.f_back

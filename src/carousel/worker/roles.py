@@ -42,7 +42,9 @@ class Process:
         self._can_be_watched: bool = bool(parent and parent._can_be_watched)
         self._watched: set[int] = parent._watched if parent else set()  # as `watching` has them
         self._to_watch: set[int] = set()
+        self.is_piped = False  # its output is a pipe, or may become one
         self._lost_reader: bool = False
+        self._knows_of_loss = False  # it has had a PIPE since it lost its reader
         self.program: str = parent.program if parent else ""
         self.reader: Process | None = None  # the next stage, which helps to find this one
         self._role: Role = "child"
@@ -139,12 +141,13 @@ class Process:
 
     def got_sigpipe(self) -> None:
         """It has lost its reader if its output has none, and so has each process that runs it."""
-        process: Process | None = self
+        process = None if self._knows_of_loss else self  # Java prints on, and gets one each time
         while process and process.runs:
             if unread := process._unread_outputs():
                 process._lost_reader = True
                 process.writes.lost_reader(unread, process._given)
             process = process.parent
+        self._knows_of_loss = self._lost_reader and not self._is_shell
 
     def failed(self, end: End, status: proc.Status) -> None:
         # Bash handles INT while a job runs a function, and ignores QUIT in a `$(...)`.
@@ -193,6 +196,7 @@ class Process:
 
     def _may_lose_reader(self) -> None:
         """Watch how it comes by files, and its writes to those that its shell has given it."""
+        self.is_piped = True
         if not self._can_be_watched:
             return
         feeds = {pipe for each in self.ancestors for pipe in each._feeds}

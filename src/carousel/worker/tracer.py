@@ -15,6 +15,7 @@ This file imports only the standard library, as the warden does.
 
 import contextlib
 import ctypes
+import math
 import os
 import struct
 import time
@@ -154,6 +155,7 @@ class Tracer:
         self._installer = watching.Installer()
         self._busy_until: dict[int, float] = {}  # by thread
         self._was_suspended = False  # from outside
+        self._resumed_at = 0.0  # after its last STOP. It is infinite until then
 
     def stopped(self, thread: int, status: int) -> None:
         """Look at a stopped thread, and let it go on as if nobody had."""
@@ -197,6 +199,16 @@ class Tracer:
         for thread in self._live if is_wanted and not self.stops_at_each_call else ():
             ptrace.interrupt(thread)
         self.stops_at_each_call = is_wanted
+
+    def was_held_up(self, since: float) -> None:
+        """The shepherd has been suspended. Unless the command got a STOP, that was a freeze."""
+        if self._resumed_at >= since:
+            return
+        for pid, process in self._processes.items():
+            with contextlib.suppress(OSError):
+                ran = self._ended.get(pid, since) >= since
+                if ran and (process.is_piped or (process.runs and cuts.may_wait_to_write(pid))):
+                    self.cut_short = self.cut_short or process.program
 
     def ended(self, thread: int, status: int) -> None:
         """Note an end, before the thread is reaped. `status` is negative for a signal."""
@@ -249,6 +261,10 @@ class Tracer:
         is_contained = len(proc.Status(thread).ids(b"NStgid")) > 1
         is_ours = sender in self._live or sender in self._ended or (is_contained and sender)
         self._was_suspended |= not is_ours
+        if number == SIGSTOP and not is_ours:
+            self._resumed_at = math.inf
+        elif number == SIGCONT:
+            self._resumed_at = min(self._resumed_at, time.monotonic())
         if is_ours and not (number == SIGCHLD and self._was_suspended):
             return
         threads = [int(each) for each in os.listdir(f"/proc/{thread}/task")]

@@ -10,6 +10,7 @@ This file imports only the standard library, as the warden does.
 
 import contextlib
 import math
+import re
 import stat
 import time
 from collections.abc import Iterable
@@ -19,6 +20,7 @@ from carousel.worker import proc
 
 USERS_DESCRIPTORS = 9  # scripts name those up to this one
 REMEMBERED = 1_024  # files in each table: the latest
+BYTECODE = re.compile(r"/__pycache__/|\.pyc(?:\.\d+)?$")
 
 T = TypeVar("T")
 
@@ -44,7 +46,7 @@ class Files:
 
     def is_own(self, file: str) -> bool:
         """Whether it is the task's. Programs also keep caches, which are nobody's result."""
-        return file.startswith(self._scratch) and "/__pycache__/" not in file
+        return file.startswith(self._scratch) and not BYTECODE.search(file)
 
     def is_output(self, file: str) -> bool:
         return any(file.removeprefix(root).split("/")[1:2] == ["out"] for root in self._scratch)
@@ -135,8 +137,10 @@ class Writes:
         if is_for_errors or not (is_given or file.startswith("/")) or file.endswith(" (deleted)"):
             return
         with contextlib.suppress(OSError):
-            if proc.is_lock(pid, number):
+            if (is_lock := proc.is_lock(pid, number)) and proc.about(file).size_bytes:
                 self._spared.add(file)
+            elif is_lock and not self.files.is_output(file):  # bytes may yet come out of a buffer
+                _keep(self._uses, file, Use("named", self, opened.get(0, ""), proc.about(file)))
             elif proc.is_writing(pid, number, self._birthday_ns) and not _is_saved(pid, number):
                 _keep(self._uses, file, Use("held", self, opened.get(0, "")))
 

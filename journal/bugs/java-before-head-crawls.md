@@ -1,0 +1,13 @@
+# `java Tool | head` ran into its time limit
+
+Found by a model tester, on real processes.
+
+**How it showed.** It takes seconds by hand.
+
+**Cause.** Java ignores a broken pipe. At each write the tracer searched all the threads and descriptors of its family again.
+
+**Fix.** That is done once for a program. Files that it names later are still seen.
+
+**Test.** `test_a_program_that_prints_on_with_no_reader_is_searched_for_files_once`.
+
+**Cost, and what else was considered.** Each such write is still a stop, as in 0.4.0.

@@ -1,0 +1,11 @@
+# Python before `| head` failed if its cache lay in the working folder
+
+Found by a model tester, on real processes.
+
+**How it showed.** With `PYTHONPYCACHEPREFIX` there, a sound script failed that 0.4.0 commits.
+
+**Cause.** Only a `__pycache__` folder passed for Python's cache.
+
+**Fix.** So does any `.pyc` file.
+
+**Test.** The script with `pycache_prefix` in `tests/worker/test_roles.py`.

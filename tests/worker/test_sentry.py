@@ -1,0 +1,53 @@
+"""A shepherd notices that its pilot was suspended, in whatever way."""
+
+import asyncio
+import os
+import signal
+
+import pytest
+
+from carousel.worker import flock, proc, resuming
+from tests.support.bench import state_and_parent
+from tests.support.sites import until
+
+pytestmark = [
+    pytest.mark.usefixtures("no_notice"),
+    pytest.mark.skipif(not resuming.WORKS_HERE, reason="any suspension hands an attempt back"),
+]
+
+WAITS = '{ echo $$ $PPID > "$PIDS"; read line < "$PIDS.go"; echo; }'
+
+
+async def suspended(bench, run, stops_command, for_s=0):
+    """A STOP for the shepherd alone is what it sees of a freeze: no process of its own stops."""
+    os.mkfifo(go := bench.pids.with_suffix(".go"))
+    running = asyncio.create_task(run)
+    await until(lambda: bench.pids.exists() and bench.pids.read_text())
+    command, shepherd = map(int, bench.pids.read_text().split())
+    os.kill(shepherd, signal.SIGSTOP)
+    threads = os.listdir(f"/proc/{shepherd}/task")
+    await until(lambda: all(state_and_parent(each)[0] == "T" for each in threads))
+    if stops_command:
+        os.kill(command, signal.SIGSTOP)
+        await until(lambda: not proc.Status(command).has(b"ShdPnd", signal.SIGSTOP))
+        await asyncio.sleep(for_s)
+        os.kill(command, signal.SIGCONT)
+    os.kill(shepherd, signal.SIGCONT)
+    with go.open("r+b", 0) as gate:
+        gate.write(b"\n")
+        return await running
+
+
+async def test_a_freeze_hands_back_a_command_that_writes_to_a_pipe(bench):
+    why = await suspended(bench, bench.fail("sh", "-c", f"{WAITS} | cat", ">", "x"), False)
+    assert (why.outcome, why.cause) == ("returned", "write cut short")
+
+
+async def test_one_that_has_no_pipe_commits(bench):
+    assert await suspended(bench, bench.run("sh", "-c", WAITS, ">", "x"), False)
+
+
+async def test_a_suspension_does_not_use_up_the_time_limit(bench):
+    limit_s = 5 * flock.WEIGH_S
+    run = bench.run("sh", "-c", f"{WAITS}; sleep 0.1", ">", "x", time_limit_s=limit_s)
+    assert await suspended(bench, run, True, limit_s)
