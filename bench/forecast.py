@@ -122,24 +122,26 @@ def measure(args: argparse.Namespace, ask: Callable[..., Forecasts], name: str) 
 
 
 def worst(row: dict) -> float:
-    return max(row["errors"], key=abs, default=np.inf)
+    return max(row["errors"], key=abs)
 
 
 def summarise(title: str, rows: list[dict]) -> None:
-    if rows:
+    withheld = sum(row["withheld"] for row in rows)
+    plans = [row["plan"] for row in rows if "plan" in row]
+    if rows := [row for row in rows if row["errors"]]:
         errors = np.abs([worst(row) for row in rows])
         swings = [np.abs(np.diff(row["errors"])).max(initial=0) for row in rows]
-        each = np.abs(np.concatenate([row["errors"] for row in rows]))
+        each = np.concatenate([row["errors"] for row in rows])
         print(
             f"{title}: {np.count_nonzero(errors <= TOLERANCE)} of {len(rows)} always within 10%; "
             f"worst error: median {np.median(errors):.1%}, largest {errors.max():.0%}; "
             f"largest swing: median {np.median(swings):.1%}, largest {max(swings):.0%}; "
-            f"{np.mean(each <= TOLERANCE):.0%} of {len(each)} forecasts within 10%, and "
-            f"{sum(row['withheld'] for row in rows)} withheld"
+            f"{np.mean(abs(each) <= TOLERANCE):.0%} of {len(each)} forecasts within 10%, "
+            f"the earliest {each.min():+.0%}, and {withheld} withheld"
         )
-    if plans := [abs(row["plan"]) for row in rows if "plan" in row]:
-        within = sum(error <= TOLERANCE for error in plans)
-        print(f"  plan: {within} of {len(plans)} within 10%, median {np.median(plans):.1%}")
+    if plans:
+        within = sum(abs(error) <= TOLERANCE for error in plans)
+        print(f"  plan: {within} of {len(plans)} within 10%, the earliest {min(plans):+.0%}")
 
 
 def options() -> argparse.ArgumentParser:
@@ -163,6 +165,7 @@ def main(args: argparse.Namespace, ask: Callable[..., Forecasts] = from_status) 
     with ProcessPoolExecutor(args.jobs, get_context("spawn")) as pool:
         for name, rows in zip(names, pool.map(partial(measure, args, ask), names), strict=True):
             everything += rows
+            rows[:] = [row for row in rows if row["errors"]]
             long = [f"{r['campaign']} {worst(r):+.0%}" for r in rows if r["length_s"] > LONG_S]
             short = [f"{worst(r):+.0%}" for r in rows if r["length_s"] <= LONG_S]
             print(f"{name:<12}{', '.join(long)}", *["| under a day:"] * bool(short), *short)

@@ -1,5 +1,6 @@
 """`carousel plan`: its facts are exact, and its times are near those of a simulation."""
 
+import time
 from dataclasses import replace as with_fields
 from random import Random
 
@@ -77,19 +78,7 @@ def test_bad_requests_are_refused(shell):
     assert "more than nothing" in shell("plan", toml, "--buffer", "0GB", *OFFLINE, status=2)
 
 
-EARLY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/r18-forecasts-are-early.md"
-)
-
-
-@pytest.mark.parametrize(
-    ("name", "seed"),
-    [
-        *((name, 1) for name in ("helix", "busy", "sparse", "scattered", "urgent")),
-        pytest.param("urgent", 3, marks=EARLY),
-    ],
-)
-def test_the_forecast_is_near_the_simulation(tmp_path, name, seed):
+def planned_and_simulated(tmp_path, name, seed):
     """The last campaign is planned, and submitted, once the others are under way."""
     folder = workload(tmp_path, name, cap_tb=100, files=8_000, cartridges=240, seed=seed)
     site = scenario.load(folder)
@@ -106,7 +95,34 @@ def test_the_forecast_is_near_the_simulation(tmp_path, name, seed):
             super().review(spec, tasks, then)
 
     simulated_s = world.simulate(site, Asked).summary.campaigns[-1].end_s - 4_000
-    assert answers[0].finish_s == pytest.approx(simulated_s, rel=0.05)
+    return answers[0], simulated_s
+
+
+@pytest.mark.parametrize("name", ["helix", "busy", "sparse", "scattered", "urgent"])
+def test_the_forecast_is_near_the_simulation(tmp_path, name):
+    answer, simulated_s = planned_and_simulated(tmp_path, name, 1)
+    assert answer.finish_s == pytest.approx(simulated_s, rel=0.05)
+
+
+def test_no_end_is_promised_that_hangs_on_a_run_time_which_is_barely_known(tmp_path):
+    answer, simulated_s = planned_and_simulated(tmp_path, "urgent", 3)
+    assert answer.finish_s < simulated_s and "the run time of reco" in answer.unknown
+
+
+def test_nor_one_beside_a_longer_campaign_with_several_inputs_a_task(shell):
+    pairs = {"datasets": ["d0", "d1", "d2"], "files_per_task": 2}
+    old = shell.campaign("old", ["true"], pairs, estimate="60 s")
+    new = shell.campaign("new", ["true"], {"datasets": ["d3"]}, estimate="60 s", deadline=4e9)
+    words = "plan", new, "--beside", old, "--slots", 4, *OFFLINE
+    assert "before its deadline" in shell(*words), "the buffer holds all"
+    text = shell(*words, "--buffer", "100GB")
+    assert "unknown, since old has tasks with several inputs" in text and "its deadline" not in text
+
+
+def test_a_deadline_that_is_barely_met_is_not_promised(shell):
+    inputs, soon = {"datasets": ["d*"]}, time.time() + 12 * 3_600
+    close = shell.campaign("close", ["true"], inputs, estimate="1 h", deadline=soon)
+    assert "too close to count on" in shell("plan", close, "--slots", 4, *OFFLINE)
 
 
 def test_a_running_cluster_is_asked_only_for_what_is_left():

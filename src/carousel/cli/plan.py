@@ -12,13 +12,14 @@ from carousel.cli import common
 from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, JsonOption
 from carousel.config import LibraryConfig
 from carousel.errors import BadInput
-from carousel.protocol.forecast import Forecast
+from carousel.protocol.forecast import Forecast, Neighbour
 from carousel.protocol.tape import MAIN, cartridges_text
 from carousel.units import count, duration, parse_size, size
 
 OFFLINE = "With no cluster"
 ANY_POOL = "any"
 MAX_DRIVES = 10_000
+SURE_FACTOR = 4 / 3  # a campaign may take so many times as long as is forecast
 LAST_DATE = datetime(9999, 1, 1, tzinfo=UTC).timestamp()
 
 
@@ -190,7 +191,13 @@ def _finish(answer: Forecast) -> str:
     if answer.deadline is not None and (not answer.unknown or _late_s(answer) > 0):
         late_s = _late_s(answer)
         text += f"; {duration(abs(late_s))} {'PAST' if late_s > 0 else 'before'} its deadline"
+        is_close = 0 <= -late_s < (SURE_FACTOR - 1) * answer.finish_s
+        text += ", which is too close to count on" * is_close
     return text
+
+
+def _end_of(neighbour: Neighbour) -> str:
+    return duration(neighbour.finish_s) + " or far more" * bool(neighbour.unknown)
 
 
 def describe(answer: Forecast) -> str:
@@ -212,7 +219,7 @@ def describe(answer: Forecast) -> str:
     lines += [f"  {'Assumes':<10}{text}" for text in answer.assumptions]
     if answer.neighbours:
         rows = [
-            (n.name, size(n.shared_bytes), duration(n.finish_s), duration(n.delay_s))
+            (n.name, size(n.shared_bytes), _end_of(n), duration(n.delay_s))
             for n in answer.neighbours
         ]
         ends = ">EARLIEST END IN" if answer.unknown else ">WOULD END IN"

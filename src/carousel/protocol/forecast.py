@@ -10,6 +10,7 @@ class Neighbour(View, kw_only=True):
     shared_bytes: int  # that both still have to read
     finish_s: float  # without the new campaign
     delay_s: float
+    unknown: str = ""  # if anything: why it may end far later
 
 
 class Forecast(View, kw_only=True):

@@ -155,12 +155,25 @@ def test_the_first_tasks_to_end_are_not_taken_for_typical():
     assert seconds[over].mean() < 50 and model.scale == pytest.approx(100, rel=0.25)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/r18-forecasts-are-early.md"
-)
 def test_an_urgent_campaign_that_half_read_tasks_hold_back_is_not_forecast_early():
     site = Site(tidy(2_400, 40), (120,), 4)
     scattered = np.random.default_rng(1).permutation(2_400).tolist()
     site.submit("pass", groups(scattered, 3), estimate_s=20)
     site.submit("urgent", groups(range(0, 2_400, 6), 2), priority=1, estimate_s=20)
-    assert np.median(errors(site, 1_000)["urgent"]) > -0.1
+    began, rows = site.now, []
+    while site.catalog.campaign("urgent").unfinished:
+        rows.append(site.status("urgent"))
+        assert site.status("pass").forecast_at
+        site.wait(1_000)
+    earliest_at = began + 0.9 * (site.ends["urgent"] - began)
+    for row in rows:
+        assert "pass has tasks with several" in row.no_forecast or row.forecast_at > earliest_at
+
+
+def test_a_request_beside_such_tasks_has_no_forecast_but_is_told_of_its_deadline():
+    site = Site(tidy(2_400, 40), (120,), 4)
+    site.submit("pass", groups(range(2_400), 3), estimate_s=20)
+    site.wait(500)
+    site.submit("look", each([2_399]), estimate_s=20, deadline=site.now + 5)
+    row = site.status("look")
+    assert row.forecast_at is None and row.no_forecast.endswith("past its deadline")

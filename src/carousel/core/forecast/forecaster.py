@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from carousel.core.context import Context
-from carousel.core.forecast import replay, requests
+from carousel.core.forecast import doubts, replay, requests
 from carousel.core.forecast.measures import Measures
 from carousel.core.forecast.scene import Scene
 from carousel.core.interface import Job
@@ -63,7 +63,7 @@ class Forecaster:
             fleet=self.measures.fleet(),
         )
         self._making = True
-        return Job(partial(replay.ends, scene, rest), partial(self._keep, now, basis, asked))
+        return Job(partial(doubts.ends, scene, rest), partial(self._keep, now, basis, asked))
 
     def _played(self, planned: Collection[int]) -> list[TaskQueue]:
         """Those that run, or whose workers are away for now. The others wait for a person."""
@@ -93,6 +93,14 @@ class Forecaster:
             return None if wait_s is None else self._context.now + wait_s
         end = self._made.ends.get(campaign)
         return max(self._made.at + end.after_s, self._context.now) if end else None
+
+    def doubt(self, campaign: int) -> str:
+        """Say why its end may come far later, if that is so."""
+        if campaign in self._of.queues.requests:
+            return doubts.about_requests(self._of)
+        if not ((end := self._made.ends.get(campaign)) and end.doubt):
+            return ""
+        return end.doubt.words.format(self._context.catalog.campaigns[end.doubt.campaign].name)
 
     def limit(self, campaign: int) -> Limiter | None:
         """What will set its pace for most of the time."""

@@ -79,7 +79,8 @@ class Measures:
         each, unstarted = len(queue.runs) / max(len(running), 1), queue.open_tasks - len(queue.runs)
         waiting = self._waiting(queue, each * running.sum())
         model = self._lengths(queue, (running, age_s), each)
-        attempts = facts.failures + sum(facts.counts[TaskState.COMMITTED :]) + PRIOR_ATTEMPTS
+        done = sum(facts.counts[TaskState.COMMITTED :])
+        attempts = facts.failures + done + PRIOR_ATTEMPTS
         model = replace(model, failing=min(facts.failures / attempts, MOST_FAILING))
         ready = min(queue.ready_tasks() + len(queue.resting), max(unstarted, 0))
         unstarted += self._unformed(queue)
@@ -103,6 +104,7 @@ class Measures:
             deadline_s=math.inf if deadline is None else deadline - now,
             parent=campaign.step.parent.id if campaign.step and not campaign.reads_tape else None,
             reserve_bytes=account.reserve if account else 0,
+            is_untimed=campaign.reads_tape and done < len(queue.runs) < unstarted,
         )
 
     def visits(self) -> list[OpenVisit]:

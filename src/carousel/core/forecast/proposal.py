@@ -11,7 +11,7 @@ from carousel.core.buffer.room import under_limit
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
-from carousel.core.forecast import lengths, replay
+from carousel.core.forecast import doubts, lengths, replay
 from carousel.core.forecast.crew import UNKNOWN, Crew, Places
 from carousel.core.forecast.measures import MAX_EXAMINED, Measures
 from carousel.core.forecast.scene import Fleet, OpenVisit, Scene, Work
@@ -67,6 +67,12 @@ class Picture:
     @property
     def next_number(self) -> int:
         return 1 + max([-1, *self.steps, *(want.campaign for want, _ in self.running.values())])
+
+    def doubt_about(self, end: replay.End | None) -> str:
+        if not (end and end.doubt):
+            return ""
+        names = {want.campaign: name for name, (want, _) in self.running.items()}
+        return end.doubt.words.format(names[end.doubt.campaign])
 
     def pools_of(self, spec: CampaignSpec) -> frozenset[str]:
         """Of a campaign that is proposed."""
@@ -237,6 +243,7 @@ def forecast(before: Picture, spec: CampaignSpec, tasks: TaskBatch) -> Forecast:
                 shared_bytes=shared_bytes[name],
                 finish_s=old[name].after_s,
                 delay_s=max(new[name].after_s - old[name].after_s, 0),
+                unknown=after.doubt_about(old[name]) or after.doubt_about(new[name]),
             )
             for name in others
             if name in old and name in new
@@ -246,7 +253,8 @@ def forecast(before: Picture, spec: CampaignSpec, tasks: TaskBatch) -> Forecast:
         + [UNKNOWN_MOUNTS] * bool(tranches)
         + ([] if refused else _about_the_buffer(after, plan, least_bytes)),
         unknown=unknown(after, spec, work, others)
-        or ("" if refused else _out_of_reach(before, plan, wanted, least_bytes)),
+        or ("" if refused else _out_of_reach(before, plan, wanted, least_bytes))
+        or after.doubt_about(end),
     )
 
 
@@ -282,7 +290,7 @@ def ends(picture: Picture, plan: Plan, names: list[str]) -> dict[int, replay.End
         tape_factor=picture.tape_factor,
         fleet=picture.fleet,
     )
-    return replay.ends(scene).by_campaign
+    return doubts.ends(scene).by_campaign
 
 
 def _rerouted(visit: OpenVisit, progress: Progress) -> OpenVisit:

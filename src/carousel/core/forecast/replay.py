@@ -37,9 +37,18 @@ MAX_LENGTHS = 20  # times as many steps: a campaign that has not ended by then h
 
 
 @dataclass(frozen=True, slots=True)
+class Doubt:
+    """Why an end may be far too early."""
+
+    words: str  # with a place for the campaign's name
+    campaign: int
+
+
+@dataclass(frozen=True, slots=True)
 class End:
     after_s: float
     limit: Limiter  # what sets its pace for most of that time
+    doubt: Doubt | None = None
 
 
 @dataclass(frozen=True, slots=True)

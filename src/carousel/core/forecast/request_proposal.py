@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
-from carousel.core.forecast import proposal
+from carousel.core.forecast import doubts, proposal
 from carousel.core.forecast.forecaster import Forecaster
 from carousel.core.parts import Parts
 from carousel.core.plan.demand import Demand, Ints, distinct
@@ -32,6 +32,7 @@ class _Rival(NamedTuple):
     shared: Ints  # places among the request's files
     finish_s: float | None
     holds_on: bool  # it is stalled, and does not stand aside
+    doubt: str
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,6 +43,7 @@ class Excerpt:
     tasks: TaskBatch
     rivals: list[_Rival]
     wait_s: float  # for the first drive
+    doubt: str
 
 
 def suits(context: Context, tasks: TaskBatch) -> bool:
@@ -95,7 +97,8 @@ def of_cluster(
     before = sum([min(count, mounts) for count in of.admission.requests.stops.counts.values()])
     busy = bool(mounts) and len(of.visits.open) >= drives
     wait_s = toll_s(timing) * (before / drives + 1 / 2) * busy
-    return Excerpt(picture, tasks.among(files), _rivals(context, of, forecaster, files), wait_s)
+    rivals = _rivals(context, of, forecaster, files)
+    return Excerpt(picture, tasks.among(files), rivals, wait_s, doubts.about_requests(of))
 
 
 def _rivals(context: Context, of: Parts, forecaster: Forecaster, files: Ints) -> list[_Rival]:
@@ -110,8 +113,8 @@ def _rivals(context: Context, of: Parts, forecaster: Forecaster, files: Ints) ->
         finish_s = None if end_at is None or queue.stalled else end_at - context.now
         holds_on = queue.stalled and of.yielding.left_s(queue) is None
         if queue.open_tasks:
-            places = files.searchsorted(distinct(its))
-            rivals.append(_Rival(queue.campaign.name, places, finish_s, holds_on))
+            places, doubt = files.searchsorted(distinct(its)), forecaster.doubt(number)
+            rivals.append(_Rival(queue.campaign.name, places, finish_s, holds_on, doubt))
     return rivals
 
 
@@ -129,6 +132,7 @@ def forecast(site: Excerpt, spec: CampaignSpec) -> Forecast:
             shared_bytes=int(demand.size[rival.shared].sum()),
             finish_s=rival.finish_s,
             delay_s=0 if alone.refusal else drive_s / demand.drives,
+            unknown=rival.doubt,
         )
         for rival in site.rivals
         if rival.finish_s is not None
@@ -140,4 +144,5 @@ def forecast(site: Excerpt, spec: CampaignSpec) -> Forecast:
         neighbours=neighbours,
         waits_for=[rival.name for rival in site.rivals if rival.holds_on and len(rival.shared)],
         assumptions=[*alone.assumptions, "as a small campaign, it gets slots when it needs them"],
+        unknown=alone.unknown or site.doubt,
     )

@@ -28,6 +28,7 @@ class Work:
     deadline_s: float = math.inf  # from now
     parent: int | None = None  # of a step: its unready tasks come as that campaign's are done
     reserve_bytes: float = 0  # of the buffer, which no other campaign may take
+    is_untimed: bool = False  # its first tasks have begun, and most of them have yet to end
 
     @property
     def unstarted(self) -> int:

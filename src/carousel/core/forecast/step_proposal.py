@@ -92,6 +92,7 @@ def forecast(before: Picture, spec: CampaignSpec, reading: Reading, supply: Supp
                 shared_bytes=0,
                 finish_s=old[other].after_s,
                 delay_s=max(new[other].after_s - old[other].after_s, 0),
+                unknown=after.doubt_about(new[other]),
             )
             for name, other in others.items()
             if other in old and other in new
@@ -100,7 +101,7 @@ def forecast(before: Picture, spec: CampaignSpec, reading: Reading, supply: Supp
         assumptions=proposal.assumptions(after, work, spec) + _guesses(reading, supply),
         unknown=f"{reading.campaign} is not running"
         if idle
-        else proposal.unknown(after, spec, work, going),
+        else proposal.unknown(after, spec, work, going) or after.doubt_about(new.get(number)),
     )
 
 

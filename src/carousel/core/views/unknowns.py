@@ -37,12 +37,22 @@ def why_unknown(context: Context, of: Observed, forecaster: Forecaster, queue: T
         left = of.admission.cartridges_left(queue) if files.tranches else None
         if any(is_tranche(files.cartridge_names[cartridge]) for cartridge in left or ()):
             return "only the site knows how many mounts its files need"
-        return _own_tasks(context, of, queue)
+        return _own_tasks(context, of, queue) or _doubt(context, forecaster, queue)
     if reason := _own_tasks(context, of, queue) or _others(context, of, forecaster, queue):
         return reason
     if not forecaster.covers(queue.id):
         return "the leader is still working it out"
-    return "it would not end as things stand" * (forecaster.end_at(queue.id) is None)
+    if forecaster.end_at(queue.id) is None:
+        return "it would not end as things stand"
+    return _doubt(context, forecaster, queue)
+
+
+def _doubt(context: Context, forecaster: Forecaster, queue: TaskQueue) -> str:
+    if not (doubt := forecaster.doubt(queue.id)) or (end_at := forecaster.end_at(queue.id)) is None:
+        return ""
+    deadline = queue.campaign.spec.deadline
+    late = ", which is past its deadline" * (deadline is not None and end_at > deadline)
+    return f"{doubt}; it may take far more than {duration(end_at - context.now)}{late}"
 
 
 def _own_tasks(context: Context, of: Observed, queue: TaskQueue) -> str:
