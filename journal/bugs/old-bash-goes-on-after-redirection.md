@@ -1,10 +1,17 @@
 # Bash 4.4 goes on after a loop's redirection has failed
 
-**Open.** **Found** by a model tester. `while read ...; done < absent` commits a table with only its heading. Bash 5.1 stops.
+**Found** by a model tester. `while read ...; done < absent` commits a table with only its heading. Bash 5.1 stops.
 
 **Cause.** That Bash applies neither `-e` nor the `ERR` trap to a compound command's redirection.
 
 **Tried.** It leaves `$?` at 1 and `PIPESTATUS` at 0, which a `DEBUG` trap can see. So does `!`: the trap caught the broken line, and failed three of four sound ones, such as `if ! true; then ...; else ...`.
-A worker could refuse that Bash, but no `script` would then run on RHEL 8.
+Refusing that Bash outright would leave no `script` running on RHEL 8.
 
-**Test.** `tests/worker/test_bash_rules.py`, which is expected to fail. It needs `OLD_BASH`.
+**Fix.** A script whose text has such a redirection begins by checking its Bash, which also works in a container. An old one ends there, and the attempt is the worker's trouble.
+4.4.18 and 5.0.18 have the fault, and 5.1.16 and 5.2.15 do not. All four stop for `( )`, a function and a pipeline.
+
+**Cost.** Such a script no longer runs on RHEL 8, even if its file is there, until it opens that with `exec`, as the message advises. The first advice was `( LOOP )`, which would have lost the loop's variables in silence.
+
+**Left.** Sourced files are not searched. The worker cannot know them beforehand, and to refuse every script that sources one would stop the manual's own example.
+
+**Test.** `tests/worker/test_bash_rules.py`, with an expected failure for what is left. They need `OLD_BASH`.

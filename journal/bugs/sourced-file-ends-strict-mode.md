@@ -10,5 +10,10 @@
 
 **Not chosen.** `trap 'set -e' RETURN` would fail the sound `set +e; source FILE; probe`, and misses a function such as `conda activate`. A `DEBUG` trap would run before every command, and fill the log under `set -x`.
 
-**Left.** A script that says `set +e` itself is left to Bash's rules throughout. So is one whose `ERR` trap has been replaced, and one with an `eval`:
-a second model tester showed that the first fix overrode a `set +e` in text that `eval` ran. All three are expected to fail in `tests/worker/test_bash_rules.py`.
+**Scripts with their own `set +e` or `eval`.** A second model tester showed that the first fix overrode a `set +e` in text that `eval` ran. Others showed that the sourced one then held in a subshell,
+in a function, after `# eval` in a comment, and after `--log-level DEBUG` near a `trap`. Now aliases note each plain `source` that begins with `-e` on, and the script's own `set` or `eval` takes the note back.
+While it stands, the traps turn `-e` on again, in that shell and at that depth of calls. Without the depth, a function from `eval "$(hook)"` could not have lifted `-e` for its own probes.
+
+**Left.** After the script's own `set` or `eval`, and until its next plain `source`, a `set +e` holds that comes from a sourced function, from `\. FILE` or from a `source` inside the `eval`. A function's also holds at another depth, or if a `set +e` stands in quotes.
+To the traps, the faulty `eval "$(echo source FILE)"` and the sound `eval "$(echo set +e\; source FILE)"` are the same. A `DEBUG` trap would see the text, but must run before every command.
+A function named `eval` or `set` would break `eval set -- "$options"`. With `set -T`, a library's own `RETURN` trap would run too early. `tests/worker/test_bash_rules.py` has an expected failure.

@@ -35,9 +35,8 @@ def old_env(tmp_path):
         "zcat {input} > o && cksum o",
         'echo "$(zcat {input})"',
         "(trap 'rm t' EXIT; echo > t; seq 500000; mv t {output}) | head -n 1",
-        "eval :; echo 'set +'e > s; (source ./s; zcat {input}; echo)",
         "{ seq 500000; echo > {output}/o; } | head -n 1",
-        "eval :; echo 'f() { set +e; }' > s; source ./s; f; zcat {input}",
+        "echo 'f() { set +'e'; }' > s; source ./s; eval :; f; zcat {input}",
         OCTAL + "source ./s",
         OCTAL + 'eval "$(cat s)"',
     ],
@@ -47,9 +46,27 @@ async def test_a_script_stops_at_any_failure(bench, lines):
 
 
 @needs_old_bash
-@known("Bash 4.4 goes on")
-async def test_so_it_does_under_an_old_bash(bench, old_env):
-    assert not await commits(bench, LOOP, env=old_env)
+@pytest.mark.parametrize(
+    "lines",
+    [LOOP, "{ :; }>absent/o", "if :; then :\nfi \\\n 2>&1 < absent", "{\n:\n} &>> absent/o"],
+)
+async def test_an_old_bash_is_not_given_a_script_in_which_it_would_go_on(bench, old_env, lines):
+    why = await bench.fail(SCRIPT, f"{lines}\necho", ">", "x", env=old_env)
+    assert why.outcome == "worker" and "Bash 5.1" in why.log_tail
+
+
+@needs_old_bash
+async def test_it_runs_others_and_stops_at_what_the_refusal_advises(bench, old_env):
+    lines = "cat {input} > o; echo ${HOME} done >> o; while read -r x; do :; done < <(cat o)"
+    assert await commits(bench, lines + "; exec 3< o; { :; } <&3", env=old_env)
+    assert (await bench.fail(SCRIPT, "exec 3< no; { :; } <&3", env=old_env)).cause == "exit 1"
+
+
+@needs_old_bash
+@known("only the script's own lines are searched")
+async def test_an_old_bash_stops_in_a_sourced_file(bench, old_env, tmp_path):
+    (tmp_path / "s").write_text(f"{LOOP}\necho")
+    assert not await commits(bench, f"source {tmp_path}/s", env=old_env)
 
 
 @pytest.mark.parametrize(
@@ -69,4 +86,19 @@ async def test_what_the_manual_advises_does_stop_it(bench, lines):
     ],
 )
 async def test_a_sound_line_that_looks_the_same_commits(bench, lines):
+    assert await commits(bench, lines)
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "md5sum {input} > sum; echo > {input}; md5sum -c sum > {output}/report && : > {output}/ok",
+        'echo "$(cat {input} optional)" > {output}/all',
+        "printf 'echo rate $((9 / 0)) >&2\\necho' > s; source ./s",
+        "{ seq 500000; : ; } | head -n 1",
+        "(trap 'rm t' EXIT; echo > t; seq 500000; cat t) | head -n 1",
+    ],
+)
+async def test_the_twin_of_a_failure_that_passes_has_a_whole_output_and_commits(bench, lines):
+    """The journal has these pairs. A rule that fails the faulty one must spare its twin."""
     assert await commits(bench, lines)

@@ -7,7 +7,7 @@ import signal
 import pytest
 
 from carousel.worker import flock, proc, resuming
-from tests.support.bench import state_and_parent
+from tests.support.bench import WAITS, signalled, state_and_parent
 from tests.support.sites import until
 
 pytestmark = [
@@ -15,7 +15,7 @@ pytestmark = [
     pytest.mark.skipif(not resuming.WORKS_HERE, reason="any suspension hands an attempt back"),
 ]
 
-WAITS = '{ echo $$ $PPID > "$PIDS"; read line < "$PIDS.go"; echo; }'
+READS = '{ echo $$ $PPID > "$PIDS"; read line < "$PIDS.go"; echo; }'
 
 
 async def suspended(bench, run, stops_command, for_s=0):
@@ -39,15 +39,21 @@ async def suspended(bench, run, stops_command, for_s=0):
 
 
 async def test_a_freeze_hands_back_a_command_that_writes_to_a_pipe(bench):
-    why = await suspended(bench, bench.fail("sh", "-c", f"{WAITS} | cat", ">", "x"), False)
+    why = await suspended(bench, bench.fail("sh", "-c", f"{READS} | cat", ">", "x"), False)
     assert (why.outcome, why.cause) == ("returned", "write cut short")
 
 
 async def test_one_that_has_no_pipe_commits(bench):
-    assert await suspended(bench, bench.run("sh", "-c", WAITS, ">", "x"), False)
+    assert await suspended(bench, bench.run("sh", "-c", READS, ">", "x"), False)
 
 
 async def test_a_suspension_does_not_use_up_the_time_limit(bench):
     limit_s = 5 * flock.WEIGH_S
-    run = bench.run("sh", "-c", f"{WAITS}; sleep 0.1", ">", "x", time_limit_s=limit_s)
+    run = bench.run("sh", "-c", f"{READS}; sleep 0.1", ">", "x", time_limit_s=limit_s)
     assert await suspended(bench, run, True, limit_s)
+
+
+async def test_an_untraced_command_is_handed_back_at_the_warning_of_a_suspension(bench):
+    run = bench.fail("sh", "-c", WAITS, ">", "x", trace_processes=False)
+    why = await signalled(bench, run, signal.SIGTSTP, whom=lambda pid: state_and_parent(pid)[1])
+    assert why.outcome == "returned"

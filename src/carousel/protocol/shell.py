@@ -18,32 +18,52 @@ _SAY_WHERE = (
     """ echo "the script stopped at line $LINENO: $BASH_COMMAND" >&2; """
 )
 # These aliases last only while Bash reads the script's own lines.
-# A trap of its own for ERR would replace ours, so it gets ours at its end.
+# A trap of its own for ERR would replace ours, so it gets `_carousel_strict` at its end.
 _KEEP_TRAP = (
     """alias trap='${_carousel_trap+"$_carousel_trap"} trap'; _carousel_trap=_carousel_trap;"""
-    f""" _carousel_strict=$'\\n'{shlex.quote(_BE_STRICT)};"""
     """ _carousel_trap() { local IFS=' '; builtin "$@" || return;"""
     """ [[ ${2-} != -p && " ${*^^} " = *" ERR "* ]] || return 0;"""
-    """ eval "set -- $(builtin trap -p ERR) '' '' ''";"""
+    """ builtin eval "set -- $(builtin trap -p ERR) '' '' ''";"""
     """ builtin trap -- "${3%"$_carousel_strict"}$_carousel_strict" ERR; }; """
 )
-# A script that turns `-e` off itself gets it back after a `source` only if it was on before.
-_KEEP_ACROSS_SOURCE = (
-    """alias source='_carousel_was=$- source' .='_carousel_was=$- .';"""
-    f""" trap '[[ ${{_carousel_was-}} != *e* ]] || {_BE_STRICT}' RETURN; """
+# For a script that may turn `-e` off itself. `_carousel_in` names the shell and the depth of calls
+# at which that was on, at the start or at a `source`. The script's own `set` or `eval` clears it.
+_HERE = "BASHPID<<16|${#BASH_SOURCE[@]}"
+_HERE_IF_STRICT = "0x0${-//[!e]}?" + _HERE + ":0"
+_NOTES = {"set": "0", "eval": "0", "source": _HERE_IF_STRICT, ".": _HERE_IF_STRICT}
+_NOTE_WHO_LIFTS = f"_carousel_in=$(({_HERE})); " + "".join(
+    f"alias {word}='_carousel=$((_carousel_in={note})) {word}'; " for word, note in _NOTES.items()
 )
+_IF_NOT_OWN = f"((_carousel_in != ({_HERE}))) || "
 _FORGET_ALIASES = (
-    "unalias trap source . 2>&- || :;"
+    "unalias trap source . set eval 2>&- || :;"
     " [[ $_carousel_had = *expand_aliases* ]] || shopt -u expand_aliases; "
+)
+TOO_OLD = (
+    "would go on after a failed redirection of a loop, an if, a case or { }, which this script"
+    " seems to have. Put Bash 5.1 or later first on its PATH, or write `exec 3< FILE; LOOP <&3`"
+)
+_REFUSE_OLD_BASH = (
+    "((100 * BASH_VERSINFO + BASH_VERSINFO[1] > 500)) ||"
+    f' {{ echo "Bash $BASH_VERSION {TOO_OLD}" >&2; exit 1; }}; '
 )
 _ESCAPES = str.maketrans({"\\": r"\\", "'": r"\'", "\n": r"\n"})
 _TRAPS_ERRORS = re.compile(r"\btrap\s(?s:.){0,4096}?\s['\"]?(?i:ERR)\b")
-_BARS_ALIASES = re.compile(
-    r"\btrap\s(?s:.){0,4096}?\s['\"]?(?:RETURN|DEBUG)\b|(?<![\w-])(?:trap|source|\.) *\( *\)"
-)
-_SOURCES = re.compile(r"(?<![^\s;&|(])(?:source|\.)\s")
+_DEFINES_ALIASED = re.compile(r"(?<![\w-])(?:trap|source|\.|set|eval) *\( *\)\s*[{(]")
+_SOURCES = re.compile(r"(?<![^\s;&|(\\])(?:source|\.)\s")
 _LIFTS_STRICTNESS = re.compile(
-    r"\bset\s[^;\n]{0,80}\+[A-Za-z]*e|\+\w*o\s+errexit|\bshopt\s.{0,80}errexit|\beval\s"
+    r"\bset\s[^;\n]{0,80}?\+[A-Za-z]*e|\+\w*o\s+errexit|\bshopt\s.{0,80}errexit"
+)
+_EVALUATES = re.compile(r"\beval\s")
+_BYPASSES_ALIAS = re.compile(r"""(?:[\\'"]|\b(?:builtin|command)\s+)eval\s""")
+_QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*+"|(?<!\S)#[^\n]*""", re.DOTALL)
+# The next two are for lines without what is quoted.
+_TRAPS_STEPS = re.compile(r"\btrap\s[^;\n]{0,200}\s(?:RETURN|DEBUG)\b")
+_PLAIN_SET = re.compile(r"(?:^|[;&|({]|\b(?:then|else|do))[ \t]*(set\s[^;&|\n]*)", re.MULTILINE)
+_REDIRECTS_COMPOUND = re.compile(
+    r"(?:^|[;&)])(?:[ \t]*(?:done|fi|esac|\}))+(?:[ \t]|\\\n)*(?:\d*|&|\{\w+\})"
+    r"(?!<<|< *<\(|(?:[<>] */dev/null|[<>]&\d)(?: 2>&1)? *(?:$|[;|)]))[<>]",
+    re.MULTILINE,
 )
 SHELLS = ("sh", "bash", "dash", "ksh", "zsh", "csh", "tcsh")
 
@@ -100,17 +120,32 @@ def script_file(lines: str) -> str:
     After an error in an expansion, as in `$((08))`, even `bash -e` goes on with the next command.
     Here there is none. A here-document that is never closed becomes a syntax error, too.
     """
-    lifts = bool(_LIFTS_STRICTNESS.search(lines))
-    on_error = _BE_STRICT * (not lifts) + _SAY_WHERE
-    start = f"_carousel_script=$0; trap '(($?)) && {{ {on_error}}}' ERR; "
-    if not lifts and _SOURCES.search(lines):  # so that a sourced file's functions are strict too
-        start += f"trap '{_BE_STRICT}' RETURN; "
-    aliases = _KEEP_ACROSS_SOURCE if lifts else _KEEP_TRAP
-    if not (_SOURCES if lifts else _TRAPS_ERRORS).search(lines) or _BARS_ALIASES.search(lines):
+    start = _REFUSE_OLD_BASH * bool(_REDIRECTS_COMPOUND.search(lines))
+    on_error, on_return, aliases = _guards(lines)
+    start += f"_carousel_script=$0; trap '(($?)) && {{ {on_error}{_SAY_WHERE}}}' ERR; "
+    start += f"trap '{on_return}' RETURN; " * bool(on_return)
+    if not aliases:
         return f"{{ {start}{lines}\n\n}}\n"
     # An alias works only in what is read later. All stays on one line, to keep the lines' numbers.
     text = f"{{ {_FORGET_ALIASES}{lines}\n\n}}".translate(_ESCAPES)
     return f"{start}{aliases}_carousel_had=$BASHOPTS; shopt -s expand_aliases; eval $'{text}'\n"
+
+
+def _guards(lines: str) -> tuple[str, str, str]:
+    """Give what undoes a sourced `set +e` at a failure and after the file, and their aliases."""
+    bare, lifts = _QUOTED.sub("_", lines), len(_LIFTS_STRICTNESS.findall(lines))
+    may_alias = not (_TRAPS_STEPS.search(bare) or _DEFINES_ALIASED.search(lines))
+    on_error, on_return, aliases = _BE_STRICT, _BE_STRICT * bool(_SOURCES.search(lines)), ""
+    if lifts or _EVALUATES.search(lines):
+        if not (on_return and may_alias):
+            return "", "", ""
+        on_return, aliases = _IF_NOT_OWN + _BE_STRICT, _NOTE_WHO_LIFTS
+        # No alias reaches one in a trap's text, say.
+        are_plain = lifts == len(_LIFTS_STRICTNESS.findall("\n".join(_PLAIN_SET.findall(bare))))
+        on_error = on_return * (are_plain and not _BYPASSES_ALIAS.search(lines))
+    if on_error and may_alias and _TRAPS_ERRORS.search(lines):
+        aliases += f"_carousel_strict=$'\\n'{shlex.quote(on_error)}; {_KEEP_TRAP}"
+    return on_error, on_return, aliases
 
 
 def literal(word: str) -> str:

@@ -5,7 +5,7 @@ import json
 import shlex
 import signal
 
-from carousel.protocol import excuses
+from carousel.protocol import excuses, shell
 from carousel.protocol.worker import Attempt, Payload
 from carousel.worker import verdict
 from carousel.worker.flock import CANNOT_TRACE
@@ -35,6 +35,8 @@ def judge(answer: Answer, attempt: Attempt, payload: Payload) -> None:
     if answer.errno is not None:
         cause = f"cannot start: {errno.errorcode.get(answer.errno, 'bad argument')}"
         raise NoResult("worker" if answer.errno in MACHINE_ERRORS else "failed", cause, answer.tail)
+    if answer.status and answer.tail.endswith(f"{shell.TOO_OLD}\n"):
+        raise NoResult("worker", "Bash too old for this script", answer.tail)
     failed = verdict.failures(answer.ends, excuses.parse(payload.may_fail)) if answer.ends else []
     if not (fault := _fault(answer, failed, payload)):
         return

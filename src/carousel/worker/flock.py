@@ -183,7 +183,7 @@ class Flock:
         if self._traced:
             signals.discard(signal.SIGUSR1)
         if self._traced and resuming.WORKS_HERE:  # otherwise a suspension may have cut a write
-            signals.discard(signal.SIGCONT)
+            signals -= tracer.SUSPENDING
         return self._tracer.signalled or ((min(signals), "the job") if signals else None)
 
     def is_undisturbed(self) -> bool:

@@ -17,9 +17,9 @@ _libc = ctypes.CDLL(None, use_errno=True)
 
 
 def adopt_orphans() -> int:
-    """Become a subreaper. Return a descriptor for `take_signals`, with CHLD and CONT too."""
+    """Become a subreaper. Return a descriptor for `take_signals`, with CHLD, CONT and TSTP too."""
     hiding.check(_libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0), "become a subreaper")
-    numbers = signal.SIGCHLD, signal.SIGCONT, *WORKERS_SIGNALS
+    numbers = signal.SIGCHLD, signal.SIGCONT, signal.SIGTSTP, *WORKERS_SIGNALS
     signal.pthread_sigmask(signal.SIG_BLOCK, numbers)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # if it were ignored, no status would be kept
     mask = (ctypes.c_ulong * 16)(sum(1 << (number - 1) for number in numbers))
