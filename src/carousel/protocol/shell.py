@@ -45,7 +45,7 @@ TOO_OLD = (
 )
 _REFUSE_OLD_BASH = (
     "((100 * BASH_VERSINFO + BASH_VERSINFO[1] > 500)) ||"
-    f' {{ echo "Bash $BASH_VERSION {TOO_OLD}" >&2; exit 1; }}; '
+    f" {{ echo Bash $BASH_VERSION {shlex.quote(TOO_OLD)} >&2; exit 1; }}; "
 )
 _ESCAPES = str.maketrans({"\\": r"\\", "'": r"\'", "\n": r"\n"})
 _TRAPS_ERRORS = re.compile(r"\btrap\s(?s:.){0,4096}?\s['\"]?(?i:ERR)\b")
