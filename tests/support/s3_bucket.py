@@ -14,6 +14,8 @@ from carousel.net.ports import free_port
 from carousel.protocol.delivery import MANIFESTS
 from tests.support import s3_servers
 
+RESERVE = f"{MANIFESTS}/.reserve"
+
 
 class Bucket:
     def __init__(self) -> None:
@@ -48,6 +50,11 @@ class Bucket:
     def files(self) -> dict[str, bytes]:
         """Its objects, but for the manifests."""
         return {key: data for key, data in self.objects.items() if MANIFESTS not in key}
+
+    @property
+    def unreserved(self) -> dict[str, bytes]:
+        """Its objects, but for the one that keeps room for tombstones."""
+        return {key: it for key, it in self.objects.items() if not key.endswith(RESERVE)}
 
     @property
     def environment(self) -> dict[str, str]:

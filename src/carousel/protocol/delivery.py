@@ -162,6 +162,7 @@ class OpenDestination(Message):
     may_be_empty: bool = True  # False if others have delivered there, to an unknown mount
     folder: str = ""  # under MANIFESTS: it claims its campaign's name here
     seen_by: str = ""  # the node that has found the mark, if this one is only to confirm that
+    below: list[str] | None = None  # if it is only to look: mount points that paths have led into
 
 
 class WriteManifest(Message):
@@ -222,3 +223,4 @@ class OrderDone(Message):
     latest: int = 0  # the number of the folder's last manifest, read or not
     lost: list[int] = []  # the numbers of manifests that an operator has declared lost
     replaced: str = ""  # with an outage: the URL of a folder that its operator has replaced
+    bare: bool = False  # with an outage: a share that has no mark of its own is gone

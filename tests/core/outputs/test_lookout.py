@@ -4,8 +4,10 @@ import pytest
 
 from carousel.core.outputs import deletion, replacement
 from carousel.errors import Conflict
+from carousel.protocol import delivery as m
 from carousel.protocol.commands import Destination, Outcome, Route
-from tests.support.deliveries import OWN, Moving
+from carousel.protocol.worker import OutputFile
+from tests.support.deliveries import OWN, URL, Moving
 from tests.support.expected_failures import known
 from tests.support.places import Place
 
@@ -205,3 +207,54 @@ def test_a_collect_that_a_move_stops_is_counted(change):
     assert "`collect` stops, with 4 outputs" in site.amend("calib", **change).message
     site.wait(10_000)
     assert site.status("calib").collects_stopped == 4
+
+
+@pytest.mark.parametrize("mark", ["", "old"], ids=["no mark", "a share below"])
+def test_outputs_are_delivered_again_once_a_share_with_no_mark_was_seen_to_be_gone(mark):
+    def carry_out(order):
+        if gone and (not mark or getattr(order, "below", True)):
+            if isinstance(order, m.DeliverOutputs):
+                return m.OutputsDelivered(order.token, [], outage="it is bare")
+            return m.OrderDone(order.token, "it is bare", bare=True)
+        answer = Moving.carry_out(site, order)
+        if mark and isinstance(order, m.DeliverOutputs):
+            answer.mounts = [f"{FOLDER}/share"]
+        return answer
+
+    site, gone = Moving(), False
+    site.places[FOLDER], site.carry_out = Place(mark), carry_out
+    site.head("calib", destination=Destination(url=FOLDER, drop=True))
+    site.step("skim", "calib", seconds=1_000)
+    site.until(lambda: site.status("calib").delivered == 4)
+    site.places[FOLDER].files, gone = {}, True
+    site.restart()
+    site.wait(5_000)
+    assert len(site.kept("calib")) == 4 and site.engine.outputs.deliveries.alarms()
+    gone = False
+    site.wait(500)
+    assert len(site.places[FOLDER].files) == 4 and not site.kept("calib")
+
+
+def test_an_output_whose_tombstone_finds_no_room_gets_a_short_one_first():
+    def carry_out(order):
+        is_full = len(site.places[URL].files) == 8
+        if isinstance(order, m.WriteManifest) and is_full and order.entries[0].weight > 100:
+            return m.OrderDone(order.token, "No space left on device")
+        return Moving.carry_out(site, order)
+
+    def shape(name):
+        files = [OutputFile(f"{n}.dat", 1, bytes(32)) for n in range(200)]
+        site.nodes.farm.scripts[name].files = lambda _: files
+
+    site = Moving(settle=False, path=OWN)
+    site._shape = shape
+    shape("reco")
+    site.settle()
+    site.redo("reco", range(4))
+    site.settle()
+    site.carry_out = carry_out
+    site.collect()
+    assert not site.status("reco").uncollected and len(site.places[URL].files) == 4
+    (manifests,) = site.places[URL].manifests.values()
+    lasts = {it.output_id: it for entries in manifests.values() for it in entries}
+    assert [it.weight for it in lasts.values() if it.event == "collected"] == [200] * 4

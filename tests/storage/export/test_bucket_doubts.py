@@ -151,4 +151,4 @@ async def test_a_store_that_throttles_gets_every_file_of_an_output(rig, bucket, 
     bucket.before = before
     async with bucket.up():
         assert arrived(await deliver(rig, URL, await parcel(rig, 1, files))) == [1]
-    assert bucket.objects == files
+    assert bucket.unreserved == files

@@ -9,7 +9,7 @@ import pytest
 from carousel.errors import Unavailable
 from carousel.storage.export.s3 import S3
 from tests.support import s3_servers
-from tests.support.expected_failures import known, need
+from tests.support.expected_failures import need
 from tests.support.exports import SMALL, arrived, deliver, parcel
 from tests.support.exports import rig as rig
 from tests.support.sites import until
@@ -67,7 +67,6 @@ async def test_only_an_outputs_own_cut_off_file_is_completed(rig, server):
     assert server.objects() == others | {f"1-id/{name}": data for name, data in files.items()}
 
 
-@known("journal/bugs/crashed-store-leaves-cut-files-in-the-way.md")
 async def test_a_file_that_the_stores_crash_cut_at_a_plain_path_is_completed(
     rig, server, monkeypatch
 ):

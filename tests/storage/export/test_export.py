@@ -45,7 +45,7 @@ async def test_a_bucket_gets_each_file_once_it_is_up(rig, bucket):
         for _ in range(2):
             answer = await deliver(rig, "s3://results/run", *some)
             assert arrived(answer) == [1, 2], answer
-    assert bucket.objects == {f"run/{path}": data for path, data in (ONE | TWO).items()}
+    assert bucket.unreserved == {f"run/{path}": data for path, data in (ONE | TWO).items()}
 
 
 async def test_googles_store_gets_each_file_and_keeps_no_broken_upload(rig, bucket, monkeypatch):
@@ -57,7 +57,7 @@ async def test_googles_store_gets_each_file_and_keeps_no_broken_upload(rig, buck
         answer = await deliver(rig, "gs://results", good)
         assert arrived(answer) == [1], answer
         assert (await deliver(rig, "gs://results", bad)).absent == [2]
-        await until(lambda: bucket.objects == ONE | TWO)
+        await until(lambda: bucket.unreserved == ONE | TWO)
     assert not bucket.uploads
 
 
@@ -71,7 +71,7 @@ async def test_of_two_uploads_to_one_name_only_one_is_delivered(rig, bucket, riv
         answer = await deliver(rig, "s3://results", second)
         bucket.slow_upload.set()
         assert ([r.attempt for r in (await slow).refused], arrived(answer)) == ([1], [2])
-    assert bucket.objects.keys() == {"x"} and bucket.objects["x"] == rival
+    assert bucket.unreserved.keys() == {"x"} and bucket.objects["x"] == rival
 
 
 async def test_a_refused_output_takes_no_file_from_one_that_was_delivered(
@@ -101,7 +101,7 @@ async def test_a_bucket_needs_no_right_to_list(rig, bucket):
     bucket.lists = False
     async with bucket.up():
         answer = await deliver(rig, "s3://results", await parcel(rig, 1, TWO))
-    assert arrived(answer) == [1] and bucket.objects == TWO
+    assert arrived(answer) == [1] and bucket.unreserved == TWO
 
 
 @pytest.mark.parametrize(
@@ -213,7 +213,7 @@ async def test_a_store_that_lets_an_upload_overwrite_gets_no_large_file_at_a_sha
     monkeypatch.setattr(bucket, "_allows", lambda it, key: it.method == "POST" or allows(it, key))
     async with bucket.up():
         answer = await deliver(rig, "s3://results", await parcel(rig, 1, {"x": LARGE}))
-        assert "{output_id}" in answer.outage and not bucket.objects
+        assert "{output_id}" in answer.outage and not bucket.unreserved
         own = await parcel(rig, 2, {"x": LARGE}, "{output_id}/{file}")
         assert arrived(await deliver(rig, "s3://results", own)) == [2]
 
@@ -237,7 +237,7 @@ async def test_only_a_path_with_its_outputs_id_is_removed(rig, bucket, tmp_path,
         await deliver(rig, url, own, plain)
         assert "never removed" in await remove(plain)
         assert not await remove(own) and not await remove(own)
-    assert (bucket.objects or tree(tmp_path / "out")) == {"y": b"2"}
+    assert (bucket.unreserved or tree(tmp_path / "out")) == {"y": b"2"}
     assert not list(tmp_path.glob("out/top/*"))
 
 

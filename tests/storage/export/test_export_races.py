@@ -34,14 +34,14 @@ async def test_an_upload_under_a_nested_prefix_does_not_overwrite(rig, bucket):
         delivered = arrived(await deliver(rig, f"{URL}/a", inner))
         bucket.slow_upload.set()
         assert (delivered, [r.attempt for r in (await slow).refused]) == ([2], [1])
-    assert bucket.objects == {"a/x": SMALL}
+    assert bucket.unreserved == {"a/x": SMALL}
 
 
 async def test_an_object_that_may_not_be_read_is_left_alone(rig, bucket):
     bucket.objects, bucket.unreadable = {"x": b"theirs"}, {"x"}
     async with bucket.up():
         answer = await deliver(rig, URL, await parcel(rig, 1, {"x": LARGE}))
-    assert [r.attempt for r in answer.refused] == [1] and bucket.objects == {"x": b"theirs"}
+    assert [r.attempt for r in answer.refused] == [1] and bucket.unreserved == {"x": b"theirs"}
 
 
 async def test_a_late_upload_to_google_does_not_land_on_another_file(rig, bucket, monkeypatch):
@@ -67,7 +67,7 @@ async def test_the_same_file_from_two_outputs_at_once_is_no_refusal(rig, bucket)
         answer = await deliver(rig, URL, two)
         bucket.slow_upload.set()
         assert (arrived(await slow), arrived(answer)) == ([1], [2])
-    assert bucket.objects == {"README": LARGE}
+    assert bucket.unreserved == {"README": LARGE}
 
 
 async def test_a_key_that_the_store_rejects_is_refused_alone(rig, bucket):
@@ -204,4 +204,4 @@ async def test_a_large_write_to_google_starts_again_after_an_error(rig, bucket, 
     bucket.before = fail_once
     async with bucket.up():
         answer = await deliver(rig, "gs://results", await parcel(rig, 1, {"x": LARGE}))
-    assert arrived(answer) == [1] and not errors and bucket.objects == {"x": LARGE}
+    assert arrived(answer) == [1] and not errors and bucket.unreserved == {"x": LARGE}

@@ -74,3 +74,18 @@ async def test_the_reserve_is_written_through_no_link(rig, tmp_path, kind):
     getattr(out / m.MANIFESTS / ".reserve", kind)(theirs)
     assert arrived(await deliver(rig, out, await parcel(rig, 1, {"a": SMALL})))
     assert theirs.read_bytes() == SMALL
+
+
+async def test_a_look_finds_a_share_with_no_mark_gone(rig, tmp_path):
+    async def is_bare(mark, *below):
+        order = str(out), mark, False
+        answer = await rig.ask(lambda n: m.OpenDestination(n, *order, below=list(map(str, below))))
+        assert bool(answer.outage) == answer.bare
+        return answer.bare
+
+    (out := tmp_path / "out").mkdir()
+    assert await is_bare("")
+    (out / "share").mkdir()
+    assert not await is_bare("") and list(out.iterdir()) == [out / "share"]
+    (out / m.MARKS / "old").mkdir(parents=True)
+    assert await is_bare("old", out / "share") and not await is_bare("old", tmp_path / "route")

@@ -7,7 +7,7 @@ import pytest
 from carousel.core.outputs import parcels
 from carousel.protocol import delivery as m
 from tests.support import exports, s3_servers
-from tests.support.expected_failures import known, need
+from tests.support.expected_failures import need
 from tests.support.exports import packed
 
 rig, bucket = exports.rig, exports.bucket
@@ -114,7 +114,6 @@ async def test_those_that_went_with_a_replaced_folder_are_no_gap(rig, tmp_path, 
     assert "2-*.jsonl is missing" in (await rig.ask(order)).outage
 
 
-@known("journal/bugs/full-destination-cannot-be-collected.md")
 async def test_tombstones_find_room_at_a_store_whose_quota_is_used_up(rig, bucket):
     async def keep_quota(*_):
         bucket.forbidden = {"PUT"} if sum(map(len, bucket.objects.values())) >= quota else set()

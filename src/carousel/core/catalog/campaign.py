@@ -116,6 +116,7 @@ class Facts(msgspec.Struct, weakref=True):
     # Of a root, from a restore until OutputsAccepted: intermediate outputs of lower attempts stay.
     spared_floor: int = 0
     collects_stopped: int = 0  # listed outputs whose removal was called off, in all
+    mounts_below: list[str] = []  # mount points under its folders, into which its paths have led
 
 
 class Campaign:

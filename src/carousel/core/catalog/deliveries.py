@@ -71,6 +71,7 @@ def _deliveries_undone(campaign: Campaign, record: r.DeliveriesUndone) -> None:
     _remember_place(campaign)
     campaign.facts.delivered -= _delivered_among(campaign, tasks := r.unpack(record.tasks))
     _unflag(campaign, tasks, TaskFlag.DELIVERED | TaskFlag.LISTED | TaskFlag.ONCE_DELIVERED)
+    campaign.facts.mounts_below = []  # the new deliveries tell which are still in use
 
 
 def _drops_undone(campaign: Campaign, record: r.DropsUndone) -> None:

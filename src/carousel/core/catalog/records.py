@@ -493,6 +493,7 @@ class MountSeen(Record):
 
     campaign: int  # its root
     mount: str
+    below: bool = False  # the paths of `campaign`, which may then be a redo, have led into it
 
 
 class Manifested(Record):

@@ -75,6 +75,7 @@ class Clerk:
         self._sought: list[Parcel] = []  # dropped before there were manifests, at an unknown path
         self._cursor: int | None = None  # the next task to look at
         self._busy = self._closed = False
+        self._is_cramped = False  # the last posting failed, maybe for lack of room
         self._tombstones: list[Entry] = []  # at the destination, while their files may still be
         self._passed_at: int | None = None  # the inventory's edition when the last pass began
         self._pass: int | None = None  # the manifest that the present pass has come to
@@ -211,6 +212,7 @@ class Clerk:
             for heir, _, its in versions.locate(versions.keys(self._campaign, rows))
             if len(its) and heir.destination
             if set(map(place_of, heir.destination.urls)) != {self._outlet.place}
+            or heir.facts.mounts_below
         ]
 
     def _post_once_seen(self, heirs: list[Campaign], entries: list[Entry]) -> None:
@@ -223,7 +225,10 @@ class Clerk:
 
         if self._closed:
             return
-        if not heirs:
+        if not heirs and self._is_cramped and entries and _is_long_tombstone(first := entries[0]):
+            short = replace(first, files=first.files[:FIRST_FILES], empty_folders=[])
+            self._outlet.post(Posting([short], self._holds, partial(self._posted_short, first)))
+        elif not heirs:
             self._outlet.post(Posting(entries, self._holds, self._posted))
         elif not context.look_at_folders(heirs[0], heard):
             heard("")
@@ -269,6 +274,11 @@ class Clerk:
                 Posting(tombstones, self._holds, self._posted_for_the_pass, perishable=False)
             )
 
+    def _posted_short(self, whole: Entry, written: list[Entry]) -> None:
+        """Remove all its files, which makes room for the tombstone that lists them."""
+        self._is_cramped = not written
+        self._posted_for_the_pass([whole] * len(written))
+
     def _posted_for_the_pass(self, tombstones: list[Entry]) -> None:
         self._rested()
         self._tombstones, self._of_the_pass = list(tombstones), True
@@ -298,6 +308,7 @@ class Clerk:
 
     def _posted(self, entries: list[Entry]) -> None:
         self._rested()
+        self._is_cramped = not entries
         files = 2 * self._batch_files if entries else self._batch_files // SHRINKAGE
         self._batch_files = min(max(files, 1), MANIFEST_FILES)
         self._record(r.OutputsUnflagged, TaskFlag.RETRACTED, entries, "reinstated")
@@ -337,3 +348,7 @@ def _one_removal(tombstones: list[Entry]) -> list[Entry]:
 
 def _is_tombstone(entry: Entry) -> bool:
     return entry.event == "collected"
+
+
+def _is_long_tombstone(entry: Entry) -> bool:
+    return _is_tombstone(entry) and entry.weight > FIRST_FILES

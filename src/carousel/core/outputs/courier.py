@@ -203,7 +203,9 @@ class Courier:
 
     def answered(self, node: LiveNode, order: DeliverOutputs, answer: OutputsDelivered) -> None:
         self.outlet.learn_mark(answer.replaced)
-        self.outlet.note_mounts(answer.mounts)
+        for mount in answer.mounts:
+            if mount not in self.campaign.facts.mounts_below:
+                self._context.record(r.MountSeen(self._context.now, self.campaign.id, mount, True))
         self._outages += bool(answer.outage and order.routes and node.facts.id not in self._failing)
         (self._failing.add if answer.outage else self._failing.discard)(node.facts.id)
         if not (fresh := self.outlet.is_fresh(order)):

@@ -2,6 +2,8 @@
 
 An output may leave the nodes weeks after its delivery: once a step has read it, or by a delete. If
 its folder has been replaced meanwhile, and no work has led there, nothing else would tell.
+A share with no mark cannot be told from its replacement. Once that is seen to be gone, its outputs
+are owed again.
 """
 
 from collections.abc import Callable
@@ -11,8 +13,9 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context, Heard
 from carousel.core.outputs.order_runner import Listeners, OrderRunner
 from carousel.core.outputs.outlet import Outlet
+from carousel.core.outputs.redirect import doubt_deliveries
 from carousel.protocol.delivery import OpenDestination, OrderDone, Target
-from carousel.protocol.location import place_of
+from carousel.protocol.location import is_folder, place_of
 
 
 class Lookout:
@@ -24,6 +27,7 @@ class Lookout:
         outlet: Outlet,
         stir: Callable[["Lookout"], None],
     ) -> None:
+        self._context = context
         self._campaign, self._outlet, self._stir = campaign, outlet, partial(stir, self)
         self.runner = OrderRunner(context, listeners, self._stir, campaign.id, self._failed)
         self._waiting: list[Heard] = []  # for the next look
@@ -40,10 +44,16 @@ class Lookout:
         return self.runner.outage if self._waiting or self._hearing else ""
 
     def folders(self) -> list[Target]:
-        """Give those that have marks."""
-        own = Target(self._outlet.url, self._campaign.facts.folder_mark, False)
+        """Give those that have marks, or have got outputs without one."""
+        campaign, facts = self._campaign, self._campaign.facts
+        has_some = facts.delivered and not facts.destination_untried
+        own = [Target(self._outlet.url, facts.folder_mark, False)]
+        routes = self._outlet.routes(campaign.destinations[-1])
+        opened = [
+            it for it in routes if it.mark or place_of(it.url) in campaign.root.facts.earlier_marks
+        ]
         return [
-            it for it in (own, *self._outlet.routes(self._campaign.destinations[-1])) if it.mark
+            it for it in own * bool(facts.folder_mark or has_some) + opened if is_folder(it.url)
         ]
 
     def look(self, then: Heard) -> None:
@@ -62,7 +72,8 @@ class Lookout:
         if self._unseen:
             url, mark = self._unseen[-1].url, self._unseen[-1].mark
             then = partial(self._seen, url)
-            self.runner.send(lambda token: OpenDestination(token, url, mark, False), then)
+            below = self._campaign.facts.mounts_below
+            self.runner.send(lambda n: OpenDestination(n, url, mark, False, below=below), then)
         elif self._hearing:
             self._end("")
 
@@ -72,6 +83,10 @@ class Lookout:
             self._outlet.note_replacement(place_of(url), answer.mark)
 
     def _failed(self, _: str) -> None:
+        if self.runner.bare and self._hearing:
+            context = self._context
+            for record in doubt_deliveries(context.now, context.catalog, self._campaign):
+                context.record(record)
         self._end(self.runner.outage or "no storage node answers")
 
     def _end(self, trouble: str) -> None:

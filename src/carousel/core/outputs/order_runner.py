@@ -43,6 +43,7 @@ class OrderRunner:
         self._failed = failed
         self._context, self._listeners, self._stir = context, listeners, stir
         self.outage = ""  # of the last order, with its node's name
+        self.bare = False  # as in the latest answer
         self._under_way: _UnderWay | None = None
         self._turn = turn
         self._failures, self._resting = 0, False
@@ -83,7 +84,7 @@ class OrderRunner:
 
     def _answered(self, under_way: _UnderWay, answer: OrderDone | OutputsDelivered) -> None:
         order, node, then, seconds = under_way
-        outage = answer.outage
+        outage, self.bare = answer.outage, isinstance(answer, OrderDone) and answer.bare
         if isinstance(order, OpenDestination) and isinstance(answer, OrderDone) and not outage:
             seconds = self._seconds(node) if answer.mark != order.mark else []
             order = replace(order, mark=answer.mark, seen_by=node.facts.name)

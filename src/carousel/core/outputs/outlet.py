@@ -156,12 +156,6 @@ class Outlet:
         """Tell whether the place has had no outage and no other mark since the order went out."""
         return order.token >= self._fresh_from and order.mark == self.mark
 
-    def note_mounts(self, mounts: list[str]) -> None:
-        context = self._context
-        for mount in mounts:
-            if mount and mount not in context.catalog.site.mounts:
-                context.record(r.MountSeen(context.now, self.root.id, mount))
-
     def _failed(self, replaced: str) -> None:
         self.learn_mark(replaced)
         if not self._at_route:
@@ -241,7 +235,8 @@ class Outlet:
         if marked:
             context.record(r.RouteMarked(context.now, self.root.id, place, answer.mark))
         self.note_replacement(place, answer.mark)
-        self.note_mounts([answer.mount])
+        if answer.mount and answer.mount not in context.catalog.site.mounts:
+            context.record(r.MountSeen(context.now, self.root.id, answer.mount))
         self._note_claim(place, claim, answer.namesake)
 
     def note_replacement(self, place: str, mark: str) -> None:

@@ -114,6 +114,12 @@ def replace_folder(now: float, root: Campaign, place: str, mark: str) -> list[r.
     return records
 
 
+def doubt_deliveries(now: float, catalog: Catalog, member: Campaign) -> list[r.Record]:
+    """Give the records by which all that the nodes still have is delivered or read back again."""
+    kept = np.flatnonzero(_settled(member) == DELIVERED)
+    return spare_last_versions(now, catalog, member.root) + _taken_back(now, member, kept)
+
+
 def _places(destination: Destination) -> set[str]:
     return set(map(place_of, destination.urls))
 

@@ -31,7 +31,7 @@ from carousel.storage.export.endpoints import Endpoints
 from carousel.storage.export.folder import FULL, Folder
 from carousel.storage.export.grid import GridFolder
 from carousel.storage.export.job import Job, has_all
-from carousel.storage.export.place import Draft, PathClosed, Place, Replaced, Unguarded, Write
+from carousel.storage.export.place import Bare, Draft, PathClosed, Place, Replaced, Unguarded, Write
 from carousel.storage.export.store import Store
 from carousel.storage.output_index import Output
 from carousel.storage.outputs import Outputs
@@ -128,6 +128,8 @@ class Exporter:
                     answer = await work.at("", partial(self._run_order, order))
         except Exception as error:  # the stores' libraries raise all kinds
             answer.outage, delivery.refused = _cause(error), []
+            if isinstance(answer, m.OrderDone):
+                answer.bare = isinstance(error, Bare)
         finally:
             work.threads.shutdown(wait=False)
         answer.replaced = work.replaced
@@ -141,6 +143,8 @@ class Exporter:
         if isinstance(order, m.OpenDestination) and isinstance(place, Folder):
             if order.seen_by:
                 place.confirm(order.mark, order.seen_by)
+            elif order.below is not None:
+                answer.mark = place.look(order.mark, order.below)
             elif order.mark:
                 answer.mark = place.present_mark(order.mark)
             else:
@@ -392,12 +396,15 @@ class Exporter:
 
 
 def _write_manifest(place: Place, order: m.WriteManifest, write: Callable[[], None]) -> None:
-    """Tombstones may take a full folder's reserve, since no file is removed before them."""
+    """Tombstones may take a full place's reserve, since no file is removed before them."""
+    collects = any(entry.event == "collected" for entry in order.entries)
+    if isinstance(place, Bucket) and order.intent and not collects:  # its probe may have taken it
+        place.keep_reserve()
     try:
         write()
-    except OSError as error:
-        collects = any(entry.event == "collected" for entry in order.entries)
-        if not (collects and error.errno in FULL and isinstance(place, Folder)):
+    except (OSError, Unavailable) as error:
+        may_be_full = isinstance(place, Bucket) or getattr(error, "errno", None) in FULL
+        if not (collects and may_be_full and isinstance(place, Folder | Bucket)):
             raise
         place.give_up_reserve()
         write()

@@ -8,18 +8,28 @@ node first looks that the path is free, and whoever counts a file has first abor
 import contextlib
 import dataclasses
 import hashlib
+import os
 import threading
 from collections.abc import Iterable, Iterator
 from functools import partial
 
 from carousel.errors import Corrupt, Unavailable
 from carousel.lane import Lane
-from carousel.storage.export.place import Draft, PathClosed, Unguarded, Write
+from carousel.protocol.delivery import MANIFESTS
+from carousel.storage.export.place import (
+    RESERVE,
+    RESERVE_BYTES,
+    Draft,
+    PathClosed,
+    Unguarded,
+    Write,
+)
 from carousel.storage.export.store import BadName, Denied, Store
 
 PART_BYTES = 8 << 20  # of a multipart upload, or more if it would take too many
 MAX_PARTS = 9_000
 COMPARED_BYTES = 1 << 20
+_RESERVE = f"{MANIFESTS}/{RESERVE}"
 _PROBE = b"a storage node is checking that it can deliver here"
 
 
@@ -40,7 +50,13 @@ class Bucket:
 
     @contextlib.contextmanager
     def _test_object(self) -> Iterator[None]:
-        if not self._store.put(self._probe, _PROBE):  # it was left by a crash
+        try:
+            is_new = self._store.put(self._probe, _PROBE)
+        except Unavailable:
+            if not self.give_up_reserve():
+                raise
+            is_new = self._store.put(self._probe, _PROBE)
+        if not is_new:  # it was left by a crash
             self._store.delete(self._probe)
             self._store.put(self._probe, _PROBE)
         try:
@@ -49,6 +65,22 @@ class Bucket:
             yield
         finally:
             self._store.delete(self._probe)
+
+    def keep_reserve(self) -> None:
+        """Raise if it is gone and cannot be made, so that nothing else takes its room."""
+        with contextlib.suppress(BadName):
+            if not self._store.has(_RESERVE):
+                self._store.put(_RESERVE, os.urandom(RESERVE_BYTES))
+
+    def give_up_reserve(self) -> bool:
+        """Tell whether there was one. Stores have no common word for being full, so any failure
+        of a write that must find room leads here.
+        """
+        with contextlib.suppress(Unavailable, BadName):
+            if self._store.has(_RESERVE):
+                self._store.delete(_RESERVE)
+                return True
+        return False
 
     def check(self, mark: str) -> None:
         """A bucket that is away takes no write."""
@@ -69,19 +101,29 @@ class Bucket:
         # What was sent has been hashed, so a comparison does as well as a second hash.
         if added and _same_bytes(write.pieces(COMPARED_BYTES), self._get(path)) != write.size:
             raise Unavailable(f"{path} did not read back as it was written")
+        if self._needs_a_sign(write):
+            self._store.delete(_sign(write))
         self._written = path if added else self._written
         return added
 
     def _is_free(self, write: Write) -> bool:
         """A store that writes in place may die meanwhile, and leave the start of a file. At a path
-        that only this output can have, that is completed.
+        that only this output can have, that is completed. At any other, it takes the write's sign.
         """
         if not self._store.has(path := write.draft.path):
             return True
-        if self._guards_puts or write.plain:
+        if self._guards_puts or (write.plain and not self._store.has(_sign(write))):
             return False
         same_bytes = _same_bytes(write.pieces(COMPARED_BYTES), self._get(path))
         return same_bytes is not None and same_bytes < write.size
+
+    def _needs_a_sign(self, write: Write) -> bool:
+        return write.plain and not self._guards_puts
+
+    def _take_if_free(self, write: Write) -> bool:
+        if self._needs_a_sign(write) and not self._store.has(write.draft.path):
+            self._store.put(_sign(write), b"")
+        return self._is_free(write)
 
     def _require_guard(self, in_parts: bool) -> None:
         """Where two outputs may be given one path, the store itself must keep the first."""
@@ -98,7 +140,7 @@ class Bucket:
         checked = dataclasses.replace(write, pieces=partial(_checked, write))
         if in_parts:
             part_bytes = max(PART_BYTES, -(-write.size // MAX_PARTS))
-            return self._store.upload(checked, part_bytes, partial(self._is_free, write))
+            return self._store.upload(checked, part_bytes, partial(self._take_if_free, write))
         return self._store.put(write.draft.path, b"".join(checked.pieces(PART_BYTES)))
 
     def sha256(self, path: str) -> bytes | None:
@@ -131,6 +173,12 @@ class Bucket:
     def read(self, path: str) -> bytes | None:
         pieces = self._get(path)
         return None if pieces is None else b"".join(pieces)
+
+
+def _sign(write: Write) -> str:
+    """Name the object which says that these bytes were begun at their path when it was free."""
+    digest = hashlib.sha256(write.sha256 + write.draft.path.encode())
+    return f"{MANIFESTS}/.begun-{digest.hexdigest()[:32]}"
 
 
 def _checked(write: Write, piece_bytes: int) -> Iterator[bytes]:

@@ -20,9 +20,8 @@ from carousel.lane import Lane
 from carousel.protocol.delivery import MANIFESTS, MARKS, replacing
 from carousel.protocol.paths import is_reserved
 from carousel.storage.export import mounts
-from carousel.storage.export.place import Draft, Replaced, Write
+from carousel.storage.export.place import RESERVE, RESERVE_BYTES, Bare, Draft, Replaced, Write
 
-RESERVE, RESERVE_BYTES = ".reserve", 1 << 18  # room for tombstones on a full disk
 SPARES = [f"{RESERVE}-{number}" for number in range(5)]  # empty files, for their inodes
 FULL = (errno.ENOSPC, errno.EDQUOT)
 OPEN = "/proc/self/fd"
@@ -102,6 +101,20 @@ class Folder:
             raise self._strange("is not the folder that earlier outputs went to", new)
         for point in list(self.other_mounts):
             self._require_mounted(point)
+
+    def look(self, mark: str, below: Sequence[str]) -> str:
+        """Give its present mark. Raise Bare if it has none and is empty, or if nothing is mounted
+        on one of these mount points under it.
+        """
+        if mark:
+            self.check(mark := self.present_mark(mark))
+        root = Path(os.path.realpath(self.root))
+        self.other_mounts.update(it for it in map(Path, below) if root in it.parents)
+        try:
+            self.check(mark)
+        except Unavailable as error:
+            raise Bare(str(error)) from None
+        return mark
 
     def present_mark(self, mark: str) -> str:
         """Give this mark, unless it is gone, and an operator has made one that replaces it."""

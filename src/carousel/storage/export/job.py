@@ -9,6 +9,7 @@ from carousel import streams
 from carousel.errors import CarouselError, Conflict, Unavailable
 from carousel.protocol import delivery as m
 from carousel.protocol import paths
+from carousel.storage.export.bucket import Bucket
 from carousel.storage.export.folder import Folder
 from carousel.storage.export.grid import GridFolder
 from carousel.storage.export.place import Place, Unguarded, Write
@@ -38,7 +39,7 @@ class Job:
 
     def begin_deliveries(self) -> None:
         self.check()
-        if isinstance(self.place, Folder):
+        if isinstance(self.place, Folder | Bucket):
             self.place.keep_reserve()
 
     def check_wanted(self) -> None:

@@ -10,6 +10,8 @@ import msgspec
 from carousel import streams
 from carousel.errors import Corrupt, Unavailable
 
+RESERVE, RESERVE_BYTES = ".reserve", 1 << 18  # room for tombstones on a full disk
+
 
 class PathClosed(Unavailable):
     """The destination denies this node a call about one path. Others may be open."""
@@ -21,6 +23,10 @@ class Unguarded(Unavailable):
 
 class Replaced(Unavailable):
     """An operator has put another folder in the place of the one that has the order's mark."""
+
+
+class Bare(Unavailable):
+    """A share is gone, and has no mark to tell it from another that may take its place."""
 
 
 class Draft(msgspec.Struct):
