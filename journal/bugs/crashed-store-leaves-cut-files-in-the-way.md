@@ -10,4 +10,7 @@ A model tester found it on real processes. The alarm called it other content, th
 
 **Test.** `tests/storage/export/test_bucket_in_place.py`, `test_only_an_outputs_own_cut_off_file_is_completed`.
 
-**Cost.** A file that is there already is read twice at such a store. At a plain path a cut-off file is still in the way, since it could be another's.
+**Cost.** A file that is there already is read twice at such a store.
+
+**At a plain path** the start of a file could be another's whole file. So just before it completes an upload to a free path, a node writes an empty object that is named after the path and the checksum, and removes it afterwards. Only with that sign is the file completed.
+The node's own note would not do: the tidy forgets it, and the other holder never had it. That costs three more calls a file, at such a store and path only. `test_a_file_that_the_stores_crash_cut_at_a_plain_path_is_completed`.

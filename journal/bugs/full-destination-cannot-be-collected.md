@@ -8,4 +8,9 @@ A model tester found it on real processes. Only a removal by hand ended it.
 
 **Test.** `tests/storage/export/test_folder_doubts.py`, `test_only_tombstones_take_the_reserve_of_a_full_folder`.
 
-**Cost.** That room. **Open** for a full quota at an object store or a grid server, which have no common answer for it.
+**Object stores** have no common answer for being full, so they were first left out. At a MinIO on a full tmpfs, deleting a 256 KiB object gave its room back at once. So a store has a reserve too, which goes whenever a tombstone or the node's test object cannot be written,
+and is made again before any file or other manifest. On real processes, 20 outputs then left a full MinIO, with and without a restart. `tests/storage/export/test_manifests.py`, `test_tombstones_find_room_at_a_store_whose_quota_is_used_up`.
+
+**Cost.** That room, and one `HEAD` for each order at a store.
+
+**Open** at a grid server, and at a store that is over its quota by more than the reserve. To remove files before their tombstones would cure both, but a restore that forgot the redo could then reinstate an output that is gone.

@@ -9,3 +9,5 @@ A model found it by reading the manual against the changelog. With one write hel
 **Test.** `tests/storage/export/test_grid.py`, `test_a_late_move_replaces_nothing`; `test_bucket_in_place.py`, `test_a_late_write_replaces_nothing`.
 
 **Cost.** The lock's calls for each file, which [were measured](../routes-and-locks.md#a-resident-client) for plain paths. **Open:** a redirector with no common name space has no lock, so a late move there can still bring the same bytes again.
+
+**Also weighed.** Whoever counts a file could first remove the other holder's draft, as at rclone. But a redirector's listing need not show it, and a draft with a fixed name could be cut by its own node's late upload between its check and its move. That would risk wrong bytes to spare a write of right ones.

@@ -19,3 +19,5 @@ A model tester then lost the node while the campaign had no destination. Campaig
 The catalog would have to keep each order until it is answered, and nodes be sent to folders that no campaign uses. Removing drafts by listing the folder was rejected: a name does not say whether another cluster is writing it.
 
 **Tests.** `tests/storage/export/test_drafts.py`. The first two failed without their fixes, and the last is expected to fail. They replace an expected failure at one node, whose order did not name the lost one.
+
+**Also weighed.** A draft with no name (`O_TMPFILE`) would leave nothing, but NFS has none, and a destination is a shared file system.

@@ -7,7 +7,7 @@ import pytest
 from carousel.core.outputs import parcels
 from carousel.protocol import delivery as m
 from tests.support import exports, s3_servers
-from tests.support.expected_failures import need
+from tests.support.expected_failures import known, need
 from tests.support.exports import packed
 
 rig, bucket = exports.rig, exports.bucket
@@ -114,13 +114,17 @@ async def test_those_that_went_with_a_replaced_folder_are_no_gap(rig, tmp_path, 
     assert "2-*.jsonl is missing" in (await rig.ask(order)).outage
 
 
-async def test_tombstones_find_room_at_a_store_whose_quota_is_used_up(rig, bucket):
+@pytest.mark.parametrize(
+    "excess",
+    [0, pytest.param(1 << 18, marks=known("journal/bugs/full-destination-cannot-be-collected.md"))],
+)
+async def test_tombstones_find_room_at_a_store_whose_quota_is_used_up(rig, bucket, excess):
     async def keep_quota(*_):
         bucket.forbidden = {"PUT"} if sum(map(len, bucket.objects.values())) >= quota else set()
 
     url, tombstones = "s3://results", [m.Entry("collected", "1-id", "reco", "task", 1, 1, 1)]
     async with bucket.up():
         need((await exports.deliver(rig, url, await exports.parcel(rig, 1, {"a": b"1"}))).arrived)
-        quota, bucket.before = sum(map(len, bucket.objects.values())), keep_quota
+        quota, bucket.before = sum(map(len, bucket.objects.values())) - excess, keep_quota
         answer = await rig.ask(lambda token: m.WriteManifest(token, url, "", "r/1", 1, tombstones))
         assert not answer.outage
