@@ -12,7 +12,7 @@ PATIENCE_S = 30
 
 def with_bad_files(count: int, failure_s: float = 1) -> Site:
     site = Site(tidy(40, 40), shares=(60, 60, 60), pools={"grid": (1, 4)})
-    seconds = [failure_s] * count + [300] * (40 - count)
+    seconds = [failure_s] * count + [60] * (40 - count)
     fails = dict.fromkeys(range(count), FOR_GOOD)
     site.submit("reco", each(range(40)), seconds, fails, retries=0)
     site.tell("reco", "pause")
@@ -58,3 +58,11 @@ async def test_it_gives_up_on_a_bad_release_soon_after_the_first_probe(wait, fai
     began = site.now
     assert (await wait(site)).why.limit == "breaker"
     assert site.now - began < 2 * failure_s + PATIENCE_S + 5
+
+
+async def test_it_outlasts_a_glitch_though_the_first_sound_task_is_long(wait):
+    site = with_bad_files(40)
+    site.wait(5)
+    script = site.nodes.farm.scripts["reco"]
+    script.fails, script.seconds = [0] * 40, [60] * 40
+    assert (await wait(site)).ending == "complete"

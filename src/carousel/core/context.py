@@ -125,6 +125,8 @@ class Context:
         ] = {}  # by node id: outputs that a restore left, as last listed
         # Has a node look at the folders that a campaign has delivered to. False if there are none.
         self.look_at_folders: Callable[[Campaign, Heard], bool] = lambda *_: False
+        # Says whether more of a campaign's outputs may reach its destination unasked.
+        self.is_delivering: Callable[[Campaign], bool] = lambda _: False
         self.timers = Timers()
 
     def new_id(self) -> int:

@@ -55,6 +55,7 @@ class Why(View, kw_only=True):
     commands: list[str] = []
     blocked: bool = False  # waiting will not end it: somebody has to act
     # For `breaker`: the first probes go on, or a task that has yet to fail runs or is being read.
+    # It also holds, as does `promising`, while a probe waits for a busy host that does well.
     probing: bool = False
     untried: bool = False  # likewise: such a task is or will be staged, for a later probe
     promising: bool = False  # likewise: no probe has failed yet, or one outlasts all that did

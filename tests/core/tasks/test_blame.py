@@ -143,3 +143,24 @@ def test_sound_requests_outlive_a_dozen_bad_hosts_beside_a_busy_one(requests, re
         site.offer(f"r{file}", [[file]], retries=retries)
     site.wait(10_000)
     assert [site.fates[f"r{file}", "committed"] for file in range(requests)] == [1] * requests
+
+
+@pytest.mark.parametrize("is_sound", [True, False])
+def test_a_campaign_that_idle_hosts_fail_is_still_probing_until_a_busy_one_has_tried_it(is_sound):
+    site = Site(tidy(24), pools={"grid": (3, 2)})
+    for worker in site.nodes.workers[1:]:
+        worker.kill(site.now)
+    site.submit("long", each(range(20, 24)), seconds=1_000)
+    site.wait(1_200)
+    for worker in site.nodes.workers[1:]:
+        worker.restart(site.now)
+        fail_at_once(worker, campaign=1)
+    site.dial()
+    site.submit("map", each(range(20)), fails=dict.fromkeys(range(20 * (not is_sound)), FOR_GOOD))
+    site.tell("map", "pause")
+    site.wait(400)
+    site.tell("map", "resume")
+    site.until(lambda: site.status("map").why.limit == "breaker")
+    site.until(lambda: not site.status("map").why.probing, within_s=2_500)
+    assert any(run.script.name == "map" and run.worker.host == "grid-0" for run in site.runs)
+    assert bool(site.status("map").committed) == is_sound

@@ -1,5 +1,6 @@
 """A campaign that cannot go on is told whom it waits for, however busy the site is."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -11,6 +12,7 @@ from carousel.core.catalog.records import Patterns
 from carousel.core.views.awaited import Awaited
 from carousel.protocol.commands import ChangeCampaign, HoldCartridge, SetGroup, SetHook
 from carousel.protocol.worker import Ended, Report
+from tests.support.deliveries import Delivering
 from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD, each, groups, task_table
 
@@ -284,3 +286,46 @@ def test_files_that_are_being_deleted_do_not_count_as_kept_by_held_tasks():
     site.engine.step(site.now)
     assert site.engine.scheduler.buffer.deleting
     assert Awaited(site.engine.context, site.engine.scheduler)._kept_bytes == 3_000
+
+
+def test_a_step_is_not_held_while_its_parent_has_a_later_sweep_to_come():
+    site = Works(700)
+    site.head("production", each(range(100, 700)), priority=-1)
+    site.head("reco", each(range(8)), fails={1: FOR_GOOD, 5: FOR_GOOD}, retries=0)
+    site.step("skim", "reco", BY_INPUT)
+    site.until(lambda: site.status("reco").ending)
+    site.nodes.farm.scripts["reco"].fails = [0] * 8
+    site.tell("reco", "defer", np.array([1], np.int32))
+    site.wait(500)
+    assert site.status("reco").deferred and not site.status("skim").ending
+    site.tell("production", "cancel")
+    site.until(lambda: site.status("skim").ending)
+    assert site.status("skim").committed == 7
+
+
+def ending_of_a_parent_that_held_tasks_pace(site):
+    for node in site.nodes.storage.values():
+        node.output_limit_bytes = 30
+        node.set_full(False)
+    site.head("head", each(range(100)), intermediate=True)
+    site.step("skim", "head", BY_INPUT, fails=dict.fromkeys(range(2, 100, 3), FOR_GOOD), retries=0)
+    site.wait(1_500)
+    assert site.status("head").open
+    return site.status("head").ending
+
+
+@pytest.mark.parametrize("fails", [{}, {0: FOR_GOOD}], ids=["idle", "with a held task"])
+def test_a_production_that_waits_for_new_files_will_free_no_room_for_outputs(fails):
+    site = Works(101)
+    record = site.candidate("prompt", each([100]), intermediate=True).record
+    record = replace(record, patterns=Patterns("files", ["*"], 1, None, []))
+    site.submit_together(Candidate(record, TaskBatch(task_table([[100]]))))
+    site.step("its-step", "prompt", BY_INPUT, fails=fails, retries=0)
+    assert ending_of_a_parent_that_held_tasks_pace(site) == "held"
+
+
+def test_nor_will_one_whose_destination_has_a_file_in_the_way():
+    site = Delivering(settle=False, tasks=100, drop=True, path="{task}/{file}")
+    site.place.files["0/out"] = -1
+    site.until(lambda: site.status("reco").ending == "held")
+    assert ending_of_a_parent_that_held_tasks_pace(site) == "held"

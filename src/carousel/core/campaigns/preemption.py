@@ -61,6 +61,10 @@ class Preemption:
         """Tasks get one later sweep. Those that fail in it too wait for their owner."""
         return queue.campaign.facts.swept and queue.id not in self._entrance.retried
 
+    def owes_a_sweep(self, queue: TaskQueue) -> bool:
+        """Say whether it has deferred tasks that will run unasked."""
+        return bool(queue.campaign.facts.counts[TaskState.DEFERRED]) and not self.swept(queue)
+
     def sweep_begun(self, queue: TaskQueue) -> None:
         self._back_at.pop(queue.id, None)
         self._context.record(r.LaterSweep(self._context.now, queue.id, spent=True))

@@ -55,6 +55,7 @@ class Deliveries:
         self._review_at = context.now
         self._sealed: dict[Campaign, None] = {}  # their parts go once those have nothing in hand
         catalog, context.look_at_folders = context.catalog, self._look_at_folders
+        context.is_delivering = self._is_delivering
         catalog.sealing.listen(Deliveries, self._sealed.setdefault)
         used = [c for c in catalog.unsealed() if c.facts.folder_mark]
         self._unknown_mounts = {c.place for c in used if not c.root.facts.mount_known}
@@ -233,6 +234,12 @@ class Deliveries:
     def owed(self, campaign: Campaign) -> int:
         courier = self._couriers.get(campaign.id)
         return courier.owed if courier else 0
+
+    def _is_delivering(self, campaign: Campaign) -> bool:
+        if not self.owed(campaign):
+            return False
+        left, held = self._left(self._couriers[campaign.id])
+        return bool(left) and not held
 
     def is_behind(self, campaign: Campaign) -> bool:
         """Tell whether something has yet to happen at the campaign's destination."""

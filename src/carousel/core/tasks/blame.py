@@ -222,6 +222,7 @@ class Blame:
                 breaker.spared &= self._busy_hosts(queue)
                 if not breaker.spared:
                     self._queues.upset()
+            breaker.invites = queue.failing and self._lacks_a_second_opinion(queue)
             if breaker.tripped and now >= breaker.probe_at:
                 breaker.probes, breaker.probe_at = 1, now + breaker.pause_s
                 most_s = max(
@@ -236,6 +237,11 @@ class Blame:
         for campaign in self._context.catalog.site.suspicions:
             self._recheck(campaign)
         self._record_suspicions()
+
+    def _lacks_a_second_opinion(self, queue: TaskQueue) -> bool:
+        """Idle hosts take every probe, and may be idle just because they are bad."""
+        hosts = {run.worker.host.name for runs in queue.runs.values() for run in runs}
+        return hosts <= queue.breaker.failed_on and self.workforce.has_untried_host(queue)
 
     def _busy_hosts(self, queue: TaskQueue) -> set[str]:
         """Return the hosts that hold one of its attempts, other than one that seems to hang.

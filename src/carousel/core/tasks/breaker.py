@@ -24,9 +24,10 @@ class Breaker:
     """Attempt ids rise with time. A success speaks only for the attempts assigned before it."""
 
     __slots__ = (
-        "accused", "doubted", "failed", "failed_on", "failure_s", "lapses", "losses", "pardons",
-        "pause_s", "probe_at", "probes", "proven", "quick_probes", "scout_has_room", "seeks_tasks",
-        "spared", "spell", "streak", "tripped", "tripped_at", "trust_from", "won", "won_on",
+        "accused", "doubted", "failed", "failed_on", "failure_s", "invites", "lapses", "losses",
+        "pardons", "pause_s", "probe_at", "probes", "proven", "quick_probes", "scout_has_room",
+        "seeks_tasks", "spared", "spell", "streak", "tripped", "tripped_at", "trust_from", "won",
+        "won_on",
     )  # fmt: skip
 
     def __init__(self) -> None:
@@ -47,6 +48,7 @@ class Breaker:
         self.failed_on: set[str] = set()  # the hosts that tripped it, or have failed since
         # These ran its tasks as it tripped, or came later, and have not failed. They get work.
         self.spared: set[str] = set()
+        self.invites = False  # a host on which it has not failed may start one more probe
         self.lapses = 0  # spared hosts on which a new attempt has failed
         # These failed while it was tripped, or were barred while others succeeded. Until they
         # succeed, what fails there says nothing about the release.
@@ -118,10 +120,18 @@ class Breaker:
         return len(self.losses.get(host, ())) > (host in self.proven and host not in self.doubted)
 
     def admits(self, host: str) -> bool:
-        return not self.tripped or self.probes > 0 or host in self.spared
+        return not self.tripped or self.probes > 0 or host in self.spared or self.invited(host)
+
+    def invited(self, host: str) -> bool:
+        return self.invites and host not in self.failed_on
+
+    @property
+    def is_choosy(self) -> bool:
+        """Whether it admits some hosts when it does not admit others."""
+        return bool(self.spared) or self.invites
 
     def set(self, *, tripped: bool, next_attempt: int) -> None:
         self.tripped, self.trust_from = tripped, next_attempt
         self.streak, self.probes, self.spell = [], 0, Spell(next_attempt)
-        self.pardons, self.failure_s = {}, None
+        self.pardons, self.failure_s, self.invites = {}, None, False
         self.failed_on, self.spared, self.lapses, self.losses = set(), set(), 0, {}

@@ -171,7 +171,7 @@ class Dispatcher:
             and self._workforce.may_add_attempt(queue)
             and (queue.frees_room or not outputs_blocked)
             and (queue.allowance is None or queue.allowance > 0)
-            and (not queue.only_probed or queue.breaker.probes > 0)
+            and (not queue.only_probed or queue.breaker.probes > 0 or queue.breaker.invites)
             and self.outputs_allowed(queue) > 0
         )
 
@@ -320,7 +320,7 @@ class Dispatcher:
         if any(queue.bulk for queue in queues):
             backlog = MAX_ASSIGNED_PER_STEP
         ids = {queue.id for queue in queues}
-        choosy = any(queue.has_needs or queue.breaker.spared for queue in queues)
+        choosy = any(queue.has_needs or queue.breaker.is_choosy for queue in queues)
         queues.sort(key=urgency)
         refusals = 0
         self._nearness.look_at(pool, queues)
@@ -362,7 +362,7 @@ class Dispatcher:
                 if not most and turn + 1 < len(queues):
                     kept_s = min(kept_s, worker.free_in_s(queue.needs, self._context.now))
             if probing := breaker.tripped and worker.host.name not in breaker.spared:
-                most = min(breaker.probes, 1)
+                most = min(most, int(breaker.admits(worker.host.name)))
             most = min(most, max(queue.max_running - queue.load, 0), self.outputs_allowed(queue))
             if shared:
                 most = min(most, -(-count // TURNS_PER_WORKER))
@@ -386,6 +386,7 @@ class Dispatcher:
                     queue.allowance -= len(given)
                 if probing:
                     breaker.probes = max(breaker.probes - len(given), 0)
+                    breaker.invites &= not breaker.invited(worker.host.name)
                 if worker.payloads.get(queue.id) != given[0].revision:
                     worker.payloads[queue.id] = given[0].revision
                     self._context.send_eager(peer, _payload(queue))
@@ -499,7 +500,7 @@ def _waits_for_a_slot(run: Run) -> bool:
 
 def _takes(worker: Worker, queue: TaskQueue, now: float) -> bool:
     breaker = queue.breaker
-    return (not breaker.spared or breaker.admits(worker.host.name)) and worker.suits(queue, now)
+    return (not breaker.is_choosy or breaker.admits(worker.host.name)) and worker.suits(queue, now)
 
 
 def _alone_since(queue: TaskQueue, before: float) -> list[Run]:

@@ -353,6 +353,16 @@ class Workforce:
         sound = [worker for worker in fit if not worker.host.breaker.is_failing]
         return sound or [worker for worker in untried if worker.works(queue, now)] or fit
 
+    def has_untried_host(self, queue: TaskQueue) -> bool:
+        """Say whether a failing campaign has tried only a few hosts, and not one that does well."""
+        now, failed_on = self._context.now, queue.breaker.failed_on
+        return len(failed_on) < MOST_HOSTS_TRIED and any(
+            worker.usable and worker.suits(queue, now) and worker.works(queue, now)
+            for name in queue.pools & self.pools.keys()
+            for worker in self.pools[name].workers.values()
+            if worker.host.name not in failed_on
+        )
+
     def recall_passed(self, pool: Pool) -> None:
         for worker in list(pool.passed):
             self.file(worker)

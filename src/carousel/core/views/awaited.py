@@ -99,22 +99,28 @@ class Awaited:
     def _is_held(self, queue: TaskQueue, reason: Why) -> bool:
         if queue.open_tasks:
             return self._is_laden(queue, reason)
-        return reason.limit == "held" and self._is_whole()
+        return reason.limit == "held" and self._is_whole() and not self._has_later_tasks(queue)
 
     def _may_gain_output_room(self, queue: TaskQueue) -> bool:
         """Say whether outputs may yet leave the output area unasked, so that it could make more."""
         for other in self._context.catalog.unsealed():
-            made = other.facts.counts[TaskState.COMMITTED]
-            if other.destination and other.destination.drop and other.facts.delivered < made:
+            if other.destination and other.destination.drop and self._context.is_delivering(other):
                 return True
             is_paced = passes_through(other.root) or (
                 other.step and passes_through(other.step.parent)
             )
             if is_paced and not other.ended:
                 its = self._of.queues.all[other.id]
-                if not (_are_kin(queue, its) or self._standing_chain(its)):
+                if not (_are_kin(queue, its) or self._is_idle(its) or self._standing_chain(its)):
                     return True
         return False
+
+    def _is_idle(self, queue: TaskQueue) -> bool:
+        """Say whether it has nothing to run until it is given further inputs."""
+        if queue.open_tasks or queue.campaign.waiting_tasks or self._has_later_tasks(queue):
+            return False
+        reader = self._of.production.readers.get(queue.id)
+        return not reader or reader.starved
 
     def _is_laden(self, queue: TaskQueue, reason: Why) -> bool:
         """Say whether its held tasks pin so much that nothing will be read for its open ones."""
@@ -181,8 +187,10 @@ class Awaited:
             return False
         if queue.id in self._of.admission.budgets.soft and not queue.at_work:
             return self._of.yielding.is_timed(queue) or not self._stays_laden(queue)
-        later = facts.counts[TaskState.DEFERRED] and not self._of.preemption.swept(queue)
-        return bool(queue.open_tasks or later)
+        return bool(queue.open_tasks) or self._has_later_tasks(queue)
+
+    def _has_later_tasks(self, queue: TaskQueue) -> bool:
+        return queue.campaign.reads_tape and self._of.preemption.owes_a_sweep(queue)
 
     def _reads_for(self, other: TaskQueue, queue: TaskQueue) -> bool:
         of, progress = self._of, self._of.admission.progress

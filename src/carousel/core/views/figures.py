@@ -459,7 +459,7 @@ class Figures:
                 return "running" if queue.open_tasks or forming else "held"
             if not queue.open_tasks and (reason := stopped_by_parent(self._of, queue)):
                 return "held" if isinstance(reason, s.Why) and reason.blocked else "running"
-        sweep_due = facts.counts[TaskState.DEFERRED] and not self._of.preemption.swept(queue)
+        sweep_due = self._of.preemption.owes_a_sweep(queue)
         goes_on = queue.open_tasks or sweep_due or self._of.media.may_clear_soon(queue)
         return "running" if goes_on else "held"
 

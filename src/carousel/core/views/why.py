@@ -173,15 +173,17 @@ def _by_owner(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     name, counts = queue.campaign.name, queue.campaign.facts.counts
     if queue.failing:
         untried = queue.has_ready_besides(queue.breaker.failed) or _gets_more_files(of, queue)
+        awaits_host = queue.at_work and of.workforce.has_untried_host(queue)
+        is_early = untried and len(queue.breaker.failed) < TELLING_TASKS
         return Why(
             limit="breaker",
             message="all its tasks were failing, so only a probe runs now and then, using no "
             f"retry; the next is due in {duration(max(queue.breaker.probe_at - context.now, 0))}",
             commands=[f"carousel failures {name}", f"carousel amend {name} -- COMMAND"],
             blocked=True,
-            probing=queue.probing or (untried and len(queue.breaker.failed) < TELLING_TASKS),
+            probing=queue.probing or is_early or awaits_host,
             untried=untried,
-            promising=_has_a_promising_probe(context, queue),
+            promising=awaits_host or _has_a_promising_probe(context, queue),
         )
     over_budget = queue.id in of.admission.budgets.soft and queue.held_bytes > queue.backlog_bytes
     if queue.open_tasks and not over_budget:
