@@ -8,7 +8,9 @@ from tests.trials.sick import SickSite
 
 
 @pytest.mark.parametrize(
-    "seeds", [range(4), range(8, 12), range(24, 28), (284, 305, 897, 954), (456, 588, 601, 2088)], ids=str
+    "seeds",
+    [range(4), range(8, 12), range(24, 28), (284, 305, 897, 954), (456, 588, 601, 2088)],
+    ids=str,
 )
 def test_no_campaign_stands_still_unseen_and_no_wait_ends_early(seeds):
     seen = sum((SickSite(seed).run() for seed in seeds), Counter())

@@ -170,10 +170,11 @@ def test_an_urgent_campaign_that_half_read_tasks_hold_back_is_not_forecast_early
         assert "pass has tasks with several" in row.no_forecast or row.forecast_at > earliest_at
 
 
-def test_a_request_beside_such_tasks_has_no_forecast_but_is_told_of_its_deadline():
+def test_a_request_beside_such_tasks_has_no_forecast_unless_even_that_is_too_late():
     site = Site(tidy(2_400, 40), (120,), 4)
     site.submit("pass", groups(range(2_400), 3), estimate_s=20)
     site.wait(500)
-    site.submit("look", each([2_399]), estimate_s=20, deadline=site.now + 5)
-    row = site.status("look")
-    assert row.forecast_at is None and row.no_forecast.endswith("past its deadline")
+    site.submit("look", each([2_399]), estimate_s=20, deadline=site.now + 5_000)
+    site.submit("late", each([2_398]), estimate_s=20, deadline=site.now + 5)
+    assert "several inputs" in site.status("look").no_forecast
+    assert site.status("late").is_late(site.now)

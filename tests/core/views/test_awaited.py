@@ -326,6 +326,6 @@ def test_a_production_that_waits_for_new_files_will_free_no_room_for_outputs(fai
 
 def test_nor_will_one_whose_destination_has_a_file_in_the_way():
     site = Delivering(settle=False, tasks=100, drop=True, path="{task}/{file}")
-    site.place.files["0/out"] = -1
+    site.place.files[f"{site.catalog.campaign('reco').tasks.names[0]}/out"] = -1
     site.until(lambda: site.status("reco").ending == "held")
     assert ending_of_a_parent_that_held_tasks_pace(site) == "held"

@@ -50,9 +50,9 @@ def why_unknown(context: Context, of: Observed, forecaster: Forecaster, queue: T
 def _doubt(context: Context, forecaster: Forecaster, queue: TaskQueue) -> str:
     if not (doubt := forecaster.doubt(queue.id)) or (end_at := forecaster.end_at(queue.id)) is None:
         return ""
-    deadline = queue.campaign.spec.deadline
-    late = ", which is past its deadline" * (deadline is not None and end_at > deadline)
-    return f"{doubt}; it may take far more than {duration(end_at - context.now)}{late}"
+    if (deadline := queue.campaign.spec.deadline) is not None and end_at > deadline:
+        return ""  # that promises nothing, and the alert for a missed deadline goes by it
+    return f"{doubt}; it may take far more than {duration(end_at - context.now)}"
 
 
 def _own_tasks(context: Context, of: Observed, queue: TaskQueue) -> str:
