@@ -4,7 +4,8 @@ from random import Random
 
 import pytest
 
-from tests.support.scheduler import Site, groups, tidy
+from carousel.core.plan.progress import UNREAD
+from tests.support.scheduler import Site, each, groups, tidy
 
 FILES = 3_000
 
@@ -36,3 +37,25 @@ def test_the_ceiling_spares_a_campaign_that_has_left_no_stakes():
 def test_requests_whose_files_would_all_fit_in_the_buffer_do_not_wait_for_the_chain():
     site = clogged_site(22)
     assert all(site.fates[f"r{number}", "committed"] == 2 for number in range(22))
+
+
+def test_a_new_plan_is_under_the_ceiling_from_its_start():
+    site = clogged_site(20)
+    scheduler = site.engine.scheduler
+    for _ in range(10):
+        scheduler.replanner.replan()
+        site.wait(150)
+        stakes_bytes = scheduler.admission.course.starter.stakes_by_kind.sum()
+        assert stakes_bytes <= 0.6 * scheduler.buffer.room_bytes
+
+
+def test_a_request_starts_no_task_of_the_chain_that_lacks_other_files():
+    site = Site(tidy(FILES, 50), (200,), 4, {"grid": (4, 8)})
+    site.submit("chain", [list(range(n, n + 4)) for n in range(0, FILES - 3, 3)], 60)
+    site.wait(300)
+    site.submit("request", each([2_116, 2_117]))
+    site.finish("request")
+    state = site.engine.scheduler.admission.progress.state
+    assert state[[2_115, 2_118]].tolist() == [UNREAD, UNREAD]
+    site.finish()
+    assert set(site.reads.values()) == {1}

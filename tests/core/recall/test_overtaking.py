@@ -56,6 +56,15 @@ def test_a_small_campaign_on_the_older_ones_files_does_not_wait_for_their_turn(w
     assert set(site.reads.values()) == {1}
 
 
+def test_nor_does_its_last_task_which_has_only_one_input():
+    site = crowded_site()
+    one, two, three = sorted(set(range(FILES)) - site.reads.keys())[::400]
+    site.submit("new", [[one, two], [three]])
+    site.until(lambda: site.fates["new", "committed"] == 2, within_s=2_000)
+    site.finish()
+    assert set(site.reads.values()) == {1}
+
+
 def test_a_new_leader_lets_it_overtake_again():
     site = crowded_site()
     site.submit("new", PAIRS, priority=100)

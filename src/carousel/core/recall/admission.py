@@ -20,7 +20,7 @@ from carousel.core.plan.progress import Progress
 from carousel.core.recall import mount_rule
 from carousel.core.recall.bids import Bids
 from carousel.core.recall.budgets import Budgets
-from carousel.core.recall.course import Course
+from carousel.core.recall.course import Course, Legacy
 from carousel.core.recall.failing import mount_cost_s
 from carousel.core.recall.libraries import Library
 from carousel.core.recall.media import Media
@@ -80,7 +80,7 @@ class Admission:
         self.lack = Lack.NOTHING  # why a drive is without a visit
         self.over_budget_since: dict[int, float] = {}
         self._routes: dict[int, Route] = {}  # by visit
-        self._tangled: frozenset[int] = frozenset()  # under the last plan: see Filters
+        self._legacy = Legacy()  # of the last plan
         self._ready = False  # the plan in force knows of every copy
         self._bound = False  # the open visits have their routes from this plan
         self._stuck: dict[int, Visit] = {}  # they have too little on order, and may get no more
@@ -245,7 +245,7 @@ class Admission:
 
     def ordered_by_others(self, file: int) -> None:
         if self.course:
-            self.course.ordered(file)
+            self.course.ordered(file, for_request=True)
 
     def worth(self, visit: Visit) -> tuple[float, int]:
         """Return what a visit is worth to the sweep, and then how far its head has to wind back."""
@@ -308,7 +308,7 @@ class Admission:
             self.course.starter.gone_all(files)
 
     def follow(self, progress: Progress) -> None:
-        self._tangled = self.course.tangled if self.course else self._tangled
+        self._legacy = self.course.legacy if self.course else self._legacy
         self.progress, self.course, self._bound = progress, None, False
         gap_bytes = progress.plan.starts.gap_bytes if progress.plan.starts else 0
         self._buffer.pack(gap_bytes > PACKING_FRACTION * self._buffer.room_bytes)
@@ -353,7 +353,7 @@ class Admission:
             return
         if not self.course and self.progress and visits.timing:
             parts = buffer, self._queues, self.outlook, self.budgets
-            self.course = Course(self.progress, visits.timing, parts, self._tangled)
+            self.course = Course(self.progress, visits.timing, parts, self._legacy)
             self._review_due = True
             if self._libraries.several:
                 self.remains = Remains(self.progress, self._libraries)

@@ -1,6 +1,7 @@
 """A plan in force: its progress, and what may be read and booked under it at this moment."""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
@@ -32,13 +33,21 @@ SLACK_FRACTION = 0.1  # of the buffer: reading early leaves this much for the sw
 EARLY_FACTOR = 4
 
 
+class Legacy(NamedTuple):
+    """What binds a new plan, until it has weighed things itself."""
+
+    tangled: frozenset[int] = frozenset()  # see Filters
+    under_ceiling: frozenset[int] = frozenset()
+    left_bytes: float = math.inf  # below that ceiling
+
+
 class Course:
     def __init__(
         self,
         progress: Progress,
         timing: Timing,
         parts: tuple[Buffer, TaskQueues, Outlook, Budgets],
-        tangled: frozenset[int] = frozenset(),
+        legacy: Legacy,
     ) -> None:
         self.progress, self.plan, self._rate = progress, progress.plan, timing.drive_bytes_per_s
         self._buffer, self._queues, self._outlook, self._budgets = parts
@@ -58,7 +67,9 @@ class Course:
         self.follow_some()
         self._budgets.recount(progress, on_disk)
         self._budgets.update(progress, np.zeros(len(progress.campaigns)), self._rate, spill=True)
-        self.tangled = tangled & self._budgets.accounts.keys()
+        self.tangled = legacy.tangled & self._budgets.accounts.keys()
+        if self.starter and (bound := legacy.under_ceiling & self._budgets.accounts.keys()):
+            self.starter.obey(Ceiling(progress, frozenset(bound), legacy.left_bytes))
         self.filters = Filters(progress, self._budgets, self.tangled)
         self.links_outdated = False  # a new plan might free tasks that this one's links hold up
         self._left_at_first = progress.by_campaign(progress.unread_by_kind + progress.owed_by_kind)
@@ -83,6 +94,12 @@ class Course:
             self._come = np.r_[self._come, files]
 
     @property
+    def legacy(self) -> Legacy:
+        if not self.starter:
+            return Legacy(self.tangled)
+        return Legacy(self.tangled, self.starter.ceiling.campaigns, self.starter.ceiling.left_bytes)
+
+    @property
     def behind(self) -> bool:
         return bool(len(self._come) or len(self._gone))
 
@@ -103,7 +120,7 @@ class Course:
                 tight = self.router.are_tight(self.plan.demand.cartridge[files])
                 self.starter.ordered_all(files, tight | (self._outlook.cramp > OFTEN))
 
-    def ordered(self, file: int) -> None:
+    def ordered(self, file: int, *, for_request: bool = False) -> None:
         if not self.progress.has(file):
             return
         if self.starter and self.starter.ceiling.covers(file):
@@ -111,7 +128,7 @@ class Course:
         self.progress.strike(file)
         if self.starter:
             frugal = self.is_frugal(self.plan.demand.cartridge.item(file))
-            self.starter.ordered(file, visited=frugal)
+            self.starter.ordered(file, visited=frugal, for_request=for_request)
 
     def is_frugal(self, cartridge: int) -> bool:
         """Whether room is too short to leave its files as stakes until the sweep comes by."""

@@ -23,8 +23,9 @@ MAX_LOTS = 32  # in a batch of tasks with one input
 
 @dataclass(slots=True)
 class Batch:
-    tasks: list[int]  # the next is last. One with a single input is given by its file.
+    tasks: list[int]  # the next is last
     stakes_bytes: int  # the most that they leave on disk
+    single: bool = False  # they have one input each, and are given by that file
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,7 +88,8 @@ class Overtaking:
         """Of tasks with one input, only those wait whose files joined tasks read too."""
         if not account.queue.single:
             tasks, left_bytes = starter.next_in_turn(account.queue.id)
-            return Batch(tasks[::-1].tolist(), left_bytes)
+            if len(tasks):
+                return Batch(tasks[::-1].tolist(), left_bytes)
         progress, plan, files = self._progress, self._progress.plan, list[int]()
         if account.unread > most_bytes:
             return Batch(files, 0)
@@ -97,7 +99,7 @@ class Overtaking:
             shelf = progress.shelf(plan.lot_cartridge.item(lot))
             its = shelf[(plan.lot[shelf] == lot) & (progress.state[shelf] == UNREAD)]
             files += its[: MAX_AT_ONCE - len(files)].tolist()
-        return Batch(files[::-1], int(plan.demand.size[files].sum()))
+        return Batch(files[::-1], int(plan.demand.size[files].sum()), single=True)
 
     def start(
         self, starter: Starter, filters: Filters, headroom_bytes: float, coming_bytes: float
@@ -109,7 +111,7 @@ class Overtaking:
         if budgets.jammed:
             self.batches, self._since = {}, {}
         for campaign, batch in self.batches.items():
-            its = _Singles(progress) if budgets.accounts[campaign].queue.single else starter
+            its = _Singles(progress) if batch.single else starter
             while batch.tasks and campaign not in budgets.soft:
                 cost_bytes = its.unread_bytes(batch.tasks[-1])
                 if cost_bytes > budgets.short_of_bytes(campaign, progress, self._lane_bytes):

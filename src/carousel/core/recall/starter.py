@@ -2,8 +2,9 @@
 
 A *stake* is a file on order or on disk that waits for a task which has not started. Stakes are what
 can clog the buffer, and starting their tasks is what frees them. A task is *due* once a visit has
-come upon a file that leads it, or once half of those have come in any other way. If one debt were
-enough, each errand along a chain of tasks would call for the next.
+come upon a file that leads it, or once half of those have come as debts. If one debt were enough,
+each errand along a chain of tasks would call for the next. A request's files do not count: they lie
+far from the sweep, and each task that is started there leaves stakes of its own.
 """
 
 import heapq
@@ -58,16 +59,21 @@ class Starter:
         self._next = dict.fromkeys(self._lists, 0)
         self._passed: dict[int, int] = {}  # where a list has its first task that was left out
 
-    def ordered(self, file: int, *, visited: bool) -> None:
+    def ordered(self, file: int, *, visited: bool, for_request: bool = False) -> None:
+        """Note a read. A request's counts only if it leaves no lead for a visit to come upon."""
         awaited = self._awaited
         if self._readers[file] and not self._stakes_at[file]:
             self._stakes_at[file] = True
             self._staked[self._progress.kind_of(file)] += self._size[file]
         for task in self._triggered[self._first[file] : self._first[file + 1]]:
-            if awaited[task] > 0:
-                awaited[task] -= self._stride[task] if visited else 1
+            if awaited[task] > 0 and not (for_request and self._lacks_a_lead(task)):
+                awaited[task] -= self._stride[task] if visited or for_request else 1
                 if awaited[task] <= 0:
                     self._make_due(task)
+
+    def _lacks_a_lead(self, task: int) -> bool:
+        state, edges = self._progress.state_at, range(self._offsets[task], self._offsets[task + 1])
+        return any(self._leads[edge] and state[self._inputs[edge]] == UNREAD for edge in edges)
 
     def ordered_all(self, files: Ints, visited: Flags) -> None:
         """Do likewise for distinct files. A task that then lacks nothing needs no turn."""
