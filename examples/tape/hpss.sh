@@ -18,19 +18,29 @@ is_plain() { [[ ${1#"$root"} =~ ^[A-Za-z0-9/._+=-]+$ ]]; }
 # Each has its own draft, since a gateway that was paused may still write beside its standby.
 locate() {
     stem=$root/.carousel-scratch/$(sha256sum <<<"$1" | cut -c -32)
-    draft=$stem.draft.$CAROUSEL_REQUEST.$$ note=$stem.request
+    draft=$stem.draft.$CAROUSEL_REQUEST.$$ gate=$stem.gate.$CAROUSEL_REQUEST.$$ note=$stem.request
 }
 
 # Removes this run's draft once it and its hsi have ended. A cancel kills their whole process group.
 tidy_afterwards() {
-    exec 9> >(setsid sh -c 'read -r _; rm -f -- "$1"/*.draft."$2"' sh \
+    exec 9> >(setsid sh -c 'read -r _; rm -rf -- "$1"/*."$2"' sh \
         "$root/.carousel-scratch" "$CAROUSEL_REQUEST.$$")
 }
 
+# A draft reaches its place through a folder, its gate. Whoever ends first removes the others' gates,
+# so that none can put older bytes in its copy's place. They then begin again.
 fetch() {
-    locate "$1"
-    is_plain "$1" && hsi -q "get $draft : ${1#"$root"}" >&2 && mkdir -p "${1%/*}" &&
-        mv "$draft" "$1" && echo "$CAROUSEL_REQUEST" >"$note"
+    is_plain "$1" && locate "$1" && mkdir -p "$gate" || return
+    if hsi -q "get $draft : ${1#"$root"}" >&2 && mkdir -p "${1%/*}" && mv "$draft" "$gate/copy" &&
+        close_other_gates && mv "$gate/copy" "$1"; then
+        echo "$CAROUSEL_REQUEST" >"$note" && rm -rf -- "$gate"
+    else
+        [[ ! -d $gate ]] && fetch "$1"
+    fi
+}
+
+close_other_gates() {
+    for other in "$stem".gate.*; do [[ $other == "$gate" ]] || rm -rf -- "$other" || return; done
 }
 
 is_fetched() {  # by this request or, if a poll names none, by any
@@ -39,7 +49,7 @@ is_fetched() {  # by this request or, if a poll names none, by any
 
 case $verb in
 stage) tidy_afterwards && for path; do fetch "$path" || exit; done ;;
-release) for path; do locate "$path" && rm -f -- "$path" "$note" "$stem".draft.*; done ;;
+release) for path; do locate "$path" && rm -f -- "$path" && rm -rf -- "$stem".*; done ;;
 poll)
     for path; do
         if ! is_plain "$path"; then

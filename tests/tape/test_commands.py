@@ -246,3 +246,19 @@ async def test_a_stage_of_the_hpss_script_that_fails_or_is_killed_leaves_no_draf
         await until((tmp_path / "begun").exists)
         await site.cancel(request, paths)
         await until(lambda: not list(scratch.iterdir()))
+
+
+async def test_a_late_stage_of_the_hpss_script_replaces_no_newer_copy(tmp_path, monkeypatch):
+    late = 'mkdir "$SITE/late" || exit 0; until [ -e "$SITE/go" ]; do sleep 0.02; done\n'
+    install(tmp_path, monkeypatch, "hsi", HSI + late)
+    (tmp_path / "root/.carousel-scratch").mkdir()
+    (archived := tmp_path / "tape/raw/a").write_text("old")
+    config = example("hpss.sh", tmp_path, ["stage", "poll", "release"])
+    async with contextlib.aclosing(CommandsAdapter(config, tmp_path)) as site:
+        paused = await site.stage(paths := [site.path_of("/raw/a")])
+        await until((tmp_path / "late").exists)
+        archived.write_text("new")
+        await settled(site, await site.stage(paths), paths)
+        (tmp_path / "go").touch()
+        assert (await settled(site, paused, paths))[0].state == "on_disk"
+    assert Path(paths[0]).read_text() == "new"
