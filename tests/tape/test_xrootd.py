@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import os
 import shlex
 import shutil
@@ -229,3 +230,16 @@ async def test_a_call_that_counts_pins_is_not_sent_again_when_its_connection_bre
             with pytest.raises(ReplyLost, match="broke"):
                 await (it.stage(["/raw/a"]) if call == "stage" else it.release("1", ["/raw/a"]))
     assert len(sent) == 1
+
+
+async def test_a_file_that_the_server_has_yet_to_begin_on_is_not_dropped(tmp_path, monkeypatch):
+    async def xrdfs(_, verb, *words, **how):
+        return b"1" if verb == "prepare -s" else json.dumps({"responses": [file]}).encode()
+
+    monkeypatch.setattr(XrootdAdapter, "_xrdfs", xrdfs)
+    monkeypatch.setattr("carousel.tape.xrootd.TAKE_UP_S", 0)
+    async with contextlib.aclosing(XrootdAdapter(config_for(1), tmp_path)) as it:
+        request = await it.stage(["/a"])
+        for begun, state in [(False, "unlisted"), (True, "waiting"), (False, "dropped")]:
+            file = {"path": "/a", "path_exists": True, "requested": begun, "has_reqid": begun}
+            assert (await it.poll(request, ["/a"]))["/a"].state == state

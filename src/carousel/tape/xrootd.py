@@ -79,6 +79,7 @@ class XrootdAdapter(Door):
         self._folder, self.endpoint = folder, config.server
         self.name = self._root.host or ""
         self._made_s: dict[str, float] = {}  # by request
+        self._unseen: dict[str, set[str]] = {}  # by request: paths that it has yet to begin on
 
     async def connect(self) -> None:
         await self.ping()
@@ -90,7 +91,7 @@ class XrootdAdapter(Door):
         printed = await self._xrdfs("prepare -s", *paths, once=True)
         if not (request := printed.decode(errors="replace")):
             raise ReplyLost(f"{self.endpoint} gave the request no id")
-        self._made_s[request] = time.monotonic()
+        self._made_s[request], self._unseen[request] = time.monotonic(), set(paths)
         return request
 
     async def poll(self, request: str, paths: Sequence[str]) -> dict[str, News]:
@@ -102,16 +103,23 @@ class XrootdAdapter(Door):
             raise Refused(f"{why}: {error}") from None
         fresh = request in self._made_s and time.monotonic() < self._made_s[request] + TAKE_UP_S
         found = {canonical(file.path): _news(file, fresh) for file in answer.responses}
+        for path in (unseen := self._unseen.get(request, set())) & found.keys():
+            if found[path].state == "dropped":  # it may still be pinned later
+                del found[path]
+            elif not fresh or found[path].state != "waiting":
+                unseen.remove(path)
         return {path: found.get(path, News("unlisted")) for path in paths}
 
     async def cancel(self, request: str, paths: Sequence[str]) -> None:
         await self._xrdfs("prepare -a", request, *paths)
+        self._unseen.get(request, set()).difference_update(paths)
 
     async def release(self, request: str, paths: Sequence[str]) -> None:
         await self._xrdfs("prepare -e", *paths, once=True)
 
     async def forget(self, request: str) -> None:
         self._made_s.pop(request, None)
+        self._unseen.pop(request, None)
 
     async def locality(self, path: str) -> tuple[str | None, str | None]:
         return (await self.poll(str(uuid.uuid4()), [path]))[path].locality
