@@ -85,6 +85,16 @@ def test_a_bad_read_is_tried_on_another_mount():
     assert Counter(cartridge for cartridge, *_ in site.mounts) == {"T0": 3, "T1": 1}
 
 
+def test_one_bad_read_in_a_task_costs_one_mount_for_all_its_inputs():
+    site = Site(tidy(40))
+    site.submit("all", groups(range(40), 20))
+    site.nodes.tape.bad_files.add(21)
+    site.until(lambda: site.engine.scheduler.media.faults)
+    site.nodes.tape.bad_files.clear()
+    site.finish()
+    assert Counter(cartridge for cartridge, *_ in site.mounts) == {"T0": 1, "T1": 2}
+
+
 def test_a_file_that_cannot_be_read_holds_only_its_tasks_and_they_stage_no_more():
     site = Site(tidy(110))
     site.submit("all", groups(range(100), 20))
@@ -94,6 +104,7 @@ def test_a_file_that_cannot_be_read_holds_only_its_tasks_and_they_stage_no_more(
     assert (status.committed, status.unreadable, status.why.limit) == (4, 1, "cartridge")
     assert "/raw/21 cannot be read from T1" in status.why.message
     assert "the next try is in" in site.engine.scheduler.file_story(21)
+    assert not site.reads.keys() & set(range(30, 40))
     site.submit("late", [[21, *range(100, 110)]])
     site.wait(5_000)
     assert site.status("late").unreadable == 1

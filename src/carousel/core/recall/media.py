@@ -25,6 +25,7 @@ from carousel.units import duration
 
 MAX_MOUNTS = 3  # on which a file, or a whole cartridge, may fail before tasks are held
 MAX_NOTES = 4_096  # lost copies whose cause may still be on its way from the library
+MAX_READERS = 8  # of a file for whose sake its tasks' other inputs are put off
 MAX_CARTRIDGES_CHECKED = 8  # in one step: each takes a pass over the inventory
 
 
@@ -37,6 +38,7 @@ class Media:
         self.unreadable: dict[int, str] = {}  # cartridges that only retries may mount: why
         self.rerouted = False  # since the planner last looked
         self.faults: dict[int, int] = {}  # by file: its failed reads, short of `MAX_MOUNTS`
+        self._first_faults: dict[int, tuple[int, set[int]]] = {}  # by cartridge: see `put_off`
         self._recheck = True  # campaigns have started, or files have changed
         self._unchecked: set[int] = set()  # closed cartridges that open tasks may need
         self._notes: OrderedDict[int, tuple[int, int, int]] = OrderedDict()  # by copy
@@ -151,10 +153,29 @@ class Media:
                 self._close(cartridge, detail)
         elif failure.of_the_file:
             self.faults[file] = self.faults.get(file, 0) + 1
+            if cartridge not in self._first_faults:
+                self._first_faults[cartridge] = file, self._useless_without(file, cartridge)
             if self.faults[file] >= MAX_MOUNTS:
                 del self.faults[file]
                 self._spent += [([file], why)] * len(self._reroute([file], cartridge))
         return file, cartridge
+
+    def put_off(self, cartridge: int) -> tuple[int, set[int]]:
+        """Return a file that is being tried again, and those there that are useless without it.
+
+        Only a cartridge's first such file counts, or a worn one would need a mount for each.
+        """
+        file, others = self._first_faults.get(cartridge, (-1, set()))
+        return file, others if file in self.faults else set()
+
+    def _useless_without(self, file: int, cartridge: int) -> set[int]:
+        if self._files.claims_at[file] > MAX_READERS or not self._queues.readers:
+            return set()
+        readers = self._queues.open_readers(alone := np.array([file], np.int32))
+        inputs = [queue.campaign.tasks.inputs_of(tasks) for queue, tasks in readers]
+        files, counts = np.unique(np.concatenate([alone, *inputs]), return_counts=True)
+        files = files[(counts == self._files.claims[files]) & (files != file)]
+        return set(files[self.lie_on(files, cartridge)].tolist())
 
     def worked(self, cartridge: int) -> None:
         self._cartridge_faults.pop(cartridge, None)

@@ -169,23 +169,24 @@ class Orders:
         joined_bytes = course.joined_bytes(room_bytes) if starter and course.may_lead() else 0
         largest_bytes = max(self._buffer.shares, default=0)
         doubtful = bool(self._media.detours) or any(q.held for q in self._queues.troubled.values())
+        failed, put_off = self._media.put_off(route.cartridge)
         for place in places.data:
             file = shelf[place]
             size, kind, owed = sizes[file], kind_at[lot_at[file]], state[file] == OWED
+            if file in put_off and any(copy.file == failed for copy in visit.pending.values()):
+                return Lack.NOTHING, False, last
+            skipped = file in visit.failed or (file in put_off and failed in visit.failed)
+            if skipped or (owed and not filters.debt[kind]):
+                continue
             role = roles[kind]
-            if file in visit.failed:
-                continue
-            if owed and not filters.debt[kind]:
-                continue
             if not (owed or taken[kind]) and not (
                 role == MINOR
                 and filters.due_task[kind]
                 and course.worth_reading_early(file, size, joined_bytes)
             ):
                 continue
-            if visit.pending_bytes >= self._ahead_bytes and self._has_few(visit):
-                return Lack.NOTHING, False, last
-            if not self.allowance or len(visit.pending) >= MAX_READS_AHEAD:
+            enough = visit.pending_bytes >= self._ahead_bytes and self._has_few(visit)
+            if enough or not self.allowance or len(visit.pending) >= MAX_READS_AHEAD:
                 return Lack.NOTHING, False, last
             if size > largest_bytes or self._is_off(file, route, doubtful):
                 self.allowance -= 1
