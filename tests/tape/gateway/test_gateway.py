@@ -288,7 +288,9 @@ async def test_a_request_that_the_site_does_not_list_is_waited_for_and_then_repo
 ):
     async with connected(tmp_path, "dcache", [SMALL]) as rig, rig.tape():
         status, blanks = rig.remote.status, [schema.Status([])] * polls
-        rig.remote.status = lambda name: blanks.pop() if blanks else status(name)
+        rig.remote.status = lambda name: (
+            blanks.pop() if (known := status(name)) and blanks else known
+        )
         await rig.check_bytes(rig.recall(1, "T0"))
     assert recorded(rig) == ([] if polls == 3 else ["request_lost"])
     assert rehearsal.leftovers(rig.journal)["ok"]

@@ -70,8 +70,8 @@ async def test_a_refused_release_waits_with_an_alarm_and_the_drives_stay_up(tmp_
     front = Front(monkeypatch, lambda request: 403 * ("/release/" in request.path))
     async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
         await rig.check_bytes(rig.recall(1, "T0"))
-        await until(lambda: len(front.refused) >= 10)
-        assert not was_down(rig) and obstacles(rig) == ["credentials"]
+        await until(lambda: len(front.refused) >= 10 and obstacles(rig) == ["unreleased"])
+        assert not was_down(rig)
         front.refuse = lambda request: None
         await until(lambda: not recorded(rig) and not rig.remote.pinned())
 

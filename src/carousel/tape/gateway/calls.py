@@ -62,14 +62,12 @@ class Calls:
         *,
         repeatable: bool = True,
         gives_way: bool = False,
-        hopeless: Callable[[], Awaitable[bool]] | None = None,
         matters: bool = True,
     ) -> T:
         """Try a call until it works. One that is not `repeatable` raises `ReplyLost`.
 
-        If it keeps failing while the site answers others, it raises `GaveWay`: soon if it
-        `gives_way`, and after long if it has become `hopeless`. A call that never `matters` is one
-        for which no read waits, and its trouble is not reported.
+        One that `gives_way` raises `GaveWay` if it keeps failing while the site answers others. No
+        read waits for a call that never `matters`, and its trouble is not reported.
         """
         call, polls = object(), PAUSES.first_s
         try:
@@ -88,13 +86,10 @@ class Calls:
                     self._set_down(False)
                     return result
                 lasts = polls >= 1 and not isinstance(failure.cause, TooFast)
-                alone = lasts and bool(gives_way or hopeless) and await self.works(self.site.ping)
-                if alone and gives_way:
-                    raise GaveWay(str(failure))
-                if alone and hopeless and polls >= PAUSES.last_s and await hopeless():
+                if lasts and gives_way and await self.works(self.site.ping):
                     raise GaveWay(str(failure))
                 if matters:
-                    self._note(call, failure.cause, polls, alone)
+                    self._note(call, failure.cause, polls)
                 pause_s = polls * self._poll_s * random.uniform(0.5, 1)
                 await asyncio.sleep(max(failure.retry_after_s, pause_s))
                 if gives_way and lasts and self._answers > answers:
@@ -105,8 +100,8 @@ class Calls:
                 self._set_down(self.down and bool(self.troubles))
                 self.changed.set()
 
-    def _note(self, call: object, cause: CarouselError, polls: float, alone: bool) -> None:
-        """A call has failed, perhaps `alone`, and will pause for so many polls."""
+    def _note(self, call: object, cause: CarouselError, polls: float) -> None:
+        """A call has failed, and will pause for so many polls."""
         if time.monotonic() > self._warned_at + WARN_EVERY_S:
             self._warned_at = time.monotonic()
             log.warning("waiting for the site: %s", cause)
@@ -118,7 +113,7 @@ class Calls:
             kind = "credentials"
         if polls >= (PAUSES.last_s if kind == "busy" else 1):
             self.troubles[call] = (kind, str(cause))
-            self._set_down(self.down or (kind != "busy" and not alone))
+            self._set_down(self.down or kind != "busy")
             self.changed.set()
 
     def _set_down(self, down: bool) -> None:

@@ -21,7 +21,7 @@ from carousel.config import GatewayConfig
 from carousel.errors import TooLarge
 from carousel.protocol.tape import Read
 from carousel.tape.gateway.adapter import News, NotDone, Refused, ReplyLost
-from carousel.tape.gateway.calls import Calls, GaveWay
+from carousel.tape.gateway.calls import Calls
 from carousel.tape.gateway.record import Doubt, Record, State
 
 log = logging.getLogger(__name__)
@@ -142,8 +142,8 @@ class Holds:
         try:
             attempt = partial(self._site.cancel, request, _paths(holds))
             await self._calls.make(attempt, gives_way=True)
-        except Refused as refusal:  # the poll shows where each file stands
-            heard = not isinstance(refusal, GaveWay)
+        except Refused:  # the poll shows where each file stands
+            heard = False
         try:
             news = await self.poll(request, holds)
         except Refused:
@@ -183,6 +183,7 @@ class Holds:
         self._close(holds)
 
     async def _undo(self, request: str, holds: list[Hold]) -> None:
+        expires_s = time.time() + self._lifetime_s
         for tries in itertools.count():
             news = await self.cancel(request, holds)
             self._undoing -= 1
@@ -191,31 +192,32 @@ class Holds:
                     self.let_go(hold, news[hold.path])
             if news or self.park_if_silent(request, holds):
                 return
+            if time.time() >= expires_s:  # or files that never come would stop all others
+                self._uncount(holds)
             await asyncio.sleep(PAUSES.after(tries) * self._poll_s)
             self._undoing += 1
 
     async def _release(self, request: str, holds: list[Hold]) -> None:
-        """A refused release is halved, ever less often: one file, or their number, may be why."""
-
-        async def hopeless() -> bool:
-            return not await self._calls.works(partial(self._site.poll, request, _paths(holds)))
-
+        """A failed release is halved, ever less often: one file, or their number, may be why."""
         try:
             attempt = partial(self._site.release, request, _paths(holds))
-            await self._calls.make(attempt, repeatable=False, hopeless=hopeless)
+            await self._calls.make(attempt, repeatable=False, gives_way=True)
             self.drop(holds)
-        except ReplyLost as lost:
-            for hold in holds:
-                hold.perhaps_released = True
-            self._park(holds, "release_reply_lost", lost)
-        except Refused as refusal:
+        except (Refused, ReplyLost) as failure:
             is_time = any(hold.releases.bit_count() == 1 for hold in holds)
-            if is_time and (half := len(holds) // 2) and not isinstance(refusal, GaveWay):
+            # A hold is due again after a lost reply only if a second release is harmless.
+            is_safe = isinstance(failure, Refused) or all(it.perhaps_released for it in holds)
+            if is_time and is_safe and (half := len(holds) // 2):
                 await self._release(request, holds[:half])
                 await self._release(request, holds[half:])
                 return
-            self.unreleased |= {hold: str(refusal) for hold in holds if hold.counted}
-            self._park(holds, "release_refused", refusal)
+            if isinstance(failure, Refused):
+                self.unreleased |= {hold: str(failure) for hold in holds if hold.counted}
+                self._park(holds, "release_refused", failure)
+            else:
+                for hold in holds:
+                    hold.perhaps_released = True
+                self._park(holds, "release_reply_lost", failure)
         self._releasing.difference_update(holds)
 
     async def _forget(self, request: str) -> None:

@@ -63,7 +63,8 @@ class RestAdapter(Door):
         """Poll a request that never was. While its bulk service is down, dCache answers 400."""
         url = self._url("stage", str(uuid.uuid4()))
         try:
-            _decode(await self._try("GET", url), schema.Status, url)
+            if _decode(await self._try("GET", url), schema.Status, url) == schema.Status():
+                raise ReplyLost(f"the answer of {url} is empty")
         except _Answered as refusal:
             if refusal.status == 400:
                 raise NotDone(Unavailable(str(refusal))) from None
@@ -103,14 +104,15 @@ class RestAdapter(Door):
 
     async def cancel(self, request: str, paths: Sequence[str]) -> None:
         url = self._url("stage", request).joinpath("cancel", encoded=True)
-        await self._call("POST", url, schema.Paths(list(paths)))
+        await self._undo(url, paths)
 
     async def release(self, request: str, paths: Sequence[str]) -> None:
+        await self._undo(self._url("release", request), paths)
+
+    async def _undo(self, url: URL, paths: Sequence[str]) -> None:
         """A site answers with nothing, and so may a front that stands in for it. A ping tells."""
-        url = self._url("release", request)
         if (data := await self._call("POST", url, schema.Paths(list(paths)))).strip():
             _decode(data, object, url)
-            return
         try:
             with contextlib.suppress(Refused):
                 await self.ping()
@@ -129,6 +131,8 @@ class RestAdapter(Door):
         url = self._url("stage", request)
         try:
             status = _decode(await self._call("GET", url), schema.Status, url)
+            if status == schema.Status():  # a front may answer so to anything
+                await self.ping()
         except _Answered as refusal:
             if refusal.status != 404:
                 raise
