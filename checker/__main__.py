@@ -61,6 +61,7 @@ def parse() -> argparse.Namespace:
     local = command("local", "all of it on this machine, with a few faults", folder=Path)
     local.add_argument("--libraries", action="store_true", help="three, which are lost in turn")
     command("hoard", "a failover and a restart with so many staged files", folder=Path, files=int)
+    command("by-hand", "compare outputs with runs by hand", folder=Path, seed=int)
     lab = command("lab", "as root under unshare: some faults", folder=Path, part=str, seed=int)
     lab.add_argument("faults", nargs="*", help="for `partial`: these, such as storage:hang@30")
     far = command("far", "as root: this machine's share of a lab", folder=Path, part=str, seed=int)
@@ -188,6 +189,11 @@ def main() -> int:
 
             hoard.run(recorder, args.folder.resolve(), args.files)
             return hoard.report(read(args.record))
+        case "by-hand":
+            from checker import by_hand
+
+            by_hand.run(recorder, args.folder.resolve(), args.seed)
+            return by_hand.report(read(args.record))
         case "lab":
             in_the_lab(recorder, args)
             return report(args.record)
