@@ -9,6 +9,9 @@ Found by a model in the simulator, while it wrote a test for [another bug](held-
 **Fix.** Hosts are blamed for one task at most eight times between two successes of its campaign. After that its failures count.
 That alone would hold sound tasks beside many bad hosts and a busy sound one, so they get [an appeal](bad-hosts-hold-a-lone-task.md) there.
 
-**Tests.** The last two of `tests/core/tasks/test_blame.py`.
+**Tests.** Those for many failing requests and for a dozen bad hosts in `tests/core/tasks/test_blame.py`.
 
 **Cost.** If every host is bad for long, small campaigns are held and need `retry`. Nothing tells that from bad tasks. A campaign of eight tasks or more trips its breaker instead, as before.
+
+**Left.** Seven requests that exit with a final code on a new host are held only once the one good host has a slot for their appeals. Sound requests on a host that gives every task that code send the same reports.
+To believe the code would hold those, and to wait costs only time. The last test of that file shows both the wait, as an expected failure, and its end.

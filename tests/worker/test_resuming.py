@@ -78,6 +78,7 @@ async def sizes(bench, prepare, call, disturb):
     [
         WRITE,
         f"os.writev(writing, {PIECES})",
+        f"os.pwritev(writing, {PIECES}, -1)",
         "ours.send(DATA)",
         f"ours.sendmsg({PIECES})",
         "os.sendfile(ours.fileno(), os.open('data', 0), 0, len(DATA))",
@@ -206,6 +207,7 @@ print(eval(sys.argv[1]))
         "len(os.read(os.open('/dev/urandom', 0), SIZE))",
         "ctypes.CDLL(None).syscall(318, ctypes.create_string_buffer(SIZE), SIZE, 0)",
         "len(ours.recv(SIZE, socket.MSG_WAITALL))",
+        "len(ours.recvmsg(SIZE, 0, socket.MSG_WAITALL)[0])",
         "os.sendfile(copy, data, None, 2 * SIZE)",
         "os.copy_file_range(data, copy, SIZE)",
     ],

@@ -26,8 +26,9 @@ RESULT, CALL, INSTRUCTION = 10, 15, 16  # places among those
 ARGUMENTS = (14, 13, 12, 7, 9, 8)
 CALL_INSTRUCTION_BYTES, NO_CALL = 2, -1
 READ, WRITE, WRITEV, SENDFILE, SENDTO, RECVFROM, SENDMSG = 0, 1, 20, 40, 44, 45, 46
-FUTEX, GETRANDOM, COPY_FILE_RANGE = 202, 318, 326
+RECVMSG, FUTEX, GETRANDOM, COPY_FILE_RANGE, PWRITEV2 = 47, 202, 318, 326, 328
 RESUMED = {READ, WRITE, WRITEV, SENDFILE, SENDTO, RECVFROM, SENDMSG, GETRANDOM, COPY_FILE_RANGE}
+RESUMED |= {RECVMSG, PWRITEV2}
 BEGINS = -errno.ENOSYS  # the result of a call that has yet to be made
 INTERRUPTED = (-errno.EINTR, -512, -513, -514)  # the others are the kernel's codes for a restart
 MOST_BYTES = 0x7FFF_F000  # that Linux moves in one call
@@ -144,11 +145,20 @@ def expect_signal(pid: int) -> None:
 def _parts(thread: int, call: int, arguments: list[int]) -> list[_Part]:
     """Give the calls that do all of this one's work. None for one that is short by its nature."""
     file, address, size, flags = arguments[:4]
-    if call == WRITEV:
+    if call == PWRITEV2 and (arguments[3] != -1 or arguments[5]):  # it has an offset or flags
+        return []
+    if call in (WRITEV, PWRITEV2):
         return [_Part(WRITE, [file, *buffer]) for buffer in _buffers(thread, address, size)]
-    if call == SENDMSG:
+    if call in (RECVFROM, RECVMSG) and not _awaits_all(
+        thread, file, size if call == RECVMSG else flags
+    ):
+        return []
+    if call == RECVMSG and any(proc.memory(thread, address + 32, 8)):  # descriptors may end it
+        return []
+    if call in (SENDMSG, RECVMSG):
         buffers = _buffers(thread, *BUFFER.unpack(proc.memory(thread, address + 16, BUFFER.size)))
-        return [_Part(SENDTO, [file, *buffer, arguments[2], 0, 0]) for buffer in buffers]
+        simple = SENDTO if call == SENDMSG else RECVFROM
+        return [_Part(simple, [file, *buffer, arguments[2], 0, 0]) for buffer in buffers]
     if call == GETRANDOM:
         return [_Part(call, arguments, size_at=1, address_at=0)]
     if call == COPY_FILE_RANGE:
@@ -158,11 +168,13 @@ def _parts(thread: int, call: int, arguments: list[int]) -> list[_Part]:
         return [_Part(call, arguments, size_at=3, address_at=None)] * is_whole
     if call == READ:
         return [_Part(call, arguments)] * (proc.link(thread, file) in ENDLESS)
-    if call == RECVFROM:
-        waits = flags & (socket.MSG_WAITALL | socket.MSG_PEEK) == socket.MSG_WAITALL
-        kind = os.getxattr(f"/proc/{thread}/fd/{file}", "system.sockprotoname") if waits else b""
-        return [_Part(call, arguments)] * kind.startswith(STREAMS)
     return [_Part(call, arguments)]
+
+
+def _awaits_all(thread: int, file: int, flags: int) -> bool:
+    waits = flags & (socket.MSG_WAITALL | socket.MSG_PEEK) == socket.MSG_WAITALL
+    kind = os.getxattr(f"/proc/{thread}/fd/{file}", "system.sockprotoname") if waits else b""
+    return kind.startswith(STREAMS)
 
 
 def _buffers(thread: int, address: int, count: int) -> list[tuple[int, int]]:

@@ -1,10 +1,14 @@
 """Hosts that fail everything stop no sound host, and get no sound task held."""
 
+from functools import partial
+
 import pytest
 
 from carousel.core.tasks.attempts import QUICK_FAILURE_S
 from carousel.core.tasks.breaker import MAX_PARDONS
 from carousel.core.tasks.workforce import MOST_HOSTS_TRIED
+from carousel.sim import workers
+from tests.support.expected_failures import known
 from tests.support.failing_pilots import fail_at_once
 from tests.support.scheduler import FOR_GOOD, Site, each, tidy
 
@@ -164,3 +168,18 @@ def test_a_campaign_that_idle_hosts_fail_is_still_probing_until_a_busy_one_has_t
     site.until(lambda: not site.status("map").why.probing, within_s=2_500)
     assert any(run.script.name == "map" and run.worker.host == "grid-0" for run in site.runs)
     assert bool(site.status("map").committed) == is_sound
+
+
+@pytest.mark.parametrize(
+    "within_s", [6_000, pytest.param(4_000, marks=known("a bad host gives the same reports"))]
+)
+def test_requests_with_a_final_code_on_a_new_host_are_held_beside_a_busy_one(monkeypatch, within_s):
+    monkeypatch.setattr(workers, "Ended", partial(workers.Ended, exit_code=9))
+    site = Site(tidy(40, 40), (640,), pools={"grid": (2, 1)})
+    site.submit("long", each([39]), seconds=5_000)
+    site.until(lambda: site.runs)
+    site.wait(2 * QUICK_FAILURE_S)
+    for file in range(7):
+        site.offer(f"r{file}", [[file]], seconds=1, fails={0: FOR_GOOD}, final_exit_codes=[9])
+    site.wait(within_s)
+    assert [site.status(f"r{file}").held for file in range(7)] == [1] * 7

@@ -1,11 +1,13 @@
 """A worker that cannot reach storage nodes keeps no task from the workers that can."""
 
+import random
 from functools import partial
 
 import pytest
 
 from carousel.protocol.storage import Complaints, Directory, OutputSpace
 from carousel.protocol.worker import Ended
+from tests.support.expected_failures import known, need
 from tests.support.node_faults import bring_back, complain
 from tests.support.scheduler import Site, each, groups, tidy
 
@@ -147,3 +149,14 @@ def test_a_small_pool_that_misses_one_node_gets_its_inputs_on_the_others(tasks):
     site.finish()
     assert set(site.reads.values()) == {1}
     assert site.ends["reco"] < 1.2 * 200 * len(tasks) / 2
+
+
+@known("no file is moved away to make room for a wanted one")
+def test_it_does_so_even_if_the_others_are_full():
+    site = Site(tidy(120), shares=(13, 4, 3), pools={"small": (1, 2), "grid": (4, 2)})
+    hand_back_from(site, site.nodes.workers[0], "s1")
+    files = random.Random(0).sample(range(60), 60)
+    site.submit("reco", groups(files, 3), seconds=200, pools=["small"])
+    site.wait(10_000)
+    need(site.status().alarms or not site.status("reco").open)
+    assert not site.status("reco").open
