@@ -117,6 +117,8 @@ BROKEN = [
     ' "$PYTHON" -c "import os\nwhile os.write(3, b\'.\'): print(1)" | head -n 1',
     'exec 3> all; "$PYTHON" -c "$WRITES_TO_3" | head -n 1',
     '"$PYTHON" -c "$LOCKS" all | head -n 1',
+    "yes 3<> $CAROUSEL_OUTPUT/o | head -n 1",
+    'cd $CAROUSEL_OUTPUT; "$PYTHON" -c "$SELECTS" | head -n 1',
     '"$PYTHON" -c "from signal import *; signal(13, SIG_DFL); $LOCKS" $CAROUSEL_OUTPUT/o | :',
     'exec 3> $IN.2; "$PYTHON" -c "$WRITES_TO_3" | head -n 1',
     'exec 3> $CAROUSEL_OUTPUT/all; "$PYTHON" -c "$WRITES_TO_3" | head -n 1 >&3',
@@ -185,6 +187,8 @@ SOUND = [
     "g() { yes; }; f() { g 2> /dev/null; }; f 2> err | head -n 1",
     "( flock 9; yes ) 9> lock | head -n 1",
     '"$PYTHON" -c "$SELECTS" | head -n 1',
+    'cd $CAROUSEL_OUTPUT; "$PYTHON" -c "${SELECTS%while*}";'
+    ' "$PYTHON" -c "import sqlite3${SELECTS#*close??}" | head -n 1',
     "{ yes; cat absent > o; } | head -n 1",
     "for n in 1 2; do yes || exit; done | head -n 1 > $CAROUSEL_OUTPUT/o",
     "yes | tee /dev/null | head -n 9 | split -l 1",

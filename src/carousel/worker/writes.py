@@ -136,12 +136,18 @@ class Writes:
         is_for_errors = file == opened.get(2) != opened.get(1)
         if is_for_errors or not (is_given or file.startswith("/")) or file.endswith(" (deleted)"):
             return
+        # SQLite makes those two even to read.
+        is_result = self.files.is_output(file) and not file.endswith(("-shm", "-wal"))
+        is_empty = not proc.about(file).size_bytes
         with contextlib.suppress(OSError):
-            if (is_lock := proc.is_lock(pid, number)) and proc.about(file).size_bytes:
-                self._spared.add(file)
-            elif is_lock and not self.files.is_output(file):  # bytes may yet come out of a buffer
+            is_writing = proc.is_writing(pid, number, self._birthday_ns)
+            is_writing |= is_result and is_empty and proc.may_write(pid, number)
+            if (is_lock := proc.is_lock(pid, number)) and not is_empty:
+                if not is_result:  # which counts if it has changed since it was opened
+                    self._spared.add(file)
+            elif is_lock and not is_result:  # bytes may yet come out of a buffer
                 _keep(self._uses, file, Use("named", self, opened.get(0, ""), proc.about(file)))
-            elif proc.is_writing(pid, number, self._birthday_ns) and not _is_saved(pid, number):
+            elif is_writing and not _is_saved(pid, number):
                 _keep(self._uses, file, Use("held", self, opened.get(0, "")))
 
     def _add(self, file: str, use: Use) -> None:
