@@ -55,3 +55,10 @@ async def test_a_closed_shells_stage_counts(pilot):
     os.chmod(shell := shutil.copy(shutil.which("bash"), pilot.folder), 0o111)
     pilot.assign(shell, "-c", "(echo half; exit 3) | sort", ">", "x")
     assert await ends_of(pilot) == ["exit 3 in a pipeline"]
+
+
+@pytest.mark.parametrize("inside", ["env", "unshare -Urpf"])
+async def test_an_ordinary_users_stage_is_watched_too(pilot, inside):
+    pilot.assign(*inside.split(), "sh", "-c", "{ echo > 1; yes; } | head -n 1", ">", "x")
+    (cause,) = await ends_of(pilot)
+    assert cause.endswith("in a pipeline")
