@@ -86,3 +86,4 @@ The first version lost failures' causes. The worker sent a room to a shepherd th
 Files on a tmpfs and pages copied after a fork do not show in a process's size, and are sampled by the worker as before. It has not been tried under a real Slurm or HTCondor.
 
 Counting page faults would show the copied pages, but also every `malloc` that is freed again, and each needless halt can hand an attempt back. That was not built.
+A shepherd could instead weigh a forked command closely whenever its worker is late. That was not built either: at 17 ms a look and a tenth of a core, a task copies far more than the reserve between two looks.

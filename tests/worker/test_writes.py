@@ -10,6 +10,8 @@ from unittest.mock import Mock
 import pytest
 
 from carousel.worker import proc, resuming, roles, writes
+from carousel.worker.job import NoResult
+from tests.support.expected_failures import known
 
 # The name lies in a page of a file that nothing has touched. Another is at no valid address.
 OPENS = """
@@ -59,3 +61,24 @@ def test_a_program_that_prints_on_with_no_reader_is_searched_for_files_once(monk
         for _ in range(3):
             process.got_sigpipe()
     assert search.call_count == 1
+
+
+OF_32_BITS = """
+void _start(void) {
+    for (int file = 3, call;; file ^= 2)
+        asm volatile("int $0x80" : "=a"(call) : "a"(4), "b"(file), "c"("."), "d"(1));
+}
+"""
+
+
+@pytest.mark.parametrize(
+    "file", ["$CAROUSEL_OUTPUT/o", pytest.param("t", marks=known("no filter sees its calls"))]
+)
+async def test_a_stage_of_32_bits_fails_if_it_cuts_an_inherited_file(bench, tmp_path, file):
+    build = f"gcc -m32 -nostdlib -static -fno-pie -fno-stack-protector -x c - -o {tmp_path}/p"
+    if subprocess.run(build, shell=True, input=OF_32_BITS, text=True).returncode:
+        pytest.skip("no program of 32 bits can be built here")
+    try:
+        assert not await bench.run("sh", "-c", f"exec 3> {file}; {tmp_path}/p | head -c1", ">", "x")
+    except NoResult as why:
+        assert "it also wrote to" in why.log_tail
