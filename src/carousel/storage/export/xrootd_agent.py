@@ -9,6 +9,7 @@ and the node decides whether to make the call again there.
 """
 
 import contextlib
+import ctypes
 import os
 import socket
 import threading
@@ -36,12 +37,17 @@ def _result(answer: tuple[Any, Any]) -> Any:
     return result
 
 
+def _hand_back_redirects(client: Any) -> None:
+    """The bindings return True with no reference to it. Python 3.11 aborts when none is left."""
+    ctypes.pythonapi.Py_IncRef(ctypes.py_object(client.set_property(*REDIRECTS)))
+
+
 class _Call:
     """Each public method is a verb. A file's bytes go as messages that end with an empty one."""
 
     def __init__(self, server: str, node: Connection) -> None:
         self._server, self._node, self._files = server, node, FileSystem(server)
-        self._files.set_property(*REDIRECTS)
+        _hand_back_redirects(self._files)
 
     def stat(self, path: str) -> tuple[int, bool]:
         found = _result(self._files.stat(path))
@@ -70,7 +76,7 @@ class _Call:
 
     def get(self, path: str) -> None:
         with File() as file:
-            file.set_property(*REDIRECTS)
+            _hand_back_redirects(file)
             _result(file.open(f"{self._server}/{path}", OpenFlags.READ))
             offset = 0
             while piece := _result(file.read(offset, READ_BYTES)):
@@ -79,7 +85,7 @@ class _Call:
 
     def put(self, path: str) -> None:
         with File() as file, ThreadPoolExecutor(WRITES_AT_ONCE) as threads:
-            file.set_property(*REDIRECTS)
+            _hand_back_redirects(file)
             _result(file.open(f"{self._server}/{path}", OpenFlags.NEW | OpenFlags.MAKEPATH, 0o644))
             offset, writes = 0, deque[Future[Any]]()
             while piece := self._node.recv_bytes():
