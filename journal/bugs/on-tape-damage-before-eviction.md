@@ -10,4 +10,5 @@ Found by a model.
 
 **Test.** tests/storage/export/test_archive.py, `test_a_file_that_cannot_be_checked_offline_is_recalled`.
 
-**Cost, and what else was considered.** At such a site, one read from tape for each such file, which stays on its disk for a day. If the site refuses to stage, a damaged and a sound file give the same answer to every call that is left, so nothing can tell them apart. The file then counts, as in 0.4.0: to wait would stop all deliveries there for good.
+**Cost, and what else was considered.** At such a site, one read from tape for each such file. If the site refuses to stage, a damaged and a sound file give the same answer to every call that is left, so nothing can tell them apart. With `drop`, the output is then refused, and its copies stay (`test_no_copy_is_dropped_on_that_word_alone`). Such a campaign needs the right to stage, or `--no-drop`.
+Refusing it without `drop` too was tried. That stopped three tests of plain deliveries for good, with no data at stake, so there the file counts, as in 0.4.0.

@@ -116,6 +116,7 @@ class DeliverOutputs(Message):
     on_tape: bool = False  # an output arrives only once the site has archived it
     routes: list[Target] = []
     mounts: list[str] = []  # as in OpenDestination
+    drops: bool = False  # the nodes' copies go once an output has arrived
 
 
 class Arrival(Row):

@@ -2,9 +2,11 @@
 
 import json
 import zlib
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
+from yarl import URL
 
 from carousel.client import Client
 from carousel.core.outputs import parcels
@@ -12,7 +14,7 @@ from carousel.protocol import delivery as m
 from carousel.storage.export import archive
 from carousel.storage.export.dav import Dav
 from tests.support.clusters import Shell, write_files
-from tests.support.expected_failures import known
+from tests.support.expected_failures import known, need
 from tests.support.exports import SMALL, packed, parcel, standing, tree
 from tests.support.exports import rig as rig
 from tests.support.sites import eventually
@@ -43,7 +45,9 @@ def overwrite(file, content):
 
 @pytest.fixture
 def deliver(rig, url):
-    return lambda *its: rig.ask(lambda token: m.DeliverOutputs(token, url, "", [*its], True))
+    return lambda *its, **how: rig.ask(
+        lambda token: m.DeliverOutputs(token, url, "", [*its], True, **how)
+    )
 
 
 async def test_an_output_arrives_once_all_its_files_are_on_tape(rig, grid, deliver):
@@ -155,6 +159,11 @@ async def test_a_site_that_refuses_to_recall_is_taken_at_its_word(evicted, deliv
     assert (await deliver(await evicted(refusal=status))).arrived
 
 
+async def test_no_copy_is_dropped_on_that_word_alone(evicted, deliver):
+    answer = await deliver(await evicted(refusal=403), drops=True)
+    assert "storage.stage" in str(answer.refused) and not (answer.arrived or answer.outage)
+
+
 @pytest.mark.parametrize("status", [429, 500, 503])
 async def test_a_site_that_cannot_recall_now_is_waited_for(evicted, deliver, status):
     answer = await deliver(await evicted(refusal=status))
@@ -182,7 +191,36 @@ async def test_an_offline_file_is_checked_though_no_node_has_it(evicted, grid, d
 async def test_a_recall_may_be_denied_after_it_was_accepted(evicted, deliver, state):
     its = await evicted(recalls=[], progress=state | {"error": "Permission denied"})
     assert (await deliver(its)).archiving == [1]
+    assert "storage.stage" in str((await deliver(its, drops=True)).refused)
     assert (await deliver(its)).arrived
+
+
+@pytest.mark.parametrize("recalled", [SMALL, SMALL[::-1]], ids=["sound", "damaged"])
+async def test_a_recalled_file_is_released_once_it_has_been_checked(
+    evicted, grid, deliver, monkeypatch, recalled
+):
+    def noting(site, url, sent):
+        released.extend([(url.name, sent)] * ("release" in url.parts))
+        return post(site, url, sent)
+
+    its, released, post = await evicted(recalls=[]), [], archive.Archive._post
+    monkeypatch.setattr(archive.Archive, "_post", noting)
+    assert (await deliver(its)).archiving == [1] and not released
+    (grid.out / "1-id/a").write_bytes(recalled)
+    evicted.said["a"] = BOTH
+    for _ in range(2):
+        await deliver(its)
+        assert released == [("1", {"paths": ["/out/1-id/a"]})]
+
+
+@known("journal/bugs/on-tape-recall-stays-pinned.md")
+def test_it_is_released_though_another_node_has_recalled_it(monkeypatch):
+    monkeypatch.setattr(archive.Archive, "_discover", lambda _: URL("https://localhost/v1"))
+    client = mock.Mock(root=URL("https://localhost/out"))
+    client.request.return_value.require.return_value.body = b'{"requestId": "1"}'
+    need(archive.Archive(client).recall(["a"]))
+    archive.Archive(client).release(["a"])
+    assert "release" in client.request.call_args.args[1].parts
 
 
 async def test_a_file_whose_recall_fails_is_refused_and_asked_for_again(

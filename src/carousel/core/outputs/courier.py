@@ -196,6 +196,7 @@ class Courier:
             on_tape,
             routes,
             self._context.catalog.site.mounts,
+            self.destination.drop,
         )
 
     def release(self, task: int) -> None:

@@ -112,7 +112,10 @@ class Exporter:
         def goes_on() -> bool:
             return wanted() and not self._stopping.is_set()
 
-        work = _Work(order, lambda it: Job(it, self._open(it.url, known), goes_on, self._sums))
+        drops = isinstance(order, m.DeliverOutputs) and order.drops
+        work = _Work(
+            order, lambda it: Job(it, self._open(it.url, known), goes_on, self._sums, drops)
+        )
         delivery = m.OutputsDelivered(order.token, [])
         answer = delivery if isinstance(order, m.DeliverOutputs) else m.OrderDone(order.token)
         try:

@@ -1,5 +1,6 @@
 """Asks a site, through the WLCG Tape REST API, whether it has put delivered files on tape."""
 
+import contextlib
 import re
 import time
 import uuid
@@ -18,6 +19,7 @@ DISCOVERY_PATH = "/.well-known/wlcg-tape-rest-api"
 PATHS_AT_ONCE = 200
 RECALL_EVERY_S = 3_600
 RECALLED_FOR = "PT24H"  # how long a recalled file is to stay on disk
+REMEMBERED_PINS = 100_000  # files
 _NO_RECALLS = (400, 401, 403, 404, 405, 501)
 _DENIED = re.compile(r"permission.denied|not (allowed|permitted|authori[sz]ed)", re.IGNORECASE)
 
@@ -56,6 +58,7 @@ class Archive:
         self._url: URL | None = None
         self._recalled: dict[str, str] = {}  # requests by path, since the next
         self._recalled_since = time.monotonic()
+        self._pins: dict[str, list[str]] = {}  # by path: the requests that are yet to be released
 
     def locate(self, paths: list[str]) -> list[Whereabouts]:
         """The paths are under the client's endpoint. After a failure the API may have moved."""
@@ -90,8 +93,21 @@ class Archive:
                 answer = self._post(url, {"files": files})  # one may just have ended
             if answer.status in _NO_RECALLS:
                 return False
-            recalled |= dict.fromkeys(some, _decode(answer, _Accepted).request_id)
+            recalled |= dict.fromkeys(some, request := _decode(answer, _Accepted).request_id)
+            if len(self._pins) >= REMEMBERED_PINS:  # most are of files that another node checked
+                self._pins.clear()
+            for path in some:
+                self._pins.setdefault(path, []).append(request)
         return True
+
+    def release(self, paths: list[str]) -> None:
+        """Unpin those that were recalled. It tries once: a repeat could take another user's pin."""
+        for path in paths:
+            self._recalled.pop(path, None)
+            for request in self._pins.pop(path, ()):
+                with contextlib.suppress(CarouselError):
+                    url = self._url or self._discover()
+                    self._post(url / "release" / request, {"paths": [self._whole(path)]})
 
     def _rule_out_an_outage(self, stage: URL, refusal: Answer) -> None:
         """Raise if a call that needs no right to stage is refused alike. dCache answers 400 to all

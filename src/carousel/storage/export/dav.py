@@ -88,6 +88,9 @@ class Dav:
     def recall(self, paths: list[str]) -> bool:
         return self._archive.recall(paths)
 
+    def release(self, paths: list[str]) -> None:
+        self._archive.release(paths)
+
     def _move(self, old: str, new: str, literal: bool, overwrite: bool = False) -> Answer:
         target = self.url_of("") + new if literal else self.url_of(new)
         headers = {"Destination": target, "Overwrite": "T" if overwrite else "F"}

@@ -171,6 +171,9 @@ class GridFolder:
     def recall(self, paths: list[str]) -> bool:
         return self._server.recall(list(map(self._whole, paths)))
 
+    def release(self, paths: list[str]) -> None:
+        self._server.release(list(map(self._whole, paths)))
+
     def facts(self, path: str) -> Facts | None:
         return self._server.facts(self._whole(path), True)
 

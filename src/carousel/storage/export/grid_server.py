@@ -111,6 +111,9 @@ class GridServer(Protocol):
     def recall(self, paths: list[str]) -> bool:
         """Have these files brought from tape to its disk. The answer is False if it will not."""
 
+    def release(self, paths: list[str]) -> None:
+        """Let those of these files that were recalled leave its disk."""
+
 
 def parent(path: str) -> str:
     return path.rpartition("/")[0]

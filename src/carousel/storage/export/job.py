@@ -24,6 +24,7 @@ class Job:
     place: Place
     wanted: Callable[[], bool]
     sums: dict[bytes, int]  # the node's, for a TapeFolder
+    drops: bool = False  # as in DeliverOutputs
 
     @property
     def _tape(self) -> TapeFolder | None:
@@ -32,7 +33,7 @@ class Job:
             return None
         if not isinstance(self.place, GridFolder):
             raise Unavailable("only a WebDAV destination can say what is on tape")
-        return TapeFolder(self.place, self.sums)
+        return TapeFolder(self.place, self.sums, self.drops)
 
     def check(self) -> None:
         self.place.check(self.target.mark)

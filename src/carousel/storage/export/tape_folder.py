@@ -2,7 +2,7 @@
 
 A file is looked at each time that the site is asked about it, since a site may hide it once it is
 offline. Damage is marked at the site, where every node sees it, even after a restore.
-An offline file for which the site shows no checksum is recalled, if the site allows that.
+An offline file for which the site shows no checksum is recalled, and released once it is read.
 """
 
 from collections.abc import Callable
@@ -39,9 +39,12 @@ class _Seen(NamedTuple):
 class TapeFolder:
     """Each path has its output's id, so no other output's file is ever there."""
 
-    def __init__(self, folder: GridFolder, sums: dict[bytes, int]) -> None:
-        """The `sums` are Adler-32s by SHA-256. They spare reading a copy for each question."""
-        self._folder, self._sums = folder, sums
+    def __init__(self, folder: GridFolder, sums: dict[bytes, int], drops: bool) -> None:
+        """The `sums` are Adler-32s by SHA-256. They spare reading a copy for each question.
+
+        If the campaign `drops` its copies, the site's word alone does not make a file count.
+        """
+        self._folder, self._sums, self._drops = folder, sums, drops
 
     def add(self, writes: list[Write]) -> list[int]:
         """Create the files that the site lacks. Once all are on tape, give their Adler-32s."""
@@ -57,6 +60,7 @@ class TapeFolder:
         for it, write in zip(files, writes, strict=True):
             it.said.refuse_trouble(write.size)
         if damaged:
+            self._folder.release([it.path for it in damaged])
             where = "on tape" if damaged[0].said.on_tape else "at the site"
             raise Conflict(f"{damaged[0].path} is {where}, with other content")
         if not final:
@@ -67,6 +71,12 @@ class TapeFolder:
             if write.size and not it.can_be_checked
         ]
         self._await_recall(unseen)
+        if unseen and self._drops:
+            raise Conflict(
+                f"{unseen[0]} is on tape, but cannot be checked: the site shows no checksum of it, "
+                "and refuses to recall it. Get the right `storage.stage`, or amend with --no-drop"
+            )
+        self._folder.release(paths)
         sums = list(map(self._sum, writes))
         for write in writes:
             self._sums.pop(write.sha256, None)
@@ -82,6 +92,7 @@ class TapeFolder:
             raise NotOnTapeYet("the site has yet to archive it")
         # With no copy there is no Adler-32 to compare the site's with.
         self._await_recall([it.path for it, file in files if file.size and not it.can_be_read])
+        self._folder.release(paths)
         return [it.shown.adler32 if it.shown else NO_CHECKSUM for it, _ in files]
 
     def _await_recall(self, paths: list[str]) -> None:

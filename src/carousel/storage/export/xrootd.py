@@ -150,6 +150,9 @@ class Xrootd:
     def recall(self, paths: list[str]) -> bool:
         return False
 
+    def release(self, paths: list[str]) -> None:
+        """It recalls nothing."""
+
     def _if_there(self, verb: str, path: str) -> Any:
         try:
             return self._call(verb, path)
