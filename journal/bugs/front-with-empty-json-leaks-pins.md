@@ -6,8 +6,8 @@ Found by [the gateway's trial](../gateway-trial.md).
 
 **Cause.** `{}` passed for a request with no files, for a release and for a ping. Any empty answer passed for a cancel.
 
-**Fix.** A ping that gets `{}` has failed. An empty poll, a release and a cancel count only if a ping then works.
+**Fix.** A ping that gets `{}` has failed. An empty poll, a release and a cancel count only if a ping then works. If the ping is refused, the site must list the request.
 
-**Test.** Seeds 30, 85 and 480 in tests/trials/test_gateways.py.
+**Test.** Seeds 30, 85, 480 and 6214 in tests/trials/test_gateways.py.
 
-**Cost, and what else was considered.** One more request for each cancel. Refusing `{}` outright was tried first, and failed the test of a site that is slow to list a request. A front that goes away between a call and its ping still deceives.
+**Cost, and what else was considered.** One more request for each cancel. Refusing `{}` outright was tried first, and failed the test of a site that is slow to list a request. That test's site also gave `{}` for unknown requests, as only a front does. It now gives that for its own alone. A front that goes away between a call and its ping still deceives.

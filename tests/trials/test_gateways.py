@@ -4,7 +4,7 @@ import pytest
 
 from tests.trials import gateways
 
-ONCE_FAILED = [5, 30, 37, 40, 85, 96, 480, 585, 1273]
+ONCE_FAILED = [5, 30, 37, 40, 85, 96, 480, 585, 1273, 6214]
 
 
 @pytest.mark.parametrize("seed", sorted({*range(40), *ONCE_FAILED}))

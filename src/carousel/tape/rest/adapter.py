@@ -104,20 +104,27 @@ class RestAdapter(Door):
 
     async def cancel(self, request: str, paths: Sequence[str]) -> None:
         url = self._url("stage", request).joinpath("cancel", encoded=True)
-        await self._undo(url, paths)
+        await self._undo(url, request, paths)
 
     async def release(self, request: str, paths: Sequence[str]) -> None:
-        await self._undo(self._url("release", request), paths)
+        await self._undo(self._url("release", request), request, paths)
 
-    async def _undo(self, url: URL, paths: Sequence[str]) -> None:
+    async def _undo(self, url: URL, request: str, paths: Sequence[str]) -> None:
         """A site answers with nothing, and so may a front that stands in for it. A ping tells."""
         if (data := await self._call("POST", url, schema.Paths(list(paths)))).strip():
             _decode(data, object, url)
         try:
-            with contextlib.suppress(Refused):
-                await self.ping()
-        except NotDone as failure:
+            await self._confirm(request)
+        except (NotDone, Refused) as failure:
             raise ReplyLost(f"POST {url} may not have reached the site: {failure}") from None
+
+    async def _confirm(self, request: str) -> None:
+        """Raise unless the site itself answers: a ping or, if it refuses those, a poll."""
+        try:
+            await self.ping()
+        except Refused:
+            if not await self._status(request):
+                raise
 
     async def forget(self, request: str) -> None:
         await self._call("DELETE", self._url("stage", request))
