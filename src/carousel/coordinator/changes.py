@@ -88,12 +88,14 @@ async def _resolve(
         destination.check(spec.destination)
     if spec.outputs_of:
         await asyncio.to_thread(preparation.check_payload, spec, (), lenient)
+        if spec.name not in known and preparation.groups_files(spec.outputs_of):
+            await asyncio.to_thread(template.check_for_groups, spec.command)
         await _check_reading(leading, spec.name, spec.outputs_of, new)
         await steps.write_tasks(leading.catalog, spec.outputs_of, new, tasks)
         return Submitted(accepted=True, outcome=Outcome(changed=False, message="")), None
     upload, unknown = leading.uploads.path(submission.upload), leading.uploads.fresh()
     try:
-        work = submission, lenient, [tasks, unknown, left]
+        work = submission, lenient, spec.name not in known, [tasks, unknown, left]
         found = await leading.ask_about_upload(preparation.resolve_tasks, upload, *work)
     finally:
         leading.uploads.settle(unknown)

@@ -63,8 +63,6 @@ def check_payload(spec: CampaignSpec, columns: tuple[str, ...], lenient: bool) -
     """Check a campaign's command and required outputs. The longest command takes seconds."""
     scope = Scope(columns, (*spec.sent, *(Path(path).name for path in spec.send)), lenient)
     template.check(spec.command, spec.required_outputs, scope)
-    if spec.outputs_of and groups_files(spec.outputs_of):
-        template.check_for_groups(spec.command)
 
 
 def groups_files(rules: Reading | selection.Rules) -> bool:
@@ -74,7 +72,12 @@ def groups_files(rules: Reading | selection.Rules) -> bool:
 
 
 def resolve_tasks(
-    archive: Archive, upload: Path, submission: Submission, lenient: bool, paths: list[Path]
+    archive: Archive,
+    upload: Path,
+    submission: Submission,
+    lenient: bool,
+    is_new: bool,
+    paths: list[Path],
 ) -> Resolution:
     """Check a submission, and write three tables: its tasks if they may run, any unknown inputs,
     and the tasks that are left out for those.
@@ -82,7 +85,7 @@ def resolve_tasks(
     tasks, unknown, left = paths
     schema = tables.upload_schema(upload)
     check_payload(submission.spec, selection.field_names(schema.names), lenient)
-    if groups_files(selection.rules_of(schema)):
+    if is_new and groups_files(selection.rules_of(schema)):
         template.check_for_groups(submission.spec.command)
     resolved = resolve.resolve_parts(tables.upload_parts(upload), archive, submission.skip_unknown)
     if len(resolved.tasks):

@@ -1,0 +1,44 @@
+"""A campaign that an earlier release accepted can be submitted again, whatever is refused now."""
+
+import pytest
+
+from carousel.errors import BadInput
+from tests.support.expected_failures import known, need
+from tests.support.requests import small
+
+OPEN = known("journal/bugs/accepted-file-is-refused-after-upgrade.md")
+GROUPS = "protocol.template.check_for_groups"
+LONG_PATH = f'destination = {{url = "FOLDER", path = "{"{task}/" * 16}{{file}}"}}'
+
+
+@pytest.mark.parametrize(
+    ("check", "keys"),
+    [
+        (GROUPS, 'inputs = {files = ["*"], files_per_task = 2}'),
+        (GROUPS, 'inputs = {outputs_of = "reco", files_per_task = 2}'),
+        pytest.param("inputs.listings.pattern_fault", 'inputs.files = ["**/*"]', marks=OPEN),
+        pytest.param(
+            "coordinator.bounds._check_destination",
+            f'inputs.files = ["*"]\n{LONG_PATH}',
+            marks=OPEN,
+        ),
+    ],
+    ids=["groups", "step", "stars", "path"],
+)
+async def test_a_repeat_is_not_refused(tmp_path, tmp_path_factory, monkeypatch, check, keys):
+    async def refusal():
+        try:
+            await client.submit(file)
+        except BadInput as error:
+            return error
+
+    keys = keys.replace("FOLDER", str(tmp_path_factory.mktemp("out")))
+    (file := tmp_path / "old.toml").write_text(
+        f'name = "old"\ncommand = ["cat", "{{input}}"]\n{keys}'
+    )
+    async with small(tmp_path) as (_, client):
+        need(await refusal())
+        with monkeypatch.context() as earlier:
+            earlier.setattr(f"carousel.{check}", lambda _: None)
+            need(not await refusal())
+        assert not await refusal()
