@@ -54,6 +54,11 @@ def test_two_spellings_in_one_listing_are_refused(tmp_path, known):
         outcome(tmp_path, [known], "add", ["/a", "a"])
 
 
+@pytest.mark.parametrize("offered", ["/d//f", "./d/f", "/./d/.//./f"])
+def test_a_path_with_needless_parts_is_no_further_file(tmp_path, offered):
+    assert outcome(tmp_path, ["/d/f"], "add", [offered, "/d./f", "/.d/f"]).added == 2
+
+
 def test_twins_that_the_inventory_has_can_be_told_apart(tmp_path):
     assert not outcome(tmp_path, ["/a", "a"], "correct", ["/a", "a"]).changed
     assert outcome(tmp_path, ["/a", "a"], "retire", ["a"]).changed

@@ -44,6 +44,8 @@ def under_known_names(archive: Archive, offered: pa.Table, most_slashes: int) ->
     if names.dtype != pl.String:
         return offered
     bare = names.fill_null("").str.replace(f"^/{{1,{most_slashes}}}", "")
+    if most_slashes > 1:  # its names are paths, in which `/./` and `//` are a `/`
+        bare = bare.str.replace(r"^(\./+)+", "").str.replace_all(r"([^/])/(?:\.?/)+", "$1/")
     is_new = archive.ids_of(names.fill_null("")) == ABSENT
     _refuse_twins(pl.DataFrame({"name": names, "bare": bare, "is_new": is_new}))
     rows = np.flatnonzero(is_new & ~bare.str.starts_with("/").to_numpy())
