@@ -1,5 +1,7 @@
 """A campaign that cannot go on is told whom it waits for, however busy the site is."""
 
+from random import Random
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -14,7 +16,7 @@ from carousel.protocol.commands import ChangeCampaign, HoldCartridge, SetGroup, 
 from carousel.protocol.worker import Ended, Report
 from tests.support.deliveries import Delivering
 from tests.support.productions import Works
-from tests.support.scheduler import FOR_GOOD, each, groups, task_table
+from tests.support.scheduler import FOR_GOOD, Site, each, groups, task_table, tidy
 
 BY_INPUT = {"group_by": "input"}
 
@@ -329,3 +331,20 @@ def test_nor_will_one_whose_destination_has_a_file_in_the_way():
     site.place.files[f"{site.catalog.campaign('reco').tasks.names[0]}/out"] = -1
     site.until(lambda: site.status("reco").ending == "held")
     assert ending_of_a_parent_that_held_tasks_pace(site) == "held"
+
+
+def reasons_beside_a_healthy_chain(requests: int, files: int, width: int):
+    site, draw = Site(tidy(3_400, 50), (100,), 4, {"grid": (4, 8)}), Random(1)
+    nights = [[*range(n, n + 4), 3_000 + n // 30, 3_001 + n // 30] for n in range(0, 2_997, 3)]
+    site.submit("chain", nights, 60)
+    for number in range(requests):
+        site.offer(f"r{number}", groups(draw.sample(range(3_000), files), width))
+    site.wait(2_500)
+    return [row.why for row in site.status().campaigns if row.why.blockers]
+
+
+@pytest.mark.parametrize("crowd", [(150, 1, 1), (80, 4, 2)], ids=str)
+def test_requests_behind_half_read_tasks_are_advised_neither_yielding_nor_workers(crowd):
+    reasons = reasons_beside_a_healthy_chain(*crowd)
+    assert reasons and not any("--yield-after" in why.message for why in reasons)
+    assert {command.split()[1] for why in reasons for command in why.commands} == {"suspend"}

@@ -127,13 +127,20 @@ class Preemption:
         sweeping = any(
             other.id < earlier
             and other.open_tasks
-            and not (other.stalled or other.stuck)
+            and not (other.stalled or other.stuck or self._is_kept_out(other))
             and self._admission.can_read_more(other.id)
             for other in self._queues.swept.values()
             if other.id not in self._admission.budgets.hard or other.runs
         )
         if not sweeping:
             self._entrance.sweep_again(queue)
+
+    def _is_kept_out(self, queue: TaskQueue) -> bool:
+        """Say whether it has nothing under way, and files that wait for an owner or a pool."""
+        budgets = self._admission.budgets
+        if queue.at_work or not (account := budgets.accounts.get(queue.id)) or account.fed:
+            return False
+        return queue.id in budgets.standing or queue.id in budgets.held_up
 
     def fill_s(self) -> float:
         """Return how long the drives take to fill the buffer, but at least a stall's time."""

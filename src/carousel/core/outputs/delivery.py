@@ -274,6 +274,10 @@ class Deliveries:
                 blocked=held,
             )
             status.keep_open("held" if held else "delivering", why)
+        elif status.state == "held" and self._is_delivering(campaign):
+            status.state = "running"
+            status.why.message += f"; {trouble or self._left(courier)[0]}"
+            status.why.commands = status.why.commands + cures
         elif courier.campaign.root in self._context.backed_up and status.why.limit in _MILD:
             message = f"its outputs fill their part of the output area until {url} has them"
             message += " on tape" * bool(courier.destination.tape_urls)

@@ -42,6 +42,8 @@ class Awaited:
     def by(self, queue: TaskQueue) -> Wait:
         reason = self._reason(queue)
         if isinstance(reason, Why):
+            if reason.limit == "outputs" and self._is_refused(queue):
+                return Wait(reason, stalled=True, held=True)
             stalled = self._stalls.stalled(queue, reason)
             return Wait(reason, stalled, stalled and self._is_laden(queue, reason))
         if not (chain := self._standing_chain(queue)):
@@ -53,7 +55,7 @@ class Awaited:
         if is_circle:  # as of a step and the parent that it paces, between two of their tasks too
             if not stalled:
                 return Wait(reason.why)
-            ends = {it: steps.for_its_owner(it.campaign) for it in chain if _keeps_outputs(it)}
+            ends = {it: steps.for_its_owner(it.campaign) for it in chain if steps.keeps_outputs(it)}
             if not (ends and sure and self._is_whole()):
                 return Wait(reason.why, all(map(self._stalls.has_waited_long, chain)))
         last, cause = next(iter(ends.items()))
@@ -100,6 +102,12 @@ class Awaited:
         if queue.open_tasks:
             return self._is_laden(queue, reason)
         return reason.limit == "held" and self._is_whole() and not self._has_later_tasks(queue)
+
+    def _is_refused(self, queue: TaskQueue) -> bool:
+        """Say whether outputs with files in their way at the destination have stopped it."""
+        if not self._of.production.holds_back(queue.campaign.root) or self._stalls.working(queue):
+            return False
+        return self._is_whole() and not self._may_gain_output_room(queue)
 
     def _may_gain_output_room(self, queue: TaskQueue) -> bool:
         """Say whether outputs may yet leave the output area unasked, so that it could make more."""
@@ -232,12 +240,6 @@ def _cures(nearest: Why, cause: Why) -> list[str]:
 
 def _needs_a_person(reason: Why) -> bool:
     return reason.blocked or reason.limit == "owner"
-
-
-def _keeps_outputs(queue: TaskQueue) -> bool:
-    """Say whether it is a step with tasks that keep their inputs until its owner acts."""
-    counts = queue.campaign.facts.counts
-    return bool(queue.campaign.step) and any(counts[TaskState.HELD : TaskState.ABANDONED])
 
 
 def _are_kin(one: TaskQueue, other: TaskQueue) -> bool:

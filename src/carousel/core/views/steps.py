@@ -15,7 +15,7 @@ from carousel.core.catalog.claims import (
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.steps.shared_files import SharedFiles
 from carousel.core.tasks.attempts import TaskQueue
-from carousel.core.views.behind import Behind, Reason
+from carousel.core.views.behind import Behind, Reason, names
 from carousel.core.views.observed import Observed
 from carousel.core.views.stalls import has_work
 from carousel.protocol.status import Why
@@ -56,10 +56,14 @@ def stopped_by_parent(of: Observed, queue: TaskQueue, *, is_crowded: bool = Fals
     if unfinished_supplier(campaign):
         return _for_shared_files(of, campaign, feeder.shared)
     waits = at_the_pace_of(of, parent)
-    if (is_crowded or not queue.open_tasks) and len(reader.follower.hopeless()):
-        return for_its_owner(campaign)
     if not queue.open_tasks:
-        return waits if (campaign.state[campaign.follows()] < TaskState.ABANDONED).any() else None
+        follows, hopeless = campaign.follows(), reader.follower.hopeless()
+        follows[hopeless] = False
+        if (campaign.state[follows] < TaskState.ABANDONED).any():
+            return waits
+        return for_its_owner(campaign) if len(hopeless) else None
+    if is_crowded and len(reader.follower.hopeless()):
+        return for_its_owner(campaign)
     if reader.listings.trouble or feeder.lacks_shared or feeder.out_of_reach:
         return waiting_for_parent(of, queue)
     return waits if queue.parent_is_sick and queue.slots and not queue.ready_tasks() else None
@@ -135,6 +139,24 @@ def for_its_owner(campaign: Campaign) -> Why:
     return Why(limit="held", message=message, commands=commands, blocked=True)
 
 
+def keeps_outputs(queue: TaskQueue) -> bool:
+    """Say whether it is a step with tasks that keep their inputs until its owner acts."""
+    counts = queue.campaign.facts.counts
+    return bool(queue.campaign.step) and any(counts[TaskState.HELD : TaskState.ABANDONED])
+
+
+def behind_readers(of: Observed, queue: TaskQueue, cramped: Why) -> Reason:
+    """For a campaign whose attempts wait for room to store, which its steps may be keeping."""
+    root = queue.campaign.root
+    readers = [of.queues.all[it.id] for it, _ in live_readers(root) if not it.ended]
+    sick = [it for it in readers if keeps_outputs(it) or it.stalled]
+    if not (sick and passes_through(root)):
+        return cramped
+    retries = [f"carousel retry {it.campaign.name}" for it in filter(keeps_outputs, sick)]
+    cramped.blockers, cramped.commands = names(readers), retries + cramped.commands
+    return Behind(cramped, readers)
+
+
 def waiting_for_readers(of: Observed, queue: TaskQueue) -> Reason | None:
     """For a campaign that has tasks ready, and may not start them."""
     if queue.allowance is None or queue.allowance > 0 or not queue.ready_tasks():
@@ -176,8 +198,8 @@ def waiting_for_readers(of: Observed, queue: TaskQueue) -> Reason | None:
             )
         keep = [f"carousel amend {root.name} --no-intermediate"]
         return Why(limit="outputs", message=message, commands=keep, blocked=not queue.runs)
-    names = [reader.name for reader in readers]
-    message = f"it goes at the pace of {', '.join(names)}, which must read its outputs to make room"
-    commands = [f"carousel why {name}" for name in names] * (not queue.runs)
-    why = Why(limit="campaign", message=message, blockers=names, commands=commands)
+    steps = [reader.name for reader in readers]
+    message = f"it goes at the pace of {', '.join(steps)}, which must read its outputs to make room"
+    commands = [f"carousel why {name}" for name in steps] * (not queue.runs)
+    why = Why(limit="campaign", message=message, blockers=steps, commands=commands)
     return Behind(why, [of.queues.all[reader.id] for reader in readers])

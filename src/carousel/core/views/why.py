@@ -58,9 +58,11 @@ def why(context: Context, of: Observed, queue: TaskQueue) -> Reason:
             left = duration(max(filter(None, lefts), default=0))
             found.message += f"; claims that hold it up for {left} more are given up"
             found.blocked = sure = False
-        elif None in lefts and found.limit == "campaign":
+        elif None in lefts and found.limit == "campaign" and any(map(of.holdups.stands, blockers)):
             found.message += "; `carousel limit --yield-after TIME` ends such waits unattended"
-    return Behind(found, others, sure) if others and not queue.runs else found
+    attempts = chain.from_iterable(queue.runs.values())
+    only_waits = others and all(run in queue.cramped for run in attempts)
+    return Behind(found, others, sure) if only_waits else found
 
 
 def _limit(context: Context, of: Observed, queue: TaskQueue) -> Reason:
@@ -70,7 +72,7 @@ def _limit(context: Context, of: Observed, queue: TaskQueue) -> Reason:
             or _by_phase(context, of, queue)
             or _by_resting(context, of, queue)
             or (_by_owner(context, of, queue) if queue.failing else None)
-            or _by_outputs(context, queue)
+            or _by_outputs(context, of, queue)
             or steps.waiting_for_readers(of, queue)
             or _by_hung(context, of, queue)
             or (_by_workers(context, of, queue) if queue.open_tasks else None)
@@ -83,7 +85,7 @@ def _limit(context: Context, of: Observed, queue: TaskQueue) -> Reason:
         or _by_resting(context, of, queue)
         or steps.stopped_by_parent(of, queue, is_crowded=queue.id in of.admission.budgets.soft)
         or _by_owner(context, of, queue)
-        or _by_outputs(context, queue)
+        or _by_outputs(context, of, queue)
         or _by_storage(context, queue)
         or room.stranded(context, of, queue)
         or steps.waiting_for_readers(of, queue)
@@ -209,7 +211,7 @@ def _by_owner(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     return Why(limit="drives", message=f"{deferred} will run in a later sweep", commands=verbs[:1])
 
 
-def _by_outputs(context: Context, queue: TaskQueue) -> Why | None:
+def _by_outputs(context: Context, of: Observed, queue: TaskQueue) -> Reason | None:
     queue.review_cramped()
     if not (cramped := queue.cramped):
         return None
@@ -221,7 +223,7 @@ def _by_outputs(context: Context, queue: TaskQueue) -> Why | None:
     )
     if (destination := queue.campaign.destination) and destination.drop:
         message += ", and outputs that wait for a destination are kept to their part of the area"
-    return _outputs_full(context, message)
+    return steps.behind_readers(of, queue, _outputs_full(context, message))
 
 
 def _outputs_full(context: Context, what: str) -> Why:
@@ -380,6 +382,9 @@ def _by_others(context: Context, of: Observed, queue: TaskQueue) -> Reason | Non
         message = f"its remaining files wait for {listed(pausing)}, whose tasks are being retried"
         return claims_of(pausing, "campaign", message, sure=False)
     blockers = sorted(blockers, key=lambda other: -other.pinned_bytes)[:MAX_RIVALS]
+    if not any(other.at_work for other in blockers):  # so more slots would not help
+        message = f"its remaining files wait for {listed(blockers)}, whose tasks are half read"
+        return claims_of(blockers, "campaign", message, sure=False)
     pools = sorted({pool for other in blockers for pool in other.pools})
     paced = Why(
         limit="slots",
