@@ -27,3 +27,7 @@ def test_half_read_tasks_do_not_keep_each_other_out_until_a_slow_production_has_
 @pytest.mark.parametrize("seed", [131, 169, 1057, 1059])
 def test_no_work_waits_for_a_failover_beside_a_campaign_whose_tasks_all_fail(seed):
     assert SickSite(seed).run()["failovers at rest"]
+
+
+def test_no_work_waits_for_a_failover_because_the_buffer_was_once_full():
+    assert SickSite(2220).run()["failovers at rest"]

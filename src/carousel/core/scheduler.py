@@ -18,6 +18,7 @@ from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import DOWN, EXPIRED, UP, Kind, Presence, State
 from carousel.core.peers.shares import MOVED_BY
+from carousel.core.recall.orders import Lack
 from carousel.core.tasks import silence, stranded
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.voiding import void_forerunners
@@ -278,6 +279,9 @@ class Scheduler(Observed):
         if not self.buffer.taking_in:  # between the step's last new claim and its first read
             self.media.advance(self.buffer.by_file)
         self._order_reads()
+        is_barred = admission.lack is Lack.FILES and admission.budgets.held_up
+        if is_barred and admission.outlook.cramp and admission.quiet:
+            admission.outlook.forget_cramp()
         self._preemption_due |= self.replanner.found_blockers() or self.yielding.is_due
         if (self._preemption_due or admission.lack is not lack) and not self.awaits_workers:
             self._preemption_due = False

@@ -53,6 +53,12 @@ class Outlook:
     def note_cramp(self, cramped: bool, weight: float) -> None:
         self.cramp += weight * (cramped - self.cramp)
 
+    def forget_cramp(self) -> None:
+        """It fades only as files move, so it would keep the limits low at a site at rest."""
+        self.cramp = 0
+        self._queues.upset()
+        self._context.wake(self._context.now)
+
     def expect_cuts(self, cut: bool) -> None:
         """While requests cut visits short anyway, a second mount of a cartridge costs nothing."""
         self._mounts_are_free = cut
