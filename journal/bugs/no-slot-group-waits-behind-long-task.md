@@ -10,4 +10,8 @@ Found by a model tester, on real processes.
 
 **Test.** `test_a_group_with_no_slot_does_not_wait_behind_one_long_task`, in `tests/core/tasks/test_dispatch_ahead.py`. One case of each half failed without the fix.
 
-**Cost, and what else was considered.** Workers fetch less ahead while such an owner waits. Attempts that already wait on workers keep their places: taking them all back would cancel an eighth of a pool for each request, and waste the inputs that they had fetched.
+**Cost, and what else was considered.** Workers fetch less ahead while such an owner waits.
+
+**The rest of the promise.** At first, attempts that already waited on workers kept their places, and the manual said so. On three workers of one slot, such a group then waited for two runs and not one.
+Now each round takes those attempts back while a group has no slot (`a_group_with_no_slot_goes_before_the_attempts_that_already_wait_on_workers`). The inputs that they had fetched are wasted, so it takes at most 64 a round:
+all would be an eighth of a large pool, where a slot is free within seconds anyway.

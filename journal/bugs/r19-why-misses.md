@@ -1,15 +1,17 @@
-# `why` sometimes omits the remedy that helps, or names one that does not
+# `why` omitted the remedy that helps, or named one that does not
 
-**Open.** It was in the project's own records ([what-is-in-the-way](../what-is-in-the-way.md)). `bench/why.py --sites 4100 4111` showed it again, and a model read each of the first nine wrong answers for a rule to mend.
+It was in the project's own records ([what-is-in-the-way](../what-is-in-the-way.md)). `bench/why.py --sites 4103 4111` showed it again, and a model set each wrong answer beside the leader's figures.
 
-| answers | what `why` said | what helped |
+| what `why` said | the truth | fix |
 | --- | --- | --- |
-| 4 | its pool is full, at 94% or more, or shared | more slots gained under 5% |
-| 1 | the same, at 87% | a rival's suspension, on the drives |
-| 3 | the drives, or the rival that has them | another rival, or more slots |
-| 1 | all its tasks fail | more slots, since it mended itself within the day |
+| the drives | Its files were nearly in, and 151 tasks then needed 15 slots. Twice those gained 81% | The pool is named too if the slots need 1.25 times as long as the reads |
+| the drives, and nobody | A sharer with a backlog kept out 63% of its files. Its suspension gained 75% | Such a sharer is named, from a quarter on |
+| its pool, at 92% | The buffer was full, and more slots gained nothing | A pool that is only nearly full is named after the other causes, and not if the buffer is the tighter limit |
+| its pool, at 85% | No drive was reading for it | Both are named |
+| all its tasks fail: `amend` | The scenario mended the release within the day, and more slots then gained 186% | The benchmark's fault: it never tried the remedy that was named. It now does, and that is the best |
 
-None is false about the moment of asking. The benchmark judges the *next day*, in which other visits begin and the limit moves. Raising the share at which a pool counts as full would cure two of the first row, but that share was lowered to cure
-misses, which are worse. The sound cure is to play the forecast once for each remedy, which costs a forecast for each pool and rival, and is [itself often wrong](r18-forecasts-are-early.md) on the same sites. It was not built.
+**Cause.** `why` gave one cause, that of the moment. It now adds what the leader's own figures say of the next hours.
 
-`tests/core/views/test_why.py` is expected to fail.
+**Test.** `tests/core/views/test_why.py`, with the same sites and limits.
+
+**Rejected.** Raising the share at which a pool counts as full trades useless remedies for misses. Playing the forecast once for each remedy costs a forecast for each pool and rival, and is [blind](r18-forecasts-are-early.md) on the same sites.

@@ -15,6 +15,7 @@ from carousel.core.views.awaited import Awaited
 from carousel.protocol.commands import ChangeCampaign, HoldCartridge, SetGroup, SetHook
 from carousel.protocol.worker import Ended, Report
 from tests.support.deliveries import Delivering
+from tests.support.expected_failures import known
 from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD, Site, each, groups, task_table, tidy
 
@@ -348,3 +349,13 @@ def test_requests_behind_half_read_tasks_are_advised_neither_yielding_nor_worker
     reasons = reasons_beside_a_healthy_chain(*crowd)
     assert reasons and not any("--yield-after" in why.message for why in reasons)
     assert {command.split()[1] for why in reasons for command in why.commands} == {"suspend"}
+
+
+@known("journal/bugs/wait-hangs-on-a-busy-site.md")
+def test_a_wait_behind_held_pairs_ends_beside_a_barred_sharer_on_a_busy_site():
+    site, bad = Works(700), dict.fromkeys(range(2, 200, 3), FOR_GOOD)
+    site.head("production", each(range(400, 700)), seconds=100, max_running=1)
+    site.head("reco", groups(range(400), 2), fails=bad, retries=0)
+    site.head("other", each(range(400)))
+    site.wait(6_000)
+    assert site.status("reco").ending == "held"
