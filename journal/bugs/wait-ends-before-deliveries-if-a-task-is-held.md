@@ -6,7 +6,7 @@ Found by a model tester, on real processes.
 
 **Cause.** Only a campaign that had ended was kept open for its deliveries.
 
-**Fix.** A held one is `running` while it has outputs that can still be delivered.
+**Fix.** A held one has no `ending` while it has outputs that can still be delivered. Its row says so in `delivers`. Calling it `running` was tried first, and hid the held task from whatever goes by the state.
 
 **Test.** `tests/core/views/test_awaited_steps.py`: `a_held_task_does_not_end_it_before_the_deliveries`.
 

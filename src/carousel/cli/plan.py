@@ -19,7 +19,8 @@ from carousel.units import count, duration, parse_size, size
 OFFLINE = "With no cluster"
 ANY_POOL = "any"
 MAX_DRIVES = 10_000
-SURE_FACTOR = 4 / 3  # a campaign may take so many times as long as is forecast
+# A campaign may overrun its forecast by so much of it, or by all of it up to so many seconds.
+OVERRUN_FRACTION, OVERRUN_S = 1 / 3, 86_400
 LAST_DATE = datetime(9999, 1, 1, tzinfo=UTC).timestamp()
 
 
@@ -191,8 +192,8 @@ def _finish(answer: Forecast) -> str:
     if answer.deadline is not None and (not answer.unknown or _late_s(answer) > 0):
         late_s = _late_s(answer)
         text += f"; {duration(abs(late_s))} {'PAST' if late_s > 0 else 'before'} its deadline"
-        is_close = 0 <= -late_s < (SURE_FACTOR - 1) * answer.finish_s
-        text += ", which is too close to count on" * is_close
+        overrun_s = max(OVERRUN_FRACTION * answer.finish_s, min(answer.finish_s, OVERRUN_S))
+        text += ", which is too close to count on" * (0 <= -late_s < overrun_s)
     return text
 
 

@@ -124,6 +124,7 @@ class CampaignStatus(View, kw_only=True):
     supplies: str | None = None  # the step whose shared files it stages
     pending: CampaignState | None = None  # it was cancelled, but has not ended: it is in this state
     seeking: bool = False  # it is not yet known whether some of its outputs still exist
+    delivers: bool = False  # it is held, but has outputs that may yet be delivered unasked
 
     @property
     def ended(self) -> bool:
@@ -152,7 +153,7 @@ class CampaignStatus(View, kw_only=True):
     def ending(self) -> Ending | None:
         """None while it can still get further without its owner. `wait` and hooks go by this."""
         if (self.pending or self.state) == "held":
-            return "held"
+            return None if self.delivers else "held"
         if not self.ended or self.seeking:
             return None
         # What a later redo took over from a redo is its root's to answer for.

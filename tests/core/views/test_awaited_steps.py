@@ -99,3 +99,13 @@ def test_a_later_sweep_does_not_wait_for_a_stranger_that_a_sharer_has_stopped(si
     site.nodes.farm.scripts["reco"].fails = [0] * 8
     site.wait(4_000)
     assert site.status("reco").ending == "complete"
+
+
+def test_attempts_that_queue_behind_those_that_cannot_store_are_no_progress():
+    site = Works(20, pools={"grid": (1, 1)})
+    site.head("reco", seconds=[20] + [10**6] * 19)
+    site.wait(500)
+    (worker,) = site.nodes.workers
+    worker.send(Report(cramped=[Cramped(attempt, 1) for attempt in worker.running]))
+    site.wait(200)
+    assert site.status("reco").stalled_s

@@ -227,6 +227,7 @@ def _fold_family(root: Campaign, row: CampaignStatus, redos: list[CampaignStatus
         row.abandoned = given_up
     row.redos, row.redone = [redo.name for redo in redos], row.superseded
     for redo in redos:
+        row.delivers |= redo.delivers
         for field in _SUMMED + _UNFINISHED * (redo.state != "cancelled"):
             setattr(row, field, getattr(row, field) + getattr(redo, field))
     row.superseded = row.tasks - row.committed - sum(getattr(row, s) for s in _UNFINISHED)

@@ -275,7 +275,7 @@ class Deliveries:
             )
             status.keep_open("held" if held else "delivering", why)
         elif status.state == "held" and self._is_delivering(campaign):
-            status.state = "running"
+            status.delivers = True
             status.why.message += f"; {trouble or self._left(courier)[0]}"
             status.why.commands = status.why.commands + cures
         elif courier.campaign.root in self._context.backed_up and status.why.limit in _MILD:

@@ -47,6 +47,12 @@ def has_work(queue: TaskQueue) -> bool:
     return bool(queue.campaign.unfinished or queue.campaign.waiting_tasks)
 
 
+def only_waits_to_store(queue: TaskQueue) -> bool:
+    """Say whether all its attempts that have started wait for room for their outputs."""
+    runs = (run for runs in queue.runs.values() for run in runs if run.started != NOT_STARTED)
+    return bool(queue.cramped) and all(run in queue.cramped for run in runs)
+
+
 class Stalls:
     def __init__(self, context: Context, scheduler: Parts) -> None:
         self._context, self._of = context, scheduler
@@ -207,6 +213,10 @@ class Stalls:
             return True
         if queue.failing or not queue.runs:
             return False
+        if only_waits_to_store(queue):
+            since = max(run.cramped_since for run in queue.cramped)
+            if self._context.now - since > self._context.durations.stall_s:
+                return False
         # Attempts that begin again and again, and never commit, are each young.
         hung = {run.task for run in self.hung(queue)}
         if len(hung) == min(len(queue.runs), MAX_RUNS_EXAMINED):

@@ -31,7 +31,7 @@ from carousel.core.views.libraries import (
 from carousel.core.views.observed import Observed
 from carousel.core.views.peers import absence
 from carousel.core.views.rivals import MAX_RIVALS
-from carousel.core.views.stalls import MAX_RUNS_EXAMINED, committed, has_work
+from carousel.core.views.stalls import MAX_RUNS_EXAMINED, committed, has_work, only_waits_to_store
 from carousel.protocol.status import Why
 from carousel.protocol.tape import count_places
 from carousel.units import count, duration, size
@@ -60,8 +60,7 @@ def why(context: Context, of: Observed, queue: TaskQueue) -> Reason:
             found.blocked = sure = False
         elif None in lefts and found.limit == "campaign" and any(map(of.holdups.stands, blockers)):
             found.message += "; `carousel limit --yield-after TIME` ends such waits unattended"
-    attempts = chain.from_iterable(queue.runs.values())
-    only_waits = others and all(run in queue.cramped for run in attempts)
+    only_waits = others and (not queue.runs or only_waits_to_store(queue))
     return Behind(found, others, sure) if only_waits else found
 
 
