@@ -31,3 +31,14 @@ async def test_the_blobs_on_a_roll_are_kept_fetched_and_backed_up(tmp_path, monk
         kept = []
         backup.read(cluster.site, tmp_path / "backup.tar", lambda name, _: kept.append(name))
         assert set(kept) >= {roll, *names}
+
+
+async def test_the_largest_checkpoint_is_stored_and_read_back(tmp_path) -> None:
+    async with started(tmp_path) as cluster:
+        leader = await cluster.write(2)
+        its_term, name = leader.term, await leader.publish(b"a task list")
+        await leader.checkpoint(*[name] * (term.MAX_NAMED_BLOBS - 1))  # as long as so many names
+        await leader.append(b"after")
+        history = await leader.log.membership.store.history()
+        assert len(history.base.checkpoint.blobs) == term.MAX_NAMED_BLOBS
+        assert leader.term is its_term and not its_term.over

@@ -54,6 +54,7 @@ class Destinations:
         self._dropped: set[int] = set()  # attempts
         self._by_mark: dict[str, Place] = {}  # those that have died, too
         self._known: dict[tuple[int, str], str] = {}  # marks, by campaign and URL
+        self._seen: set[int] = set()  # attempts that were at a place when a node looked at it
 
     def mark(self) -> None:
         """Make the places folders with marks."""
@@ -119,6 +120,8 @@ class Destinations:
         place = self.places[order.url]
         if refusal := place.refusal(order):
             return refusal
+        if isinstance(order, m.OpenDestination):
+            self._seen |= place.standing() & set(place.files.values())
         for entry in order.entries if isinstance(order, m.RemoveFiles) else ():
             require(entry.output_id in place.tombstones, "removed with no tombstone", entry.task)
             require((entry.attempt, order.url) in self._doomed, "removed without leave", entry.task)
@@ -205,6 +208,17 @@ class Destinations:
             there = self._there(record.campaign)
             for task in r.unpack(record.tasks).tolist():
                 self._check_delivery(record.campaign, task, record.flags, there)
+        elif isinstance(record, r.OutputsFlagged) and record.flags & TaskFlag.DROPPED:
+            self._check_late_drop(record.campaign, r.unpack(record.tasks).tolist())
+
+    def _check_late_drop(self, number: int, tasks: list[int]) -> None:
+        """Outputs that were kept for a step are at the place. A folder may die only once seen."""
+        account, there = self._checker.books.accounts[number], self._there(number)
+        has_died = self._place_of(number) is not self.places[self._specs[number].url]
+        for task in (task for task in tasks if account.states[task] == TaskState.COMMITTED):
+            attempt, what = account.winners[task], f"task {task} of {self._names[number]}"
+            require(attempt in there and (attempt in self._seen or not has_died), "dropped unseen", what)
+            self._checker.seen["dropped once read"] += 1
 
     def _check_delivery(self, number: int, task: int, flags: TaskFlag, there: set[int]) -> None:
         account, spec = self._checker.books.accounts[number], self._specs[number]

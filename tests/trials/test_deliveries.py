@@ -1,6 +1,7 @@
 """Trials in which delivery is busier than a random draw makes it."""
 
 from collections import Counter
+from functools import partial
 from random import Random
 
 import pytest
@@ -39,7 +40,22 @@ def test_far_more_outputs_than_the_window_holds_are_all_delivered(monkeypatch, f
     seen = sum((trial.run() for trial in trials), Counter())
     assert seen["deliveries"] and seen["deliveries refused"]
     if "releases" in faults:
+        assert sum(collected_under_faults(seed, TROUBLES + faults) for seed in range(20))
         collect_a_whole_redo(Trial(0, ["delivered", "split"], TROUBLES + faults))
+
+
+def collected_under_faults(seed: int, faults: list[str]) -> int:
+    """Run the same seed with an owner who collects often. Count what goes before healing."""
+    trial, counts = collecting(Trial(seed, ["delivered", "split"], faults)), []
+    trial.clock.at(trial.site.span_s, lambda: counts.append(trial.checker.seen["files collected"]))
+    trial.run()
+    return counts[0]
+
+
+def collecting(trial: Trial) -> Trial:
+    for tenth in range(1, 10):
+        trial.clock.at(trial.site.span_s * tenth / 10, partial(trial.owners.collect, trial.council))
+    return trial
 
 
 def collect_a_whole_redo(trial: Trial) -> None:
@@ -146,3 +162,10 @@ def test_a_replaced_folder_that_is_not_filled_again_is_caught(monkeypatch):
     with pytest.raises(Violation, match="outputs not delivered"):
         for seed in range(10):
             with_replaced_folders(seed, ["destination_down"]).run()
+
+
+def test_a_drop_with_no_look_at_a_replaced_folder_is_caught(monkeypatch):
+    monkeypatch.setattr("carousel.core.outputs.lookout.Lookout.folders", lambda _: [])
+    with pytest.raises(Violation, match="dropped unseen"):
+        for seed in range(100):
+            replacing_folders(ProductionTrial(seed, ["delivered", "split"], [], delivered=True)).run()

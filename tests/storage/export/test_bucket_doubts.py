@@ -8,6 +8,7 @@ from dataclasses import replace as changed
 from pathlib import Path
 
 import pytest
+from tests.support.exports import LARGE
 from aiohttp import web
 
 from carousel.core.outputs import parcels
@@ -152,3 +153,45 @@ async def test_a_store_that_throttles_gets_every_file_of_an_output(rig, bucket, 
     async with bucket.up():
         assert arrived(await deliver(rig, URL, await parcel(rig, 1, files))) == [1]
     assert bucket.unreserved == files
+
+
+async def test_a_store_that_honours_conditions_needs_no_right_to_list_uploads(rig, bucket, monkeypatch):
+    def deny(*_: object) -> None:
+        raise PathClosed("the store answers 403")
+
+    monkeypatch.setattr("carousel.storage.export.s3.S3.abort_all", deny)
+    async with bucket.up():
+        assert arrived(await deliver(rig, URL, await parcel(rig, 1, {"x": LARGE}))) == [1]
+
+
+async def remove(rig, *names):
+    files = [m.ListedFile(name, f"1-id/{name}", 1, "") for name in names]
+    tombstones = [m.Entry("collected", "1-id", "reco", "task", 1, 1, 1, files)]
+    return await rig.ask(lambda token: m.RemoveFiles(token, URL, "", tombstones))
+
+
+async def test_a_name_that_no_object_can_have_holds_up_no_collect(rig, bucket):
+    bucket.bad_keys, bucket.objects = {"1-id/bad"}, {"1-id/x": b"old"}
+    async with bucket.up():
+        assert not (await remove(rig, "bad", "x" * 1_100, "x")).outage and not bucket.objects
+
+
+@pytest.mark.parametrize(
+    ("refusal", "code", "lists"),
+    [
+        (web.HTTPForbidden, "InvalidAccessKeyId", False),
+        (web.HTTPBadRequest, "ExpiredToken", False),
+        (web.HTTPForbidden, "AccessDenied", True),
+        (web.HTTPForbidden, "AccessDenied", False),
+    ],
+)
+async def test_an_old_file_that_cannot_be_seen_still_has_to_go(rig, bucket, refusal, code, lists):
+    async def refuse(_: str, key: str) -> None:
+        if key == "1-id/x":
+            raise refusal(text=f"<Error><Code>{code}</Code></Error>")
+
+    bucket.objects, bucket.lists, bucket.before = {"1-id/x": b"old"}, lists, refuse
+    async with bucket.up():
+        assert code in (await remove(rig, "x", "gone")).outage
+        bucket.before = None
+        assert not (await remove(rig, "x", "gone")).outage and not bucket.objects
