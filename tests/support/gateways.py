@@ -103,7 +103,7 @@ def obstacles(rig):
 class Front:
     """`refuse` gives the status for a call that the site is not to hear of."""
 
-    def __init__(self, monkeypatch, refuse) -> None:
+    def __init__(self, monkeypatch, refuse, page: str | None = None) -> None:
         self.refuse, self.refused = refuse, []
         application = server._Front.application
 
@@ -111,7 +111,7 @@ class Front:
         async def refusing(request, handler):
             if status := self.refuse(request):
                 self.refused.append(request.path)
-                return web.Response(status=status)
+                return web.Response(status=status, text=page)
             return await handler(request)
 
         def with_refusals(front):

@@ -407,3 +407,10 @@ def test_the_pins_of_a_standby_are_listed_too(tmp_path, here):
             record.put(1, f"/of-{name}", 1, "r", "held", 0)
     listed = Shell(tmp_path).json("library", "pins")
     assert [pin["path"] for pin in listed] == [f"/of-{name}" for name in here]
+
+
+async def test_a_release_that_some_page_answers_stays_on_record(tmp_path, monkeypatch):
+    Front(monkeypatch, lambda r: 200 * ("/release/" in r.path), "<html>Closed for a while</html>")
+    async with connected(tmp_path, "eos", [SMALL]) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+        await until(lambda: recorded(rig) == ["release_reply_lost"])
