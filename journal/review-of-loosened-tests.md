@@ -28,7 +28,6 @@ Each ran, and passes.
 | The port of `repeated-redo-has-no-claims` | It checks that the repeat says "queued". It has no failover, no wait for the claims and no staged file | Narrower. A copy of the script that uses `{inputs}` ran once, and holds |
 | The port of `one-stuck-unlink-hangs-submit` | It checks the node's barrier, with no new leader and no `submit` | Narrower, but it holds the cause |
 | The ports of `paused-node-overwrites-fix` and `edited-config-one-revision` | No process is paused. Only sent files count | Narrower. Both follow a changed contract |
-| The window in `trials/test_deliveries.py` | Its 20 seeds need not collect a file | A whole redo must be collected after the faults, but none during them |
 
 ## One run that is not explained
 
@@ -47,10 +46,45 @@ The load was near 100, and the checkout was pulled and edited during that run. I
 - **Two that that page lacks.** `all_wait_for` lets a coordinator hear that its term has ended, and still allows no live term. `test_scan.py` expects a link to be skipped, which the changelog has as a break.
 - **Promises.** The minute for a proof, the 60 s for a node and the failover of 7.7 s were in 0.4.0's code or manual. The claims of `with_raw` steps and the refusal of a single coordinator's old copy are stronger.
 
+## The 212 names that went in 0.4.0
+
+A second model, which wrote none of those changes, paired each name with the most alike of today's tests. It read the bodies of 40 whose fate was not clear from that. The others were judged by name and file.
+
+| where they were | names | fate |
+| --- | ---: | --- |
+| redos at destinations, in `cli/`, `scheduler/` and `storage/` | 86 | They went with `replace_superseded`, or have successors for `collect`. Four guard rules that stayed. The first review brought one back |
+| blame of files, in `tape/` | 41 | They went with the gateway's tests of the site, or have successors. One guards a rule that stayed |
+| `worker/` and its pool of processes | 45 | Renamed, or they went with the pool, the watcher that needed no ptrace, and the guesses about sound scripts. All 47 broken pipelines of 0.3.0 were run again under Bash, and still fail. `a_loss_that_another_process_is_told_of_commits_nothing` tested the pool, and `test_writeback.py` has its rule |
+| relays | 11 | The leader no longer moves workers. Those about losing a relay have successors |
+| all others | 29 | Renamed, or they tested limits and known issues that are gone. One guards a rule that stayed |
+
+These are back, and pass:
+
+- `the_largest_checkpoint_is_stored_and_read_back`: all other tests shrink that limit, so none showed that it fits etcd.
+- `a_release_that_some_page_answers_stays_on_record`.
+- In `test_bucket_doubts.py`, for `collect`: a name that no object can have, and an old file that the store refuses to show. Also that delivery needs no right to list uploads, which was an expected failure.
+
+`subshells_may_be_nested_deeply` tested a class that is gone. With 1,050 real subshells the verdict is right, but that took 89 s under load, so it is no test.
+
+## The checker and the trials' helpers
+
+Each hunk that removed a line between 0.3.0 and 0.4.0 was read, in the trials' helpers and in all of `checker/` but the files that only start machines. Most made a rule stricter. These excuse more:
+
+| where | what | verdict |
+| --- | --- | --- |
+| `lineage.delivers` | A superseded file may stay at a path with no output id | It follows the changed contract. The manifests must now agree with the files |
+| `times._read_again` | A copy that was handed from node to node is no second read | Sound: it does not touch tape |
+| `restored.look` | It gives `resume` to a campaign that a forgotten redo holds | As the manual says |
+| `trial.py` | A delivered output is left out of the check for lost outputs | `destinations.py` requires it to be at the place |
+
+## The trials' rules for places and steps
+
+- **The window.** With `releases` alone, 0.4.0's 20 seeds now collect no file, since the owner collects only just after a change of destination. They run unchanged, and again with an owner who collects nine times. Files must then go before the faults end: 40 do, and 63 with failovers.
+- **"Removed without leave"** binds a `collect` to its place. Put into 0.4.0's own trials, it failed at the third seed.
+- **"Dropped unseen"** is new: a drop after a step had gone unchecked. 0.4.0 cannot run replaced folders, so its lack of a look is planted, and caught.
+- **"Step outrun"** was there, with its planted bug.
+
 ## Not done
 
 - Of 0.3.0's 1,887 test names, 224 had another body in 0.4.0. Only the 64 that lost an assertion, a comparison or a number, or gained a mark or an `or`, were read.
-- 212 names were gone. Many went with replacing at destinations, the gateway's blame and the relays. Ten were followed up, and one of those had to be brought back, so more may be missing.
-  No successor was found for two others: `a_loss_that_another_process_is_told_of_commits_nothing` and `the_largest_checkpoint_is_stored_and_read_back`.
-- Between those releases, `checker/` and the trials' `nemesis.py`, `destinations.py` and `production.py` were not compared.
 - The other older scripts were not read, only their tests. No script ran with `--control`.

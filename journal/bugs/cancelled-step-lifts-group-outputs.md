@@ -16,3 +16,5 @@ Found by a model tester, on real processes, with the script `hunches/cancelled-s
 
 **Open: what a step had gathered before its cancel** can exceed the limit. A sum whose inputs are larger than the limit can run only if they are free of it. Once it is cancelled, they could be brought under the limit only by deleting outputs that no step has read.
 So one of three promises must give. The group gets no more room until it has deleted them, or another step reads them. `test_what_a_cancelled_sum_had_gathered_is_within_the_limit` is expected to fail.
+
+A second look found no way out either. To count those outputs from the start would stop for good a sum that 0.4.0's manual lets run. To refuse the `cancel` would keep the same bytes on the nodes, and only leave them uncounted.

@@ -217,7 +217,9 @@ class Destinations:
         has_died = self._place_of(number) is not self.places[self._specs[number].url]
         for task in (task for task in tasks if account.states[task] == TaskState.COMMITTED):
             attempt, what = account.winners[task], f"task {task} of {self._names[number]}"
-            require(attempt in there and (attempt in self._seen or not has_died), "dropped unseen", what)
+            require(
+                attempt in there and (attempt in self._seen or not has_died), "dropped unseen", what
+            )
             self._checker.seen["dropped once read"] += 1
 
     def _check_delivery(self, number: int, task: int, flags: TaskFlag, there: set[int]) -> None:

@@ -19,6 +19,16 @@ from tests.trials.trial import Trial
 TROUBLES = ["redirect", "in_the_way", "destination_down", "destination_slow"]
 
 
+@pytest.fixture
+def small_window(monkeypatch):
+    monkeypatch.setattr(courier, "WINDOW_OUTPUTS", 6)
+    monkeypatch.setattr(senders, "MAX_ORDER_OUTPUTS", 2)
+    for module in (courier, clerk):
+        monkeypatch.setattr(module, "PAGE_TASKS", 16)
+    for module in (outlet, clerk):
+        monkeypatch.setattr(module, "MANIFEST_FILES", 3)
+
+
 @pytest.mark.parametrize(
     "faults",
     [
@@ -29,23 +39,21 @@ TROUBLES = ["redirect", "in_the_way", "destination_down", "destination_slow"]
     ],
     ids=str,
 )
-def test_far_more_outputs_than_the_window_holds_are_all_delivered(monkeypatch, faults):
-    monkeypatch.setattr(courier, "WINDOW_OUTPUTS", 6)
-    monkeypatch.setattr(senders, "MAX_ORDER_OUTPUTS", 2)
-    for module in (courier, clerk):
-        monkeypatch.setattr(module, "PAGE_TASKS", 16)
-    for module in (outlet, clerk):
-        monkeypatch.setattr(module, "MANIFEST_FILES", 3)
+def test_far_more_outputs_than_the_window_holds_are_all_delivered(small_window, faults):
     trials = (Trial(seed, ["delivered", "split"], TROUBLES + faults) for seed in range(20))
     seen = sum((trial.run() for trial in trials), Counter())
     assert seen["deliveries"] and seen["deliveries refused"]
     if "releases" in faults:
-        assert sum(collected_under_faults(seed, TROUBLES + faults) for seed in range(20))
         collect_a_whole_redo(Trial(0, ["delivered", "split"], TROUBLES + faults))
 
 
+@pytest.mark.parametrize("faults", [["releases"], ["releases", "failover"]], ids=str)
+def test_files_are_collected_through_that_window_while_the_faults_last(small_window, faults):
+    assert sum(collected_under_faults(seed, TROUBLES + faults) for seed in range(20))
+
+
 def collected_under_faults(seed: int, faults: list[str]) -> int:
-    """Run the same seed with an owner who collects often. Count what goes before healing."""
+    """Run the seed with an owner who collects often. Count what goes before healing."""
     trial, counts = collecting(Trial(seed, ["delivered", "split"], faults)), []
     trial.clock.at(trial.site.span_s, lambda: counts.append(trial.checker.seen["files collected"]))
     trial.run()
@@ -168,4 +176,6 @@ def test_a_drop_with_no_look_at_a_replaced_folder_is_caught(monkeypatch):
     monkeypatch.setattr("carousel.core.outputs.lookout.Lookout.folders", lambda _: [])
     with pytest.raises(Violation, match="dropped unseen"):
         for seed in range(100):
-            replacing_folders(ProductionTrial(seed, ["delivered", "split"], [], delivered=True)).run()
+            replacing_folders(
+                ProductionTrial(seed, ["delivered", "split"], [], delivered=True)
+            ).run()

@@ -8,7 +8,6 @@ from dataclasses import replace as changed
 from pathlib import Path
 
 import pytest
-from tests.support.exports import LARGE
 from aiohttp import web
 
 from carousel.core.outputs import parcels
@@ -22,7 +21,7 @@ from carousel.storage.export.place import PathClosed
 from tests.support import exports
 from tests.support.azure_blobs import Blobs
 from tests.support.export_races import URL, apart, write_of
-from tests.support.exports import SMALL, arrived, deliver, packed, parcel, tree
+from tests.support.exports import LARGE, SMALL, arrived, deliver, packed, parcel, tree
 
 rig, bucket = exports.rig, exports.bucket
 
@@ -155,7 +154,9 @@ async def test_a_store_that_throttles_gets_every_file_of_an_output(rig, bucket, 
     assert bucket.unreserved == files
 
 
-async def test_a_store_that_honours_conditions_needs_no_right_to_list_uploads(rig, bucket, monkeypatch):
+async def test_a_store_that_honours_conditions_needs_no_right_to_list_uploads(
+    rig, bucket, monkeypatch
+):
     def deny(*_: object) -> None:
         raise PathClosed("the store answers 403")
 

@@ -128,3 +128,13 @@ async def test_tombstones_find_room_at_a_store_whose_quota_is_used_up(rig, bucke
         quota, bucket.before = sum(map(len, bucket.objects.values())) - excess, keep_quota
         answer = await rig.ask(lambda token: m.WriteManifest(token, url, "", "r/1", 1, tombstones))
         assert not answer.outage
+
+
+async def test_a_slow_place_gives_a_shorter_page(rig, bucket, monkeypatch):
+    monkeypatch.setattr("carousel.storage.export.manifests.READ_S", -1)
+    where, entries = ("s3://results", "", "r/1"), [m.Entry("superseded", "1-id", "r", "t", 1, 1, 1)]
+    async with bucket.up():
+        await rig.ask(lambda token: m.WriteManifest(token, *where, 1, entries))
+        await rig.ask(lambda token: m.WriteManifest(token, *where, 2, entries, previous=1))
+        page = await rig.ask(lambda token: m.ReadManifests(token, *where, 0, True))
+    assert (page.through, page.latest, page.entries) == (1, 2, entries)

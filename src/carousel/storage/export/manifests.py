@@ -10,6 +10,7 @@ In a folder that has replaced another, a manifest with no stub went with the old
 
 import hashlib
 import re
+import time
 from collections.abc import Callable, Iterator
 from functools import cache
 from typing import NamedTuple
@@ -34,6 +35,7 @@ from carousel.storage.export.place import Draft, Place, Write
 
 _NAME = re.compile(r"(\d{19})(?:-([0-9a-f]{16})-after-(\d+)\.(jsonl|intent|stub)|\.lost)")
 READ_FILES, READ_MANIFESTS = 10_000, 100  # an answer ends with the manifest that reaches either
+READ_S = 3.0  # or this time: a far site must answer well within an order's limit
 _encoder, _decoder = msgspec.json.Encoder(), msgspec.json.Decoder(Entry)
 
 
@@ -124,6 +126,7 @@ def read_page(place: Place, order: ReadManifests, answer: OrderDone) -> None:
         if is_missing(previous := stubs().get(lost, 0)):
             raise _missing(order.folder, previous)
     answer.latest = max((name.number for name in names if name.kind == "jsonl"), default=0)
+    end_at = time.monotonic() + READ_S
     for name in [name for name in names if name.kind != "lost"][:READ_MANIFESTS]:
         gap = is_missing(name.previous)
         if ((intent := name.kind == "intent") or gap) and answer.through:
@@ -139,7 +142,7 @@ def read_page(place: Place, order: ReadManifests, answer: OrderDone) -> None:
         answer.entries += entries
         answer.numbers += [answer.through] * len(entries)
         weight += sum(entry.weight for entry in entries)
-        if intent or weight >= READ_FILES:
+        if intent or weight >= READ_FILES or time.monotonic() > end_at:
             break
 
 
