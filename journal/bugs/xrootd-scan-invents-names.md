@@ -10,4 +10,4 @@ Found by a model tester, on real processes.
 
 **Test.** `test_a_name_that_the_server_cuts_respells_no_other` in tests/tape/test_xrootd.py, and `test_a_name_that_the_site_finds_in_neither_spelling_is_not_guessed`.
 
-**Cost, and what else was considered.** One or two more requests. Two tests had expected `why?` to be added at a site that cannot serve it. They now expect it to be skipped and named.
+**Cost, and what else was considered.** The first fix asked twice about each name with a `?`, and the tester's scan through a front that fails one call in five then failed. One such name that is found now settles it for the site. Two tests had expected `why?` to be added at a site that cannot serve it. They now expect it to be skipped and named.

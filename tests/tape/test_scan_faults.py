@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import itertools
 import os
 import threading
 
@@ -85,6 +86,18 @@ async def test_a_name_that_the_site_cuts_at_its_question_mark_is_skipped(tmp_pat
     done, names = await of_webdav(tmp_path, lambda it: site.get(it.split("?")[0].rstrip("/"), {}))
     assert names == ["/f", "/q/a"]
     assert sorted(done.skipped) == ["/f?x", "/q?x", "/why?"]
+
+
+async def test_a_busy_site_is_not_asked_about_each_question_mark(tmp_path):
+    files, calls = {f"{n}?": FILE for n in range(9)}, itertools.count(1)
+
+    def members(path):
+        if (call := next(calls)) in (2, 4) or call % 8 == 0:
+            raise web.HTTPTooManyRequests
+        return {"": FOLDER} | files if path == "/" else {"": FILE} if path[1:] in files else {}
+
+    done, names = await of_webdav(tmp_path, members)
+    assert (names, done.unlisted_folders) == ([f"/{name}" for name in files], 0)
 
 
 async def test_a_name_that_the_site_finds_in_neither_spelling_is_not_guessed(tmp_path):

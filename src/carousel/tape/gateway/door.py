@@ -33,6 +33,7 @@ class Door:
         self._root, self._token_hosts = checked_url(config.url, "[tape] url"), config.token_hosts
         self._credentials = Credentials(config, folder)
         self._quotes_names: bool | None = None  # in its listings, once that is known
+        self._serves_marks = False  # it has found a name with a `?`
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=KEEPALIVE_S),
             cookie_jar=aiohttp.DummyCookieJar(),
@@ -79,6 +80,7 @@ class Door:
 
     async def listing(self, path: str, rest: str) -> AsyncIterator[Page]:
         async for page in self._propfind(path, propfind.Reader(path), depth=1):
+            yield Page([], [], [], [])  # the site answers, even if a question below fails
             page = await self._respelt(path, page)
             doubtful = [name for name in propfind.names_in(page) if "?" in name]
             cut = {name for name in doubtful if await self._cuts(path, name)}
@@ -102,9 +104,10 @@ class Door:
 
     async def _cuts(self, folder: str, name: str) -> bool:
         """XRootD answers for what comes before a `?`, whatever follows it."""
-        if not await self._echoes(folder, name):
-            return True
-        return bool(await self._echoes(folder, name + uuid.uuid4().hex))
+        if not self._serves_marks and await self._echoes(folder, name):
+            ignores_the_rest = await self._echoes(folder, name + uuid.uuid4().hex)
+            self._serves_marks |= not ignores_the_rest
+        return not self._serves_marks
 
     async def _echoes(self, folder: str, name: str) -> list[str]:
         """Ask for one member of a folder, and return the names in the site's answer."""
