@@ -8,7 +8,7 @@ import pytest
 from carousel.protocol.storage import Complaints, Directory, OutputSpace
 from carousel.protocol.worker import Ended
 from tests.support.expected_failures import known, need
-from tests.support.node_faults import bring_back, complain
+from tests.support.node_faults import bring_back, complain, holder
 from tests.support.scheduler import Site, each, groups, tidy
 
 NODES = ["s1", "s2", "s3"]
@@ -149,6 +149,20 @@ def test_a_small_pool_that_misses_one_node_gets_its_inputs_on_the_others(tasks):
     site.finish()
     assert set(site.reads.values()) == {1}
     assert site.ends["reco"] < 1.2 * 200 * len(tasks) / 2
+
+
+def test_a_shared_input_is_not_moved_from_under_attempts_that_read_it_in_place():
+    site = Site(tidy(40), shares=(10, 10, 10), pools={"small": (1, 2), "grid": (4, 2)})
+    site.submit("long", [[0, 1], [0, 2]], seconds=5_000, pools=["grid"], in_place=True)
+    site.until(lambda: len(site.runs) == 2)
+    node = holder(site, 0)
+    hand_back_from(site, site.nodes.workers[0], node.name)
+    site.submit("cut", [[0, 3]], pools=["small"])
+    site.wait(4_000)
+    assert holder(site, 0) is node
+    assert any("cut" in alarm for alarm in site.status().alarms)
+    site.finish()
+    assert set(site.reads.values()) == {1}
 
 
 @known("no file is moved away to make room for a wanted one")

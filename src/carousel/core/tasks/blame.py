@@ -24,6 +24,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cache
 
+import numpy as np
+
 from carousel.backoff import Backoff
 from carousel.core.buffer.moves import Mover
 from carousel.core.catalog import records as r
@@ -370,7 +372,24 @@ class Blame:
         missed = self._mover.out_of_reach(files, worker)
         self.retries.after_setback(run, cause, for_input=for_input or bool(missed))
         if missed and run.task in queue.resting and not (worker.cut_off or worker.cannot_store):
-            self._mover.bring_within_reach(missed, worker)
+            self._mover.bring_within_reach(self._movable(missed), worker)
+
+    def _movable(self, files: list[int]) -> list[int]:
+        """Leave out the files that another attempt may be reading in place: a move voids that."""
+        claims, readers, in_use = (
+            self._context.catalog.files.claims_at,
+            self._queues.readers,
+            set[int](),
+        )
+        shared = np.array([file for file in files if claims[file] > 1], np.int32)
+        for campaign, its, _ in readers.of(shared, 1) if readers else ():
+            if (queue := self._queues.all[campaign]).campaign.spec.in_place:
+                in_use |= {file for file in its.tolist() if self._runs_in_reach(queue, file)}
+        return [file for file in files if file not in in_use]
+
+    def _runs_in_reach(self, queue: TaskQueue, file: int) -> bool:
+        workers = (run.worker.presence for runs in queue.runs.values() for run in runs)
+        return not all(self._mover.out_of_reach([file], worker) for worker in workers)
 
     def _returned(self, run: Run, ended: Ended) -> None:
         queue, worker, seconds = run.queue, run.worker, ended.seconds
