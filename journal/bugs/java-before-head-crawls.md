@@ -10,4 +10,4 @@ Found by a model tester, on real processes.
 
 **Test.** `test_a_program_that_prints_on_with_no_reader_is_searched_for_files_once`.
 
-**Cost, and what else was considered.** Each such write is still a stop, as in 0.4.0: 20,000 took 2.6 s of CPU, and 2.3 s there. So at a load of 110 the tester's 400,000 still passed their limit of a minute.
+**Cost, and what else was considered.** Each such write is still a stop, as in 0.4.0: 40,000 lines took 56 s of CPU before the fix, 11 and 12 s after it, 13 and 20 s under 0.4.0, and 2 s untraced. So the tester's 400,000 still run out of their minute, and a test is expected to fail. Blocking the signal in that thread would end the stops, but its children would inherit that.

@@ -82,3 +82,11 @@ async def test_a_stage_of_32_bits_fails_if_it_cuts_an_inherited_file(bench, tmp_
         assert not await bench.run("sh", "-c", f"exec 3> {file}; {tmp_path}/p | head -c1", ">", "x")
     except NoResult as why:
         assert "it also wrote to" in why.log_tail
+
+
+@known("each PIPE is a stop")
+async def test_a_program_that_prints_on_with_no_reader_runs_at_full_speed(bench):
+    loop = "trap '' PIPE; for n in $(seq 2000); do echo; done 2>&-"
+    status = "while read -r a b; do echo $a $b; done < /proc/self/status > $CAROUSEL_OUTPUT/x"
+    found = (await bench.run("bash", "-c", f"( yes; {loop}; {status} ) | :"))["x"]
+    assert int(found.partition(b"\nvoluntary_ctxt_switches:")[2].split()[0]) < 1_000
