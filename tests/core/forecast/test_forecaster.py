@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.forecast import lengths, proposal
 from carousel.protocol.commands import CampaignSpec, HoldCartridge
+from tests.support.expected_failures import known
 from tests.support.scheduler import Site, each, groups, task_table, tidy
 
 
@@ -178,3 +179,27 @@ def test_a_request_beside_such_tasks_has_no_forecast_unless_even_that_is_too_lat
     site.submit("late", each([2_398]), estimate_s=20, deadline=site.now + 5)
     assert "several inputs" in site.status("look").no_forecast
     assert site.status("late").is_late(site.now)
+
+
+@pytest.mark.parametrize(("others_s", "tasks", "own_s"), [(3_000, 2, 20), (100, 8, 500)])
+def test_a_request_that_needs_slots_which_others_hold_has_no_forecast(others_s, tasks, own_s):
+    site = Site(tidy(600), shares=(1_000,), pools={"grid": (1, 4)})
+    site.submit("pass", each(range(400)), seconds=others_s, estimate_s=others_s)
+    site.wait(600)
+    site.submit("look", each(range(500, 500 + tasks)), seconds=own_s, estimate_s=own_s)
+    assert "slots that pass holds" in site.status("look").no_forecast
+
+
+def test_one_that_needs_few_of_many_slots_which_soon_fall_free_has():
+    site = Site(tidy(600), shares=(1_000,), pools={"grid": (2, 8)})
+    site.submit("pass", each(range(400)), seconds=200, estimate_s=200)
+    site.wait(600)
+    site.submit("look", each([500]), estimate_s=20)
+    assert site.status("pass").ready and site.status("look").forecast_at
+
+
+@known("journal/bugs/r18-forecasts-are-early.md")
+def test_a_campaign_of_a_few_run_times_is_not_forecast_early_if_its_last_task_is_slow():
+    site = Site(tidy(48, 48), shares=(60,))
+    site.submit("short", each(range(48)), seconds=[500] * 47 + [1_900], estimate_s=500)
+    assert errors(site, 500)["short"].min() > -0.25

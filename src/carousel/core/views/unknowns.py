@@ -1,11 +1,14 @@
 """Why a campaign that is advancing has no forecast."""
 
+import math
+
 from carousel.core.context import Context
 from carousel.core.forecast.forecaster import Forecaster
 from carousel.core.tasks.attempts import NOT_STARTED, TaskQueue
 from carousel.core.tasks.runtimes import OVERDUE_FACTOR
 from carousel.core.views.libraries import part_outage
 from carousel.core.views.observed import Observed
+from carousel.core.views.rivals import in_its_pools
 from carousel.core.views.stalls import committed
 from carousel.protocol.tape import is_tranche
 from carousel.units import duration
@@ -13,6 +16,7 @@ from carousel.units import duration
 RIVAL_FRACTION = (
     1 / 10
 )  # of a campaign's open tasks: a rival with fewer is taken to cost it nothing
+SLOT_WAIT_FRACTION = 1 / 4  # of a request's time: it must have its slots within so much
 STUCK_FRACTION = (
     1 / 2
 )  # of the buffer: so much cannot be left on disk for a campaign that has stopped
@@ -37,22 +41,43 @@ def why_unknown(context: Context, of: Observed, forecaster: Forecaster, queue: T
         left = of.admission.cartridges_left(queue) if files.tranches else None
         if any(is_tranche(files.cartridge_names[cartridge]) for cartridge in left or ()):
             return "only the site knows how many mounts its files need"
-        return _own_tasks(context, of, queue) or _doubt(context, forecaster, queue)
+        return _own_tasks(context, of, queue) or _doubt(context, of, forecaster, queue)
     if reason := _own_tasks(context, of, queue) or _others(context, of, forecaster, queue):
         return reason
     if not forecaster.covers(queue.id):
         return "the leader is still working it out"
     if forecaster.end_at(queue.id) is None:
         return "it would not end as things stand"
-    return _doubt(context, forecaster, queue)
+    return _doubt(context, of, forecaster, queue)
 
 
-def _doubt(context: Context, forecaster: Forecaster, queue: TaskQueue) -> str:
-    if not (doubt := forecaster.doubt(queue.id)) or (end_at := forecaster.end_at(queue.id)) is None:
+def _doubt(context: Context, of: Observed, forecaster: Forecaster, queue: TaskQueue) -> str:
+    if (end_at := forecaster.end_at(queue.id)) is None:
         return ""
     if (deadline := queue.campaign.spec.deadline) is not None and end_at > deadline:
         return ""  # that promises nothing, and the alert for a missed deadline goes by it
-    return f"{doubt}; it may take far more than {duration(end_at - context.now)}"
+    left_s = end_at - context.now
+    doubt = forecaster.doubt(queue.id) or _contested_slots(of, queue, left_s)
+    return doubt and f"{doubt}; it may take far more than {duration(left_s)}"
+
+
+def _contested_slots(of: Observed, queue: TaskQueue, left_s: float) -> str:
+    """A request's forecast takes it to get slots when it needs them. Say why it may not."""
+    if queue.id not in of.queues.requests or _has_started_all(queue):
+        return ""
+    others = in_its_pools(of, queue)
+    slots = sum([of.slots.get(pool, 0) for pool in queue.pools])
+    wanted = min(queue.open_tasks, queue.slots)
+    lacking = wanted - max(slots - sum([len(it.runs) for it in others]), 0)
+    freed = sum([len(it.runs) * left_s / (it.mean_run_s() or math.inf) for it in others])
+    if others and lacking > 0 and (2 * wanted > slots or lacking > SLOT_WAIT_FRACTION * freed):
+        return f"it needs slots that {others[0].campaign.name} holds"
+    return ""
+
+
+def _has_started_all(queue: TaskQueue) -> bool:
+    started = (runs[0].started != NOT_STARTED for runs in queue.runs.values())
+    return len(queue.runs) >= queue.open_tasks and all(started)
 
 
 def _own_tasks(context: Context, of: Observed, queue: TaskQueue) -> str:
