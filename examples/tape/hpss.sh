@@ -30,8 +30,8 @@ tidy_afterwards() {
 # A draft reaches its place through a folder, its gate. Whoever ends first removes the others' gates,
 # so that none can put older bytes in its copy's place. They then begin again.
 fetch() {
-    is_plain "$1" && locate "$1" && mkdir -p "$gate" || return
-    if hsi -q "get $draft : ${1#"$root"}" >&2 && mkdir -p "${1%/*}" && mv "$draft" "$gate/copy" &&
+    is_plain "$1" && locate "$1" && mkdir "$gate" || return
+    if hsi -q "get $draft : ${1#"$root"}" >&2 && mv "$draft" "$gate/copy" && mkdir -p "${1%/*}" &&
         close_other_gates && mv "$gate/copy" "$1"; then
         echo "$CAROUSEL_REQUEST" >"$note" && rm -rf -- "$gate"
     else

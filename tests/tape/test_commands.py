@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -262,3 +263,13 @@ async def test_a_late_stage_of_the_hpss_script_replaces_no_newer_copy(tmp_path, 
         (tmp_path / "go").touch()
         assert (await settled(site, paused, paths))[0].state == "on_disk"
     assert Path(paths[0]).read_text() == "new"
+
+
+def test_the_hpss_script_writes_nothing_once_its_scratch_is_unmounted(tmp_path, monkeypatch):
+    unmount = '[ -e "$SITE/gone" ] || { mv "$SITE/root" "$SITE/gone"; mkdir "$SITE/root"; }\n'
+    install(tmp_path, monkeypatch, "hsi", HSI + unmount)
+    (tmp_path / "root/.carousel-scratch").mkdir()
+    (tmp_path / "tape/raw/a").write_text("bytes")
+    env = os.environ | {"CAROUSEL_ROOT": f"{tmp_path}/root", "CAROUSEL_REQUEST": "1"}
+    assert subprocess.call([EXAMPLES / "hpss.sh", "stage", tmp_path / "root/raw/a"], env=env)
+    assert not list((tmp_path / "root").iterdir())
