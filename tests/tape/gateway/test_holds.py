@@ -414,3 +414,34 @@ async def test_a_release_that_some_page_answers_stays_on_record(tmp_path, monkey
     async with connected(tmp_path, "eos", [SMALL]) as rig, rig.tape():
         await rig.check_bytes(rig.recall(1, "T0"))
         await until(lambda: recorded(rig) == ["release_reply_lost"])
+
+
+@pytest.mark.parametrize("status", [403, 503])
+async def test_pins_are_trouble_while_their_release_is_still_being_halved(
+    tmp_path, monkeypatch, status
+):
+    async def slow_for_halves(site, request, paths):
+        if len(paths) == 1 and paths[0] in tried:
+            await mended.wait()
+        tried.update(paths * (len(paths) > 1))
+        await release(site, request, paths)
+
+    async def all_at_once(site, request, paths):
+        news = await poll(site, request, paths)
+        waiting = [it for it in news.values() if it.state == "waiting"]
+        return dict.fromkeys(paths, waiting[0]) if waiting else news
+
+    release, poll, tried, mended = RestAdapter.release, RestAdapter.poll, set(), asyncio.Event()
+    monkeypatch.setattr(RestAdapter, "release", slow_for_halves)
+    monkeypatch.setattr(RestAdapter, "poll", all_at_once)
+    front = Front(monkeypatch, lambda request: status * ("/release/" in request.path))
+    keys = {"sizes": [SMALL] * 8, "staged_bytes": 8 * SMALL // SCALE}
+    async with connected(tmp_path, "dcache", **keys) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+        reads = rig.recall(2, "T1")
+        try:
+            await until(lambda: "pinned" in obstacles(rig))
+        finally:
+            front.refuse = lambda request: None
+            mended.set()
+        await rig.check_bytes(reads)

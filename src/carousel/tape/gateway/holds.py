@@ -204,6 +204,7 @@ class Holds:
             await self._calls.make(attempt, repeatable=False, gives_way=True)
             self.drop(holds)
         except (Refused, ReplyLost) as failure:
+            self.unreleased |= {hold: str(failure) for hold in holds if hold.counted}
             is_time = any(hold.releases.bit_count() == 1 for hold in holds)
             # A hold is due again after a lost reply only if a second release is harmless.
             is_safe = isinstance(failure, Refused) or all(it.perhaps_released for it in holds)
@@ -212,7 +213,6 @@ class Holds:
                 await self._release(request, holds[half:])
                 return
             if isinstance(failure, Refused):
-                self.unreleased |= {hold: str(failure) for hold in holds if hold.counted}
                 self._park(holds, "release_refused", failure)
             else:
                 for hold in holds:
