@@ -160,7 +160,10 @@ def test_a_mirror_with_two_copies_gives_its_lowest_as_the_second(entry, before, 
 
 
 @pytest.mark.parametrize("mirror", MIRRORS)
-def test_a_file_that_only_such_a_mirror_has_keeps_both(entry, mirror):
+@pytest.mark.parametrize("is_known", [False, True])
+def test_a_file_that_only_such_a_mirror_has_keeps_both(entry, mirror, is_known):
+    if is_known:
+        entry.add("east,E2,1,", second=True)
     for changes in (True, False):
         assert entry.add(*mirror, second=True) == changes and entry.places == ("east:E1", "east:E2")
 

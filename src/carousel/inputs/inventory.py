@@ -501,7 +501,9 @@ def _without_spares(both: pl.DataFrame, lowest: pl.Series) -> pl.DataFrame:
     same &= ~summed | (pl.col("adler32") == pl.col("old_adler32"))
     second = pl.col("cartridge")
     is_second = (pl.col("old_second_cartridge").fill_null(second) == second) & (lowest == 2)
-    is_second = (pl.col("old_cartridge") != second) & (is_second | (lowest == _ALL_SECONDS))
+    has_first = pl.col("old_cartridge").ne_missing(pl.col("old_second_cartridge"))
+    is_second |= has_first & (lowest == _ALL_SECONDS)
+    is_second &= pl.col("old_cartridge") != second
     both = both.with_columns(unplaced.take("second_", "", same & is_second))
     same &= lowest > 2
     return both.with_columns(
