@@ -11,5 +11,5 @@ Found by a model tester, on real processes.
 **Test.** `test_a_scan_takes_no_file_under_two_names` and the two after it, in tests/tape/test_xrootd.py.
 
 **Cost, and what else was considered.** Keeping any one name was rejected: if it is the link, its entry means another file once the link moves, and the true name is added too. The list of words is only a convention. It never decides that two names are one file, only which to keep.
-A scan now needs the `root://` port as well as the door. It runs one `xrdfs` for each page with folders, and one for 256 files that look alike (48 ms on loopback). Hard links count as links. A link out of the scanned folder, or a door that is set up as `kind = "rest"`, cannot be checked.
+Files that look alike now need the `root://` port as well as the door. A scan runs one `xrdfs` for each page with folders, and one for 256 files that look alike (48 ms on loopback). Hard links count as links. A link out of the scanned folder, or a door that is set up as `kind = "rest"`, cannot be checked.
 Inode numbers with 0 or 1 in their low 28 bits are ignored, as a guard against stores that invent them. No such store was tried.

@@ -218,3 +218,8 @@ def test_a_library_whose_mount_hangs_stops_no_scan_of_another(tmp_path, monkeypa
     start = scan.start_of(site, f"{tmp_path}/real/raw")
     assert (start.library, start.folder, gave_up) == ("main", "/raw/", [])
     back.set()
+
+
+async def test_a_site_may_echo_a_name_in_the_askers_own_spelling(tmp_path):
+    site = {"/": {"": FOLDER, "12%3A00": FILE}, "/12:00": {"": FILE}}
+    assert (await of_webdav(tmp_path, lambda path: site.get(path, {})))[1] == ["/12:00"]

@@ -163,6 +163,7 @@ async def scanned(site, port, names, links=None):
         ({}, (["b", "run1/a"], [], 0)),
         ({"latest": "run1"}, (["b", "run1/a"], ["latest/a"], 0)),
         ({"current": "b"}, (["b", "run1/a"], ["current"], 0)),
+        ({"Latest.dat": "b"}, (["b", "run1/a"], ["Latest.dat"], 0)),
         ({"here": ".", "run1/up": ".."}, (["b", "run1/a"], ["here", "run1/up"], 0)),
         ({"best": "run1"}, (["b"], ["best/a", "run1/a"], 2)),
         ({"c": "b"}, (["run1/a"], ["b", "c"], 1)),
@@ -243,3 +244,16 @@ async def test_a_file_that_the_server_has_yet_to_begin_on_is_not_dropped(tmp_pat
         for begun, state in [(False, "unlisted"), (True, "waiting"), (False, "dropped")]:
             file = {"path": "/a", "path_exists": True, "requested": begun, "has_reqid": begun}
             assert (await it.poll(request, ["/a"]))["/a"].state == state
+
+
+async def test_a_name_of_four_numbers_garbles_nothing(site, port):
+    names = ["1", "2024 01 15 1705312345", "2024 01 15 1705312345 a.dat", "z"]
+    assert await scanned(site, port, names) == (names, [], 0)
+
+
+async def test_a_file_that_looks_like_no_other_needs_only_the_door(site, port, monkeypatch):
+    async def away(*_):
+        raise ReplyLost("no answer")
+
+    monkeypatch.setattr(XrootdAdapter, "inodes", away)
+    assert await scanned(site, port, ["run1/a"]) == (["run1/a"], [], 0)

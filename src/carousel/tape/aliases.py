@@ -5,6 +5,7 @@ file, but not which is the link.
 """
 
 import asyncio
+import re
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 
@@ -14,6 +15,7 @@ from carousel.tape.xrootd import STATS_AT_ONCE, Inode, XrootdAdapter
 
 # Such a name will lead to another file one day, so it is the one to skip even if it is no link.
 MOVING_NAMES = frozenset(("latest", "current", "last", "newest", "previous"))
+_WORD = re.compile("[a-z]+")
 
 
 class Aliases:
@@ -38,7 +40,7 @@ class Aliases:
                 if len(steady) != 1:
                     other = same[name == same[0]]
                     why = f"it is also {other}, and the site does not show which is the link"
-                    self._doubt(name, f"{why}. Scan the true folder alone, or list it in a table")
+                    self._doubt(name, f"{why}. List the true name in a table")
                 elif name != steady[0]:
                     self._skip(name, f"it is another name for {steady[0]}")
 
@@ -63,5 +65,5 @@ class Aliases:
 
 def _moves(name: str, same: Sequence[str]) -> bool:
     """Say whether a path has one of the `MOVING_NAMES` that another path to its file lacks."""
-    words = MOVING_NAMES.intersection(name.lower().split("/"))
-    return bool(words) and any(not words.issubset(it.lower().split("/")) for it in same)
+    words = MOVING_NAMES.intersection(_WORD.findall(name.lower()))
+    return bool(words) and any(not words.issubset(_WORD.findall(it.lower())) for it in same)

@@ -78,6 +78,7 @@ class XrootdAdapter(Door):
         super().__init__(config, folder)
         self._folder, self.endpoint = folder, config.server
         self.name = self._root.host or ""
+        self._gives_inodes = True  # as far as this scan has seen
         self._made_s: dict[str, float] = {}  # by request
         self._unseen: dict[str, set[str]] = {}  # by request: paths that it has yet to begin on
 
@@ -126,13 +127,21 @@ class XrootdAdapter(Door):
 
     async def listing(self, path: str, rest: str) -> AsyncIterator[Page]:
         """The server follows links, so one to a folder above it would be listed without end."""
-        above = [str(it) for it in (PurePosixPath(path), *PurePosixPath(path).parents)]
         async for page in super().listing(path, rest):
-            members = {path + name: name for name in page.folders if name.isprintable()}
-            inodes = await self.inodes([*above, *members]) if members else {}
-            ours = {inodes[it] for it in above if it in inodes and inodes[it].number}
-            loops = {name for it, name in members.items() if inodes.get(it) in ours}
+            names, loops = [name for name in page.folders if name.isprintable()], None
+            if self._gives_inodes:
+                with contextlib.suppress(NotDone, ReplyLost):
+                    loops = await self._loops(path, names)
+            if loops is None:  # the scan goes on without, until a name repeats
+                self._gives_inodes = False
+                loops = await self._loops(path, [it for it in names if it in path.split("/")])
             yield propfind.without(page, loops, "it is a link to a folder above it")
+
+    async def _loops(self, path: str, names: Sequence[str]) -> set[str]:
+        above = [str(it) for it in (PurePosixPath(path), *PurePosixPath(path).parents)]
+        inodes = await self.inodes([*above, *(path + it for it in names)]) if names else {}
+        ours = {inodes[it] for it in above if it in inodes and inodes[it].number}
+        return {name for name in names if inodes.get(path + name) in ours}
 
     async def inodes(self, paths: Sequence[str]) -> dict[str, Inode]:
         """Describe those of these paths that the server knows."""

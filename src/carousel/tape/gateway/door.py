@@ -87,20 +87,26 @@ class Door:
             yield propfind.without(page, cut, "the site takes its name to end at the `?`")
 
     async def _respelt(self, folder: str, page: Page) -> Page:
-        """Unquote the names, if the site quotes them: XRootD 5 does not. The proof is the spelling
-        for which it gives a name back as it was listed.
-        """
+        """Unquote the names, if the site quotes them: XRootD 5 does not."""
         odd = [name for name in propfind.names_in(page) if unquote(name) != name]
         for name in odd:
-            for quotes, asked in ((False, name), (True, unquote(name))):
-                if self._quotes_names is None and name in await self._echoes(folder, asked):
-                    self._quotes_names = quotes
+            if self._quotes_names is None:
+                await self._learn_spelling(folder, name)
         if self._quotes_names is not None:
             return propfind.unquoted(page) if odd and self._quotes_names else page
         why, plain = "the site does not find it by its name", map(propfind.plain, odd)
         fit = [it for it, its in zip(odd, plain, strict=True) if its.isprintable()]
         page.failed.extend((name, Refused(why)) for name in fit if "?" not in unquote(name))
         return propfind.without(page, set(odd), why)
+
+    async def _learn_spelling(self, folder: str, name: str) -> None:
+        """Only a name that the site finds proves anything. It may echo our own way of quoting."""
+        if name in (as_listed := await self._echoes(folder, name)):
+            self._quotes_names = False
+        elif (found := await self._echoes(folder, unquote(name))) and (
+            name in found or not as_listed
+        ):
+            self._quotes_names = True
 
     async def _cuts(self, folder: str, name: str) -> bool:
         """XRootD answers for what comes before a `?`, whatever follows it."""

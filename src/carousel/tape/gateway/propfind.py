@@ -23,7 +23,7 @@ QUESTION = (
 _NOT_XML = re.compile(r"[\x00-\x08\x0b\x0c\x0e-\x1f\x7f\ud800-\udfff\ufffe\uffff]")
 _IN_HEX = re.compile(r"\x7f([0-9a-f]{4})")
 # After a name with a line break, it gives each further member's facts in place of its name.
-_FACTS = re.compile(r"/-?\d+ \d+ \d+ \d{9,}( |$)")
+_FACTS = re.compile(r"/-?\d{9,} \d+ \d+ \d+( \d+ \d+ 0[0-7]+ \S+ \S+)?$")
 
 plain = partial(unquote, errors="surrogateescape")
 
