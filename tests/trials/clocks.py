@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from carousel.core.catalog.records import Record
+from carousel.core.catalog.records import Committed, Record
 from carousel.core.engine import Engine
 from carousel.core.interface import Ready
 from tests.trials.leaders import Term
@@ -70,8 +70,13 @@ def with_skewed_clocks(trial: T) -> T:
         shown.records = [corrected(record, epoch) for record in ready.records]
         decided(epoch, shown, *rest)
 
+    def store(record: Record) -> None:
+        durable(corrected(record, max(skews_s)))
+        if isinstance(record, Committed):  # the ledger's time is a part of an output's id
+            council.destinations.durable(record)
+
     council.terms.clear()
     with_a_skew(lambda: council.terms.append(Term(council, 1)))
     council._elect, checker.decided = partial(with_a_skew, council._elect), show
-    checker.durable = lambda record: durable(corrected(record, max(skews_s)))
+    checker.durable = store
     return trial
