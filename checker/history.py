@@ -10,6 +10,7 @@ from checker import holdups
 
 # Between machines' clocks.
 SLACK_S = 0.1
+COMPLAINT_S = 60  # for which a worker may still shun nodes once its own fault is over
 # `coordinator` is a fault of a minority of them; `majority` a time with surely no majority.
 FAULTS = [
     "coordinator", "majority", "storage", "worker", "tape", "backup", "cartridge", "outputs",
@@ -270,13 +271,15 @@ class History:
         return copies
 
     def is_handed_over(self, first: Copy, second: Copy) -> bool:
-        """Return whether the second copy came from the first's node, as that stopped in good order.
+        """Return whether the second copy came from the first's node, as that stopped in good order
+        or for a worker that had trouble reaching it.
 
         Tape's journal must have a read of the file before the first copy, and none from then on.
         """
         faults = self.during(second.came, second.came, "storage")
         is_stopping = any((fault.node, fault.how) == (first.node, "restart") for fault in faults)
-        if not is_stopping or first.missed < second.came - SLACK_S:
+        has_cause = is_stopping or self.during(second.came - COMPLAINT_S, second.came, "worker")
+        if not has_cause or first.missed < second.came - SLACK_S:
             return False
         stamps = (row["at"] for row in self.rows["tape_read"] if row["file"] == first.file)
         times = (stamp - offset_s for stamp in stamps for offset_s in self._date_offsets)

@@ -20,6 +20,9 @@ from checker.record import read
         ([], "s1", 52, 1),
         ([9], "s3", 52, 1),
         ([9], "s1", 50.5, 1),
+        ([9], "w1", 52, 0),
+        ([9, 50.5], "w1", 52, 1),
+        ([9], "w1", 50.5, 1),
     ],
 )
 def test_a_second_copy_is_excused_only_if_tape_did_not_bring_it(
@@ -34,10 +37,11 @@ def test_a_second_copy_is_excused_only_if_tape_did_not_bring_it(
     (folder / "tape.1.1.events").write_text("".join(f"{json.dumps(it)}\n" for it in events) + "[")
     sample = {"kind": "buffer", "node": "s1", "first": False, "came": [], "went": []}
     asking = {"verb": "submit", "asked": 0, "tasks": None, "refused": False}
+    kind = "worker" if stopped == "w1" else "storage"
     rows = [
         {"kind": "declared", "at": 0, "campaign": "a", "tasks": {"t": [7]}},
         {"kind": "request", "at": 0, "campaign": "a", **asking},
-        {"kind": "begin", "at": 50, "fault": "storage", "node": stopped, "how": "restart"},
+        {"kind": "begin", "at": 50, "fault": kind, "node": stopped, "how": "restart"},
         {"kind": "end", "at": 55, "node": stopped},
         sample | {"at": 10, "came": [7]},
         sample | {"at": 51, "came": [7], "node": "s2"},
