@@ -4,7 +4,9 @@ from dataclasses import replace
 
 import pytest
 
-from tests.support.gate_model import Model, Violation
+from carousel.consensus import rules
+from carousel.consensus.frames import Head
+from tests.support.gate_model import BLANK, Model, Violation
 
 
 @pytest.mark.parametrize(
@@ -47,7 +49,12 @@ def test_a_single_coordinator_loses_nothing_by_a_roll_back(witnesses: int) -> No
 
 @pytest.mark.parametrize(
     "model",
-    [Model(1, 3, 1), Model(1, 5, 1, rack=2), Model(1, 3, 1, changes=(("0", "3"),))],
+    [
+        Model(1, 3, 1),
+        Model(1, 5, 1, rack=2),
+        Model(1, 6, 1, rack=2),
+        Model(1, 3, 1, changes=(("0", "3"),)),
+    ],
     ids=repr,
 )
 def test_a_single_coordinator_loses_nothing_if_a_rack_goes_back_with_it(model: Model) -> None:
@@ -61,3 +68,11 @@ def test_nothing_is_lost_by_a_change_of_roster_so_long_as_it_is_handed_over(mode
     assert model.explore() > 20
     with pytest.raises(Violation, match=r"is lost in|is not the greatest"):
         replace(model, hand_over=False).explore()
+
+
+@pytest.mark.parametrize("witnesses", [("s1", "s2", "s3"), ("s3", "s4", "s5")])
+def test_a_wait_for_witnesses_names_the_silent_ones(witnesses: tuple[str, ...]) -> None:
+    head = rules.Roster(["c1"], ["s1", "s2", "s3"]).stamp(Head(1, 1, 1, b"", ""))
+    heard = dict.fromkeys(["s3", "s4", "s5"], BLANK)
+    obstacle = rules.witnesses_obstacle(rules.Roster(["c1"], witnesses), head, heard)
+    assert obstacle and rules.awaited_nodes(obstacle) == {"s1", "s2"}

@@ -303,6 +303,8 @@ def _first_start(best: Disk, absent: str) -> str | None:
 
 def awaited_nodes(obstacle: str) -> set[str]:
     """Returns the nodes that an obstacle begins with. Of other obstacles, it gives mere words."""
+    if silent := re.match(r"\d+ of the [\w ]+ \((.+?) not answering\)", obstacle):
+        return set(silent[1].split(", "))
     return set(re.split(",? ", obstacle.partition(":")[0])) - {"or", "for", "the", "witnesses"}
 
 
