@@ -6,7 +6,8 @@ import re
 import signal
 import time
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from subprocess import CalledProcessError
 
 from checker import archive, partial, restored, scenes, services, upgrade, weeks
 from checker.lab import OUTAGE_S, SHORT_S, Lab, both_ways, scaled
@@ -262,8 +263,15 @@ def name_witnesses(lab: Lab, witnesses: list[Machine], gone: Sequence[Machine] =
 
 
 def restore_unheard(lab: Lab) -> None:
-    """The leader's disk lacks no commit, but no witness can say so. Staged files must stay."""
+    """The leader's disk lacks no commit, but too few witnesses say so. Staged files must stay."""
     leader, path = lab.find("leader"), lab.cluster / f"{time.time_ns()}.tar"
+
+    def restores() -> bool:
+        with suppress(CalledProcessError):
+            leader.carousel("restore", path, "--name", leader.name, "--data", leader.data, "--yes")
+            return True
+        return False
+
     with noted(lab.recorder, "storage", "all", "restart"):
         for machine in sorted(lab.of("coordinator"), key=lambda one: one is leader):
             machine.stop()
@@ -271,10 +279,12 @@ def restore_unheard(lab: Lab) -> None:
             machine.stop(signal.SIGTERM)
         with noted(lab.recorder, "majority", "all", "restore"):
             leader.carousel("backup", path, "--from-disk", leader.name, "--data", leader.data)
-            leader.carousel("restore", path, "--name", leader.name, "--data", leader.data, "--yes")
-            for machine in [leader, *lab.of("storage")]:
+            assert not restores(), "a restore that no witness hears of must be refused"
+            lab.of("storage")[0].start()
+            until(restores, "a restore beside one of the two witnesses")
+            for machine in {*lab.of("coordinator"), *lab.of("storage")} - {leader}:
                 machine.start()
-            time.sleep(SHORT_S)  # or the others could form a cluster without it
+            time.sleep(SHORT_S)  # the others must not form a cluster without it
     lab.mend()
 
 

@@ -24,10 +24,10 @@ def test_a_single_coordinators_nodes_can_be_started_again_one_by_one(tmp_path):
     carousel = Shell(tmp_path)
     carousel.init("--coordinators", 1, "--cap", "1MB")
     with local.LocalCluster(carousel.site):
-        assert "is ready" in carousel("up", "c1", "s1", "s2")
-        carousel("down")
-        assert "waits for the witnesses s3" in carousel("up", "c1", "s1", "s2")
-        assert "is ready" in carousel("up", "s3")
+        for _ in "the first start", "a restart":
+            assert "waits for the witnesses s3" in carousel("up", "c1", "s1", "s2")
+            assert "is ready" in carousel("up", "s3")
+            carousel("down")
 
 
 @needs_etcd
