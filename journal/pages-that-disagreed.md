@@ -38,3 +38,17 @@ Checking role tokens at each frame would have spared the storage nodes their res
 | A `submit` waits 4 s at most for a node, also under a new leader | it took 5.3 s, and once 14.1 s | A new leader counts the 4 s from its own start (`Barriers._excuse`), so the failover comes on top, which fits the 5.3 s. The 14.1 s was beside a slow worker on starved cores, and not a failed node. Its cause is not known |
 | A stalled campaign delays nothing else | a paused step stops its parent's group | Its unread inputs may not be removed, and take room. It is now among that promise's exceptions |
 | Commits resume within 5 s | 7.7 s with 10,000 campaigns and 200 million files | **Still a defect.** It is in the known issues, and now among the promise's exceptions. No fix was tried, since it needs work on speed |
+
+### Why no code keeps them
+
+A second model went through the six, for a way to keep each.
+
+- **Secrets.** A copy of a bundle is a file that the payload's user may read, at a path that the worker was never told. So is a calibration file, which payloads must read. Only a list of what *may* be read tells them apart, and that would break every campaign that reads from a shared disk.
+- **Promise 4.** The unlink is done by the file's node, so no majority elsewhere can do it. And the witnesses cannot be left out without breaking promise 1: two coordinators with old disks are a majority, and their catalog lacks later claims.
+- **Whole or not at all.** A delete could be logged as one intent, for any leader to finish. But each part is checked against the destination and the claims as they are then. A later leader would either delete last copies on old evidence, or check again and stop part-way, as now.
+  For a redo, "not at all" would mean taking the withdrawal back, which lets a revision that is known to be bad commit again. It is made whole instead, by any leader.
+- **4 s under a new leader.** A `submit` needs a commit, and the failover alone may take 5 s. Nor can the new leader count the node's 4 s from before its own start: a healthy node has not yet had the time to find it, and may still hold the old leader's deletes.
+- **The paused step.** Its unread inputs lie within the group's `--outputs`. The group's other tasks can run only if those inputs are removed, which loses them, or if they are not counted, which passes the limit.
+- **A failover of 5 s** with 10,000 campaigns is the only one that could be kept. It is not shown to be impossible, and it was not tried, since it is work on speed.
+
+The promise that a group with no slot gets the next one had been qualified too. [The code now keeps it](bugs/no-slot-group-waits-behind-long-task.md), to within one of the leader's rounds for each 64 waiting attempts.

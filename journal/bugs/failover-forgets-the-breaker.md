@@ -16,3 +16,10 @@ Its sharers ran on those files. Once the breaker had tripped again, the campaign
 **Tests.** `tests/core/tasks/test_blame_failover.py`: `a_new_leader_reads_nothing_more_for_a_campaign_whose_tasks_all_fail`, and the next. The trials' check now covers every site.
 
 **Cost.** `Suspected` has a new field, and there is one such record for each trip, scout and recovery.
+
+## What is left
+
+On 2 of some 500 fresh seeds (3140 and 3333), a new leader reads one more input of a task with several inputs that sick campaigns leave no room for, and a sharer with one input a task commits on it.
+That happens under its first plan. It then finds the blockage, plans again, and stops as the old leader had. On 3333 each of four failovers took one file, and on 3140 only the first did. The guard grants each, so the cap and the proof hold.
+
+Forgetting the cramp at every standstill, and not only behind a bar, cured 3140 no better. Ordering nothing until the second plan was not built: with 200 million files that would idle the drives for minutes after a failover, to save one read.

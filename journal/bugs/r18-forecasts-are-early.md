@@ -1,6 +1,37 @@
 # Forecasts can be far too early
 
-**Open.** It was in the project's own records ([forecast-errors](../forecast-errors.md)). One cause is fixed, and the others are not.
+It was in the project's own records ([forecast-errors](../forecast-errors.md)). Where the replay is known to be blind, there is now no forecast. Campaigns of a few run times can still be a third early.
+
+## Fixed: no forecast where the replay is blind
+
+A model stored each forecast of some 35 sites from 4100 with the scene that it was made from. Of 2,086 in `status`, 139 were over 25% early, the worst by 83%.
+**Every one was of a campaign that was to end before the rest, beside tasks with several inputs that had over a buffer left to read.** The campaign that ends last is bound by the total of the work, whatever the order.
+
+| withhold, beside such tasks | still given | of those, within 10% | over 25% early | earliest |
+| --- | --- | --- | --- | --- |
+| never | 2,086 | 1,484 | 139 | -83% |
+| if they share its unread files | 1,510 | 1,112 | 65 | -45% |
+| if it has unread files | 1,132 | 861 | 27 | -42% |
+| if they share a tenth of its files, or it is short or lacks room | 902 | 734 | 3 | -27% |
+| **if it ends sooner** (chosen) | 819 | 685 | 0 | -24% |
+
+That takes away over half of the good forecasts on these sites, most of which have such tasks. It was judged too dear [before](#failed-saying-unknown-where-it-would-be-wrong), but a finish that is promised wrongly is a wrong answer. The reason still gives the time.
+On fresh sites, 5200 to 5229, no campaign of over a day was more than 19% early.
+
+Two more cases are withheld:
+
+- **A run time that is barely known.** On seed 3 of `urgent`, `plan` said 14 hours for 24. With the rivals' run times a fifth longer it says 24. So while most of a campaign's first tasks are running, the scene is also played that way, which doubles the cost meanwhile.
+  Seed 1, on which `plan` is right, moves by as much: it was right by luck.
+- **A request that needs others' slots.** Requests are not played, and were taken to get slots at once. On four slots with tasks of 3,000 s, one was forecast at 96 s and took 830.
+
+At first a doubtful forecast was withheld even if it was past the deadline. That would have silenced `CarouselForecastPastDeadline`, so such a one is given.
+
+The tests are in `tests/cli/test_plan.py` and `tests/core/forecast/test_forecaster.py`. The two that were expected to fail asked for an accurate time, and now ask that none is promised.
+
+## What is left
+
+On the fresh sites, campaigns of under 20 run times were up to 36% early. Their ends hang on a few tasks, and even the real scheduler, run forward, misses them. Withholding them all would leave no small campaign a forecast, though three in four are within 10%.
+`plan` calls a deadline too close unless it allows for that. `a_campaign_of_a_few_run_times_is_not_forecast_early_if_its_last_task_is_slow` is expected to fail.
 
 ## Fixed: the replay steered too soon
 
@@ -33,8 +64,6 @@ A deadline that only looks met is worse than no forecast. So three rules for wit
 The first was expected to work, and does not: a wrong forecast mostly stays as wrong, look after look, until the campaign's tail. The last finds nearly all, which says where the replay is blind, but would take away four good forecasts in five.
 None was kept. The real scheduler, run forward, [misses too](../forecast-errors.md#a-second-design-the-real-scheduler-run-forward).
 
-The same test on seed 3 is expected to fail.
-
 ## Failed: never sooner than the measured pace
 
 Beside tasks with several inputs, some campaigns advance steadily at half the pace of the replay. So dddede19 gave no end sooner than the recent pace allowed, once a campaign had committed for 16 run times, nor later for it than the last campaign's.
@@ -48,5 +77,3 @@ It was taken out. A campaign that is held back for a while and then let go looks
 
 Some forty variants were judged on saved runs. Scaling by what earlier replays had promised gave 12 early and 17 late on the first set, but 58 late against 17 for short campaigns. Taking the faster of two windows, and only far from the end,
 removed the harm and the gain alike. The cure is more likely in the scheduler, which should give an urgent campaign what the replay assumes.
-
-`test_an_urgent_campaign_that_half_read_tasks_hold_back_is_not_forecast_early` shows the steady kind, 33% early, and is expected to fail.

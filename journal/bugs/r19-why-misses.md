@@ -15,3 +15,8 @@ It was in the project's own records ([what-is-in-the-way](../what-is-in-the-way.
 **Test.** `tests/core/views/test_why.py`, with the same sites and limits.
 
 **Rejected.** Raising the share at which a pool counts as full trades useless remedies for misses. Playing the forecast once for each remedy costs a forecast for each pool and rival, and is [blind](r18-forecasts-are-early.md) on the same sites.
+
+## What is left
+
+On fresh sites, 5200 to 5207, 1 answer of 95 misses and 2 name nothing that helps. The old code was not run there. In the miss, a request had 40 tasks ready for 4 slots, and yet more slots gained nothing over the day, where a rival's suspension gained 177%.
+That site's test is expected to fail.

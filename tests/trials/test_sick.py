@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from tests.support.expected_failures import known
 from tests.trials.sick import SickSite
 
 
@@ -31,3 +32,9 @@ def test_no_work_waits_for_a_failover_beside_a_campaign_whose_tasks_all_fail(see
 
 def test_no_work_waits_for_a_failover_because_the_buffer_was_once_full():
     assert SickSite(2220).run()["failovers at rest"]
+
+
+@known("journal/bugs/failover-forgets-the-breaker.md")
+@pytest.mark.parametrize("seed", [3140, 3333])
+def test_a_new_leader_reads_no_further_file_of_half_read_tasks_that_cannot_go_on(seed):
+    SickSite(seed).run()

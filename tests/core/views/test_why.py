@@ -6,11 +6,18 @@ from pathlib import Path
 
 import pytest
 
+from tests.support.expected_failures import known
+
 BENCH = Path(__file__).parents[3] / "bench/why.py"
 
 
 @pytest.mark.timeout(900)
-def test_why_names_each_remedy_that_helps_much_and_no_useless_one(tmp_path):
-    command = [sys.executable, BENCH, "--sites", "4104", "4105", "--work", tmp_path]
+@pytest.mark.parametrize(
+    "sites",
+    [("4104", "4105"), pytest.param(("5204",) * 2, marks=known("journal/bugs/r19-why-misses.md"))],
+    ids="-".join,
+)
+def test_why_names_each_remedy_that_helps_much_and_no_useless_one(tmp_path, sites):
+    command = [sys.executable, BENCH, "--sites", *sites, "--work", tmp_path]
     said = subprocess.run(command, capture_output=True, text=True, check=True).stdout
     assert said.endswith(" 0 miss, and 0 are idle\n")
