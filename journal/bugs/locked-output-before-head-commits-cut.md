@@ -10,4 +10,4 @@ Found by a model tester, on real processes.
 
 **Test.** The scripts with `LOCKS` in `tests/worker/test_roles.py`.
 
-**Cost, and what else was considered.** A stage before `| head` fails if its own lock file is in the output.
+**Cost, and what else was considered.** At first this [failed mere locks in the output](lock-in-output-fails-stage.md).

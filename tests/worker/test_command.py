@@ -382,6 +382,7 @@ async def test_those_ways_work_as_ever(bench, tmp_path):
         "trap 'set +e; false; exit 0' EXIT",
         "x='set +e'; $x; false",
         "builtin set +e; false",
+        'f() { eval :; . $SET_UP; }; sh -uc "$(declare -f f); f"',
         "eval 'f() { set +'e'; false; set -e; }'; set -e; source $SET_UP; f",
         "\\eval 'set +'e; false",
         "x=`set +e; false; :`; x=$(eval 'set +'e; false; :)",

@@ -117,6 +117,8 @@ BROKEN = [
     ' "$PYTHON" -c "import os\nwhile os.write(3, b\'.\'): print(1)" | head -n 1',
     'exec 3> all; "$PYTHON" -c "$WRITES_TO_3" | head -n 1',
     '"$PYTHON" -c "$LOCKS" all | head -n 1',
+    'exec 3> all; "$PYTHON" -c "$COPIES_3" | head -n 1',
+    "bash -c 'exec 3> >(head -n 1); f() { while echo a >> all; do echo; done; }; f >&3 & wait'",
     "yes 3<> $CAROUSEL_OUTPUT/o | head -n 1",
     'cd $CAROUSEL_OUTPUT; "$PYTHON" -c "$SELECTS" | head -n 1',
     '"$PYTHON" -c "from signal import *; signal(13, SIG_DFL); $LOCKS" $CAROUSEL_OUTPUT/o | :',
@@ -186,6 +188,7 @@ SOUND = [
     "seq 500000 | sort -S 100k | head -n 1",
     "g() { yes; }; f() { g 2> /dev/null; }; f 2> err | head -n 1",
     "( flock 9; yes ) 9> lock | head -n 1",
+    "cd $CAROUSEL_OUTPUT; ( flock 9; yes ) 9> a | head -n 1; flock b yes | head -n 1",
     '"$PYTHON" -c "$SELECTS" | head -n 1',
     'cd $CAROUSEL_OUTPUT; "$PYTHON" -c "${SELECTS%while*}";'
     ' "$PYTHON" -c "import sqlite3${SELECTS#*close??}" | head -n 1',
@@ -323,6 +326,7 @@ def env(tmp_path):
         "CHECKS_FOR_ITSELF": CHECKS_FOR_ITSELF,
         "SELECTS": SELECTS,
         "LOCKS": LOCKS,
+        "COPIES_3": "import os\nwhile open(os.dup(3), 'w').write('.'): print(1)",
         "WRITES_TO_3": "import os\nwhile os.write(3, bytes(1)): print(1)",
     }
 

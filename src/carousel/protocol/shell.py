@@ -28,11 +28,13 @@ _KEEP_TRAP = (
 )
 # For a script that may turn `-e` off itself. `_carousel_in` names the shell and the depth of calls
 # at which that was on, at the start or at a `source`. The script's own `set` or `eval` clears it.
+# Another shell, which is sent one of the script's functions, lacks it and so skips the note.
 _HERE = "BASHPID<<16|${#BASH_SOURCE[@]}"
 _HERE_IF_STRICT = "0x0${-//[!e]}?" + _HERE + ":0"
 _NOTES = {"set": "0", "eval": "0", "source": _HERE_IF_STRICT, ".": _HERE_IF_STRICT}
 _NOTE_WHO_LIFTS = f"_carousel_in=$(({_HERE})); " + "".join(
-    f"alias {word}='_carousel=$((_carousel_in={note})) {word}'; " for word, note in _NOTES.items()
+    f"alias {word}='_carousel=${{_carousel_in+$((_carousel_in={note}))}} {word}'; "
+    for word, note in _NOTES.items()
 )
 _IF_NOT_OWN = f"((_carousel_in != ({_HERE}))) || "
 _FORGET_ALIASES = (

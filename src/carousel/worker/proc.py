@@ -198,6 +198,12 @@ def is_lock(pid: int, descriptor: int) -> bool:
     )
 
 
+def has_locked(pid: int, descriptor: int) -> bool:
+    """Whether it has taken a file's lock itself, and not for another program, as `flock` does."""
+    locks = read(pid, f"fdinfo/{descriptor}").partition(b"\nlock:")[2].split()
+    return (b"%d" % pid in locks or b"OFDLCK" in locks) and program_of(pid) != "flock"
+
+
 def closes_at_exec(pid: int, descriptor: int) -> bool:
     flags = read(pid, f"fdinfo/{descriptor}").partition(b"flags:")[2].split()[0]
     return bool(int(flags, 8) & os.O_CLOEXEC)

@@ -22,7 +22,7 @@ from carousel.worker import last_job, proc
 from carousel.worker.verdict import End, Role
 from carousel.worker.writes import USERS_DESCRIPTORS, Files, Writes
 
-MOST_WATCHED = 32  # descriptors in one filter, whose jumps are short
+MOST_WATCHED = 24  # descriptors in one filter, whose jumps are short
 
 Report = Callable[[End, "Process"], None]
 
@@ -83,7 +83,8 @@ class Process:
             earlier.becomes("job")
         self._may_become_job = True
         self._born_deaf = _is_deaf(status or proc.Status(self.pid))
-        if self._own_pipes or self.writes.files.has_fifo or self._prints_to_pipe():
+        files = self.writes.files
+        if writes.keys() - {files.log} or files.has_fifo or self._prints_to_pipe():
             self._may_lose_reader()
         shell._lost_reader = shell._lost_reader and bool(shell._unread_outputs())
 

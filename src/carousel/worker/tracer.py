@@ -55,7 +55,7 @@ BIRTHS = (EVENT_FORK, EVENT_VFORK, EVENT_CLONE)
 KILL_WITH_TRACER = 1 << 20
 SI_USER, SI_QUEUE, SI_TKILL, SI_KERNEL = 0, -1, -6, 0x80
 SIGINFO_BYTES = 128
-CALL_INFO, CALL_BEGINS = struct.Struct("B23x5q"), 1
+CALL_INFO, CALL_BEGINS = struct.Struct("B23x6q"), 1
 # A batch system suspends and resumes a job with these, and its processes' parents get such CHLDs.
 SUSPENDING = {SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU}
 CHILD_SUSPENDED = {(SIGCHLD, os.CLD_STOPPED), (SIGCHLD, os.CLD_CONTINUED)}
@@ -101,14 +101,14 @@ def show_own_kills() -> None:
 
 
 def _call_of(thread: int) -> list[int]:
-    """Give the system call that a stopped thread is about to make, and four of its arguments."""
+    """Give the system call that a stopped thread is about to make, and five of its arguments."""
     try:
         words = proc.read(thread, "syscall").split()
     except PermissionError:  # it is closed. This other way takes Linux 5.3
         return _call_info(thread)[1:]
-    if len(words) < 5:  # it has been killed meanwhile
+    if len(words) < 6:  # it has been killed meanwhile
         raise ProcessLookupError
-    return [int(word, 0) for word in words[:5]]
+    return [int(word, 0) for word in words[:6]]
 
 
 def _call_info(thread: int) -> list[int]:
@@ -367,19 +367,19 @@ class Tracer:
             self._put_off[thread] = call
 
     def _note_call(self, thread: int, call: int, arguments: list[int]) -> None:
-        first, second, third, _ = arguments
+        first, second, third, *_ = arguments
         if naming := NAMINGS.get(call):
             self._names(thread, naming, arguments)
         elif call in (CALLS.dup2, CALLS.dup3) and second == 1:
             if process := self._processes.get(thread):
                 process.writes.takes(first)
+        elif call == CALLS.close or (call in (CALLS.dup2, CALLS.dup3) and second == 0):
+            if process := self._processes.get(thread):
+                process.replaces_input(None if call == CALLS.close else first)
         elif call in watching.WRITES:
             self._process(self._leader_of(thread)).writes_to(arguments[watching.WRITES[call]])
         elif call in watching.MAKES_FIFO:
             self._files.has_fifo = True
-        elif call in (CALLS.dup2, CALLS.dup3, CALLS.close):
-            if process := self._processes.get(thread):
-                process.replaces_input(None if call == CALLS.close else first)
         elif call == CALLS.exit_group:  # which removes its files that have no name
             self._before_removal()
         elif call == CALLS.unlink:
@@ -443,7 +443,7 @@ class Tracer:
     def _at_call(self, thread: int) -> None:
         if put_off := self._put_off.pop(thread, None):
             self._note_call(thread, put_off[0], put_off[1:])
-        moment, value, first, second, third, _ = _call_info(thread)
+        moment, value, first, second, third, *_ = _call_info(thread)
         goes_on = moment == CALL_BEGINS and self._cuts.follows(thread)
         if goes_on and self._cuts.skips_rest(thread, value, second, third):
             self._is_cut_short(thread)

@@ -7,8 +7,10 @@ made again. That needs the registers that `resuming` knows. On other machines al
 This file imports only the standard library, as the warden does. See journal/lost-readers.md.
 """
 
+import itertools
 import os
 from collections.abc import Collection
+from fcntl import F_DUPFD, F_DUPFD_CLOEXEC
 
 from carousel.worker import proc, ptrace, seccomp
 from carousel.worker.resuming import (
@@ -26,6 +28,7 @@ from carousel.worker.seccomp import CALLS, NAMINGS, TRACE, Rule
 
 STACK = 19  # its place among the registers
 RED_ZONE_BYTES = 128  # below the stack's top, which a program may use
+FCNTL = 72
 FOR_WRITING = seccomp.AnyOf(os.O_WRONLY | os.O_RDWR)
 RULES: list[Rule] = [
     *((call, (None, 1), TRACE) for call in (CALLS.dup2, CALLS.dup3)),
@@ -36,6 +39,8 @@ RULES: list[Rule] = [
 ]
 # The five kinds of `write`, `sendfile`, `splice` and `copy_file_range`, with their target's place.
 WRITES = {1: 0, 18: 0, 20: 0, 296: 0, 328: 0, 40: 0, 275: 2, 326: 2} if WORKS_HERE else {}
+# `mmap`, `dup`, `fcntl`, `dup2` and `dup3` count too, since a later write would not be seen.
+WRITES |= {9: 4, 32: 0, FCNTL: 0, 33: 0, 292: 0} if WORKS_HERE else {}
 MAKES_FIFO = (133, 259) if WORKS_HERE else ()  # `mknod` and `mknodat`
 FOR_ALL: list[Rule] = [(call, (), TRACE) for call in MAKES_FIFO] if WORKS_HERE else RULES
 
@@ -55,8 +60,9 @@ class Installer:
     def ask(self, pid: int, descriptors: Collection[int]) -> None:
         """Have it show its writes to these. The descriptor 1 stands for `RULES` instead."""
         rules = RULES * (1 in descriptors)
-        for call, place in WRITES.items():
-            rules += [(call, (*[None] * place, n), TRACE) for n in descriptors if n != 1]
+        for (call, place), number in itertools.product(WRITES.items(), {*descriptors} - {1}):
+            rests = [(F_DUPFD,), (F_DUPFD_CLOEXEC,)] if call == FCNTL else [()]
+            rules += [(call, (*[None] * place, number, *rest), TRACE) for rest in rests]
         if rules:
             self._filters[pid] = seccomp.program(*rules)
 

@@ -136,8 +136,8 @@ class Writes:
         is_for_errors = file == opened.get(2) != opened.get(1)
         if is_for_errors or not (is_given or file.startswith("/")) or file.endswith(" (deleted)"):
             return
-        # SQLite makes those two even to read.
-        is_result = self.files.is_output(file) and not file.endswith(("-shm", "-wal"))
+        # SQLite makes the first two even to read.
+        is_result = self.files.is_output(file) and not file.endswith(("-shm", "-wal", ".lock"))
         is_empty = not proc.about(file).size_bytes
         with contextlib.suppress(OSError):
             is_writing = proc.is_writing(pid, number, self._birthday_ns)
@@ -145,8 +145,9 @@ class Writes:
             if (is_lock := proc.is_lock(pid, number)) and not is_empty:
                 if not is_result:  # which counts if it has changed since it was opened
                     self._spared.add(file)
-            elif is_lock and not is_result:  # bytes may yet come out of a buffer
-                _keep(self._uses, file, Use("named", self, opened.get(0, ""), proc.about(file)))
+            elif is_lock and not (is_result and proc.has_locked(pid, number)):
+                use = Use("named", self, opened.get(0, ""), proc.about(file))
+                self._uses.setdefault(file, use)  # bytes may yet come out of a buffer
             elif is_writing and not _is_saved(pid, number):
                 _keep(self._uses, file, Use("held", self, opened.get(0, "")))
 
