@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 import numpy as np
+from msgspec.structs import replace
 
 from carousel.core.catalog.account import is_final
 from carousel.core.catalog.campaign import Campaign
@@ -153,8 +154,8 @@ def behind_readers(of: Observed, queue: TaskQueue, cramped: Why) -> Reason:
     if not (sick and passes_through(root)):
         return cramped
     retries = [f"carousel retry {it.campaign.name}" for it in filter(keeps_outputs, sick)]
-    cramped.blockers, cramped.commands = names(readers), retries + cramped.commands
-    return Behind(cramped, readers)
+    why = replace(cramped, blockers=names(readers), commands=retries + cramped.commands)
+    return Behind(why, readers)
 
 
 def waiting_for_readers(of: Observed, queue: TaskQueue) -> Reason | None:
