@@ -6,7 +6,7 @@ Found by a model tester, on real processes.
 
 **Cause.** Nodes look only at a campaign's present folders, but a successor counted wherever it had been dropped. A clerk also posted tombstones whose `collect` had been stopped meanwhile.
 
-**Fix.** Leaving a folder stops a `collect` for last versions, as replacing it does. Outputs that were delivered before, and that the nodes no longer have, count as successors only once the campaign is back there. A new delivery clears `ONCE_DELIVERED`, which tells them apart.
+**Fix.** Leaving a folder stops a `collect` for last versions, as replacing it does. Outputs that were delivered before, and that the nodes no longer have, count as successors only once the campaign is back there. To tell them apart by `ONCE_DELIVERED` [was wrong](collect-refuses-after-an-earlier-move.md).
 
 **Test.** `tests/core/outputs/test_lookout.py`, `test_no_last_version_goes_for_a_successor_in_a_folder_that_was_left` and the two after it.
 

@@ -3,6 +3,7 @@
 import dataclasses
 import enum
 import io
+import struct
 from typing import Generic, NamedTuple, TypeVar
 
 import pytest
@@ -62,3 +63,22 @@ def test_a_result_may_have_slots(mapped, frozen):
 
     sent = Summary(Pair(1), 2)
     assert mapped(lambda: (sent, Summary(Pair(0)))) == (sent, Summary(Pair(0)))
+
+
+def test_members_keep_their_numbers_and_aliases_and_need_not_be_sent_whole(mapped):
+    class Particle(float, enum.Enum):
+        def __new__(cls, code, mass):
+            member = float.__new__(cls, mass)
+            member._value_, member.codec, member.__doc__ = code, struct.Struct("<I"), "a lepton"
+            return member
+
+        MUON = MU = 13, 105.7
+
+    class Cut(enum.IntFlag):
+        A, B, BOTH = 1, 2, 3
+
+    def look():
+        muon = Particle["MU"]
+        return 1.0 * muon, muon.value, muon.__doc__, Particle(13), Cut["BOTH"], Cut.A | Cut.B
+
+    assert mapped(look) == look()

@@ -80,6 +80,7 @@ class Lineages(Checker):
         self.peak_bytes: Counter[str] = Counter()  # of each campaign's outputs that are kept
         self._read: dict[int, list[OutputPart]] = {}  # by attempt
         self._intermediate: dict[str, bool] = {}
+        self._undelivered: set[int] = set()  # attempts that were owed to a destination as it went
         self._discards: dict[str, bool] = {}
         self._cut: set[int] = set()  # steps in which some group has outgrown its limits
         self._paced: set[str] = set()  # at any time, so that groups may have been cut for room
@@ -175,6 +176,9 @@ class Lineages(Checker):
                     self._check_steps_keep_up(account, result.task, result.attempt)
             case r.OutputsDeleted():
                 self._removed(accounts[record.campaign], record.tasks, record.intermediate)
+            case r.OutputsFlagged(flags=r.TaskFlag.KEPT):
+                winners = accounts[record.campaign].winners
+                self._undelivered.update(winners[it] for it in r.unpack(record.tasks).tolist())
             case r.OutputsFlagged() if record.flags & TaskFlag.DROPPED:
                 self._removed(accounts[record.campaign], record.tasks, False)
 
@@ -336,6 +340,7 @@ class Lineages(Checker):
                 done = {TaskState.COMMITTED} in states and TaskState.DEFERRED not in set.union(
                     *states
                 )
+                done &= attempt not in self._undelivered
                 if done and self._may_go_whole(root, key, attempt) and self.holders(attempt):
                     return True
         return False

@@ -3,6 +3,7 @@
 It runs under the task's own Python, and so imports nothing of Tape Carousel.
 """
 
+import contextlib
 import functools
 import io
 import pickle
@@ -44,6 +45,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         reduced = super().reducer_override(value)
         maker = reduced[0] if isinstance(reduced, tuple) else None
         if maker is _make_skeleton_enum:
+            reduced[1][3].update(_members(value))
+            for name in value.__members__:
+                reduced[2][0].pop(name, None)
             reduced[2][1].update({it.name: _attributes(it) for it in value})
         elif maker is _make_skeleton_class and _takes_slots(value):
             reduced[1][3]["__slots__"] = value.__slots__
@@ -56,9 +60,34 @@ def _takes_slots(kind: type) -> bool:
     return is_plain and "__slots__" in vars(kind)
 
 
+def _members(kind: Any) -> dict[str, Any]:
+    """Give the body that makes these members, aliases too. One that is a number or a text may have
+    been given another value by its class's `__new__`.
+    """
+    members, data = kind.__members__.items(), kind._member_type_
+    if not (
+        hasattr(data, "__getnewargs__")
+        and any(data.__ne__(it, it._value_) is not False for _, it in members)
+    ):
+        return {name: it._value_ for name, it in members}
+
+    def make(cls: type, value: Any, *arguments: Any) -> Any:
+        (member := data.__new__(cls, *arguments))._value_ = value
+        return member
+
+    body = {name: (it._value_, *data.__getnewargs__(it)) for name, it in members}
+    return body | {"__new__": make, "__init__": lambda *_: None}
+
+
 def _attributes(member: Enum) -> dict[str, Any]:
-    """Give those that are not the `enum` module's own."""
-    return {name: it for name, it in vars(member).items() if not name[0] == name[-1] == "_"}
+    """Give those that can be sent, and are not the `enum` module's own."""
+    found = {}
+    for name, value in vars(member).items():
+        if name == "__doc__" or not name[0] == name[-1] == "_":
+            with contextlib.suppress(TypeError, pickle.PicklingError):
+                cloudpickle.dumps(value)
+                found[name] = value
+    return found
 
 
 class Reader(pickle.Unpickler):

@@ -147,7 +147,8 @@ class OutputsDelivered(Message):
     archiving: list[int] = []  # those whose files are there, but not yet on tape
     elsewhere: list[int] = []  # those that were found at an earlier destination
     mounts: list[str] = []  # the mount points below a folder into which paths have led
-    replaced: str = ""  # as in OrderDone
+    replaced: str = ""  # these two are as in OrderDone
+    bare: bool = False
 
 
 class OpenDestination(Message):

@@ -1,7 +1,9 @@
 """No delivered output leaves the nodes unless its folder is still the one that it went to."""
 
+import numpy as np
 import pytest
 
+from carousel.core.catalog.records import TaskFlag
 from carousel.core.outputs import deletion, replacement
 from carousel.errors import Conflict
 from carousel.protocol import delivery as m
@@ -258,3 +260,55 @@ def test_an_output_whose_tombstone_finds_no_room_gets_a_short_one_first():
     (manifests,) = site.places[URL].manifests.values()
     lasts = {it.output_id: it for entries in manifests.values() for it in entries}
     assert [it.weight for it in lasts.values() if it.event == "collected"] == [200] * 4
+
+
+def test_a_route_that_an_earlier_release_left_may_have_any_dropped_successor():
+    site = redone_at_a_route()
+    site.amend("calib", routes=())
+    for member in site.catalog.campaign("calib").family:
+        member.flags[:] &= ~np.uint16(TaskFlag.ONCE_DELIVERED)
+        member.facts.dropped_in.clear()
+    assert not site.collect("calib").tasks
+
+
+def test_a_folder_that_was_left_before_the_successors_came_keeps_nothing():
+    site = site_with_a_folder()
+    site.step("skim", "reco", destination=Destination(url=FOLDER, path=OWN))
+    site.settle()
+    site.amend("skim", url="s3://later", drop=True)
+    site.wait(200)
+    site.redo("reco", range(4))
+    site.settle()
+    site.wait(200)
+    site.catalog.campaign("skim").flags[:] |= np.uint16(TaskFlag.ONCE_DELIVERED)
+    assert not site.kept("skim") and site.collect("skim").tasks == 4
+
+
+@pytest.mark.parametrize("drop", [False, True])
+def test_a_delivery_that_finds_a_share_gone_puts_the_earlier_ones_in_doubt(drop):
+    def carry_out(order):
+        if isinstance(order, m.DeliverOutputs):
+            return m.OutputsDelivered(order.token, [], outage="it is bare", bare=True)
+        return Moving.carry_out(site, order)
+
+    site = site_with_a_folder()
+    site.step("skim", "reco", destination=Destination(url=FOLDER, path=OWN, drop=drop))
+    site.settle()
+    site.redo("reco", [0])
+    site.settle()
+    site.wait(200)
+    site.places[FOLDER].files, site.carry_out = {}, carry_out
+    site.redo("reco", [1], "later")
+    site.wait(5_000)
+    del site.carry_out
+    site.wait(500)
+    assert len(site.places[FOLDER].files) == (1 if drop else 4)
+    assert site.collect("skim").tasks == (1 if drop else 2)
+
+
+def test_nodes_are_told_that_an_intermediate_campaign_drops_its_copies_too():
+    site = Moving()
+    site.head("calib", destination=Destination(url="s3://other"), intermediate=True)
+    site.until(lambda: site.status("calib").delivered)
+    told = {(it.url, it.drops) for it in site.orders_of("DeliverOutputs")}
+    assert told == {(URL, False), ("s3://other", True)}

@@ -8,6 +8,7 @@ import pytest
 from carousel.errors import BadInput
 from carousel.protocol import delivery as m
 from carousel.protocol import destination
+from carousel.protocol.worker import Tree
 from carousel.storage.export import folder
 from tests.support.exports import SMALL, arrived, deliver, parcel
 from tests.support.exports import rig as rig
@@ -88,4 +89,23 @@ async def test_a_look_finds_a_share_with_no_mark_gone(rig, tmp_path):
     (out / "share").mkdir()
     assert not await is_bare("") and list(out.iterdir()) == [out / "share"]
     (out / m.MARKS / "old").mkdir(parents=True)
-    assert await is_bare("old", out / "share") and not await is_bare("old", tmp_path / "route")
+    assert await is_bare("old", out / "share") and await is_bare("old", tmp_path / "behind-a-link")
+    assert not await is_bare("old")
+
+
+async def test_a_delivery_says_so_too(rig, tmp_path):
+    (share := tmp_path / "out/reco").mkdir(parents=True)
+    order = str(share.parent), "", [await parcel(rig, 1, {"a": SMALL}, "{campaign}/{file}")]
+    assert (await rig.ask(lambda n: m.DeliverOutputs(n, *order, mounts=[str(share)]))).bare
+
+
+async def test_an_empty_folder_that_may_not_be_made_holds_up_no_file(rig, tmp_path, monkeypatch):
+    def mkdir(path, *more, make=Path.mkdir, **named):
+        if path.name == "left-over":
+            raise OSError(errno.EACCES, "Permission denied")
+        make(path, *more, **named)
+
+    monkeypatch.setattr(Path, "mkdir", mkdir)
+    (its := await parcel(rig, 1, {"a": SMALL}, "{file}")).tree = Tree(["left-over", "other"])
+    assert arrived(await deliver(rig, tmp_path / "out", its)) == [1]
+    assert (tmp_path / "out/other").is_dir()

@@ -29,6 +29,7 @@ from carousel.protocol.commands import CampaignSpec, Destination, Redo, Sent
 from carousel.protocol.location import manifest_folder, place_of
 from carousel.protocol.storage import ROW_BYTES
 
+GONE_SHARE = ""  # among places: any share with no mark that was seen to be gone
 NO_NODE = -1
 PAGE_SHIFT = 20  # a checkpoint writes only those pages of 2**20 tasks that have changed
 LAST_CLAIMING = int(TaskState.UNREADABLE)
@@ -117,6 +118,8 @@ class Facts(msgspec.Struct, weakref=True):
     spared_floor: int = 0
     collects_stopped: int = 0  # listed outputs whose removal was called off, in all
     mounts_below: list[str] = []  # mount points under its folders, into which its paths have led
+    # By a route that it has left, or GONE_SHARE: a bit for each output that was dropped by then.
+    dropped_in: dict[str, bytes] = {}
 
 
 class Campaign:
@@ -350,10 +353,7 @@ class Campaign:
 
     def undropped(self, tasks: NDArray[Any]) -> NDArray[np.bool_]:
         """Which of these have had their output's drop taken back."""
-        bits, marked = np.frombuffer(self.facts.undropped, np.uint8), np.zeros(len(tasks), np.bool_)
-        known = tasks < 8 * len(bits)
-        marked[known] = bits[tasks[known] // 8] >> (7 - tasks[known] % 8) & 1
-        return marked
+        return bits_at(self.facts.undropped, tasks)
 
     def only_sought(self, tasks: NDArray[Any]) -> NDArray[np.bool_]:
         """Such outputs take no room, and are dropped again once the destination shows them."""
@@ -481,3 +481,11 @@ class Versions:
                 part = origins[first : first + PART_ROWS]
                 places[part], rows[part] = place, np.arange(first, first + len(part))
             self._origins[root.family[place].id] = origins
+
+
+def bits_at(packed: bytes, tasks: NDArray[Any]) -> NDArray[np.bool_]:
+    """Give these tasks' bits. Those past the end are not set."""
+    bits, marked = np.frombuffer(packed, np.uint8), np.zeros(len(tasks), np.bool_)
+    known = tasks < 8 * len(bits)
+    marked[known] = bits[tasks[known] // 8] >> (7 - tasks[known] % 8) & 1
+    return marked

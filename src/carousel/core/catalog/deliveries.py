@@ -7,7 +7,7 @@ import numpy as np
 
 from carousel.core.catalog import history
 from carousel.core.catalog import records as r
-from carousel.core.catalog.campaign import NO_NODE, Campaign, Decision
+from carousel.core.catalog.campaign import GONE_SHARE, NO_NODE, Campaign, Decision
 from carousel.core.catalog.records import TaskFlag
 from carousel.protocol.commands import Destination
 from carousel.protocol.location import place_of
@@ -19,7 +19,16 @@ def change_destination(campaign: Campaign, new: Destination | None) -> None:
     if new and [place := place_of(new.url)] != left:
         _remember_place(campaign)
         facts.destination_untried, facts.folder_mark = True, facts.earlier_marks.get(place, "")
+    for old in campaign.destinations[-1:]:
+        for route in old.routes:
+            if new and place_of(route.url) not in map(place_of, new.urls):
+                _note_dropped(campaign, place_of(route.url))
     facts.later_destinations.append(new)
+
+
+def _note_dropped(campaign: Campaign, place: str) -> None:
+    dropped = campaign.flags & np.uint16(TaskFlag.DROPPED) > 0
+    campaign.facts.dropped_in[place] = np.packbits(dropped).tobytes().rstrip(b"\0")
 
 
 def doubt(campaign: Campaign, restore: r.RestoredFromBackup) -> None:
@@ -71,7 +80,10 @@ def _deliveries_undone(campaign: Campaign, record: r.DeliveriesUndone) -> None:
     _remember_place(campaign)
     campaign.facts.delivered -= _delivered_among(campaign, tasks := r.unpack(record.tasks))
     _unflag(campaign, tasks, TaskFlag.DELIVERED | TaskFlag.LISTED | TaskFlag.ONCE_DELIVERED)
-    campaign.facts.mounts_below = []  # the new deliveries tell which are still in use
+    if len(tasks):  # the new deliveries tell which are still in use
+        campaign.facts.mounts_below = []
+    else:
+        _note_dropped(campaign, GONE_SHARE)
 
 
 def _drops_undone(campaign: Campaign, record: r.DropsUndone) -> None:

@@ -520,7 +520,7 @@ class RedoForgotten(Record):
 
 
 class DeliveriesUndone(Record):
-    """The destination may lack these outputs, so they are owed again."""
+    """The destination may lack these outputs, which are owed again. With none: its dropped ones."""
 
     campaign: int
     tasks: bytes  # no repeats

@@ -8,7 +8,7 @@ from has got through the step again.
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.core.catalog.campaign import Campaign, Step
+from carousel.core.catalog.campaign import GONE_SHARE, Campaign, Step, bits_at
 from carousel.core.catalog.claims import unreadable
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
@@ -33,10 +33,26 @@ def has_lost_a_folder(member: Campaign) -> bool:
 
 def is_delivered(member: Campaign, rows: Ints) -> Flags:
     """Say which of these outputs were delivered, and not just to a folder that may have died."""
-    flags, left = member.flags[rows], np.uint16(TaskFlag.DROPPED | TaskFlag.ONCE_DELIVERED)
+    flags = member.flags[rows]
     proof = np.uint16(TaskFlag.DELIVERED | TaskFlag.LISTED * has_lost_a_folder(member))
-    unseen = (flags & left == left) & bool(folders_left(member, member.destination))
+    unseen = (flags & np.uint16(TaskFlag.DROPPED) > 0) & _out_of_sight(member, rows)
     return np.asarray((flags & proof == proof) & ~unseen)
+
+
+def _out_of_sight(member: Campaign, rows: Ints) -> Flags:
+    """Say which of these outputs went to a folder that was left, or to a share that was gone."""
+    found, dropped_in = np.zeros(len(rows), np.bool_), member.facts.dropped_in
+    left = folders_left(member, member.destination)
+    for place in dropped_in.keys() & {*left, GONE_SHARE}:
+        found |= bits_at(dropped_in[place], rows)
+    for there in member.destinations if left else ():
+        if place_of(there.url) in left:
+            found |= member.flags[rows] & np.uint16(TaskFlag.LISTED) == 0
+        # A release before format 3 did not note which outputs a route had got.
+        routes = {place_of(it.url) for it in there.routes} & member.root.facts.earlier_marks.keys()
+        found |= bool((routes & left) - dropped_in.keys())
+    is_removed = left and not left.isdisjoint(map(place_of, member.destinations[-1].urls))
+    return np.asarray(found | bool(is_removed))
 
 
 def folders_left(member: Campaign, present: Destination | None) -> set[str]:

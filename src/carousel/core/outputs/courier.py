@@ -25,6 +25,7 @@ from carousel.core.outputs.needs import PAGE_TASKS, Need, Needs, Tasks, pages
 from carousel.core.outputs.order_runner import Listeners
 from carousel.core.outputs.outlet import Outlet, Posting
 from carousel.core.outputs.owed import SETTLED, flagged, owed
+from carousel.core.outputs.redirect import doubt_deliveries
 from carousel.core.outputs.retention import may_go_unasked
 from carousel.core.outputs.senders import LOOKUP_FILES, Senders
 from carousel.core.peers.node import LiveNode
@@ -55,6 +56,7 @@ class Courier:
         self._unread: list[int] = []  # their files have to be looked up in the ledger
         self._arrived: set[int] = set()  # tasks that wait for a manifest
         self._failing: set[int] = set()  # nodes whose latest answer told of an outage
+        self._bare: set[int] = set()  # nodes that miss a share: only the first report counts
         self._outages = 0  # that have begun. One at a route fails no manifest, so they count here
         self._reading = self._closed = False
         self._withheld = unvouched(campaign)  # it then takes nothing in hand
@@ -196,7 +198,7 @@ class Courier:
             on_tape,
             routes,
             self._context.catalog.site.mounts,
-            self.destination.drop,
+            self.destination.drop or self.campaign.spec.intermediate,
         )
 
     def release(self, task: int) -> None:
@@ -209,7 +211,15 @@ class Courier:
                 self._context.record(r.MountSeen(self._context.now, self.campaign.id, mount, True))
         self._outages += bool(answer.outage and order.routes and node.facts.id not in self._failing)
         (self._failing.add if answer.outage else self._failing.discard)(node.facts.id)
-        if not (fresh := self.outlet.is_fresh(order)):
+        is_news = answer.bare and not self._closed and node.facts.id not in self._bare
+        if is_news:
+            self._bare.add(node.facts.id)
+            self._outages, context = self._outages + 1, self._context
+            for record in doubt_deliveries(context.now, context.catalog, self.campaign):
+                context.record(record)
+        elif answer.arrived and not answer.outage:
+            self._bare.discard(node.facts.id)
+        if not (fresh := not answer.bare and self.outlet.is_fresh(order)):
             self.sweep_soon()
         sent = {parcel.key.attempt: parcel for parcel in order.parcels}
         entries = [
@@ -261,9 +271,6 @@ class Courier:
             dropped |= may_go_unasked(self._context.catalog, self.campaign, tasks, arrived=True)
         self._settle(tasks[dropped], SETTLED)
         self._settle(tasks[~dropped], TaskFlag.DELIVERED)
-        if len(again := tasks[flagged(self.campaign, tasks, TaskFlag.ONCE_DELIVERED)]):
-            change = self.campaign.id, r.pack(again), TaskFlag.ONCE_DELIVERED
-            self._context.record(r.OutputsUnflagged(self._context.now, *change))
 
     def _settle(self, tasks: Tasks, flags: TaskFlag, proof: TaskFlag = TaskFlag.LISTED) -> None:
         if len(tasks):

@@ -68,7 +68,6 @@ def change_destination(
             records += _end_collection(now, member, bool(new) | going)
         if folders_left(member, new) - folders_left(member, member.destination):
             records += spare_last_versions(now, catalog, member.root)
-            records += _leave(now, member, r.TaskFlag.LISTED, False)
         if new and member.destinations and _asks_more(member.destination, new):
             flags = _settled(member)
             records += _owe_anew(now, member, kept := np.flatnonzero(flags == DELIVERED), new)
@@ -117,7 +116,8 @@ def replace_folder(now: float, root: Campaign, place: str, mark: str) -> list[r.
 def doubt_deliveries(now: float, catalog: Catalog, member: Campaign) -> list[r.Record]:
     """Give the records by which all that the nodes still have is delivered or read back again."""
     kept = np.flatnonzero(_settled(member) == DELIVERED)
-    return spare_last_versions(now, catalog, member.root) + _taken_back(now, member, kept)
+    gone = r.DeliveriesUndone(now, member.id, b"")
+    return [*spare_last_versions(now, catalog, member.root), gone, *_taken_back(now, member, kept)]
 
 
 def _places(destination: Destination) -> set[str]:

@@ -56,6 +56,7 @@ class _Work:
         self.targets |= {route.url: route for route in self.routes}
         self.jobs: dict[str, Job] = {}  # by route
         self.replaced = ""  # the URL of a folder that was found to be
+        self.bare = False
         self.threads = Threads(PARCELS_AT_ONCE, "export").started()
         self._opener = opener
 
@@ -73,6 +74,7 @@ class _Work:
         try:
             return await asyncio.get_running_loop().run_in_executor(self.threads, opening)
         except Exception as error:
+            self.bare |= isinstance(error, Bare)
             if isinstance(error, Replaced):
                 self.replaced = self.targets[route].url
             if route:
@@ -131,11 +133,9 @@ class Exporter:
                     answer = await work.at("", partial(self._run_order, order))
         except Exception as error:  # the stores' libraries raise all kinds
             answer.outage, delivery.refused = _cause(error), []
-            if isinstance(answer, m.OrderDone):
-                answer.bare = isinstance(error, Bare)
         finally:
             work.threads.shutdown(wait=False)
-        answer.replaced = work.replaced
+        answer.replaced, answer.bare = work.replaced, work.bare
         for target in work.targets.values() if answer.outage else ():
             self._probed.pop(target.url, None)  # the next probe says what is wrong
         return answer

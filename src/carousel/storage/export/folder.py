@@ -92,8 +92,8 @@ class Folder:
         files.sync(self.root)
 
     def check(self, mark: str) -> None:
-        if not (mark and self.root.is_dir()) and self._is_empty():
-            raise Unavailable(f"{self.root} is empty: is its share mounted?")
+        if not (mark and self.root.is_dir()) and self._is_empty(Unavailable if mark else Bare):
+            raise Bare(f"{self.root} is empty: is its share mounted?")
         if mark and not (self._marks / mark).is_dir():
             if self.present_mark(mark) != mark:
                 raise Replaced(f"{self.root} has been replaced")
@@ -103,17 +103,9 @@ class Folder:
             self._require_mounted(point)
 
     def look(self, mark: str, below: Sequence[str]) -> str:
-        """Give its present mark. Raise Bare if it has none and is empty, or if nothing is mounted
-        on one of these mount points under it.
-        """
-        if mark:
-            self.check(mark := self.present_mark(mark))
-        root = Path(os.path.realpath(self.root))
-        self.other_mounts.update(it for it in map(Path, below) if root in it.parents)
-        try:
-            self.check(mark)
-        except Unavailable as error:
-            raise Bare(str(error)) from None
+        """Check it, and the mount points into which paths have led. Give its present mark."""
+        self.other_mounts.update(map(Path, below))
+        self.check(mark := mark and self.present_mark(mark))
         return mark
 
     def present_mark(self, mark: str) -> str:
@@ -153,9 +145,9 @@ class Folder:
     def prove(self, mark: str) -> None:
         self.check(mark)
 
-    def _is_empty(self) -> bool:
+    def _is_empty(self, absence: type[Unavailable] = Unavailable) -> bool:
         if not self.root.is_dir():
-            raise Unavailable(f"{self.root} is no longer there, or this node does not share it")
+            raise absence(f"{self.root} is no longer there, or this node does not share it")
         with os.scandir(self.root) as entries:
             return not any(entries)
 
@@ -184,7 +176,7 @@ class Folder:
     def _require_mounted(self, point: Path) -> None:
         """A mark in a bare mount point is an operator's word that its share was given up."""
         if mounts.mount_of(point) != point and not (point / MARKS).is_dir():
-            raise self._strange("has nothing mounted on it", secrets.token_hex(8), point)
+            raise Bare(str(self._strange("has nothing mounted on it", secrets.token_hex(8), point)))
 
     def _strange(self, what: str, mark: str, folder: Path | None = None) -> Unavailable:
         folder = folder or self.root
@@ -210,8 +202,13 @@ class Folder:
         return added
 
     def add_empty_folder(self, path: str) -> None:
-        with _refusing(self._target(path)):
-            self._make_folder(path)
+        """Where the nodes may make none, it is only in the manifests."""
+        try:
+            with _refusing(self._target(path)):
+                self._make_folder(path)
+        except OSError as error:
+            if error.errno not in _UNWRITABLE:
+                raise
 
     def _make_folder(self, path: str) -> None:
         """Make it durably, once for all the files of an order."""
