@@ -312,3 +312,14 @@ def test_nodes_are_told_that_an_intermediate_campaign_drops_its_copies_too():
     site.until(lambda: site.status("calib").delivered)
     told = {(it.url, it.drops) for it in site.orders_of("DeliverOutputs")}
     assert told == {(URL, False), ("s3://other", True)}
+
+
+@known("journal/bugs/dead-unmarked-folder-costs-last-copies.md")
+def test_a_share_with_no_mark_that_is_replaced_unseen_costs_no_last_copy():
+    site = Moving()
+    site.head("calib", destination=Destination(url=FOLDER, drop=True))
+    site.step("skim", "calib", seconds=1_000)
+    site.until(lambda: site.status("calib").delivered == 4)
+    site.places[FOLDER] = Place()
+    site.wait(5_000)
+    assert len(site.kept("calib") or site.places[FOLDER].files) == 4
