@@ -273,3 +273,20 @@ def test_the_hpss_script_writes_nothing_once_its_scratch_is_unmounted(tmp_path, 
     env = os.environ | {"CAROUSEL_ROOT": f"{tmp_path}/root", "CAROUSEL_REQUEST": "1"}
     assert subprocess.call([EXAMPLES / "hpss.sh", "stage", tmp_path / "root/raw/a"], env=env)
     assert not list((tmp_path / "root").iterdir())
+
+
+@pytest.mark.parametrize("cause", ["failure", "cancel"])
+async def test_a_stage_that_is_run_again_recalls_no_released_file(tmp_path, cause):
+    stage = """for path; do case $path in
+        *bad) until [ -e go ]; do sleep 0.02; done; exit 1;; *) touch "$path";; esac; done"""
+    async with scripted(tmp_path, stage) as site:
+        first, bad, last = map(site.path_of, ["first", "bad", "last"])
+        request = await site.stage([first, bad, last])
+        await settled(site, request, [first])
+        await site.release(request, [first])
+        os.unlink(first)
+        if cause == "cancel":
+            await site.cancel(request, [last])
+        (tmp_path / "go").touch()
+        await settled(site, request, [bad])
+    assert not os.path.exists(first)

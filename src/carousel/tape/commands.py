@@ -35,9 +35,13 @@ _STATES = {
 @dataclass
 class _Request:
     name: str
-    paths: list[str]  # that were offline, and have not been cancelled
+    paths: list[str]  # that were offline, and have been neither cancelled nor released
     errors: dict[str, str] = field(default_factory=dict)  # of `stage_command`, by path
     staging: asyncio.Task[None] | None = None
+
+    def remove(self, paths: Sequence[str]) -> None:
+        gone = set(paths)
+        self.paths = [path for path in self.paths if path not in gone]
 
 
 class CommandsAdapter:
@@ -91,8 +95,7 @@ class CommandsAdapter:
     async def cancel(self, request: str, paths: Sequence[str]) -> None:
         """A `stage_command` that still runs is killed, and run again for its other files."""
         if (ours := self._requests.get(request)) and await _interrupt(ours):
-            cancelled = set(paths)
-            ours.paths = [path for path in ours.paths if path not in cancelled]
+            ours.remove(paths)
             ours.staging = asyncio.create_task(self._recall_the_rest(ours, ours.paths))
         if self._config.cancel_command:
             news = await self._look(request, paths)
@@ -100,6 +103,8 @@ class CommandsAdapter:
                 await self._call("cancel_command", request, waiting)
 
     async def release(self, request: str, paths: Sequence[str]) -> None:
+        if ours := self._requests.get(request):
+            ours.remove(paths)
         if self._config.release_command:
             await self._call("release_command", request, paths)
 
@@ -144,7 +149,8 @@ class CommandsAdapter:
 
     async def _recall_the_rest(self, request: _Request, paths: list[str]) -> None:
         with contextlib.suppress(NotDone, Refused):  # they will show as dropped
-            await self._recall(request, await self._offline(request.name, paths))
+            offline = set(await self._offline(request.name, paths))
+            await self._recall(request, [path for path in request.paths if path in offline])
 
     async def _offline(self, request: str, paths: Sequence[str]) -> list[str]:
         news = await self._look(request, paths)
