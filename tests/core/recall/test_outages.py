@@ -261,3 +261,20 @@ def test_two_that_only_queue_do_not_pass_a_read_to_and_fro():
     mends[0](site.now)
     site.wait(4 * LONG_S)
     assert site.status("one").committed == 1
+
+
+def test_one_that_has_given_files_since_its_last_stall_rests_no_longer_than_then():
+    site, rests_s = two_libraries(doubled=True), []
+    east = site.engine.scheduler.libraries.named["east"]
+    for turn in range(3):
+        mend = stall(east_of(site))
+        site.submit(f"turned{turn}", each(EAST))
+        site.until(lambda: east.out)
+        site.wait(1)
+        mend(since_s := site.now)
+        while east.out:
+            site.wait(10)
+        rests_s.append(site.now - since_s)
+        site.submit(f"read{turn}", each(EAST))
+        site.finish()
+    assert max(rests_s) < 1.1 * rests_s[0]

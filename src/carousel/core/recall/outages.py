@@ -63,8 +63,8 @@ class Outages:
             return True
         if not down and library.last_file_at >= watch.since:
             watch.since, watch.spells, watch.spell_ends_at = math.inf, 0, 0
-        if library.last_file_at > watch.turned_at:
-            watch.turns, watch.rests_until = 0, 0
+        if watch.turns and library.last_file_at > watch.turned_at:
+            watch.turns, watch.spells, watch.rests_until = 0, 0, 0
         if library.out and now < watch.rests_until and self._stand_ins(library):
             context.wake(watch.rests_until)  # its trouble may have ended only with its reads
             return True
