@@ -10,7 +10,8 @@ The judge is the site's own list of pins. It excuses only those of a stage with 
 | --- | --- | --- |
 | 0.4.0 | 40 | 17: 11 for pins, and 6 for a read that was not handed back within an hour |
 | with the fixes for the testers' finds | 100 | 10, from three bugs: [`{}`](bugs/front-with-empty-json-leaks-pins.md), [releases](bugs/one-file-keeps-its-neighbours-pinned.md), [cancels](bugs/refused-cancel-leaks-pins.md) |
-| with those fixed | 4,000 | 0 |
+| with those fixed | 0 to 3,999, and on to past 6,214 | 1: that last, where a ping was refused |
+| with that fixed | 4,500 fresh ones | 0 |
 
 **Options.** The tests' rig with real sockets was not used: its seeds would not repeat, and its timeouts follow the machine's load. A stand-in for the adapter would be simpler, but one of the three bugs was in the adapter. A seed takes about 0.2 s.
 

@@ -8,6 +8,6 @@ Found by a model tester, on real processes.
 
 **Fix.** It shares `mounted.resolve` with [deliveries](hung-library-stops-all-deliveries.md), and calls it only for a local folder.
 
-**Test.** The last in tests/tape/test_scan_faults.py.
+**Test.** `test_a_library_whose_mount_hangs_stops_no_scan_of_another`, in tests/tape/test_scan_faults.py.
 
 **Cost, and what else was considered.** A scan of a folder waits 5 s for each hung mount. Comparing paths as written would not wait, but takes the wrong library if one root is a link into another.

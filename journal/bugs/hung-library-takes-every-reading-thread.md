@@ -8,6 +8,6 @@ Found by a model tester, on real processes.
 
 **Fix.** Each root has a pool.
 
-**Test.** The last in tests/tape/test_commands.py.
+**Test.** `test_a_mount_that_hangs_takes_no_thread_from_another`, in tests/tape/test_commands.py.
 
 **Cost, and what else was considered.** Up to 256 blocked threads for each hung mount.

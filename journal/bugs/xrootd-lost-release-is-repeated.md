@@ -10,4 +10,7 @@ Found by a model tester, on real processes.
 
 **Test.** `test_a_call_that_counts_pins_is_not_sent_again_when_its_connection_breaks`, in tests/tape/test_xrootd.py, with the real client.
 
-**Cost, and what else was considered.** This is a trick, and the test guards it. No setting turns the repeat off: `IsRetriable` excepts only opens, and `XRD_CONNECTIONRETRY` counts anew after each login. Reading the log and then killing is a race, and a relay that takes one connection breaks the check of TLS's host name. By reading, a request that a redirector has passed on is retried there without that line.
+**Cost, and what else was considered.** This is a trick, and the test guards it. No setting turns the repeat off: `IsRetriable` excepts only opens, and `XRD_CONNECTIONRETRY` counts anew after each login. Reading the log and then killing is a race, and a relay that takes one connection breaks the check of TLS's host name.
+
+**Open: a redirected request** (`release-through-redirector-is-repeated`). The client retries it at the redirector, without that line. The lines that it does log share their topic and level with those of sound calls, or of a failed connection to one of a host's addresses.
+To end it at those would stop every call at such a site, and so would refusing redirects. A cure needs the gateway to follow redirects itself, and was not tried. `test_a_redirected_release_is_not_sent_again` is expected to fail.

@@ -22,6 +22,7 @@ from carousel.tape import scan, xrootd
 from carousel.tape.gateway.adapter import NotDone, Refused, ReplyLost
 from carousel.tape.xrootd import XrootdAdapter
 from tests.support import site_jobs, xrootd_tape
+from tests.support.expected_failures import known, need
 from tests.support.sites import PATIENCE_S, eventually, make_site, until
 
 pytestmark = pytest.mark.skipif(
@@ -62,8 +63,14 @@ def site(tmp_path_factory):
 
 @pytest.fixture
 def port(site):
+    with serving(site, SETTINGS) as port:
+        yield port
+
+
+@contextlib.contextmanager
+def serving(site, settings):
     port, log = free_port(), site / "log"
-    (site / "settings").write_text(SETTINGS.format(port=port, site=site))
+    (site / "settings").write_text(settings.format(port=port, site=site))
     as_user = ["unshare", "--map-user=1000"] * (os.geteuid() == 0)  # it refuses to run as root
     tethered = [sys.executable, "-I", die_with_parent.__file__, str(os.getpid())]
     command = [*as_user, *tethered, shutil.which("xrootd"), "-c", "settings"]
@@ -205,10 +212,10 @@ async def test_a_listing_that_a_line_break_garbles_invents_no_name(site, port):
     assert set(found) <= set("abcdef") and rest == [[""], 1]
 
 
-@pytest.mark.parametrize("call", ["stage", "release"])
-async def test_a_call_that_counts_pins_is_not_sent_again_when_its_connection_breaks(
-    site, port, call
-):
+@contextlib.asynccontextmanager
+async def breaking_once(port, sent):
+    """Give the port of a relay that notes each `prepare`, and hangs up at the first."""
+
     async def relay(asking, answering):
         async def pump(source, sink):
             while (data := await source.read(2**16)) and not (data[2:4] == PREPARE and breaks()):
@@ -224,12 +231,35 @@ async def test_a_call_that_counts_pins_is_not_sent_again_when_its_connection_bre
         sent.append(1)
         return len(sent) == 1
 
-    sent = []
     async with await asyncio.start_server(relay, "127.0.0.1") as front:
-        config = config_for(front.sockets[0].getsockname()[1])
-        async with contextlib.aclosing(XrootdAdapter(config, site)) as it:
-            with pytest.raises(ReplyLost, match="broke"):
-                await (it.stage(["/raw/a"]) if call == "stage" else it.release("1", ["/raw/a"]))
+        yield front.sockets[0].getsockname()[1]
+
+
+@known("journal/bugs/xrootd-lost-release-is-repeated.md")
+async def test_a_redirected_release_is_not_sent_again(port, tmp_path_factory):
+    manager = """xrd.port {port}\nall.adminpath {site}\nall.pidpath {site}\nall.export /raw r/o
+        all.role manager\nall.manager localhost:%d\nxrootd.redirect 127.0.0.1:%d prepare\n"""
+    async with breaking_once(port, sent := []) as front:
+        with serving(
+            folder := tmp_path_factory.mktemp("m"), manager % (free_port(), front)
+        ) as first:
+            async with contextlib.aclosing(XrootdAdapter(config_for(first), folder)) as it:
+                with contextlib.suppress(ReplyLost):
+                    await it.release("1", ["/raw/a"])
+    need(sent)
+    assert len(sent) == 1
+
+
+@pytest.mark.parametrize("call", ["stage", "release"])
+async def test_a_call_that_counts_pins_is_not_sent_again_when_its_connection_breaks(
+    site, port, call
+):
+    async with (
+        breaking_once(port, sent := []) as front,
+        contextlib.aclosing(XrootdAdapter(config_for(front), site)) as it,
+    ):
+        with pytest.raises(ReplyLost, match="broke"):
+            await (it.stage(["/raw/a"]) if call == "stage" else it.release("1", ["/raw/a"]))
     assert len(sent) == 1
 
 

@@ -3,7 +3,9 @@
 import asyncio
 import shutil
 import sqlite3
+import time
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 from msgspec import structs
@@ -445,3 +447,32 @@ async def test_pins_are_trouble_while_their_release_is_still_being_halved(
             front.refuse = lambda request: None
             mended.set()
         await rig.check_bytes(reads)
+
+
+async def test_requests_that_cannot_be_cancelled_are_trouble_until_they_expire(
+    tmp_path, monkeypatch
+):
+    Front(monkeypatch, lambda request: 409 * request.path.endswith("/cancel"))
+    async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
+        (stuck,) = rig.reads("T0")
+        never_serve(rig.remote, [stuck.path])
+        rig.recall(1, "T0", [stuck])
+        await until(lambda: recorded(rig) == ["held"])
+        rig.send(TakeBack([stuck.copy]))
+        reads = rig.recall(2, "T1")
+        await until(lambda: obstacles(rig) == ["unreleased", "pinned"])
+        later = SimpleNamespace(time=lambda: time.time() + rehearsal.PIN_WALL_S)
+        monkeypatch.setattr("carousel.tape.gateway.holds.time", later)
+        await rig.check_bytes(reads)
+
+
+async def test_so_are_they_if_overdue_ones_take_the_rest(tmp_path, monkeypatch):
+    Front(monkeypatch, lambda request: 409 * request.path.endswith("/cancel"))
+    keys = {"sizes": [SMALL] * 2, "staged_bytes": 2 * SMALL // SCALE, "impatient": True}
+    async with connected(tmp_path, "dcache", **keys) as rig, rig.tape():
+        stuck = rig.reads("T0")
+        never_serve(rig.remote, [read.path for read in stuck])
+        rig.recall(1, "T0", stuck)
+        await until(lambda: recorded(rig) == ["held"] * 2)
+        rig.recall(2, "T1")
+        await until(lambda: {"overdue", "pinned"} <= set(obstacles(rig)))

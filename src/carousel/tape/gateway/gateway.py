@@ -188,6 +188,7 @@ class Gateway:
             found.append(Obstacle("unreleased", f"{hold.path}: {why}", []))
         if stuck := self._holds.stuck:
             room_bytes = self._config.staged_bytes - sum(hold.size for hold in stuck)
+            room_bytes -= sum(visit.requested_bytes for visit in self._turns.overdue)
             heads = [visit.waiting[0] for visit in self._turns.visits.values() if visit.waiting]
             if starved := [job for job in heads if job.read.size > room_bytes]:
                 hold, why = next(iter(stuck.items()))

@@ -138,17 +138,20 @@ class Holds:
 
     async def cancel(self, request: str, holds: list[Hold]) -> dict[str, News] | None:
         """Returns None without news, or while the site may still stage some of them."""
-        heard = True
+        failure = ""
         try:
             attempt = partial(self._site.cancel, request, _paths(holds))
             await self._calls.make(attempt, gives_way=True)
-        except Refused:  # the poll shows where each file stands
-            heard = False
+        except Refused as refusal:  # the poll shows where each file stands
+            failure = f"its cancel fails: {refusal}"
         try:
             news = await self.poll(request, holds)
         except Refused:
             return None
-        return news if heard or all(it.state != "waiting" for it in news.values()) else None
+        if failure and any(it.state == "waiting" for it in news.values()):
+            self.unreleased |= {hold: failure for hold in holds if hold.counted}
+            return None
+        return news
 
     def park_if_silent(self, request: str, holds: list[Hold]) -> bool:
         if self._silent[request] < MAX_SILENT_POLLS:
