@@ -42,13 +42,13 @@ class SickSite:
     def run(self) -> Counter:
         site = self.site
         self.begin()
-        self._watch(1.6 * SILENCE_S)
+        self.watch(1.6 * SILENCE_S)
         is_going = self._marks["production"][1] > site.now - SILENCE_S
         assert is_going, self._told("production", "it shares nothing, and has stopped")
         site.tell("production", "cancel")
         # Its room sets others going, so alarms may rightly lapse for a while.
         self._marks = {name: (done, site.now) for name, (done, _) in self._marks.items()}
-        self._watch(1.1 * SILENCE_S)
+        self.watch(1.1 * SILENCE_S)
         for name, (done, told) in self._silent.items():  # right, if it only waited its turn
             assert self._marks[name][0] != done, told
         self._fail_over_at_rest()
@@ -82,7 +82,7 @@ class SickSite:
         if sickness == "paused":
             site.tell(name, "pause")
 
-    def _watch(self, seconds: float) -> None:
+    def watch(self, seconds: float) -> None:
         for _ in range(int(seconds / LOOK_S)):
             self.site.wait(LOOK_S)
             self._look()

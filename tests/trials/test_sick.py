@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from carousel.client.waiting import behind_held
 from tests.support.expected_failures import known
 from tests.trials.sick import SickSite
 
@@ -35,6 +36,14 @@ def test_no_work_waits_for_a_failover_because_the_buffer_was_once_full():
 
 
 @known("journal/bugs/failover-forgets-the-breaker.md")
-@pytest.mark.parametrize("seed", [3140, 3333])
+@pytest.mark.parametrize("seed", [3140, 3333, 3540])
 def test_a_new_leader_reads_no_further_file_of_half_read_tasks_that_cannot_go_on(seed):
     SickSite(seed).run()
+
+
+@pytest.mark.parametrize("seed", [3493, 3545])
+def test_no_wait_ends_while_a_task_with_some_of_its_inputs_may_get_the_rest(seed):
+    trial = SickSite(seed)
+    trial.begin()
+    trial.watch(3_000)
+    assert behind_held(trial.site.status().campaigns)

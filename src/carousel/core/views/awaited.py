@@ -137,10 +137,19 @@ class Awaited:
             return False
         if not (account and account.starved) or queue.at_work or not self._is_whole():
             return False
-        starter = self._of.admission.course and self._of.admission.course.starter
-        if starter and not self._is_at_rest and starter.has_due(queue.id):
+        if self._may_complete_tasks(queue):
             return False
         return self._stays_laden(queue) and not self._may_be_helped(queue)
+
+    def _may_complete_tasks(self, queue: TaskQueue) -> bool:
+        """Say whether tasks with some of their inputs may get the rest, from a parent or tape."""
+        of, step, course = self._of, queue.campaign.step, self._of.admission.course
+        if step and any(it.at_work and not it.failing for it in steps.makers(of, step.parent)):
+            return True
+        if not (course and (starter := course.starter)) or queue.single or self._is_at_rest:
+            return False
+        stakes = course.progress.by_campaign(starter.stakes_by_kind)
+        return starter.has_due(queue.id) or bool(stakes[course.progress.column[queue.id]] >= 1)
 
     def _stays_laden(self, queue: TaskQueue) -> bool:
         return queue.held_bytes > LADEN_FACTOR * (self._of.buffer.extent_bytes - self._kept_bytes)
