@@ -12,5 +12,6 @@ Found by a model tester, on real processes.
 
 **Cost, and what else was considered.** This is a trick, and the test guards it. No setting turns the repeat off: `IsRetriable` excepts only opens, and `XRD_CONNECTIONRETRY` counts anew after each login. Reading the log and then killing is a race, and a relay that takes one connection breaks the check of TLS's host name.
 
-**Open: a redirected request** (`release-through-redirector-is-repeated`). The client retries it at the redirector, without that line. The lines that it does log share their topic and level with those of sound calls, or of a failed connection to one of a host's addresses.
-To end it at those would stop every call at such a site, and so would refusing redirects. A cure needs the gateway to follow redirects itself, and was not tried. `test_a_redirected_release_is_not_sent_again` is expected to fail.
+**What that missed** (`release-through-redirector-is-repeated`). A redirected request is retried at the redirector, without that line, and no other line is logged only then.
+So these calls also get just the redirects that they need: one at first, and one more whenever a harmless cancel runs out of them too. `test_a_redirected_release_is_not_sent_again` has one manager and two.
+A site whose chain of redirects gets shorter, or differs by path, leaves a redirect to spare until the gateway restarts.

@@ -22,7 +22,6 @@ from carousel.tape import scan, xrootd
 from carousel.tape.gateway.adapter import NotDone, Refused, ReplyLost
 from carousel.tape.xrootd import XrootdAdapter
 from tests.support import site_jobs, xrootd_tape
-from tests.support.expected_failures import known, need
 from tests.support.sites import PATIENCE_S, eventually, make_site, until
 
 pytestmark = pytest.mark.skipif(
@@ -41,7 +40,7 @@ oss.localroot {site}/disk
 xrootd.chksum adler32
 ofs.preplib libXrdOfsPrepGPI.so -admit all -maxfiles 1024 -maxreq 64 -maxresp 1m -run {site}/prepare
 """
-PREPARE = (3021).to_bytes(2)  # the code of that request
+PREPARE, CANCEL = (3021).to_bytes(2), 1  # the code of that request, and one of its options
 
 
 def config_for(port, **keys):
@@ -214,11 +213,11 @@ async def test_a_listing_that_a_line_break_garbles_invents_no_name(site, port):
 
 @contextlib.asynccontextmanager
 async def breaking_once(port, sent):
-    """Give the port of a relay that notes each `prepare`, and hangs up at the first."""
+    """Give the port of a relay that notes each stage or release, and hangs up at the first."""
 
     async def relay(asking, answering):
         async def pump(source, sink):
-            while (data := await source.read(2**16)) and not (data[2:4] == PREPARE and breaks()):
+            while (data := await source.read(2**16)) and not breaks(data):
                 sink.write(data)
             sink.close()
 
@@ -227,7 +226,9 @@ async def breaking_once(port, sent):
             pump(asking, questions), pump(answers, answering), return_exceptions=True
         )
 
-    def breaks():
+    def breaks(data):
+        if data[2:4] != PREPARE or data[4] & CANCEL:
+            return False
         sent.append(1)
         return len(sent) == 1
 
@@ -235,19 +236,24 @@ async def breaking_once(port, sent):
         yield front.sockets[0].getsockname()[1]
 
 
-@known("journal/bugs/xrootd-lost-release-is-repeated.md")
-async def test_a_redirected_release_is_not_sent_again(port, tmp_path_factory):
-    manager = """xrd.port {port}\nall.adminpath {site}\nall.pidpath {site}\nall.export /raw r/o
-        all.role manager\nall.manager localhost:%d\nxrootd.redirect 127.0.0.1:%d prepare\n"""
-    async with breaking_once(port, sent := []) as front:
-        with serving(
-            folder := tmp_path_factory.mktemp("m"), manager % (free_port(), front)
-        ) as first:
-            async with contextlib.aclosing(XrootdAdapter(config_for(first), folder)) as it:
-                with contextlib.suppress(ReplyLost):
-                    await it.release("1", ["/raw/a"])
-    need(sent)
-    assert len(sent) == 1
+MANAGER = """xrd.port {port}\nall.adminpath {site}\nall.pidpath {site}\nall.export /raw r/o
+all.role manager\nall.manager localhost:%d\nxrootd.redirect 127.0.0.1:%d prepare\n"""
+
+
+@pytest.mark.parametrize("hops", [1, 2])
+async def test_a_redirected_release_is_not_sent_again(site, port, tmp_path_factory, hops):
+    async with breaking_once(port, sent := []) as front, contextlib.AsyncExitStack() as stack:
+        for _ in range(hops):
+            settings = MANAGER % (free_port(), front)
+            front = stack.enter_context(serving(tmp_path_factory.mktemp("m"), settings))
+        it = XrootdAdapter(config_for(front), site)
+        stack.push_async_callback(it.aclose)
+        for outcome in [NotDone] * (hops - 1) + [ReplyLost]:
+            assert not sent
+            with pytest.raises(outcome):
+                await it.release("1", ["/raw/a"])
+        assert len(sent) == 1
+        await it.release("1", ["/raw/a"])
 
 
 @pytest.mark.parametrize("call", ["stage", "release"])

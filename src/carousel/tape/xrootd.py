@@ -38,6 +38,7 @@ _FULL_LOG_BYTES = 2**26
 _LIMITED = ("sh", "-c", f'ulimit -c 0; ulimit -f {_FULL_LOG_BYTES // 1024}; exec "$@"', "sh")
 _SERVER = re.compile(r"x?roots?://[^/?\s]+/*")
 _ANSWERED = 54  # the status of `xrdfs` after an error from the server
+_TOO_FAR, _MAX_HOPS = "Redirect limit", 16
 _OVERLOADED = "[3024]"
 _NOT_LOGGED_IN = re.compile(r"\[FATAL\] (Auth|Login) failed")
 _NOT_SENT = re.compile(r"cannot start|\[FATAL\] (Connection error|Invalid address|TLS error|Hand)")
@@ -79,6 +80,7 @@ class XrootdAdapter(Door):
         self._folder, self.endpoint = folder, config.server
         self.name = self._root.host or ""
         self._gives_inodes = True  # as far as this scan has seen
+        self._hops = 1  # the redirects that a `prepare` may need
         self._made_s: dict[str, float] = {}  # by request
         self._unseen: dict[str, set[str]] = {}  # by request: paths that it has yet to begin on
 
@@ -89,7 +91,7 @@ class XrootdAdapter(Door):
         await self._xrdfs("query config", "version")
 
     async def stage(self, paths: Sequence[str]) -> str:
-        printed = await self._xrdfs("prepare -s", *paths, once=True)
+        printed = await self._once("prepare -s", paths)
         if not (request := printed.decode(errors="replace")):
             raise ReplyLost(f"{self.endpoint} gave the request no id")
         self._made_s[request], self._unseen[request] = time.monotonic(), set(paths)
@@ -116,7 +118,7 @@ class XrootdAdapter(Door):
         self._unseen.get(request, set()).difference_update(paths)
 
     async def release(self, request: str, paths: Sequence[str]) -> None:
-        await self._xrdfs("prepare -e", *paths, once=True)
+        await self._once("prepare -e", paths)
 
     async def forget(self, request: str) -> None:
         self._made_s.pop(request, None)
@@ -155,11 +157,29 @@ class XrootdAdapter(Door):
                     found[said["Path"]] = _inode(said)
         return found
 
-    async def _xrdfs(
-        self, verb: str, *words: str, partly: bool = False, once: bool = False
-    ) -> bytes:
+    async def _once(self, verb: str, paths: Sequence[str]) -> bytes:
+        """After a break the client goes back to a redirector, so it gets no redirect to spare."""
+        hops = self._hops
+        try:
+            return await self._xrdfs(verb, *paths, hops=hops)
+        except ReplyLost as lost:
+            if _TOO_FAR not in str(lost) or not await self._is_too_far(paths[0], hops):
+                raise
+        raise NotDone(Unavailable(f"{self.endpoint} redirects more often than before"))
+
+    async def _is_too_far(self, path: str, hops: int) -> bool:
+        """Cancel a request that never was. If that too runs out of redirects, allow one more."""
+        try:
+            await self._xrdfs("prepare -a", str(uuid.uuid4()), path, hops=hops)
+        except (NotDone, ReplyLost, Refused) as failure:
+            if _TOO_FAR in str(failure):
+                self._hops = min(hops + 1, _MAX_HOPS)
+                return True
+        return False
+
+    async def _xrdfs(self, verb: str, *words: str, partly: bool = False, hops: int = 0) -> bytes:
         """Return what it prints: if `partly`, also when the server refuses some of the paths.
-        A request that may be sent only `once` raises `ReplyLost` if its connection breaks.
+        With `hops`, the most redirects, it is sent once, and a break raises `ReplyLost`.
         """
         if cut := [word for word in words if "?" in word]:
             raise Refused(f"XRootD would take {cut[0]} to end at its `?`")
@@ -169,10 +189,10 @@ class XrootdAdapter(Door):
             raise NotDone(error) from None
         what, command = f"xrdfs {self.endpoint} {verb}", ["xrdfs", self.endpoint, *verb.split()]
         try:
-            with _full_log() if once else contextlib.nullcontext(dict[str, str]()) as logging:
-                command = [*_LIMITED * once, *command, *words]
+            with _no_resend(hops) if hops else contextlib.nullcontext(dict[str, str]()) as more:
+                command = [*_LIMITED * bool(hops), *command, *words]
                 printed = await programs.run(
-                    what, command, self._folder, CALL_TIMEOUT_S, env | logging
+                    what, command, self._folder, CALL_TIMEOUT_S, env | more
                 )
         except programs.ProgramFailed as failure:
             cause, printed = self._translated(str(failure), failure.status), failure.printed
@@ -192,11 +212,12 @@ class XrootdAdapter(Door):
 
 
 @contextlib.contextmanager
-def _full_log() -> Iterator[dict[str, str]]:
+def _no_resend(hops: int) -> Iterator[dict[str, str]]:
     """Give the environment in which a `_LIMITED` client cannot send a request again."""
     with open(files.in_memory("log"), "wb") as log:
         log.truncate(_FULL_LOG_BYTES)
-        yield _LOG_RESENDS | {"XRD_LOGFILE": f"/proc/{os.getpid()}/fd/{log.fileno()}"}
+        path = f"/proc/{os.getpid()}/fd/{log.fileno()}"
+        yield _LOG_RESENDS | {"XRD_LOGFILE": path, "XRD_REDIRECTLIMIT": str(hops)}
 
 
 def _inode(said: dict[str, str]) -> Inode:
