@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from carousel.core.plan.progress import UNREAD
-from tests.support.scheduler import Site, each, groups, tidy
+from tests.support.scheduler import FILE_BYTES, Site, each, groups, tidy
 
 FILES = 3_000
 
@@ -33,6 +33,11 @@ def test_the_ceiling_spares_a_campaign_that_has_left_no_stakes():
     site.until(lambda: site.fates["new", "committed"] == 40, within_s=1_500)
 
 
+def test_requests_get_room_past_the_ceiling():
+    site = clogged_site(16)
+    assert all(site.fates[f"r{number}", "committed"] == 2 for number in range(16))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_requests_whose_files_would_all_fit_in_the_buffer_do_not_wait_for_the_chain():
     site = clogged_site(22)
@@ -42,11 +47,12 @@ def test_requests_whose_files_would_all_fit_in_the_buffer_do_not_wait_for_the_ch
 def test_a_new_plan_is_under_the_ceiling_from_its_start():
     site = clogged_site(20)
     scheduler = site.engine.scheduler
+    before_bytes = scheduler.admission.course.starter.stakes_by_kind.sum()
     for _ in range(10):
         scheduler.replanner.replan()
         site.wait(150)
         stakes_bytes = scheduler.admission.course.starter.stakes_by_kind.sum()
-        assert stakes_bytes <= 0.6 * scheduler.buffer.room_bytes
+        assert stakes_bytes <= before_bytes + 2 * FILE_BYTES  # the next task's shared inputs
 
 
 def test_a_request_starts_no_task_of_the_chain_that_lacks_other_files():

@@ -8,7 +8,7 @@ from carousel.core.tasks.attempts import QUICK_FAILURE_S
 from carousel.core.tasks.breaker import MAX_PARDONS
 from carousel.core.tasks.workforce import MOST_HOSTS_TRIED
 from carousel.sim import workers
-from tests.support.expected_failures import known, need
+from tests.support.expected_failures import known
 from tests.support.failing_pilots import fail_at_once, starts
 from tests.support.scheduler import FOR_GOOD, Site, each, tidy
 
@@ -185,13 +185,12 @@ def test_requests_with_a_final_code_on_a_new_host_are_held_beside_a_busy_one(mon
     assert [site.status(f"r{file}").held for file in range(7)] == [1] * 7
 
 
-@known("after a setback, a task avoids only its last host")
-def test_a_task_that_meets_a_temporary_code_on_bad_hosts_soon_comes_to_the_sound_one(monkeypatch):
+@pytest.mark.parametrize("tasks", [4, pytest.param(24, marks=known("it waits for no busy host"))])
+def test_a_temporary_code_on_bad_hosts_soon_brings_a_task_to_the_sound_one(monkeypatch, tasks):
     ended = workers.Ended
     monkeypatch.setattr(workers, "Ended", lambda *fields: ended(*fields, exit_code=75))
     site = Site(tidy(20), pools={"grid": (5, 4)})
     spoil_four(site)
-    site.submit("all", each(range(20)), seconds=1, temporary_exit_codes=[75])
-    site.wait(5_000)
-    need(site.fates["all", "failed"] and not site.status("all").held)
+    site.submit("all", each([0] * tasks), seconds=1, temporary_exit_codes=[75], retries=0)
+    site.finish()
     assert max(starts(site).values()) <= 5

@@ -10,7 +10,9 @@ from carousel.core.plan.progress import UNREAD, Progress
 
 CEILING_FRACTION = 0.6  # of the room that the guard grants, and sick campaigns leave
 # Of the buffer. Requests and overtaking tasks may pass the ceiling by so much, so that they get
-# what the sweep frees. The ceiling spares a campaign whose own stakes are less.
+# what the sweep frees. The tasks next in the guard's order often take half of it.
+PAST_FRACTION = 1 / 8
+# Of the buffer. The ceiling spares a campaign whose own stakes are less, and so many may overtake.
 SMALL_FRACTION = 1 / 16
 
 

@@ -12,7 +12,7 @@ from carousel.core.plan.guard import Guard
 from carousel.core.plan.planner import MINOR, NEVER, PLAIN
 from carousel.core.plan.progress import DONE, Progress
 from carousel.core.recall.budgets import Budgets
-from carousel.core.recall.ceiling import CEILING_FRACTION, SMALL_FRACTION, Ceiling
+from carousel.core.recall.ceiling import CEILING_FRACTION, PAST_FRACTION, SMALL_FRACTION, Ceiling
 from carousel.core.recall.filters import Filters
 from carousel.core.recall.outlook import Outlook
 from carousel.core.recall.overtaking import Overtaking
@@ -190,7 +190,8 @@ class Course:
                 self.start_due()
             self._weigh_stakes(starter)
             half_bytes = (self.spare_stakes_bytes - self._stakes_bytes) / 2  # up to half the limit
-            small_bytes = SMALL_FRACTION * room_bytes + min(starter.ceiling.left_bytes, 0)
+            left_bytes = PAST_FRACTION * room_bytes + starter.ceiling.left_bytes
+            small_bytes = min(SMALL_FRACTION * room_bytes, left_bytes)
             self._overtaking.review(starter, room_bytes, max(half_bytes, small_bytes))
             self.links_outdated = any(map(self._stopped_since_the_plan, budgets.held_up))
         if budgets.let_spill(progress, self.filters.new_visit):
@@ -220,7 +221,7 @@ class Course:
         """The campaigns whose files not even a request may add to the stakes."""
         if not self.starter:
             return frozenset()
-        ceiling, past_bytes = self.starter.ceiling, SMALL_FRACTION * self._buffer.room_bytes
+        ceiling, past_bytes = self.starter.ceiling, PAST_FRACTION * self._buffer.room_bytes
         return ceiling.campaigns if ceiling.left_bytes <= -past_bytes else frozenset()
 
     def would_clog(self, file: int) -> bool:

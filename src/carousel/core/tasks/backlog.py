@@ -50,7 +50,7 @@ class Backlog:
         self.place_at = self.place.data
         self.ready: deque[Entry] = deque()
         self.overflow = Overflow()  # what follows `ready`, which is never empty unless this is
-        self.again: deque[tuple[int, int, str]] = deque()  # task, input bytes, a host to avoid
+        self.again: deque[tuple[int, int, tuple[str, ...]]] = deque()  # task, bytes, hosts to avoid
         self.bulk: deque[Ints] = deque()  # ready too, and yet to be listed one by one
         self.ready_bytes = 0  # summed over `ready`, `overflow` and `again`
         # How many `take` has given in this step, and how many of the next are prefetched.
@@ -91,7 +91,7 @@ class Backlog:
         while self.overflow.count and len(self.ready) < self._most_ready:
             self.ready += self.overflow.pop(self._most_ready // 16 + 1)
 
-    def push_retry(self, task: int, size: int, avoid: str) -> None:
+    def push_retry(self, task: int, size: int, *avoid: str) -> None:
         self._move(task, QUEUED)
         self.again.append((task, size, avoid))
         self.ready_bytes += size
@@ -185,7 +185,7 @@ class Backlog:
         """Put a retry that this host may run at the head of the ready tasks."""
         for number in range(min(len(self.again), MAX_RETRIES_EXAMINED)):
             task, size, avoid = self.again[number]
-            if avoid != host:
+            if host not in avoid:
                 del self.again[number]
                 self.ready.appendleft((-math.inf, task, size))
                 return
@@ -195,7 +195,7 @@ class Backlog:
 
     def retry_anywhere(self) -> None:
         """The retries have waited long enough for another host."""
-        self.again = deque((task, size, "") for task, size, _ in self.again)
+        self.again = deque((task, size, ()) for task, size, _ in self.again)
 
     def probe_first(self, failed: Collection[int], scout: int | None = None) -> None:
         """Put a task that has not failed at the head, and one that lies far from the last probe's.

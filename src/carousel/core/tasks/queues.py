@@ -400,13 +400,16 @@ class TaskQueues:
         queue.unbulk(self._context.now, sizes := self._sizes(queue, queue.bulk[0][:BULK_CHUNK]))
         self._gained(queue, int(sizes.sum()))
 
-    def requeue(self, queue: TaskQueue, task: int, avoid: str = "", *, first: bool = True) -> None:
-        """Give an open task another attempt. By default it goes ahead: it has waited longest."""
+    def requeue(self, queue: TaskQueue, task: int, *avoid: str, first: bool = True) -> None:
+        """Give an open task another attempt. By default it goes ahead: it has waited longest.
+
+        It keeps off as many of the first hosts to `avoid` as leaves it another.
+        """
         if not queue.live or queue.campaign.state_at[task] or queue.place_at[task]:
             return
         size = self.input_bytes(queue, task)
         if first:
-            queue.push_retry(task, size, avoid if queue.hosts > 1 else "")
+            queue.push_retry(task, size, *avoid[: max(queue.hosts - 1, 0)])
         else:
             queue.push(self._context.now, task, size)
         self._gained(queue, size)
@@ -430,9 +433,9 @@ class TaskQueues:
         self.stir(queue)
         return True
 
-    def wake(self, queue: TaskQueue, task: int, avoid: str = "") -> None:
+    def wake(self, queue: TaskQueue, task: int, *avoid: str) -> None:
         queue.end_rest(task)
-        self.requeue(queue, task, avoid)
+        self.requeue(queue, task, *avoid)
 
     def states_changed(self, queue: TaskQueue, tasks: Ints, state: TaskState) -> None:
         if state in HELD_STATES and queue in self._maybe_held:

@@ -22,6 +22,7 @@ FREE_SETBACKS = 2  # a restarting node or worker causes so many; the pauses grow
 ALARM_SETBACKS = 5
 OUTLASTING_MARGIN = 1.05  # a worker must have this many times the longest run that was cut short
 MAX_NAMED = 5
+MAX_HOSTS_AVOIDED = 16
 
 
 @dataclass(slots=True)
@@ -30,6 +31,7 @@ class Setbacks:
 
     count: int = 0
     cause: str = ""
+    hosts: tuple[str, ...] = ()  # of those attempts, the latest first
     outlasted: int = 0  # workers that left while they ran it
 
 
@@ -51,17 +53,19 @@ class Retries:
 
     def after_failure(self, run: Run, failures: int, seconds: float) -> None:
         """`failures` counts this one, which ran for `seconds`."""
-        self._pause(run, self._pause_s(run.queue, failures - 1) - seconds)
+        self._pause(run, self._pause_s(run.queue, failures - 1) - seconds, run.worker.host.name)
 
     def after_setback(self, run: Run, cause: str, *, for_input: bool = False) -> None:
         """An input could not be fetched, or the worker was at fault."""
         setbacks = self._of(run)
         setbacks.count, setbacks.cause = setbacks.count + 1, cause
+        hosts = dict.fromkeys((run.worker.host.name, *setbacks.hosts))
+        setbacks.hosts = tuple(hosts)[:MAX_HOSTS_AVOIDED]
         if setbacks.count > FREE_SETBACKS:
             seconds = self._pause_s(run.queue, setbacks.count - FREE_SETBACKS - 1)
-            self._pause(run, seconds, for_input=for_input)
+            self._pause(run, seconds, *setbacks.hosts, for_input=for_input)
         else:
-            self._pause(run, 0)
+            self._pause(run, 0, *setbacks.hosts)
 
     def after_outlasting(self, run: Run, seconds: float) -> int:
         """Keep the task for a worker with more time. Return how many it has outlasted."""
@@ -119,16 +123,15 @@ class Retries:
         )
         return _pauses(first_s).after(earlier)
 
-    def _pause(self, run: Run, seconds: float, *, for_input: bool = False) -> None:
-        queue, task, host = run.queue, run.task, run.worker.host.name
-        until = self._context.now + seconds
+    def _pause(self, run: Run, seconds: float, *avoid: str, for_input: bool = False) -> None:
+        queue, task, until = run.queue, run.task, self._context.now + seconds
         if self._queues.rest(queue, task, until, for_input=for_input):
             if seconds > 0:
                 self._context.timers.set(
-                    until, _pause_over, self._context, self._queues, queue, task, host
+                    until, _pause_over, self._context, self._queues, queue, task, *avoid
                 )
             else:
-                _pause_over(self._context, self._queues, queue, task, host)
+                _pause_over(self._context, self._queues, queue, task, *avoid)
 
 
 def _pauses(first_s: float) -> Backoff:
@@ -136,10 +139,10 @@ def _pauses(first_s: float) -> Backoff:
 
 
 def _pause_over(
-    context: Context, queues: TaskQueues, queue: TaskQueue, task: int, avoid: str
+    context: Context, queues: TaskQueues, queue: TaskQueue, task: int, *avoid: str
 ) -> None:
     if (rest := queue.resting.get(task)) and rest.until <= context.now:
-        queues.wake(queue, task, avoid)
+        queues.wake(queue, task, *avoid)
 
 
 def may_owe_pauses(context: Context, queue: TaskQueue) -> bool:
@@ -157,7 +160,7 @@ def pauses_anew(context: Context, queues: TaskQueues, queue: TaskQueue, task: in
         return False
     until = context.started_at + _pauses(context.durations.first_retry_s).after(failures - 1)
     if waits := context.now < until and queues.rest(queue, task, until):
-        context.timers.set(until, _pause_over, context, queues, queue, task, "")
+        context.timers.set(until, _pause_over, context, queues, queue, task)
     return waits
 
 
