@@ -48,7 +48,15 @@ async def test_a_script_stops_at_any_failure(bench, lines):
 @needs_old_bash
 @pytest.mark.parametrize(
     "lines",
-    [LOOP, "{ :; }>absent/o", "if :; then :\nfi \\\n 2>&1 < absent", "{\n:\n} &>> absent/o"],
+    [
+        LOOP,
+        "{ :; } < <(echo $(:)) > absent/o",
+        f"cat <<E\nit's\nE\n{LOOP} # it's",
+        f": | {{ {LOOP}; :; }}",
+        "{ :; }>absent/o",
+        "if :; then :\nfi \\\n 2>&1 < absent",
+        "{\n:\n} &>> absent/o",
+    ],
 )
 async def test_an_old_bash_is_not_given_a_script_in_which_it_would_go_on(bench, old_env, lines):
     why = await bench.fail(SCRIPT, f"{lines}\necho", ">", "x", env=old_env)
@@ -60,6 +68,20 @@ async def test_it_runs_others_and_stops_at_what_the_refusal_advises(bench, old_e
     lines = "cat {input} > o; echo ${HOME} done >> o; while read -r x; do :; done < <(cat o)"
     assert await commits(bench, lines + "; exec 3< o; { :; } <&3", env=old_env)
     assert (await bench.fail(SCRIPT, "exec 3< no; { :; } <&3", env=old_env)).cause == "exit 1"
+
+
+@needs_old_bash
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "echo '{f(x)}</td>; done < x' ${N:-$(nproc)} > o # ; done < x",
+        "cat <<E\ndone < x\nE",
+        "{ cat; } < <(\necho\n)",
+        "echo |\n while read -r x; do if :; then :; fi; done > o",
+    ],
+)
+async def test_it_runs_what_only_looks_like_that(bench, old_env, lines):
+    assert await commits(bench, lines, env=old_env)
 
 
 @needs_old_bash

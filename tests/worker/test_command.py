@@ -349,6 +349,8 @@ async def test_a_sourced_file_cannot_make_a_script_go_on_after_a_failure(bench, 
         "eval :; . $SET_UP; activate",
         "set +e; set -e; . $SET_UP; activate; trap : ERR",
         "activate # eval the model",
+        "f() { eval :; }; echo 'f; set +'e > s; set -e; source ./s",
+        "eval :; : 'x = set() (a)'; set -e; . $SET_UP",
         "trap : EXIT; eval :; set -e; . $SET_UP; : --level DEBUG",
     ],
 )

@@ -119,6 +119,7 @@ BROKEN = [
     '"$PYTHON" -c "$LOCKS" all | head -n 1',
     'exec 3> all; "$PYTHON" -c "$COPIES_3" | head -n 1',
     "bash -c 'exec 3> >(head -n 1); f() { while echo a >> all; do echo; done; }; f >&3 & wait'",
+    'exec 5> all; f() { "$PYTHON" -c "import os; os.write(3, bytes(1))" 3>&5; yes; }; f | head -n1',
     "yes 3<> $CAROUSEL_OUTPUT/o | head -n 1",
     'cd $CAROUSEL_OUTPUT; "$PYTHON" -c "$SELECTS" | head -n 1',
     '"$PYTHON" -c "from signal import *; signal(13, SIG_DFL); $LOCKS" $CAROUSEL_OUTPUT/o | :',

@@ -3,10 +3,11 @@
 import asyncio
 import os
 import signal
+from unittest.mock import Mock
 
 import pytest
 
-from carousel.worker import flock, proc, resuming
+from carousel.worker import flock, proc, resuming, sentry
 from tests.support.bench import WAITS, signalled, state_and_parent
 from tests.support.sites import until
 
@@ -57,3 +58,16 @@ async def test_an_untraced_command_is_handed_back_at_the_warning_of_a_suspension
     run = bench.fail("sh", "-c", WAITS, ">", "x", trace_processes=False)
     why = await signalled(bench, run, signal.SIGTSTP, whom=lambda pid: state_and_parent(pid)[1])
     assert why.outcome == "returned"
+
+
+def test_one_suspension_counts_once_though_the_sentry_is_slow_to_get_a_core(monkeypatch):
+    states, clock = ["R", "R", "S"], Mock(return_value=1)
+
+    def let_it_run(_):
+        del states[: len(states) > 1]
+        clock.return_value = 1 + (states == ["S"])
+
+    monkeypatch.setattr(sentry, "_clock", int)
+    monkeypatch.setattr(sentry, "time", Mock(clock_gettime_ns=clock, sleep=let_it_run))
+    monkeypatch.setattr(proc, "read", lambda *_: f"\nState:\t{states[0]}".encode())
+    assert sentry.awake_ns() == 2

@@ -51,7 +51,8 @@ _REFUSE_OLD_BASH = (
 )
 _ESCAPES = str.maketrans({"\\": r"\\", "'": r"\'", "\n": r"\n"})
 _TRAPS_ERRORS = re.compile(r"\btrap\s(?s:.){0,4096}?\s['\"]?(?i:ERR)\b")
-_DEFINES_ALIASED = re.compile(r"(?<![\w-])(?:trap|source|\.|set|eval) *\( *\)\s*[{(]")
+_AT_COMMAND = r"(?m:^|[;&|({]|\b(?:then|else|do))[ \t]*"
+_DEFINES_ALIASED = re.compile(_AT_COMMAND + r"(?:trap|source|\.|set|eval) *\( *\)\s*[{(]")
 _SOURCES = re.compile(r"(?<![^\s;&|(\\])(?:source|\.)\s")
 _LIFTS_STRICTNESS = re.compile(
     r"\bset\s[^;\n]{0,80}?\+[A-Za-z]*e|\+\w*o\s+errexit|\bshopt\s.{0,80}errexit"
@@ -59,14 +60,17 @@ _LIFTS_STRICTNESS = re.compile(
 _EVALUATES = re.compile(r"\beval\s")
 _BYPASSES_ALIAS = re.compile(r"""(?:[\\'"]|\b(?:builtin|command)\s+)eval\s""")
 _QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*+"|(?<!\S)#[^\n]*""", re.DOTALL)
-# The next two are for lines without what is quoted.
+_HERE_DOCUMENT = re.compile(r"""(?<!<)<<-? *['"\\]?([A-Za-z_]\w*)""")
+# The rest are for `_bare` lines.
 _TRAPS_STEPS = re.compile(r"\btrap\s[^;\n]{0,200}\s(?:RETURN|DEBUG)\b")
-_PLAIN_SET = re.compile(r"(?:^|[;&|({]|\b(?:then|else|do))[ \t]*(set\s[^;&|\n]*)", re.MULTILINE)
-_REDIRECTS_COMPOUND = re.compile(
-    r"(?:^|[;&)])(?:[ \t]*(?:done|fi|esac|\}))+(?:[ \t]|\\\n)*(?:\d*|&|\{\w+\})"
-    r"(?!<<|< *<\(|(?:[<>] */dev/null|[<>]&\d)(?: 2>&1)? *(?:$|[;|)]))[<>]",
-    re.MULTILINE,
-)
+_PLAIN_SET = re.compile(_AT_COMMAND + r"(set\s[^;&|\n]*)")
+_TOKEN = re.compile(r"\|\||\|&|\)\}*|[;&|(\n]|[^\s;&|()<>]+")
+_OPENERS = ("while", "until", "for", "select", "if", "case")
+_CLOSERS = ("done", "fi", "esac", "}")
+_BEFORE_COMMAND = {*";&|(){!\n", "||", "|&", "then", "else", "elif", "do", "time", *_OPENERS}
+_SURE = r"(?:<<[<-]? *[^\s;&|<>]+|< *<\(.*?\)|[<>]&\d|(?:<|>>?) */dev/null\b)"  # these cannot fail
+_BEFORE_ARROW = r"[ \t]*(?:\d+|&|\{\w+\})?"
+_MAY_FAIL = re.compile(rf"(?:{_BEFORE_ARROW}{_SURE}){{0,3}}{_BEFORE_ARROW}(?!{_SURE}|< *<\()[<>]")
 SHELLS = ("sh", "bash", "dash", "ksh", "zsh", "csh", "tcsh")
 
 # These may also be a separator, as in `cut -d "|" -f 1`, so they count only before a program.
@@ -122,7 +126,7 @@ def script_file(lines: str) -> str:
     After an error in an expansion, as in `$((08))`, even `bash -e` goes on with the next command.
     Here there is none. A here-document that is never closed becomes a syntax error, too.
     """
-    start = _REFUSE_OLD_BASH * bool(_REDIRECTS_COMPOUND.search(lines))
+    start = _REFUSE_OLD_BASH * _redirects_compound(_bare(lines))
     on_error, on_return, aliases = _guards(lines)
     start += f"_carousel_script=$0; trap '(($?)) && {{ {on_error}{_SAY_WHERE}}}' ERR; "
     start += f"trap '{on_return}' RETURN; " * bool(on_return)
@@ -133,9 +137,38 @@ def script_file(lines: str) -> str:
     return f"{start}{aliases}_carousel_had=$BASHOPTS; shopt -s expand_aliases; eval $'{text}'\n"
 
 
+def _bare(lines: str) -> str:
+    """Leave out here-documents, comments and whatever is quoted."""
+    rows, kept, skipped_to = lines.split("\n"), [], ""
+    last = {row.lstrip("\t"): place for place, row in enumerate(rows)}
+    for place, row in enumerate(rows):
+        if skipped_to:
+            skipped_to *= row.lstrip("\t") != skipped_to
+            continue
+        kept.append(row)
+        if (found := _HERE_DOCUMENT.search(row)) and last.get(found[1], 0) > place:
+            skipped_to = found[1]
+    return _QUOTED.sub(lambda text: " " if text[0] == "\\\n" else "_", "\n".join(kept))
+
+
+def _redirects_compound(bare: str) -> bool:
+    """Whether a loop or the like is redirected to or from a file. After a bar that is safe."""
+    are_piped, last = list[bool](), "\n"
+    for token in _TOKEN.finditer(bare):
+        word, is_first = token[0], last in _BEFORE_COMMAND or last in _CLOSERS
+        if word == "{" or (is_first and word in _OPENERS):
+            are_piped.append(last in ("|", "|&"))
+        elif is_first and word in _CLOSERS:
+            is_piped = bool(are_piped) and are_piped.pop()
+            if not is_piped and _MAY_FAIL.match(bare, token.end(), token.end() + 400):
+                return True
+        last = last if (last, word) == ("|", "\n") else word
+    return False
+
+
 def _guards(lines: str) -> tuple[str, str, str]:
     """Give what undoes a sourced `set +e` at a failure and after the file, and their aliases."""
-    bare, lifts = _QUOTED.sub("_", lines), len(_LIFTS_STRICTNESS.findall(lines))
+    bare, lifts = _bare(lines), len(_LIFTS_STRICTNESS.findall(lines))
     may_alias = not (_TRAPS_STEPS.search(bare) or _DEFINES_ALIASED.search(lines))
     on_error, on_return, aliases = _BE_STRICT, _BE_STRICT * bool(_SOURCES.search(lines)), ""
     if lifts or _EVALUATES.search(lines):
@@ -145,6 +178,8 @@ def _guards(lines: str) -> tuple[str, str, str]:
         # No alias reaches one in a trap's text, say.
         are_plain = lifts == len(_LIFTS_STRICTNESS.findall("\n".join(_PLAIN_SET.findall(bare))))
         on_error = on_return * (are_plain and not _BYPASSES_ALIAS.search(lines))
+        # The file may have called a function of the script, and so cleared the note.
+        on_return = "((_carousel_in = ${_carousel:-_carousel_in}, 1)); " + on_return
     if on_error and may_alias and _TRAPS_ERRORS.search(lines):
         aliases += f"_carousel_strict=$'\\n'{shlex.quote(on_error)}; {_KEEP_TRAP}"
     return on_error, on_return, aliases

@@ -109,7 +109,7 @@ class Process:
             self._whole_pipes = reads.keys() & writes.keys()
         if is_first:
             self.writes.files.log = proc.link(self.pid, 2)
-        elif self._prints_to_pipe():
+        elif self._watched or self._prints_to_pipe():
             self._may_lose_reader()
         watched = self._watched | self._to_watch if can_be_watched else set()
         self.writes.started_program(self._given, watched)
@@ -201,8 +201,9 @@ class Process:
         if not self._can_be_watched:
             return
         feeds = {pipe for each in self.ancestors for pipe in each._feeds}
-        files = (n for n, file in self._given.items() if file.startswith("/") or file in feeds)
-        wanted = {1, *(n for n in files if n > 2 and self.writes.has_kept(n, self._given[n]))}
+        files = {x for n, x in self._given.items() if n > 2 and (x.startswith("/") or x in feeds)}
+        kept = (n for n, x in (proc.links(self.pid) if files else {}).items() if x in files)
+        wanted = {1, *(n for n in kept if n > 2 and proc.may_write(self.pid, n))}
         self._to_watch = set(sorted(wanted - self._watched)[:MOST_WATCHED])
 
     def _unread_outputs(self) -> set[str]:
