@@ -36,7 +36,7 @@ def test_a_file_whose_output_is_lost_is_not_covered():
 def test_the_ledger_answers_only_until_it_has_enough_files():
     files = [{"name": f"f{n}", "size": 1, "sha256": b""} for n in range(4)]
     row = {"campaign": 0, "attempt": 1, "revision": 1, "files": files, "sha256": b""}
-    row |= {"at": 0.0, "seconds": 1.0}
+    row |= {"at": 0.0, "seconds": 1.0, "tree": ""}
     ledger = pl.LazyFrame([row | {"task_id": task} for task in reversed(range(10))])
     pages = SimpleNamespace(commits=lambda: ledger)
     for most_files, tasks in ((1, [2]), (9, [2, 3, 4]), (None, list(range(2, 10)))):

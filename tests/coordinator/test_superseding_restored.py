@@ -26,9 +26,11 @@ from carousel.protocol.commands import (
     Redo,
 )
 from tests.support.clusters import Shell, write_files
+from tests.support.deliveries import Delivering
 from tests.support.exports import standing, tree
 from tests.support.leaders import FILES, playing
 from tests.support.logs import Rig, carousel, needs_etcd, started
+from tests.support.places import Place
 from tests.support.productions import Works
 from tests.support.sites import PATIENCE_S, until
 
@@ -242,8 +244,17 @@ def test_what_is_made_from_a_held_campaign_is_held_with_it():
 RESUME, ALL = ChangeCampaign(campaign="reco", verb="resume"), [0, 1, 2, 3]
 
 
+class Looking(Delivering):
+    """Its nodes answer no order for a destination but the look that comes before a drop."""
+
+    def __init__(self, tasks: int) -> None:
+        self.place, self.down, self.orders = Place(), False, []
+        self.holds = lambda order: getattr(order, "below", None) is None
+        Works.__init__(self, tasks)
+
+
 def deliver(site: Works) -> None:
-    """The stand-in nodes never answer for a destination."""
+    """The stand-in nodes never answer a delivery."""
     site.engine.context.record(r.OutputsFlagged(site.now, 0, r.pack(ALL), r.TaskFlag.DELIVERED))
     site.wait(200)
 
@@ -255,7 +266,7 @@ def delete(site: Works) -> None:
 
 
 def delivered_and_held(drop: bool = False, flags: int = r.TaskFlag.DELIVERED, **spec) -> Works:
-    site = Works(4)
+    site = Looking(4)
     site.head("reco", destination=Destination(url="/results", drop=drop), **spec)
     site.settle()
     site.catalog.apply(r.OutputsFlagged(site.now, 0, r.pack(ALL), flags))
@@ -299,7 +310,7 @@ def test_nor_does_a_deletion_take_them_for_delivered():
 
 
 def test_a_held_step_drops_its_own_once_the_hold_of_its_parent_ends():
-    site = Works(4)
+    site = Looking(4)
     site.head("reco")
     site.step("skim", "reco", destination=Destination(url="/results", drop=True))
     site.settle()
