@@ -11,3 +11,5 @@ Found by a model tester, on real processes.
 **Test.** `tests/client/test_waiting.py`. The script holds, also with `--control`. With `--glitch` it can no longer set its scene up: it gives `wait` 200 s, and the tasks that `wait` now rightly waits for take longer. `it_outlasts_a_glitch_though_the_first_sound_task_is_long` takes its place.
 
 **Cost, and what else was considered.** For a bad release, `wait` ends one probe later. Going by `why.probing`, as `map` does, was rejected on paper: slow failures overlap, so some untried task is running for hours.
+
+**A regression.** `map` waits in short turns, and shows the traceback after the first. That turn now lasted as long as the probe, and `a_map_waits_for_a_probe_that_is_running` hung. `map` judges the probes itself again.

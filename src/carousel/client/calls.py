@@ -467,6 +467,7 @@ class AsyncClient:
         timeout_s: float | None = None,
         watch: Callable[[list[CampaignStatus] | Unavailable], object] = lambda _: None,
         breaker_patience_s: float = BREAKER_PATIENCE_S,
+        awaits_probes: bool = True,  # time with a promising probe does not count as failing
     ) -> list[CampaignStatus]:
         """Until each campaign has ended, with its outputs delivered, or only its owner can help.
 
@@ -474,7 +475,8 @@ class AsyncClient:
         it waits for all that are unfinished now. It outlasts any outage of a cluster that is
         running, and raises TimeoutError after `timeout_s`. `watch` is told of progress and outages.
         """
-        wait = Wait(self.campaigns, self._rows, self._transport.never_up, watch, breaker_patience_s)
+        asks, never_up = (self.campaigns, self._rows), self._transport.never_up
+        wait = Wait(*asks, never_up, watch, breaker_patience_s, awaits_probes)
         names = [campaigns] if isinstance(campaigns, str) else list(campaigns)
         async with asyncio.timeout(timeout_s):
             return await wait.until_settled(names)

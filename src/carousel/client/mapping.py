@@ -156,7 +156,9 @@ class Mapped:
         with tqdm(desc=self.name, unit="task", disable=not progress) as bar:
             while True:
                 had_hope = not patience_s  # the first wait only finds that the breaker has tripped
-                status = self._client.wait([self.name], None, show, patience_s)[0]
+                (status,) = self._client.wait(
+                    [self.name], None, show, patience_s, awaits_probes=False
+                )
                 if status.why.limit != "breaker" or not had_hope:
                     return status
                 if patience_s and not has_warned:

@@ -21,7 +21,8 @@ def has_hope(status: CampaignStatus, thorough: bool = True) -> bool:
     if the campaign has had a success and those can try all its tasks.
     """
     why, are_few = status.why, status.ready <= MAX_PROBED_TASKS
-    return why.probing or (thorough and status.committed > 0 and why.untried and are_few)
+    may_try_all = thorough and status.committed > 0 and why.untried and are_few
+    return why.probing or why.promising or may_try_all
 
 
 @dataclass
@@ -31,6 +32,7 @@ class Wait:
     never_up: Callable[[Unavailable], bool]
     watch: Callable[[list[CampaignStatus] | Unavailable], object]
     breaker_patience_s: float
+    awaits_probes: bool = True
     # By campaign: for how long it has been seen to fail, and when it last was.
     _failing: dict[str, tuple[float, float]] = field(default_factory=dict)
 
@@ -99,7 +101,8 @@ class Wait:
         if campaign.why.limit == "breaker":
             now = time.monotonic()
             seen_s, then = self._failing.get(campaign.name, (0, now))
-            seen_s = 0 if campaign.why.promising else seen_s + min(now - then, MAX_GAP_S)
+            is_promising = self.awaits_probes and campaign.why.promising
+            seen_s = 0 if is_promising else seen_s + min(now - then, MAX_GAP_S)
             self._failing[campaign.name] = seen_s, now
             return seen_s >= self.breaker_patience_s
         self._failing.pop(campaign.name, None)
