@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from carousel.config import Site
 from carousel.consensus import backup, gate
-from carousel.consensus.restore import restore
+from carousel.consensus import restore as restoring
 from carousel.errors import Unavailable
 from carousel.protocol.base import first_id
 from carousel.site import init
@@ -45,7 +45,8 @@ async def restore_unheard(cluster: Rig, path: Path) -> None:
 
 @needs_etcd
 @pytest.mark.parametrize("others", ["here", "on other hosts", "in other bundles"])
-async def test_a_restore_that_the_others_could_miss_is_refused(tmp_path: Path, others) -> None:
+async def test_a_restore_that_the_others_could_miss_is_refused(tmp_path, monkeypatch, others):
+    monkeypatch.setattr(restoring, "STARTING_S", 0)
     path = tmp_path / "backup.tar"
     async with started(tmp_path) as cluster:
         site, config = cluster.site, cluster.site.cluster
@@ -61,13 +62,28 @@ async def test_a_restore_that_the_others_could_miss_is_refused(tmp_path: Path, o
             site = Site(shutil.copytree(site.folder, tmp_path / "c1", ignore=lambda *_: hidden))
         before = (seed := site.data("c1") / "consensus" / "seed").exists() and seed.read_bytes()
         with out_of_sight(cluster, *hidden), pytest.raises(Unavailable, match="s2, s3"):
-            await restore(site, "c1", site.data("c1"), path)
+            await restoring.restore(site, "c1", site.data("c1"), path)
         assert (seed.exists() and seed.read_bytes()) == before
         init.save(cluster.site.folder, config)
         with out_of_sight(cluster, "s3"):
             await carousel(cluster.site, "restore", path, "--yes")
         cluster.start("c2", "c3", "s2", "s3")
         await cluster.all_wait_for("c1: the witnesses know of a restore")
+
+
+@needs_etcd
+async def test_a_restore_waits_for_witnesses_that_are_starting(tmp_path, monkeypatch) -> None:
+    async def start_it(site, name, ask) -> bool:
+        if name in stopped:
+            stopped.remove(name)
+            cluster.start(name)
+        return False
+
+    async with started(tmp_path) as cluster:
+        await carousel(cluster.site, "backup", path := tmp_path / "backup.tar")
+        await cluster.kill(*cluster.coordinators, *(stopped := [*cluster.witnesses]))
+        monkeypatch.setattr(restoring, "tell_stopped", start_it)
+        assert (await restoring.restore(cluster.site, "c1", cluster.site.data("c1"), path)).exact
 
 
 @needs_etcd

@@ -18,6 +18,7 @@ from carousel.consensus.folder import Folder
 from carousel.consensus.frames import Head
 from carousel.consensus.history import History
 from carousel.consensus.interface import Restored
+from carousel.consensus.marks import RETRY_S
 from carousel.consensus.peers import Peers, poll
 from carousel.consensus.rules import Unsealed
 from carousel.consensus.witness import Ask, Testimony, tell_stopped
@@ -31,6 +32,7 @@ from carousel.waits import in_thread
 BLIND_SKIP = 1_000
 LAST_EPOCH = 2 ** (63 - EPOCH_SHIFT) - 1  # or ids would not fit their columns
 MOST_OF_THE_REST = 1 / 16  # that a skip may take, whatever a wrong clock says
+STARTING_S = 15  # that witnesses are waited for, since `up` returns before they listen
 
 
 class Report(msgspec.Struct):
@@ -64,6 +66,8 @@ async def restore(
     with files.locked(folder.path):
         manifest, history = await in_thread(lambda: backup.read(site, path))
         async with Peers(site) as peers:
+            if not dry_run:
+                await _tell(peers, name, Ask(), "nothing was restored")
             known = await _evidence(peers, folder, history.head)
             heads = [history.head, *known.heads]
             age_minutes = max(0, int(time.time() - manifest.taken_at) // 60)
@@ -102,33 +106,29 @@ async def restore(
             head = roster.stamp(replace(head, digest=frames.digest_of(link)))
             seed = History(history.base, [*history.links, link], head)
             note = Unsealed(generation, max(known.knew, max(heads).generation), time.time())
-            await _put_in_force(peers, name, folder, path, seed, note)
+            await in_thread(lambda: _plant(site, folder, path, seed, note))
+            seal = Ask(generation, restores=True)
+            if await _tell(peers, name, seal, "the restore is unfinished") < roster.marks_needed:
+                folder.record_unsealed(None)  # whoever forms a generation will hear of this one
     return report
 
 
-async def _put_in_force(
-    peers: Peers, name: str, folder: Folder, path: Path, seed: History, note: Unsealed
-) -> None:
-    """Plant the seed, and tell the witnesses, who make the other coordinators wait for it."""
-    site, roster = peers.site, peers.roster
-    needed = roster.marks_needed * _may_have_rivals(site, name)
-
-    async def tell(ask: Ask, otherwise: str) -> int:
-        _, silent = await poll(roster.witnesses, lambda witness: peers.ask(witness, ask))
+async def _tell(peers: Peers, name: str, ask: Ask, otherwise: str) -> int:
+    """Tell enough witnesses to make the other coordinators wait. Return how many do not run."""
+    site, witnesses, ends_at = peers.site, peers.roster.witnesses, time.monotonic() + STARTING_S
+    needed = peers.roster.marks_needed * _may_have_rivals(site, name)
+    while True:
+        _, silent = await poll(witnesses, lambda witness: peers.ask(witness, ask))
         untold = [it for it in sorted(silent) if not await tell_stopped(site, it, ask)]
-        if len(roster.witnesses) - len(untold) < needed:
+        if len(witnesses) - len(untold) >= needed:
+            return len(silent)
+        if time.monotonic() >= ends_at:
             raise Unavailable(
                 f"{otherwise}: {needed} of the witnesses must hear of it, or the other "
                 f"coordinators could go on from their own logs. Start {', '.join(untold)}, on "
                 "empty disks if theirs are gone, and restore again"
             )
-        return len(silent)
-
-    await tell(Ask(), "nothing was restored")
-    await in_thread(lambda: _plant(site, folder, path, seed, note))
-    seal = Ask(seed.head.generation, restores=True)
-    if await tell(seal, "the restore is unfinished") < roster.marks_needed:
-        folder.record_unsealed(None)  # whoever forms a generation will hear of this one
+        await asyncio.sleep(RETRY_S)
 
 
 def _may_have_rivals(site: Site, name: str) -> bool:
