@@ -4,7 +4,7 @@ Found by a model tester, on real processes. Held tasks stop a campaign, and it b
 
 **Cause.** A bar was trusted only on a site at rest, since it can lapse when a third campaign frees room.
 
-**Fix.** It is also trusted if it would stand in an otherwise empty buffer: the held tasks alone put the campaign over its hard limit, and the shared files would not fit in all that they leave. The script holds, also with `--step` and `--control`.
+**Fix.** It is also trusted if it would stand in an otherwise empty buffer: the held tasks alone put the campaign over its hard limit, and the shared files would not fit in all that they leave. The script holds, also with `--control`.
 
 **Test.** `tests/core/views/test_awaited.py`: `a_wait_behind_held_tasks_ends_beside_a_barred_sharer_on_a_busy_site`.
 
@@ -17,3 +17,5 @@ Found by a model tester, on real processes. Held tasks stop a campaign, and it b
 
 On 4 of those 350 sites, a campaign became `held` only when the production had ended, and had not advanced meanwhile. They had tasks with several inputs, or room that several sick campaigns kept together.
 Whether such a campaign will advance depends on the budgets to come, and an early end gives `results(partial=True)` too few results. `a_wait_behind_held_pairs_ends_beside_a_barred_sharer_on_a_busy_site` is expected to fail.
+
+The script's `--step` showed that in three runs of four. The budgets count what a campaign and its `with_raw` step both keep twice, up to the room in use. So beside a production it stops at 18 or 19 kB of 60, where alone it would go on to 21. `held` would be early there.
