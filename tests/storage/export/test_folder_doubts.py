@@ -106,6 +106,8 @@ async def test_an_empty_folder_that_may_not_be_made_holds_up_no_file(rig, tmp_pa
         make(path, *more, **named)
 
     monkeypatch.setattr(Path, "mkdir", mkdir)
-    (its := await parcel(rig, 1, {"a": SMALL}, "{file}")).tree = Tree(["left-over", "other"])
+    (its := await parcel(rig, 1, {"a": SMALL}, "{file}")).tree = Tree(
+        ["left-over", "a/b", m.MARKS, "other"]
+    )
     assert arrived(await deliver(rig, tmp_path / "out", its)) == [1]
     assert (tmp_path / "out/other").is_dir()

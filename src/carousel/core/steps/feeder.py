@@ -151,7 +151,10 @@ class Feeder:
             names.reverse()
         file, offset, executable, empty_folders = chosen
         where = member.id, task, commit.attempt, offset, file.sha256, names, commit.sha256
-        part = OutputPart(*where, file.name.count("/"), executable, empty_folders)
+        if self._campaign.facts.declared.shares_once:
+            part = OutputPart(*where, file.name.count("/"), executable, empty_folders)
+        else:  # an earlier release accepted it, and gave it only files
+            part = OutputPart(*where)
         return Input(NO_NODE, NO_NODE, names[0], file.size, path=path, part=part)
 
     def _try_later(self, row: int) -> None:

@@ -84,9 +84,10 @@ class Job:
         if isinstance(self.place, Folder):
             self.check()
             for path in wanted:
-                paths.check_path(path)
                 self.check_wanted()
-                self.place.add_empty_folder(path)
+                with contextlib.suppress(Conflict, UnicodeEncodeError):  # the manifests list it
+                    paths.check_path(path)
+                    self.place.add_empty_folder(path)
             self.check()
 
     def seek(self, parcel: m.Parcel) -> m.Arrival | None:
