@@ -13,5 +13,5 @@ Found by a model tester, on real processes.
 **Cost, and what else was considered.** This is a trick, and the test guards it. No setting turns the repeat off: `IsRetriable` excepts only opens, and `XRD_CONNECTIONRETRY` counts anew after each login. Reading the log and then killing is a race, and a relay that takes one connection breaks the check of TLS's host name.
 
 **What that missed** (`release-through-redirector-is-repeated`). A redirected request is retried at the redirector, without that line, and no other line is logged only then.
-So these calls also get just the redirects that they need: one at first, and one more whenever a harmless cancel runs out of them too. `test_a_redirected_release_is_not_sent_again` has one manager and two.
-A site whose chain of redirects gets shorter, or differs by path, leaves a redirect to spare until the gateway restarts.
+So these calls also get just the redirects that they need. A harmless cancel [counts those](restart-behind-redirector-repeats-release.md) at first, and after each lost reply. `test_a_redirected_release_is_not_sent_again` has one manager and two.
+A site whose chain of redirects gets shorter, or differs by path, leaves a redirect to spare until the next count.

@@ -6,7 +6,7 @@ Found by a model tester, on real processes.
 
 **Cause.** [The words for names that move](xrootd-scan-follows-links.md) were matched only as whole parts of a path.
 
-**Fix.** They are matched as words, and the advice is to use a table.
+**Fix.** They are matched without their extensions, and the advice is to use a table.
 
 **Test.** In tests/tape/test_xrootd.py, `test_a_scan_takes_no_file_under_two_names`.
 

@@ -212,7 +212,7 @@ async def test_a_listing_that_a_line_break_garbles_invents_no_name(site, port):
 
 
 @contextlib.asynccontextmanager
-async def breaking_once(port, sent):
+async def breaking_once(port, sent, at=0):
     """Give the port of a relay that notes each stage or release, and hangs up at the first."""
 
     async def relay(asking, answering):
@@ -232,7 +232,7 @@ async def breaking_once(port, sent):
         sent.append(1)
         return len(sent) == 1
 
-    async with await asyncio.start_server(relay, "127.0.0.1") as front:
+    async with await asyncio.start_server(relay, "127.0.0.1", at) as front:
         yield front.sockets[0].getsockname()[1]
 
 
@@ -248,10 +248,8 @@ async def test_a_redirected_release_is_not_sent_again(site, port, tmp_path_facto
             front = stack.enter_context(serving(tmp_path_factory.mktemp("m"), settings))
         it = XrootdAdapter(config_for(front), site)
         stack.push_async_callback(it.aclose)
-        for outcome in [NotDone] * (hops - 1) + [ReplyLost]:
-            assert not sent
-            with pytest.raises(outcome):
-                await it.release("1", ["/raw/a"])
+        with pytest.raises(ReplyLost):
+            await it.release("1", ["/raw/a"])
         assert len(sent) == 1
         await it.release("1", ["/raw/a"])
 
@@ -271,7 +269,7 @@ async def test_a_call_that_counts_pins_is_not_sent_again_when_its_connection_bre
 
 async def test_a_file_that_the_server_has_yet_to_begin_on_is_not_dropped(tmp_path, monkeypatch):
     async def xrdfs(_, verb, *words, **how):
-        return b"1" if verb == "prepare -s" else json.dumps({"responses": [file]}).encode()
+        return b"1" if verb != "query prepare" else json.dumps({"responses": [file]}).encode()
 
     monkeypatch.setattr(XrootdAdapter, "_xrdfs", xrdfs)
     monkeypatch.setattr("carousel.tape.xrootd.TAKE_UP_S", 0)
@@ -293,3 +291,23 @@ async def test_a_file_that_looks_like_no_other_needs_only_the_door(site, port, m
 
     monkeypatch.setattr(XrootdAdapter, "inodes", away)
     assert await scanned(site, port, ["run1/a"]) == (["run1/a"], [], 0)
+
+
+async def test_an_outage_behind_a_redirector_leaves_no_redirect_to_spare(
+    site, port, tmp_path_factory
+):
+    with serving(
+        tmp_path_factory.mktemp("m"), MANAGER % (free_port(), back := free_port())
+    ) as first:
+        async with contextlib.aclosing(XrootdAdapter(config_for(first), site)) as it:
+            with pytest.raises(NotDone):
+                await it.release("1", ["/raw/a"])
+            async with breaking_once(port, sent := [], back):
+                with pytest.raises(ReplyLost):
+                    await it.release("1", ["/raw/a"])
+    assert len(sent) == 1
+
+
+async def test_a_word_within_a_name_does_not_make_it_a_link(site, port):
+    found = await scanned(site, port, ["dark_current/a"], {"latest": "dark_current"})
+    assert found == (["dark_current/a"], ["latest/a"], 0)

@@ -15,7 +15,7 @@ from carousel.tape.xrootd import STATS_AT_ONCE, Inode, XrootdAdapter
 
 # Such a name will lead to another file one day, so it is the one to skip even if it is no link.
 MOVING_NAMES = frozenset(("latest", "current", "last", "newest", "previous"))
-_WORD = re.compile("[a-z]+")
+_STEM = re.compile("/([^/.]+)")
 
 
 class Aliases:
@@ -65,5 +65,5 @@ class Aliases:
 
 def _moves(name: str, same: Sequence[str]) -> bool:
     """Say whether a path has one of the `MOVING_NAMES` that another path to its file lacks."""
-    words = MOVING_NAMES.intersection(_WORD.findall(name.lower()))
-    return bool(words) and any(not words.issubset(_WORD.findall(it.lower())) for it in same)
+    words = MOVING_NAMES.intersection(_STEM.findall(name.lower()))
+    return bool(words) and any(not words.issubset(_STEM.findall(it.lower())) for it in same)

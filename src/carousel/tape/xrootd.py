@@ -38,7 +38,7 @@ _FULL_LOG_BYTES = 2**26
 _LIMITED = ("sh", "-c", f'ulimit -c 0; ulimit -f {_FULL_LOG_BYTES // 1024}; exec "$@"', "sh")
 _SERVER = re.compile(r"x?roots?://[^/?\s]+/*")
 _ANSWERED = 54  # the status of `xrdfs` after an error from the server
-_TOO_FAR, _MAX_HOPS = "Redirect limit", 16
+_TOO_FAR, _MAX_HOPS = "Redirect limit", 8
 _OVERLOADED = "[3024]"
 _NOT_LOGGED_IN = re.compile(r"\[FATAL\] (Auth|Login) failed")
 _NOT_SENT = re.compile(r"cannot start|\[FATAL\] (Connection error|Invalid address|TLS error|Hand)")
@@ -80,7 +80,7 @@ class XrootdAdapter(Door):
         self._folder, self.endpoint = folder, config.server
         self.name = self._root.host or ""
         self._gives_inodes = True  # as far as this scan has seen
-        self._hops = 1  # the redirects that a `prepare` may need
+        self._hops = 0  # the redirects that a `prepare` may take, once they are counted
         self._made_s: dict[str, float] = {}  # by request
         self._unseen: dict[str, set[str]] = {}  # by request: paths that it has yet to begin on
 
@@ -159,23 +159,31 @@ class XrootdAdapter(Door):
 
     async def _once(self, verb: str, paths: Sequence[str]) -> bytes:
         """After a break the client goes back to a redirector, so it gets no redirect to spare."""
-        hops = self._hops
+        hops = self._hops = self._hops or await self._count_hops(paths[0])
         try:
             return await self._xrdfs(verb, *paths, hops=hops)
-        except ReplyLost as lost:
-            if _TOO_FAR not in str(lost) or not await self._is_too_far(paths[0], hops):
-                raise
-        raise NotDone(Unavailable(f"{self.endpoint} redirects more often than before"))
+        except ReplyLost:
+            self._hops = 0
+            raise
 
-    async def _is_too_far(self, path: str, hops: int) -> bool:
-        """Cancel a request that never was. If that too runs out of redirects, allow one more."""
+    async def _count_hops(self, path: str) -> int:
+        """Count down from a number that works, since the server may come back in the middle."""
+        if await self._reaches(path, 1):
+            return 1
+        hops = _MAX_HOPS + 1
+        while hops > 1 and await self._reaches(path, hops - 1):
+            hops -= 1
+        if hops > _MAX_HOPS or not await self._reaches(path, hops):
+            raise NotDone(Unavailable(f"{self.endpoint} redirects to no server that answers"))
+        return hops
+
+    async def _reaches(self, path: str, hops: int) -> bool:
+        """Cancel a request that never was, and say whether so many redirects are enough."""
         try:
             await self._xrdfs("prepare -a", str(uuid.uuid4()), path, hops=hops)
-        except (NotDone, ReplyLost, Refused) as failure:
-            if _TOO_FAR in str(failure):
-                self._hops = min(hops + 1, _MAX_HOPS)
-                return True
-        return False
+        except (ReplyLost, Refused) as failure:
+            return _TOO_FAR not in str(failure)
+        return True
 
     async def _xrdfs(self, verb: str, *words: str, partly: bool = False, hops: int = 0) -> bytes:
         """Return what it prints: if `partly`, also when the server refuses some of the paths.
