@@ -6,6 +6,6 @@ Found by a model tester, on real processes.
 
 **Cause.** Only a `__pycache__` folder passed for Python's cache.
 
-**Fix.** So does any `.pyc` file.
+**Fix.** So does any `.pyc` file outside the output. At first those in it did too, and `compileall -b {output} | head` committed cut.
 
 **Test.** The script with `pycache_prefix` in `tests/worker/test_roles.py`.

@@ -120,6 +120,10 @@ BROKEN = [
     'exec 3> all; "$PYTHON" -c "$COPIES_3" | head -n 1',
     "bash -c 'exec 3> >(head -n 1); f() { while echo a >> all; do echo; done; }; f >&3 & wait'",
     'exec 5> all; f() { "$PYTHON" -c "import os; os.write(3, bytes(1))" 3>&5; yes; }; f | head -n1',
+    "w() { while echo a >> all; do echo; done; }; ( mkfifo f; head -n 1 f & w > f ) & wait",
+    "w() { while echo a >> all; do echo; done; }; ( until [ -p f ]; do :; done; w > f ) &"
+    " mkfifo f; head -n 1 f; wait",
+    "{ echo a > $CAROUSEL_OUTPUT/a.pyc; yes; } | head -n 1",
     "yes 3<> $CAROUSEL_OUTPUT/o | head -n 1",
     'cd $CAROUSEL_OUTPUT; "$PYTHON" -c "$SELECTS" | head -n 1',
     '"$PYTHON" -c "from signal import *; signal(13, SIG_DFL); $LOCKS" $CAROUSEL_OUTPUT/o | :',
@@ -189,6 +193,7 @@ SOUND = [
     "seq 500000 | sort -S 100k | head -n 1",
     "g() { yes; }; f() { g 2> /dev/null; }; f 2> err | head -n 1",
     "( flock 9; yes ) 9> lock | head -n 1",
+    "w() { while echo; do :; done; }; ( mkfifo f; head -n 1 f & w > f ) & wait",
     "cd $CAROUSEL_OUTPUT; ( flock 9; yes ) 9> a | head -n 1; flock b yes | head -n 1",
     '"$PYTHON" -c "$SELECTS" | head -n 1',
     'cd $CAROUSEL_OUTPUT; "$PYTHON" -c "${SELECTS%while*}";'

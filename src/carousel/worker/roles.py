@@ -85,8 +85,12 @@ class Process:
         self._born_deaf = _is_deaf(status or proc.Status(self.pid))
         files = self.writes.files
         if writes.keys() - {files.log} or files.has_fifo or self._prints_to_pipe():
-            self._may_lose_reader()
+            self.may_lose_reader()
         shell._lost_reader = shell._lost_reader and bool(shell._unread_outputs())
+
+    def inner_shells(self) -> list["Process"]:
+        """Give the shells that it runs under, but for the command's own process."""
+        return [each for each in self.ancestors if each.runs and each.parent and each._is_shell]
 
     def newly_watched(self) -> set[int]:
         """Give the descriptors for which it must now install a filter."""
@@ -110,7 +114,7 @@ class Process:
         if is_first:
             self.writes.files.log = proc.link(self.pid, 2)
         elif self._watched or self._prints_to_pipe():
-            self._may_lose_reader()
+            self.may_lose_reader()
         watched = self._watched | self._to_watch if can_be_watched else set()
         self.writes.started_program(self._given, watched)
 
@@ -163,6 +167,8 @@ class Process:
 
     def _report_end(self, end: End) -> None:
         written = self.writes.written(self._given) if self._lost_reader else ""
+        if self._lost_reader and self._is_shell and self._can_be_watched and not self._watched:
+            written = written or "files, for all that is known"
         cut_file = os.fsencode(written).decode(errors="replace")
         self._end = end._replace(lost_reader=self._lost_reader, cut_file=cut_file)
         self._report(self._end._replace(role=self._role), self)
@@ -195,7 +201,7 @@ class Process:
         is_logged = proc.link(self.pid, 1) == self.writes.files.log
         return not is_logged and stat.S_ISFIFO(proc.mode_of(f"/proc/{self.pid}/fd/1"))
 
-    def _may_lose_reader(self) -> None:
+    def may_lose_reader(self) -> None:
         """Watch how it comes by files, and its writes to those that its shell has given it."""
         self.is_piped = True
         if not self._can_be_watched:

@@ -380,6 +380,9 @@ class Tracer:
             self._process(self._leader_of(thread)).writes_to(arguments[watching.WRITES[call]])
         elif call in watching.MAKES_FIFO:
             self._files.has_fifo = True
+            for shell in self._process(self._leader_of(thread)).inner_shells():
+                shell.may_lose_reader()
+                self._installer.ask(shell.pid, shell.newly_watched())
         elif call == CALLS.exit_group:  # which removes its files that have no name
             self._before_removal()
         elif call == CALLS.unlink:

@@ -20,7 +20,7 @@ from carousel.worker import proc
 
 USERS_DESCRIPTORS = 9  # scripts name those up to this one
 REMEMBERED = 1_024  # files in each table: the latest
-BYTECODE = re.compile(r"/__pycache__/|\.pyc(?:\.\d+)?$")
+BYTECODE = re.compile(r"\.pyc(?:\.\d+)?$")
 
 T = TypeVar("T")
 
@@ -46,7 +46,8 @@ class Files:
 
     def is_own(self, file: str) -> bool:
         """Whether it is the task's. Programs also keep caches, which are nobody's result."""
-        return file.startswith(self._scratch) and not BYTECODE.search(file)
+        is_cache = "/__pycache__/" in file or (BYTECODE.search(file) and not self.is_output(file))
+        return file.startswith(self._scratch) and not is_cache
 
     def is_output(self, file: str) -> bool:
         return any(file.removeprefix(root).split("/")[1:2] == ["out"] for root in self._scratch)
