@@ -241,15 +241,17 @@ class Gate:
         queue = sorted(rules.founders(roster, disks, heard), key=failures.__getitem__)
         if self._name not in queue:
             raise Unavailable(f"{queue[0]}, whose log is fresher, to form the cluster")
-        if now - self._turns_at < TURN_S * queue.index(self._name):
-            raise Unavailable(f"{queue[0]} to form the cluster")
         is_cold = heard and not any(said.current for said in heard.values())
         settle_s = COLD_SETTLE_S if is_cold else SETTLE_S
-        if len(disks) < len(roster.coordinators) and now - self._company_at < settle_s:
+        settled_at = self._company_at + settle_s * (len(disks) < len(roster.coordinators))
+        if now < settled_at:
             raise Unavailable("any others that are starting")
         late = self._histories and forgotten.awaited(self._histories[0], roster, heard)
-        if late and now - self._turns_at < forgotten.LATE_S:
+        begins_at = max(settled_at, self._turns_at + forgotten.LATE_S * bool(late))
+        if late and now < begins_at:
             raise Unavailable(late)
+        if now < begins_at + TURN_S * queue.index(self._name):
+            raise Unavailable(f"{queue[0]} to form the cluster")
 
     async def _secure(self) -> History:
         """This disk's log, from the newest checkpoint whose blobs are still to be had."""
