@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from carousel.client import waiting
+from carousel.protocol.worker import Ended, Report
 from tests.support.scheduler import FOR_GOOD, Site, each, tidy
 
 PATIENCE_S = 30
@@ -66,3 +67,29 @@ async def test_it_outlasts_a_glitch_though_the_first_sound_task_is_long(wait):
     script = site.nodes.farm.scripts["reco"]
     script.fails, script.seconds = [0] * 40, [60] * 40
     assert (await wait(site)).ending == "complete"
+
+
+def test_a_new_leader_with_no_worker_does_not_say_that_tasks_are_failing():
+    site = with_bad_files(40)
+    site.set_pool("grid", up=False)
+    site.fail_over()
+    site.wait(100)
+    assert "no worker" in site.status("reco").why.message
+
+
+async def test_it_gives_up_though_one_host_only_ever_hands_the_probes_back(wait):
+    site = Site(tidy(40, 40), shares=(60, 60, 60), pools={"grid": (3, 2)})
+    site.submit("earlier", each(range(40)), seconds=100)
+    site.finish()
+    worker = site.nodes.workers[2]
+
+    def hand_back(it, _):
+        worker.send(
+            Report(ended=[Ended(it.attempt, it.campaign, it.task, it.revision, 1, "input")])
+        )
+
+    worker._start = hand_back
+    site.submit("reco", each(range(40)), 1, dict.fromkeys(range(40), FOR_GOOD))
+    site.until(lambda: site.status("reco").why.limit == "breaker")
+    site.until(lambda: not site.status("reco").why.promising, within_s=300)
+    assert (await wait(site)).why.limit == "breaker"

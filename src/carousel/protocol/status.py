@@ -124,7 +124,7 @@ class CampaignStatus(View, kw_only=True):
     supplies: str | None = None  # the step whose shared files it stages
     pending: CampaignState | None = None  # it was cancelled, but has not ended: it is in this state
     seeking: bool = False  # it is not yet known whether some of its outputs still exist
-    delivers: bool = False  # it is held, but has outputs that may yet be delivered unasked
+    delivers: bool = False  # if it is held or waits for its parent: outputs are on their way
 
     @property
     def ended(self) -> bool:
@@ -164,6 +164,7 @@ class CampaignStatus(View, kw_only=True):
 
     def keep_open(self, state: CampaignState, why: Why) -> None:
         """Its tasks have ended, and something else remains."""
+        self.delivers &= state != "held"  # such a hold may stop its deliveries too
         if self.state == "cancelled":
             self.pending = state
         else:

@@ -109,3 +109,12 @@ def test_attempts_that_queue_behind_those_that_cannot_store_are_no_progress():
     worker.send(Report(cramped=[Cramped(attempt, 1) for attempt in worker.running]))
     site.wait(200)
     assert site.status("reco").stalled_s
+
+
+def test_a_parents_held_task_does_not_end_it_before_the_steps_deliveries():
+    site = Delivering(tasks=8)
+    site.holds, destination = lambda _: True, site.catalog.campaign("reco").spec.destination
+    site.head("other", fails={1: FOR_GOOD}, retries=0)
+    site.step("skim", "other", BY_INPUT, destination=destination)
+    site.until(lambda: site.status("skim").state == "held")
+    assert site.status("skim").undelivered and not site.status("skim").ending

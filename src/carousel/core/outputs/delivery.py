@@ -263,6 +263,8 @@ class Deliveries:
         if courier.campaign.facts.collects:
             status.uncollected = self._clerks[courier.campaign.id].left(TaskFlag.DOOMED)
         left, held = self._left(courier) if status.ended else ("", False)
+        may_be_held = status.state == "held" or status.why.limit == "parent"
+        status.delivers = may_be_held and self._is_delivering(campaign)
         trouble = "; ".join(alarm.message for alarm in alarms)
         cures = list(dict.fromkeys(command for alarm in alarms for command in alarm.commands))
         url = " and ".join(courier.destination.urls)
@@ -274,8 +276,7 @@ class Deliveries:
                 blocked=held,
             )
             status.keep_open("held" if held else "delivering", why)
-        elif status.state == "held" and self._is_delivering(campaign):
-            status.delivers = True
+        elif status.state == "held" and status.delivers:
             status.why.message += f"; {trouble or self._left(courier)[0]}"
             status.why.commands = status.why.commands + cures
         elif courier.campaign.root in self._context.backed_up and status.why.limit in _MILD:

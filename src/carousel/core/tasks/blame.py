@@ -243,7 +243,7 @@ class Blame:
     def _lacks_a_second_opinion(self, queue: TaskQueue) -> bool:
         """Idle hosts take every probe, and may be idle just because they are bad."""
         hosts = {run.worker.host.name for runs in queue.runs.values() for run in runs}
-        return hosts <= queue.breaker.failed_on and self.workforce.has_untried_host(queue)
+        return hosts <= queue.breaker.tried_on and self.workforce.has_untried_host(queue)
 
     def _busy_hosts(self, queue: TaskQueue) -> set[str]:
         """Return the hosts that hold one of its attempts, other than one that seems to hang.
@@ -324,6 +324,8 @@ class Blame:
         queue, host = run.queue, run.worker.host
         if not queue.campaign.can_win(run.task, run.attempt):
             return
+        if queue.breaker.tripped and ended.outcome != "cancelled":
+            queue.breaker.tried_on.add(host.name)
         temporary = ended.exit_code in queue.campaign.spec.temporary_exit_codes
         if temporary or ended.outcome not in ("failed", "cancelled"):  # that may go on for ever
             queue.breaker.accused.discard(run.task)
@@ -470,7 +472,7 @@ class Blame:
         self._clear(queue)
         breaker.failed, breaker.quick_probes = failed, QUICK_PROBES
         breaker.set(tripped=True, next_attempt=self._context.next_id)
-        breaker.failed_on = hosts
+        breaker.failed_on, breaker.tried_on = hosts, set(hosts)
         breaker.spare(self._busy_hosts(queue))
         self._queues.note_trouble(queue)
         breaker.pause_s = max(self._run_s(queue), seconds)
@@ -524,6 +526,8 @@ class Blame:
         if queue.external or not queue.campaign.can_win(task, run.attempt):
             self.workforce.run_again(run)
             return
+        if queue.breaker.tripped:
+            queue.breaker.tried_on.add(run.worker.host.name)
         deaths = queue.deaths[task] = queue.deaths.get(task, 0) + 1
         self._unrecorded.add((queue.id, task))
         if deaths >= SUSPECT_DEATHS:

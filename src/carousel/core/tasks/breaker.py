@@ -26,8 +26,8 @@ class Breaker:
     __slots__ = (
         "accused", "doubted", "failed", "failed_on", "failure_s", "invites", "lapses", "losses",
         "pardons", "pause_s", "probe_at", "probes", "proven", "quick_probes", "scout_has_room",
-        "seeks_tasks", "spared", "spell", "streak", "tripped", "tripped_at", "trust_from", "won",
-        "won_on",
+        "seeks_tasks", "spared", "spell", "streak", "tried_on", "tripped", "tripped_at",
+        "trust_from", "won", "won_on",
     )  # fmt: skip
 
     def __init__(self) -> None:
@@ -46,9 +46,10 @@ class Breaker:
         # They failed before a scout succeeded. If they fail after it too, it is their own doing.
         self.accused: set[int] = set()
         self.failed_on: set[str] = set()  # the hosts that tripped it, or have failed since
+        self.tried_on: set[str] = set()  # those, and any whose probe has ended with no verdict
         # These ran its tasks as it tripped, or came later, and have not failed. They get work.
         self.spared: set[str] = set()
-        self.invites = False  # a host on which it has not failed may start one more probe
+        self.invites = False  # a host that has not tried it may start one more probe
         self.lapses = 0  # spared hosts on which a new attempt has failed
         # These failed while it was tripped, or were barred while others succeeded. Until they
         # succeed, what fails there says nothing about the release.
@@ -123,7 +124,7 @@ class Breaker:
         return not self.tripped or self.probes > 0 or host in self.spared or self.invited(host)
 
     def invited(self, host: str) -> bool:
-        return self.invites and host not in self.failed_on
+        return self.invites and host not in self.tried_on
 
     @property
     def is_choosy(self) -> bool:
@@ -134,4 +135,5 @@ class Breaker:
         self.tripped, self.trust_from = tripped, next_attempt
         self.streak, self.probes, self.spell = [], 0, Spell(next_attempt)
         self.pardons, self.failure_s, self.invites = {}, None, False
+        self.tried_on = set()
         self.failed_on, self.spared, self.lapses, self.losses = set(), set(), 0, {}

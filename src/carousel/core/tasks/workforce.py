@@ -355,12 +355,12 @@ class Workforce:
 
     def has_untried_host(self, queue: TaskQueue) -> bool:
         """Say whether a failing campaign has tried only a few hosts, and not one that does well."""
-        now, failed_on = self._context.now, queue.breaker.failed_on
-        return len(failed_on) < MOST_HOSTS_TRIED and any(
+        now, tried_on = self._context.now, queue.breaker.tried_on
+        return len(tried_on) < MOST_HOSTS_TRIED and any(
             worker.usable and worker.suits(queue, now) and worker.works(queue, now)
             for name in queue.pools & self.pools.keys()
             for worker in self.pools[name].workers.values()
-            if worker.host.name not in failed_on
+            if worker.host.name not in tried_on
         )
 
     def recall_passed(self, pool: Pool) -> None:

@@ -161,18 +161,17 @@ def _gets_more_files(of: Observed, queue: TaskQueue) -> bool:
 def _has_a_promising_probe(context: Context, queue: TaskQueue) -> bool:
     """Say whether an attempt has outlasted every failed probe, and does not seem to hang."""
     failure_s, patience_s = queue.breaker.failure_s, queue.patience_s(context.durations)
-    if failure_s is None:
-        is_due = queue.breaker.seeks_tasks or (queue.slots and queue.startable_tasks())
-        is_early = context.now < queue.breaker.tripped_at + patience_s
-        return bool(is_early and (queue.runs or is_due))
+    if failure_s is None and not queue.runs:
+        return queue.breaker.seeks_tasks or queue.ready_tasks() > 0
     runs = chain.from_iterable(islice(queue.runs.values(), MAX_RUNS_EXAMINED))
-    ages_s = (context.now - run.started for run in runs if run.started != NOT_STARTED)
-    return any(PROMISING_FACTOR * failure_s < age_s < patience_s for age_s in ages_s)
+    ages_s = (0 if run.started == NOT_STARTED else context.now - run.started for run in runs)
+    least_s = -1 if failure_s is None else PROMISING_FACTOR * failure_s
+    return any(least_s < age_s < patience_s for age_s in ages_s)
 
 
 def _by_owner(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     name, counts = queue.campaign.name, queue.campaign.facts.counts
-    if queue.failing:
+    if queue.failing and (queue.slots or queue.breaker.failure_s is not None):
         untried = queue.has_ready_besides(queue.breaker.failed) or _gets_more_files(of, queue)
         awaits_host = queue.at_work and of.workforce.has_untried_host(queue)
         is_early = untried and len(queue.breaker.failed) < TELLING_TASKS
