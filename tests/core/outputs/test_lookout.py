@@ -7,7 +7,7 @@ from carousel.core.catalog.records import TaskFlag
 from carousel.core.outputs import deletion, replacement
 from carousel.errors import Conflict
 from carousel.protocol import delivery as m
-from carousel.protocol.commands import Destination, Outcome, Route
+from carousel.protocol.commands import Amend, Destination, Outcome, Route, SettingsChange
 from carousel.protocol.worker import OutputFile
 from tests.support.deliveries import OWN, URL, Moving
 from tests.support.expected_failures import known
@@ -323,3 +323,16 @@ def test_a_share_with_no_mark_that_is_replaced_unseen_costs_no_last_copy():
     site.places[FOLDER] = Place()
     site.wait(5_000)
     assert len(site.kept("calib") or site.places[FOLDER].files) == 4
+
+
+def test_files_on_tape_are_checked_again_when_their_campaign_becomes_intermediate():
+    site = Moving()
+    site.head("calib", destination=Destination(url="davs://se/out", path=OWN, until="on_tape"))
+    site.until(lambda: len(site.places["davs://se/out"].waiting) == 4)
+    site.places["davs://se/out"].taped |= site.places["davs://se/out"].waiting
+    site.until(lambda: site.status("calib").delivered == 4)
+    site.orders.clear()
+    site.command(Amend(campaign="calib", settings=SettingsChange(intermediate=True)))
+    site.wait(200)
+    assert sum(len(it.parcels) for it in site.orders_of("DeliverOutputs") if it.drops) == 4
+    assert site.status("calib").delivered == 4

@@ -10,6 +10,7 @@ from carousel.core.campaigns.revisions import recipe, shares_revision
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
+from carousel.core.outputs.redirect import deliver_again
 from carousel.errors import BadInput, Conflict
 from carousel.protocol import excuses
 from carousel.protocol.commands import SUPPLY, Amend, CampaignSpec, SettingsChange, is_external
@@ -88,6 +89,9 @@ def reconfigure(
     records: list[r.Record] = []
     specs: dict[Campaign, CampaignSpec] = {}
     for member in campaign.with_its_redos:
+        there = member.destination
+        if change.intermediate and not member.spec.intermediate and there and there.tape_urls:
+            records += deliver_again(context.now, member)  # the site's word no longer does
         env, sent = merged(member.spec.env, change.env), merged(member.spec.sent, change.sent)
         spec = specs[member] = replace(member.spec, env=env, sent=sent, **given)
         check(spec, context.settings.pools)

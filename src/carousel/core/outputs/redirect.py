@@ -113,11 +113,15 @@ def replace_folder(now: float, root: Campaign, place: str, mark: str) -> list[r.
     return records
 
 
-def doubt_deliveries(now: float, catalog: Catalog, member: Campaign) -> list[r.Record]:
+def deliver_again(now: float, member: Campaign) -> list[r.Record]:
     """Give the records by which all that the nodes still have is delivered or read back again."""
-    kept = np.flatnonzero(_settled(member) == DELIVERED)
+    return _taken_back(now, member, np.flatnonzero(_settled(member) == DELIVERED))
+
+
+def doubt_deliveries(now: float, catalog: Catalog, member: Campaign) -> list[r.Record]:
+    """Give the records for a share with no mark that was seen to be gone."""
     gone = r.DeliveriesUndone(now, member.id, b"")
-    return [*spare_last_versions(now, catalog, member.root), gone, *_taken_back(now, member, kept)]
+    return [*spare_last_versions(now, catalog, member.root), gone, *deliver_again(now, member)]
 
 
 def _places(destination: Destination) -> set[str]:
