@@ -93,3 +93,12 @@ async def test_it_gives_up_though_one_host_only_ever_hands_the_probes_back(wait)
     site.until(lambda: site.status("reco").why.limit == "breaker")
     site.until(lambda: not site.status("reco").why.promising, within_s=300)
     assert (await wait(site)).why.limit == "breaker"
+
+
+def test_a_busy_host_is_not_awaited_once_its_slots_have_gone_to_an_urgent_production():
+    site = Site(tidy(400), shares=(200, 200, 200), pools={"grid": (1, 2), "spare": (2, 2)})
+    site.submit("urgent", each(range(20, 400)), 50, pools=["grid"], priority=100)
+    site.wait(400)
+    site.submit("reco", each(range(20)), 1, dict.fromkeys(range(20), FOR_GOOD))
+    site.until(lambda: site.status("reco").why.limit == "breaker")
+    site.until(lambda: not site.status("reco").why.promising, within_s=300)

@@ -83,8 +83,10 @@ def test_it_ends_if_outputs_with_files_in_their_way_fill_their_part_of_the_area(
     site = Delivering(settle=False, tasks=100, drop=True, path="{task}/{file}")
     names = with_little_room_for_outputs(site).catalog.campaign("reco").tasks.names
     site.place.files |= {f"{names[task]}/out": -1 for task in range(100)}
-    site.wait(1_500)
+    site.head("sharer")
+    site.wait(2_500)
     assert site.status("reco").open and site.status("reco").ending == "held"
+    assert site.status("sharer").open and behind_held(site.status().campaigns) == {"reco", "sharer"}
 
 
 @pytest.mark.parametrize("sickness", ["paused", "held tasks"])

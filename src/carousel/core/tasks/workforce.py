@@ -354,13 +354,16 @@ class Workforce:
         return sound or [worker for worker in untried if worker.works(queue, now)] or fit
 
     def has_untried_host(self, queue: TaskQueue) -> bool:
-        """Say whether a failing campaign has tried only a few hosts, and not one that does well."""
+        """Say whether a failing campaign has tried only a few hosts, and not one that does well.
+        A host that has since been given other work, and has finished it, has had its chance.
+        """
         now, tried_on = self._context.now, queue.breaker.tried_on
         return len(tried_on) < MOST_HOSTS_TRIED and any(
             worker.usable and worker.suits(queue, now) and worker.works(queue, now)
             for name in queue.pools & self.pools.keys()
             for worker in self.pools[name].workers.values()
             if worker.host.name not in tried_on
+            if worker.host.breaker.won < queue.breaker.trust_from
         )
 
     def recall_passed(self, pool: Pool) -> None:

@@ -74,7 +74,9 @@ class Awaited:
 
     def _reason(self, queue: TaskQueue) -> Reason:
         if queue.id not in self._reasons:
-            self._reasons[queue.id] = why(self._context, self._of, queue)
+            found = self._reasons[queue.id] = why(self._context, self._of, queue)
+            if isinstance(found, Why) and found.limit == "outputs" and self._is_refused(queue):
+                self._reasons[queue.id] = replace(found, blocked=True)
         return self._reasons[queue.id]
 
     def _standing_chain(self, queue: TaskQueue) -> list[TaskQueue]:
