@@ -195,6 +195,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 
 | entry | about |
 | --- | --- |
+| [gateway-trial](gateway-trial.md) | A seeded trial for the gateway |
 | [last-copies](last-copies.md) | When a last copy may go |
 | [lost-readers](lost-readers.md) | A lost reader excuses only a stage that wrote to nothing else |
 | [older-scripts](older-scripts.md) | The tests that stand for older scripts with no verdict |
@@ -202,6 +203,8 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [racks-at-the-gate](racks-at-the-gate.md) | Racks at the start gate, and a generation for every start |
 | [resuming-cut-calls](resuming-cut-calls.md) | The tracer finishes a system call that it has cut short |
 | [review-of-loosened-tests](review-of-loosened-tests.md) | Which tests and promises are looser than in 0.3.0 and 0.4.0 |
+| [sick-requests-and-healthy-ones](sick-requests-and-healthy-ones.md) | Why sick requests can stop some healthy ones |
+| [stalls-on-starved-cores](stalls-on-starved-cores.md) | The slow `status` and `submit`, and the other times that were missed |
 | [steps-behind](steps-behind.md) | A parent waits for its step's claims |
 | [testing-the-fixes-of-0.4.0](testing-the-fixes-of-0.4.0.md) | Testing 0.4.0 and its fixes: the rate of finds, and what the fixes cost |
 | [the-lobby](the-lobby.md) | Sent files wait in a lobby until a campaign names them |

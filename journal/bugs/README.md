@@ -577,10 +577,12 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | --- | --- |
 | [abandon-in-parent-deletes-unread-outputs](abandon-in-parent-deletes-unread-outputs.md) | Giving up one task of a parent deleted the outputs that a `with_raw` step had yet to read |
 | [abandoned-requests-keep-their-room](abandoned-requests-keep-their-room.md) | Ended requests counted against their owner's room |
+| [accepted-file-is-refused-after-upgrade](accepted-file-is-refused-after-upgrade.md) | A repeat of a campaign that 0.4.0 had accepted was refused after the upgrade |
 | [added-coordinators-are-never-learnt](added-coordinators-are-never-learnt.md) | After one coordinator became three, running nodes knew only the first |
 | [added-node-puts-both-copies-on-one-machine](added-node-puts-both-copies-on-one-machine.md) | After `node add --rack`, both copies of outputs went to one machine |
 | [added-table-forgets-its-estimates](added-table-forgets-its-estimates.md) | A listed table that was added to another cluster lost its mark of estimates |
 | [address-limit-aborts-commands](address-limit-aborts-commands.md) | Commands aborted or hung under a login node's `ulimit -v` |
+| [alarms-cure-collects-last-version](alarms-cure-collects-last-version.md) | `collect` removed last versions once their successors' dead folder had been left |
 | [amend-and-back-disables-collect](amend-and-back-disables-collect.md) | After a move and a move back, `collect` never removed dropped outputs |
 | [amend-back-removes-files-that-collect-left](amend-back-removes-files-that-collect-left.md) | A move back to an earlier folder removed the files that `collect` was to leave there |
 | [amend-mixes-up-delivered-files](amend-mixes-up-delivered-files.md) | A delivered file got another's bytes when two URLs led to one folder |
@@ -604,19 +606,26 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [cancelled-step-lifts-group-outputs](cancelled-step-lifts-group-outputs.md) | A cancelled step lifted a group's `--outputs` |
 | [collect-before-the-cure-takes-last-version](collect-before-the-cure-takes-last-version.md) | A `collect` that was the first to meet a dead folder removed last versions |
 | [collect-ends-at-copied-folder](collect-ends-at-copied-folder.md) | `collect` exited with 0 and removed nothing, at a folder that had been copied |
+| [collect-exits-0-after-a-move](collect-exits-0-after-a-move.md) | `collect` exited with 0 though a move had stopped it |
+| [collect-refuses-after-an-earlier-move](collect-refuses-after-an-earlier-move.md) | `collect` refused sound successors of a step that had once had another folder |
 | [collect-skips-offline-files](collect-skips-offline-files.md) | `collect` left offline files on tape, and called them collected |
 | [collect-takes-last-version-after-replacement](collect-takes-last-version-after-replacement.md) | `collect` removed a task's last version, whose successor had gone to a dead folder |
 | [companion-is-not-beside-its-file](companion-is-not-beside-its-file.md) | An input's index or log was not beside it on the worker |
 | [conda-python-runs-no-hook](conda-python-runs-no-hook.md) | Command hooks called a function that conda-forge's Python lacks |
 | [container-hides-open-output](container-hides-open-output.md) | In a container, a function's open output went unnoticed and committed cut |
+| [copied-descriptor-before-head-commits-cut](copied-descriptor-before-head-commits-cut.md) | A stage was excused though it wrote through a copy of an inherited descriptor |
 | [copied-folder-disables-collect](copied-folder-disables-collect.md) | `collect` left the files of a folder that had been copied to a new disk without its mark |
+| [copied-folder-passes-for-a-move](copied-folder-passes-for-a-move.md) | A copy of a storage node's folder passed for a move |
 | [copies-two-and-three-keep-one](copies-two-and-three-keep-one.md) | A file that was listed as copies 2 and 3 kept only the second |
+| [copy-of-an-unstarted-folder](copy-of-an-unstarted-folder.md) | A single coordinator served an old copy that was made just after `init` or `restore` |
 | [correct-adds-a-twin](correct-adds-a-twin.md) | `inventory correct` added a file again under its other spelling |
 | [correct-moves-unproven-second-copy](correct-moves-unproven-second-copy.md) | `correct` took a rewritten second copy for a move |
 | [cramped-salvage-calls-outputs-lost](cramped-salvage-calls-outputs-lost.md) | Outputs that a salvage had no room for were called lost |
 | [crashed-store-leaves-cut-files-in-the-way](crashed-store-leaves-cut-files-in-the-way.md) | A cut-off file that a killed rclone left held its campaign |
 | [ctrl-c-is-ignored-after-submit](ctrl-c-is-ignored-after-submit.md) | Ctrl-C did not end a wait in a process that had submitted |
+| [cure-of-share-below-collects-last-version](cure-of-share-below-collects-last-version.md) | A second `collect` took the last versions after a share below the destination had died |
 | [cursor-misses-redo-after-move](cursor-misses-redo-after-move.md) | After a move, no manifest told of a redo until a new output was delivered |
+| [cursor-never-reads-a-far-site](cursor-never-reads-a-far-site.md) | The cursor never got a page from a far site |
 | [cut-checksum-is-accepted](cut-checksum-is-accepted.md) | A listing that was cut in its last checksum was accepted |
 | [cut-off-follower-honours-revoked-token](cut-off-follower-honours-revoked-token.md) | A follower that was cut off honoured a revoked token for ever |
 | [cut-off-worker-keeps-first-tasks](cut-off-worker-keeps-first-tasks.md) | A worker that had lost the storage nodes kept a campaign's first tasks |
@@ -624,8 +633,13 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [cut-upload-removes-delivered-file](cut-upload-removes-delivered-file.md) | At rclone, a broken upload removed the file that the other holder had delivered |
 | [damaged-database-makes-third-copies](damaged-database-makes-third-copies.md) | Large outputs were copied a third time after their database was damaged |
 | [database-rolled-back-in-place-goes-unseen](database-rolled-back-in-place-goes-unseen.md) | A database that was rolled back under a running node went unseen, and its outputs passed for safe |
+| [dcache-scan-drops-names-with-a-colon](dcache-scan-drops-names-with-a-colon.md) | A scan skipped names with `:`, `=` or `+` at a door that echoes the asker's spelling |
 | [dead-rack-bars-restart-with-five-witnesses](dead-rack-bars-restart-with-five-witnesses.md) | A power cut that one of three racks does not survive needs an operator |
 | [dead-route-is-listed-and-dropped](dead-route-is-listed-and-dropped.md) | Outputs were listed and dropped after their route was known to be dead |
+| [dead-share-behind-a-link-costs-last-copies](dead-share-behind-a-link-costs-last-copies.md) | A dead share behind a link in the destination cost the last copies |
+| [dead-share-below-destination-costs-last-copies](dead-share-below-destination-costs-last-copies.md) | A dead share under a destination cost the last copies of its outputs |
+| [dead-unmarked-folder-costs-last-copies](dead-unmarked-folder-costs-last-copies.md) | A dead folder with no mark cost the last copies of its outputs |
+| [declared-function-breaks-under-sh](declared-function-breaks-under-sh.md) | A script's function failed when it was handed to `sh` |
 | [defer-loses-its-sweep-in-failover](defer-loses-its-sweep-in-failover.md) | The sweep that `defer` gives was lost in a failover |
 | [delete-across-restore-takes-unfetched](delete-across-restore-takes-unfetched.md) | `--fetch --delete` across a restore deleted outputs that it had never fetched |
 | [delivered-output-on-an-absent-node-is-in-no-count](delivered-output-on-an-absent-node-is-in-no-count.md) | A delivered output whose last copy was on a written-off node was in no count |
@@ -635,6 +649,8 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [double-star-skips-top-folder](double-star-skips-top-folder.md) | A pattern with `**/` left out the files in no subfolder |
 | [dry-run-locks-the-old-release-out](dry-run-locks-the-old-release-out.md) | `restore --dry-run` made an earlier release refuse its own folder |
 | [emptied-file-waits-for-ever](emptied-file-waits-for-ever.md) | A file that the site's crash left empty waited for tape for ever |
+| [empty-folder-breaks-a-steps-glob](empty-folder-breaks-a-steps-glob.md) | A step that 0.4.0 had accepted failed on its parent's empty folder |
+| [empty-folder-stops-delivery-to-subfolders](empty-folder-stops-delivery-to-subfolders.md) | An empty folder that the nodes might not make stopped all delivery |
 | [empty-folders-and-modes-are-dropped](empty-folders-and-modes-are-dropped.md) | An output's empty folders and modes were dropped |
 | [ended-campaign-passes-max-priority](ended-campaign-passes-max-priority.md) | An ended campaign carried its priority past a group's highest |
 | [ended-campaigns-keep-their-seats](ended-campaigns-keep-their-seats.md) | Campaigns that ended with an abandoned task kept their seats |
@@ -646,8 +662,10 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [failed-release-passes-staged-bytes](failed-release-passes-staged-bytes.md) | A refused release stopped counting, and was never made again |
 | [failed-substitution-commits](failed-substitution-commits.md) | A failure in `echo "$(...)"` does not end a script |
 | [failing-file-waits-for-other-clock](failing-file-waits-for-other-clock.md) | A failing file waited for the last leader's clock |
+| [failing-releases-stop-reads-with-no-trouble](failing-releases-stop-reads-with-no-trouble.md) | While 300 failing releases were being halved, reads stopped with no trouble reported |
 | [failing-requests-are-never-held](failing-requests-are-never-held.md) | Many failing requests on an idle site ran for ever, and were not held |
 | [failover-ends-pause-between-retries](failover-ends-pause-between-retries.md) | A failover ended the pause between retries |
+| [failover-forgets-the-breaker](failover-forgets-the-breaker.md) | Beside a campaign whose tasks all fail, each failover let some more work run |
 | [failover-forgets-the-straggler](failover-forgets-the-straggler.md) | After a failover, a campaign's last attempt hung with no duplicate |
 | [failover-forgets-uncharged-failures](failover-forgets-uncharged-failures.md) | A failover gave a failing task a new set of tries |
 | [failover-passes-max-running](failover-passes-max-running.md) | A failover let a campaign pass its `max_running` |
@@ -656,17 +674,23 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [failover-resolves-alerts](failover-resolves-alerts.md) | A change of leader ended Prometheus alerts whose causes stood |
 | [failure-before-and-commits](failure-before-and-commits.md) | A failure before `&&` does not end a script |
 | [failures-counts-tries-as-held-tasks](failures-counts-tries-as-held-tasks.md) | `failures` counted each try of a bad file as a held task |
+| [fetch-keeps-superseded-folders](fetch-keeps-superseded-folders.md) | `--fetch --overwrite` left a superseded output's empty folders |
 | [fetch-misses-lost-write-and-deletes](fetch-misses-lost-write-and-deletes.md) | `--fetch --delete` deleted outputs whose fetched files the disk had refused |
 | [fetch-takes-links-for-copies](fetch-takes-links-for-copies.md) | `--fetch --delete` into a tree of links copied nothing, and deleted |
 | [fetch-to-fuse-is-never-flushed](fetch-to-fuse-is-never-flushed.md) | `--fetch --delete` flushed nothing on a FUSE file system |
 | [flipped-epoch-keeps-node-out](flipped-epoch-keeps-node-out.md) | One flipped bit of its `epoch` file kept a node out, and nothing said why |
 | [flood-bars-others-requests](flood-bars-others-requests.md) | Requests waited for days behind a flood that claimed their files |
+| [folder-left-under-04-collects-last-version](folder-left-under-04-collects-last-version.md) | `collect` took last versions for a dead route that had been left under 0.4.0 |
 | [forked-client-hangs-in-submit](forked-client-hangs-in-submit.md) | A forked process with a client of its own hung in `submit` |
 | [former-owners-hook-stays](former-owners-hook-stays.md) | After `assign`, the former owner's webhook still heard of the campaign |
 | [found-output-leaves-steps-held](found-output-leaves-steps-held.md) | When a lost output turned up, its steps stayed held |
+| [founders-begin-together](founders-begin-together.md) | After a power cut, two coordinators kept forming rival generations |
 | [from-disk-needs-a-writable-disk](from-disk-needs-a-writable-disk.md) | `backup --from-disk` failed on a disk that was mounted read-only |
 | [front-404-leaks-pins](front-404-leaks-pins.md) | A front's 404 passed for the site's word |
+| [front-with-empty-json-leaks-pins](front-with-empty-json-leaks-pins.md) | A front that answered `200 {}` made the gateway forget its pins |
+| [frozen-pilot-commits-cut-output](frozen-pilot-commits-cut-output.md) | A pilot that its cgroup's freezer paused committed a cut output |
 | [full-destination-cannot-be-collected](full-destination-cannot-be-collected.md) | `collect` freed nothing at a full folder |
+| [full-folder-one-large-output-stops-collect](full-folder-one-large-output-stops-collect.md) | One output with very many files stopped `collect` at a full folder |
 | [full-folder-reserve-goes-to-dead-intents](full-folder-reserve-goes-to-dead-intents.md) | Intents of manifests that did not fit used up a full folder's reserve |
 | [full-node-hides-worker-that-cannot-store](full-node-hides-worker-that-cannot-store.md) | A worker that missed one node of three kept its tasks, if another was full |
 | [full-scratch-by-tmpfile-commits-cut](full-scratch-by-tmpfile-commits-cut.md) | A temporary file with no name filled the scratch unseen |
@@ -683,15 +707,24 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [held-task-keeps-step-deferred](held-task-keeps-step-deferred.md) | After `resume`, one held task of the parent kept a whole group without claims |
 | [hold-hides-the-second-copy](hold-hides-the-second-copy.md) | A hold hid a second copy in the same library |
 | [hold-turns-to-a-bad-second-copy](hold-turns-to-a-bad-second-copy.md) | Undoing a hold did not free files whose second copies had failed |
+| [hpss-drafts-of-a-bad-file-fill-scratch](hpss-drafts-of-a-bad-file-fill-scratch.md) | Each try at a bad HPSS file left a draft, until the scratch was full |
+| [hpss-fills-the-bare-mount-point](hpss-fills-the-bare-mount-point.md) | `hpss.sh` made its own guard folder on an unmounted scratch |
 | [hung-library-stops-all-deliveries](hung-library-stops-all-deliveries.md) | While one library's mount hung, nothing was delivered to any folder |
+| [hung-library-stops-scans-of-others](hung-library-stops-scans-of-others.md) | While one library's mount hung, so did a scan of another |
+| [hung-library-takes-every-reading-thread](hung-library-takes-every-reading-thread.md) | One library's hung mount took the threads that read all others |
 | [ingest-killed-in-clean-up-bars-all-ingests](ingest-killed-in-clean-up-bars-all-ingests.md) | An ingest that was killed as it cleaned up barred all later ones |
 | [inherited-descriptor-before-head-commits-cut](inherited-descriptor-before-head-commits-cut.md) | A loop that wrote through an inherited descriptor was excused before `\| head` |
+| [inner-slashes-add-a-twin](inner-slashes-add-a-twin.md) | `/d//f` and `./d/f` were added beside `/d/f` |
 | [input-reads-only-the-first](input-reads-only-the-first.md) | A merge that said `{input}` read one file of each group, and all counted as done |
 | [intermediate-passes-group-outputs](intermediate-passes-group-outputs.md) | A group kept many times its `--outputs` beside a step that only failed |
+| [java-before-head-crawls](java-before-head-crawls.md) | `java Tool \| head` ran into its time limit |
+| [job-redirected-to-head-commits-cut](job-redirected-to-head-commits-cut.md) | A job whose output became a pipe after its birth was excused for a cut file |
 | [joined-tasks-wait-for-a-slow-stranger](joined-tasks-wait-for-a-slow-stranger.md) | Campaigns that kept each other's room stood still until an unrelated production ended |
 | [killed-ingest-answers-for-another-folder](killed-ingest-answers-for-another-folder.md) | A killed ingest answered for another folder |
 | [late-destination-omits-removed-outputs](late-destination-omits-removed-outputs.md) | Nothing said that a late destination would never get the removed outputs |
+| [late-hsi-replaces-corrected-copy](late-hsi-replaces-corrected-copy.md) | A paused gateway's `hsi` put a file's old content over its corrected copy |
 | [late-write-replaces-delivered-file](late-write-replaces-delivered-file.md) | XRootD's move and rclone could replace a delivered file |
+| [later-sweep-waits-for-stopped-stranger](later-sweep-waits-for-stopped-stranger.md) | A later sweep waited for a stranger that a paused sharer had stopped |
 | [lease-commits-lost-write](lease-commits-lost-write.md) | A lease committed an output of which its disk had lost a part |
 | [lease-lent-again-before-it-lapses](lease-lent-again-before-it-lapses.md) | A task was lent again while its lease had not lapsed |
 | [lease-lent-again-within-grace](lease-lent-again-within-grace.md) | A new leader lent a task again within the grace of its lease |
@@ -706,43 +739,65 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [listed-table-cannot-be-corrected](listed-table-cannot-be-corrected.md) | `inventory correct` refused the table that `inventory list` had written |
 | [lobby-pushes-out-one-submits-own-files](lobby-pushes-out-one-submits-own-files.md) | One submit's sent files pushed each other out |
 | [lock-file-counts-as-cut](lock-file-counts-as-cut.md) | A lock file counted as a cut output |
+| [lock-in-output-fails-stage](lock-in-output-fails-stage.md) | A lock file in the output failed a stage before `\| head` |
+| [locked-output-before-head-commits-cut](locked-output-before-head-commits-cut.md) | A stage was excused because its locked output was still in a buffer |
 | [logs-gives-older-attempt-by-clock](logs-gives-older-attempt-by-clock.md) | `logs` gave an earlier attempt when leaders' clocks differed |
 | [lone-backup-needs-witnesses](lone-backup-needs-witnesses.md) | A single coordinator that had restarted gave no backup without its witnesses |
 | [lone-coordinator-commits-onto-broken-log](lone-coordinator-commits-onto-broken-log.md) | A single coordinator knew that its log was damaged, and went on acknowledging entries |
 | [long-destination-path-cuts-off-storage](long-destination-path-cuts-off-storage.md) | One owner's long `destination.path` cut the storage nodes off |
+| [long-scratch-skips-functions-atexit](long-scratch-skips-functions-atexit.md) | On a long scratch, a function committed without what its sent module's `atexit` writes |
 | [lost-mark-fails-for-last-manifest](lost-mark-fails-for-last-manifest.md) | `NUMBER.lost` did not help if the lost manifest was the last |
 | [lustre-takes-52-files-at-most](lustre-takes-52-files-at-most.md) | The Lustre script released nothing past 52 files |
 | [many-engines-end-each-others-loops](many-engines-end-each-others-loops.md) | Many loops over leases ended each other with `TooFast` |
 | [many-owners-waits-give-up](many-owners-waits-give-up.md) | Owners' waits used up one common rate, and gave up |
+| [map-cannot-read-results-with-slots](map-cannot-read-results-with-slots.md) | `results()` could not read a dataclass with slots |
 | [map-cannot-send-cached-function](map-cannot-send-cached-function.md) | `map` could not run a notebook's function that has `functools.cache` |
 | [map-cannot-use-a-pool](map-cannot-use-a-pool.md) | A mapped function could not give the caller's other functions to a `multiprocessing.Pool` |
 | [map-drops-cached-functions-attributes](map-drops-cached-functions-attributes.md) | A cached function lost its attributes on the way to a task |
+| [map-enum-loses-its-members-attributes](map-enum-loses-its-members-attributes.md) | An enumeration reached a map's task without its members' attributes |
+| [map-enum-with-own-new-gets-wrong-values](map-enum-with-own-new-gets-wrong-values.md) | An enumeration with its own `__new__` had other numbers in a map's task |
 | [map-gives-up-on-run-of-bad-files](map-gives-up-on-run-of-bad-files.md) | A run of bad files cancelled a map, or cut its partial results short |
+| [map-is-cancelled-by-two-bad-hosts](map-is-cancelled-by-two-bad-hosts.md) | Two idle bad hosts got a sound map cancelled |
+| [map-refuses-enum-with-unused-attribute](map-refuses-enum-with-unused-attribute.md) | `map` refused an enumeration whose members kept something that cannot be pickled |
+| [map-registers-subclasses-twice](map-registers-subclasses-twice.md) | A class that registers its subclasses saw a spare one in a map's task |
 | [map-results-lose-the-order-of-files](map-results-lose-the-order-of-files.md) | A map's results were not in the order of its list of files |
+| [map-shifts-results-of-an-array-of-files](map-shifts-results-of-an-array-of-files.md) | `map` gave one result too few for an array with a repeated name |
 | [map-tasks-share-a-class](map-tasks-share-a-class.md) | A map's tasks shared what they put on a notebook's class |
 | [map-tasks-share-class-state](map-tasks-share-class-state.md) | A `map`'s tasks shared the state of a class |
+| [mirror-with-two-copies-is-refused](mirror-with-two-copies-is-refused.md) | `--second-copies` refused a listing with two copies of a file |
 | [missing-inputs-misses-waiting-outputs](missing-inputs-misses-waiting-outputs.md) | `redo --missing-inputs` left out gone outputs that waited for their group |
 | [missing-settings-strike-good-copies](missing-settings-strike-good-copies.md) | A missing cluster.toml had sound copies struck out |
+| [moved-shared-input-stops-in-place-pools](moved-shared-input-stops-in-place-pools.md) | A shared input was moved to and fro, and each move voided the attempts that read it in place |
 | [moved-tape-api-is-never-found-again](moved-tape-api-is-never-found-again.md) | A Tape REST API that moved was never found again |
 | [moved-witness-is-silently-lost](moved-witness-is-silently-lost.md) | A single coordinator lost a witness that moved to a new address |
+| [moves-pass-for-second-recalls](moves-pass-for-second-recalls.md) | The checker took inputs that were moved for a slow worker for second recalls |
 | [moves-reset-the-tries](moves-reset-the-tries.md) | Moves of other files reset a bad file's tries |
+| [name-of-four-numbers-hides-its-folder](name-of-four-numbers-hides-its-folder.md) | A name that began with four numbers passed for a garbled listing |
 | [named-operator-stages-the-secrets](named-operator-stages-the-secrets.md) | A named operator read the cluster's own token through a task |
 | [new-campaign-hides-replaced-folder](new-campaign-hides-replaced-folder.md) | Last copies went, though their folder had been replaced |
 | [new-files-silence-stall-alarm](new-files-silence-stall-alarm.md) | New files silenced the stall alarm of an open campaign |
 | [new-leader-waits-for-drained-node](new-leader-waits-for-drained-node.md) | A new leader ordered no read for 11 s, for an absent node that could hold nothing |
 | [new-pilots-cut-short-the-wait-for-workers](new-pilots-cut-short-the-wait-for-workers.md) | Pilots that came while the leader hung made a failover repeat attempts |
+| [new-plan-lifts-the-ceiling](new-plan-lifts-the-ceiling.md) | Each new plan started tasks with no ceiling on stakes, and each request started tasks far from the sweep |
 | [no-pilot-and-no-yield-for-queued](no-pilot-and-no-yield-for-queued.md) | A campaign that was queued behind a paused one got no pilot, and no yield |
 | [no-slot-group-waits-behind-long-task](no-slot-group-waits-behind-long-task.md) | A group with no slot had its task parked behind another group's long one |
 | [nodes-trust-less-than-the-gateway](nodes-trust-less-than-the-gateway.md) | Storage nodes did not trust the system's folder of authorities |
 | [old-bash-goes-on-after-redirection](old-bash-goes-on-after-redirection.md) | Bash 4.4 goes on after a loop's redirection has failed |
+| [old-bash-refuses-script-with-no-loop](old-bash-refuses-script-with-no-loop.md) | An old Bash refused scripts that were safe in it, and ran some that were not |
 | [old-campaigns-lost-outputs-fire-no-alert](old-campaigns-lost-outputs-fire-no-alert.md) | Lost outputs of a campaign with 200 later ones fired no alert |
 | [old-destination-has-no-manifests](old-destination-has-no-manifests.md) | A destination that 0.3.0 had filled could not be linked |
 | [on-tape-damage-before-eviction](on-tape-damage-before-eviction.md) | Damage between the last look and the eviction passed for a copy on tape |
 | [on-tape-drops-for-damaged-file](on-tape-drops-for-damaged-file.md) | Both good copies were dropped for a file that was damaged while it waited for tape |
+| [on-tape-intermediate-goes-unchecked](on-tape-intermediate-goes-unchecked.md) | An intermediate campaign's copies went for a file on tape that nobody could check |
+| [on-tape-lost-copies-skip-the-recall](on-tape-lost-copies-skip-the-recall.md) | A damaged offline file was listed as delivered if the nodes had lost their copies |
+| [on-tape-outage-skips-the-check](on-tape-outage-skips-the-check.md) | An outage of a site's `stage` passed for a refusal, and a damaged file's copies were dropped |
+| [on-tape-recall-stays-pinned](on-tape-recall-stays-pinned.md) | A file that `on_tape` recalled stayed pinned for a day |
+| [one-file-keeps-its-neighbours-pinned](one-file-keeps-its-neighbours-pinned.md) | One file whose release got 403 or 500 kept its whole batch pinned |
 | [one-listing-spells-a-file-thrice](one-listing-spells-a-file-thrice.md) | One listing made three entries of one file |
+| [one-odd-name-hides-xrootd-folder](one-odd-name-hides-xrootd-folder.md) | One name that is not UTF-8 hid its whole folder at XRootD |
 | [open-campaigns-new-files-crash-the-leader](open-campaigns-new-files-crash-the-leader.md) | New files of an open campaign crashed the leader |
-| [open-finds-in-libraries](open-finds-in-libraries.md) | Ten open bugs of scans and of sites with several libraries |
 | [other-redo-passes-for-a-repeat](other-redo-passes-for-a-repeat.md) | A different redo under a used name passed for a repeat |
+| [outage-counts-as-failing-time](outage-counts-as-failing-time.md) | `wait` took an outage for time in which every task had failed |
 | [outage-stops-a-running-attempt](outage-stops-a-running-attempt.md) | When all workers lost the storage nodes, a finished result was thrown away |
 | [own-err-trap-ends-strictness](own-err-trap-ends-strictness.md) | A script's own `ERR` trap let a sourced `set +e` hold |
 | [owner-delivers-into-moved-data-folder](owner-delivers-into-moved-data-folder.md) | Outputs were delivered into a coordinator's data folder |
@@ -757,7 +812,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [page-shows-the-wrong-tasks-failure](page-shows-the-wrong-tasks-failure.md) | The page and `failures` showed the log of a task that had committed, and not of those that were held |
 | [parent-outruns-step-with-shared](parent-outruns-step-with-shared.md) | A parent freed files before its `with_raw` step with `shared` had claimed them |
 | [parents-redo-writes-under-a-closed-endpoint](parents-redo-writes-under-a-closed-endpoint.md) | A former member wrote under a closed endpoint by a redo of her step's parent |
-| [parents-retry-undoes-steps-abandon](parents-retry-undoes-steps-abandon.md) | A parent's retry made a new task for a group that the step's owner had abandoned |
+| [parents-retry-undoes-steps-abandon](parents-retry-undoes-steps-abandon.md) | A parent's retry ran a group that the step's owner had abandoned |
 | [partial-results-hide-failed-fetch](partial-results-hide-failed-fetch.md) | Partial results silently left out those that could not be fetched |
 | [passing-error-makes-archived-output-lost](passing-error-makes-archived-output-lost.md) | A passing error of `archiveinfo` made outputs lost that the site had |
 | [path-reaches-under-a-closed-endpoint](path-reaches-under-a-closed-endpoint.md) | A `path` reached under an endpoint that was closed to its owner |
@@ -766,27 +821,36 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [pilots-inherit-memory-of-their-factory](pilots-inherit-memory-of-their-factory.md) | Pilots took the memory of the job that submitted them |
 | [pilots-on-another-cluster-pass-max](pilots-on-another-cluster-pass-max.md) | Pilots on another Slurm cluster were taken for dead, and `--max` was passed |
 | [pilots-wait-with-no-reason](pilots-wait-with-no-reason.md) | Pilots that Slurm would never start waited with no reason shown |
+| [pins-misses-the-standby](pins-misses-the-standby.md) | `library pins` left out a standby's pins |
 | [pipe-to-own-gzip-commits-cut](pipe-to-own-gzip-commits-cut.md) | A stage that wrote through its own pipe was excused before `\| head` |
 | [plan-ignores-what-a-task-needs](plan-ignores-what-a-task-needs.md) | `plan` gave every slot to tasks that needed a whole worker |
 | [plan-promises-sharer-of-stopped-campaign](plan-promises-sharer-of-stopped-campaign.md) | `plan` promised an end to the sharer of a held campaign |
 | [plan-promises-what-cannot-run](plan-promises-what-cannot-run.md) | `plan` promised a deadline to a campaign that could not run |
 | [pool-cut-off-from-one-node-never-ends](pool-cut-off-from-one-node-never-ends.md) | A small pool that missed one storage node never ended its campaign |
+| [pycache-prefix-fails-stage](pycache-prefix-fails-stage.md) | Python before `\| head` failed if its cache lay in the working folder |
 | [queued-behind-paused-has-no-alarm](queued-behind-paused-has-no-alarm.md) | A campaign that was queued behind a paused one had no alarm |
 | [quorum-alert-ends-after-a-day](quorum-alert-ends-after-a-day.md) | With two clusters in one Prometheus, `CarouselQuorumLost` ended after a day without a leader |
 | [raw-step-gets-shared-file-twice](raw-step-gets-shared-file-twice.md) | A `with_raw` step got a file twice if it was both a raw file and a shared one |
+| [raw-step-is-held-before-parents-later-sweep](raw-step-is-held-before-parents-later-sweep.md) | A `with_raw` step was `held` while a task of it followed the parent's later sweep |
 | [read-only-disk-strikes-good-copies](read-only-disk-strikes-good-copies.md) | On a disk that had turned read-only, `audit` struck out every sound large copy |
+| [read-write-output-before-head-commits-empty](read-write-output-before-head-commits-empty.md) | A stage was excused for an output that it had open for reading too |
 | [readded-file-is-read-from-retired-copy](readded-file-is-read-from-retired-copy.md) | A file that was listed anew in one library kept only its stale place in another |
+| [reader-writes-to-inherited-output](reader-writes-to-inherited-output.md) | `exec 3>{output}/a; yes \| prog` failed, and a stage that wrote to another inherited file was excused |
 | [readers-large-json-deposes-the-leader](readers-large-json-deposes-the-leader.md) | A reader's large JSON body cost the leader its term |
 | [readers-plans-block-every-submit](readers-plans-block-every-submit.md) | A reader's plans held up every submission and delivery |
 | [readers-upload-stalls-the-leader](readers-upload-stalls-the-leader.md) | An upload with very many row groups stalled the leader |
 | [real-site-keeps-the-time-scale](real-site-keeps-the-time-scale.md) | A real tape site kept the simulated library's clock, 100 times too fast |
+| [redirections-take-ten-times-the-cpu](redirections-take-ten-times-the-cpu.md) | A loop of redirections took over ten times the CPU of 0.4.0 |
 | [redo-deletes-kept-intermediate](redo-deletes-kept-intermediate.md) | A redo deleted an intermediate output that was being kept, before it had a successor |
 | [redo-of-shared-file-remakes-no-inputs](redo-of-shared-file-remakes-no-inputs.md) | A redo of `NAME.shared` superseded the step's outputs, and did not remake their removed inputs |
 | [redo-of-step-answers-before-claims](redo-of-step-answers-before-claims.md) | A redo of a `with_raw` step was answered before its tasks had claims |
 | [redo-single-input-step-claims-late](redo-single-input-step-claims-late.md) | Just after a failover, a step with one input a task got its claims late too |
 | [redo-splits-a-group](redo-splits-a-group.md) | After a redo or a retry, one group had two tasks, each with a part of the sum |
 | [redo-step-claims-late](redo-step-claims-late.md) | After a redo of its parent, a `with_raw` step had no claims until the next plan |
+| [refused-cancel-leaks-pins](refused-cancel-leaks-pins.md) | A file whose cancel was refused with 400 or 409 was pinned when it came, and never released |
+| [refused-cancel-stops-all-reads-unnamed](refused-cancel-stops-all-reads-unnamed.md) | Requests that a site would neither serve nor cancel stopped all reads, and no alarm said so |
 | [refused-recall-stalls-delivery](refused-recall-stalls-delivery.md) | A site that refused to recall a file stalled its delivery for good |
+| [refused-releases-hide-second-copies](refused-releases-hide-second-copies.md) | Files waited at a library that refused releases, though another had them |
 | [rehearse-calls-a-long-fault-stuck](rehearse-calls-a-long-fault-stuck.md) | `rehearse` called a run stuck while its own fault lasted |
 | [rehearse-drops-deadlines](rehearse-drops-deadlines.md) | `rehearse` left a scenario's deadlines out |
 | [relisted-second-copy-erases-first](relisted-second-copy-erases-first.md) | The second copy's own listing erased the first copy |
@@ -794,6 +858,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [removed-member-keeps-the-endpoint](removed-member-keeps-the-endpoint.md) | An owner who had left a group still wrote to that group's endpoint |
 | [renamed-dataset-loses-archived-output](renamed-dataset-loses-archived-output.md) | Outputs on tape were called lost after their dataset was renamed |
 | [renew-with-a-named-token-exits-0](renew-with-a-named-token-exits-0.md) | `renew` in a bundle exited with 0, and overwrote the bundle's token |
+| [renumbered-descriptor-before-head-commits-cut](renumbered-descriptor-before-head-commits-cut.md) | A stage was excused though its program wrote to an inherited file under another number |
 | [repair-never-tries-the-neighbour](repair-never-tries-the-neighbour.md) | A repair gave its order to the same failing node for ever, and outputs stayed on one disk |
 | [repairs-fill-the-disk-and-node-cannot-start](repairs-fill-the-disk-and-node-cannot-start.md) | Repairs took a disk's last block, after which its node could neither start nor delete |
 | [repeated-delete-reports-zeros](repeated-delete-reports-zeros.md) | A delete whose first answer was lost reported that it had deleted nothing |
@@ -806,14 +871,17 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [request-stays-queued-after-workers-come](request-stays-queued-after-workers-come.md) | A request that came before its workers stayed queued |
 | [request-waits-for-the-whole-cartridge](request-waits-for-the-whole-cartridge.md) | A request waited for the end of a production's visit |
 | [requests-take-every-seat](requests-take-every-seat.md) | Requests for a held cartridge took all 200 seats |
+| [rerun-stage-recalls-released-files](rerun-stage-recalls-released-files.md) | A `stage_command` that was run again recalled files that had been released |
 | [reserve-is-written-through-a-link](reserve-is-written-through-a-link.md) | A link in the place of a folder's reserve made a node append to another file |
 | [rest-500-for-one-file-holds-neighbours](rest-500-for-one-file-holds-neighbours.md) | One file that broke a stage held its neighbours |
+| [restart-behind-redirector-repeats-release](restart-behind-redirector-repeats-release.md) | After an outage behind a redirector, a release was sent twice again |
 | [restarted-gateway-adopts-stale-copy](restarted-gateway-adopts-stale-copy.md) | A restarted gateway took over a copy from before a correction |
 | [restore-before-nodes-are-up-forgets-redo](restore-before-nodes-are-up-forgets-redo.md) | A restore before the storage nodes were up held no campaign for a forgotten redo |
 | [restore-believes-a-rolled-back-witness](restore-believes-a-rolled-back-witness.md) | A restore believed a rolled-back witness, and held nothing for a forgotten redo |
 | [restore-beside-stopped-witnesses-is-dropped](restore-beside-stopped-witnesses-is-dropped.md) | A restore that was made while all was down was dropped if its coordinator started 5 s late |
 | [restore-deletes-outputs-that-were-saved](restore-deletes-outputs-that-were-saved.md) | Seconds after a restore, outputs that their owner had saved were removed as intermediate |
 | [restore-is-dropped-by-plain-up](restore-is-dropped-by-plain-up.md) | A restore was dropped in silence if its coordinator started half a second late |
+| [restore-is-refused-right-after-its-cure](restore-is-refused-right-after-its-cure.md) | `restore` was refused again right after its witnesses had been started |
 | [restore-repeats-alarm-under-new-id](restore-repeats-alarm-under-new-id.md) | A restore repeats an alarm under a new id |
 | [restore-takes-written-for-on-tape](restore-takes-written-for-on-tape.md) | After a restore, outputs that were only written passed for archived |
 | [resubmit-after-upgrade-is-refused](resubmit-after-upgrade-is-refused.md) | A repeat of a 0.4.0 campaign with `files` was refused after the upgrade |
@@ -827,27 +895,34 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [retry-supersedes-what-cannot-be-remade](retry-supersedes-what-cannot-be-remade.md) | A `retry` superseded a good sum that could never be made again |
 | [rolled-back-rack-loses-accepted-changes](rolled-back-rack-loses-accepted-changes.md) | A rack came back on old disks, and accepted changes were lost |
 | [rolled-back-rack-passes-the-cap](rolled-back-rack-passes-the-cap.md) | After a restore, a rack on old disks could be given an absent node's share |
+| [root-agent-aborts-and-never-delivers](root-agent-aborts-and-never-delivers.md) | The agent for `root://` aborted every few hundred calls |
 | [rotten-sent-file-stalls-unseen](rotten-sent-file-stalls-unseen.md) | A rotten sent file stopped its campaign, and nothing said so |
 | [route-to-own-folder-never-delivers](route-to-own-folder-never-delivers.md) | A route to the destination's own folder stopped all delivery, with no alarm |
 | [s3-bad-object-stops-the-library](s3-bad-object-stops-the-library.md) | One broken S3 object stopped the whole library |
+| [s3-outage-is-put-down-to-files](s3-outage-is-put-down-to-files.md) | A front that answered 4xx for a whole S3 store got its files held |
 | [s3-rate-limit-stops-all-reads](s3-rate-limit-stops-all-reads.md) | A store's rate limit stopped all reads |
 | [s3-scan-ends-at-first-page](s3-scan-ends-at-first-page.md) | `scan` ended where a store dropped its continuation token |
 | [s3-scan-takes-snapshots](s3-scan-takes-snapshots.md) | A scan of a bucket added its snapshots as further files |
 | [s3-signed-for-wrong-region](s3-signed-for-wrong-region.md) | Downloads were signed for the wrong region |
 | [salvage-takes-nothing-from-cut-database](salvage-takes-nothing-from-cut-database.md) | A database that lacked its last page, or a bit of its header, gave up no output at all |
+| [same-mirror-listing-changes-entry-twice](same-mirror-listing-changes-entry-twice.md) | A mirror's listing with two copies changed an entry again when it was repeated |
 | [same-redo-leaves-cancelled-tasks](same-redo-leaves-cancelled-tasks.md) | The same redo did not take up a cancelled one that was to remake inputs |
 | [sample-retries-temporary-code-for-ever](sample-retries-temporary-code-for-ever.md) | A sample with a temporary exit code never ended |
 | [scan-after-lost-answer-hides-changes](scan-after-lost-answer-hides-changes.md) | A scan whose answer was lost reported no new and no changed file |
 | [scan-drops-copy-of-second-copy](scan-drops-copy-of-second-copy.md) | `scan` dropped the first copy of a file that was known only by its second |
 | [scan-fails-where-the-manual-runs-it](scan-fails-where-the-manual-runs-it.md) | The manual ran `scan` with a bundle that lacks its token |
+| [scan-ignores-files-of-removed-library](scan-ignores-files-of-removed-library.md) | A scan recorded no copy of a file whose library had been removed |
 | [scan-is-silent-on-empty-folders](scan-is-silent-on-empty-folders.md) | `scan` said nothing of empty folders |
 | [scan-lists-another-xrootd-folder](scan-lists-another-xrootd-folder.md) | `scan` listed the files of `q` under `q?x` |
 | [scan-skips-dead-folder-with-exit-0](scan-skips-dead-folder-with-exit-0.md) | `scan` exited 0 without a folder on a dead mount |
 | [scan-skips-failing-dav-folder-with-exit-0](scan-skips-failing-dav-folder-with-exit-0.md) | `scan` exited 0 without a WebDAV member that had the status 503 |
 | [scan-stops-at-first-page](scan-stops-at-first-page.md) | `scan` took the first page of a bucket for all of it |
+| [scan-takes-dark-current-for-a-link](scan-takes-dark-current-for-a-link.md) | A scan at XRootD took the folder `dark_current` for a link |
 | [scan-takes-snapshots-and-links-twice](scan-takes-snapshots-and-links-twice.md) | `scan` took snapshots and links for further files |
+| [scratch-full-between-two-looks](scratch-full-between-two-looks.md) | The scratch was full only between two looks |
 | [scratch-too-long-for-sockets](scratch-too-long-for-sockets.md) | `TMPDIR` was too long for a socket in a batch job's scratch |
 | [scrub-never-returns-to-old-outputs](scrub-never-returns-to-old-outputs.md) | While a node took in over 50 MB/s, its scrub never came back to old outputs |
+| [second-collect-takes-last-version](second-collect-takes-last-version.md) | A repeated `collect` took the last versions that the first had spared |
 | [second-copies-erase-a-first-copy](second-copies-erase-a-first-copy.md) | Two sites that mirror each other lost first copies |
 | [second-library-is-ignored](second-library-is-ignored.md) | `second_library` was ignored without `second_cartridge` |
 | [second-map-runs-old-globals](second-map-runs-old-globals.md) | Reading a map's results froze the globals of the caller's classes |
@@ -857,11 +932,15 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [sent-file-revives-old-script](sent-file-revives-old-script.md) | After `amend --send`, a step's redo remade inputs with a script that had been replaced |
 | [sent-files-fill-every-coordinator](sent-files-fill-every-coordinator.md) | One owner's sent files filled every coordinator's disk, for good |
 | [sent-module-loses-to-standard-one](sent-module-loses-to-standard-one.md) | A sent module lost to a standard one of its name |
+| [share-that-a-delivery-finds-dead-costs-last-copies](share-that-a-delivery-finds-dead-costs-last-copies.md) | A share that died in mid-campaign never got its earlier outputs again |
 | [shared-redo-is-left-half-done](shared-redo-is-left-half-done.md) | A redo of a step's shared files stayed half done if its leader and its caller both went |
 | [simulate-calls-slow-retries-stuck](simulate-calls-slow-retries-stuck.md) | `simulate` called a week of retries stuck |
+| [single-input-task-never-overtakes](single-input-task-never-overtakes.md) | A small campaign's task with one input waited for the sweep, while its others overtook |
 | [single-serves-a-rolled-back-machine](single-serves-a-rolled-back-machine.md) | A single coordinator served the old catalog of a rolled-back machine |
 | [small-campaigns-finish-ignores-cores](small-campaigns-finish-ignores-cores.md) | A request's finish ignored its cores |
 | [snakemake-example-fails-whole-batches](snakemake-example-fails-whole-batches.md) | The Snakemake example failed a whole batch for one file's name |
+| [sound-library-rests-ever-longer](sound-library-rests-ever-longer.md) | A library stayed out twice as long after each stall, though it gave files in between |
+| [sourced-file-calls-scripts-helper](sourced-file-calls-scripts-helper.md) | A sourced `set +e` held if the file called a function of the script, or beside Python's `set()` |
 | [sourced-file-ends-strict-mode](sourced-file-ends-strict-mode.md) | A sourced file's `set +e` let every later failure of a script pass |
 | [sourced-file-goes-on-after-error](sourced-file-goes-on-after-error.md) | A script goes on after an error in arithmetic under `source` or `eval` |
 | [sourced-function-goes-on-after-error](sourced-function-goes-on-after-error.md) | A sourced function went on after a failure, once a set-up file had said `set +e` |
@@ -871,18 +950,26 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [status-fails-during-assign](status-fails-during-assign.md) | `status` failed just after a queued campaign was assigned to nobody |
 | [steering-ends-pause-between-retries](steering-ends-pause-between-retries.md) | An `amend` that mended nothing ended the pause between retries |
 | [step-behind-paused-parent-has-no-alarm](step-behind-paused-parent-has-no-alarm.md) | A step behind a paused parent had no alarm |
+| [step-ends-wait-before-its-deliveries](step-ends-wait-before-its-deliveries.md) | A parent's held task ended `wait` before its step's deliveries |
+| [step-is-held-before-parents-later-sweep](step-is-held-before-parents-later-sweep.md) | A step was `held` while its parent had a later sweep to come |
 | [step-on-sample-never-ends](step-on-sample-never-ends.md) | A step that read a step's sample never ended after a redo |
 | [step-stays-abandoned-after-file-returns](step-stays-abandoned-after-file-returns.md) | A `with_raw` step's task stayed abandoned after its retired file had come back |
+| [stop-and-cont-pass-for-a-freeze](stop-and-cont-pass-for-a-freeze.md) | A plain suspension now and then handed back a sound pipeline |
 | [stop-overwrites-the-folder-put-back](stop-overwrites-the-folder-put-back.md) | A stopping coordinator overwrote the current log that had been put back |
 | [stopped-worker-passes-for-long-tasks](stopped-worker-passes-for-long-tasks.md) | When the last worker was stopped, the alarm blamed its tasks |
+| [storage-node-ends-in-silence](storage-node-ends-in-silence.md) | A storage node ended with no line in its log, and another was written off though nothing had struck it |
+| [storm-failed-recall-stalls-on-tape](storm-failed-recall-stalls-on-tape.md) | A recall that failed with no words left an output waiting, with no alarm |
+| [stuck-library-keeps-files-with-second-copies](stuck-library-keeps-files-with-second-copies.md) | Files waited at a library that gave none, though another had them |
 | [submit-after-lost-answer-says-refused](submit-after-lost-answer-says-refused.md) | A `submit` or a `redo` was refused on its own next try, though it had acted |
 | [submit-confirms-a-guess-at-env](submit-confirms-a-guess-at-env.md) | A submission told whether a guess at another's hidden `env` was right |
 | [supplier-stays-in-old-pool](supplier-stays-in-old-pool.md) | `amend STEP --pools` did not reach `STEP.shared` |
 | [suspended-pilot-commits-cut-output](suspended-pilot-commits-cut-output.md) | A pilot that was suspended and resumed committed a cut output |
 | [suspended-step-loses-retried-output](suspended-step-loses-retried-output.md) | A suspended `with_raw` step lost the output of a task that was retried meanwhile |
 | [suspended-sum-is-split](suspended-sum-is-split.md) | A sum that was suspended during a redo came back as two tasks |
+| [suspension-uses-up-the-time-limit](suspension-uses-up-the-time-limit.md) | A suspension used up a task's time limit |
 | [tape-outage-stops-parents-commits](tape-outage-stops-parents-commits.md) | While the tape service was down, one `retry` stopped all of a parent's commits |
 | [tee-before-head-commits-half](tee-before-head-commits-half.md) | `reco \| tee out \| head` committed a file that was cut off |
+| [temporary-code-keeps-task-on-bad-host](temporary-code-keeps-task-on-bad-host.md) | A task that bad hosts end with a temporary code is slow to reach a good one |
 | [third-copy-listing-is-refused](third-copy-listing-is-refused.md) | A listing with a lone third copy was refused whole |
 | [third-copy-replaces-the-second](third-copy-replaces-the-second.md) | A third copy's listing replaced the second copy |
 | [timeout-that-runs-out-commits](timeout-that-runs-out-commits.md) | A `timeout` that ran out was excused, and so was a stage that ended itself |
@@ -891,33 +978,56 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [total-row-becomes-a-file](total-row-becomes-a-file.md) | The total under a listing became a file |
 | [tracing-cuts-pipe-writes](tracing-cuts-pipe-writes.md) | Tracing cut a write to a pipe short, and the output committed |
 | [trials-misread-right-answers](trials-misread-right-answers.md) | Four tests failed on answers that were right |
+| [tstp-commits-untraced-cut-output](tstp-commits-untraced-cut-output.md) | An untraced command committed a cut output after a batch system's `TSTP` |
 | [twin-fills-a-second-share](twin-fills-a-second-share.md) | A refused twin got its node's whole share whenever the node had no link |
 | [twin-passes-for-a-move](twin-passes-for-a-move.md) | A second process under a cut-off node's name got its share |
 | [two-commands-get-one-revision](two-commands-get-one-revision.md) | One `amend` could give two commands the same revision |
 | [two-gateways-share-one-hpss-draft](two-gateways-share-one-hpss-draft.md) | A paused gateway's `hsi` cut into the standby's copy, and an input that was half zeros committed |
 | [two-lost-manifests-pass-for-one](two-lost-manifests-pass-for-one.md) | Two lost manifests in a row passed for one |
+| [two-more-calls-are-cut](two-more-calls-are-cut.md) | Tracing still cut `pwritev2` to a pipe, and `recvmsg` with `MSG_WAITALL` |
 | [unacknowledged-call-hangs](unacknowledged-call-hangs.md) | A call hung if it was sent on a connection that had died in silence |
 | [unarchived-output-has-no-alarm](unarchived-output-has-no-alarm.md) | An output waited five days for tape with no alarm |
 | [underscore-in-ifs-breaks-trap](underscore-in-ifs-breaks-trap.md) | After `IFS=_`, a script's `trap` failed with 127 |
+| [unheard-restore-is-dropped](unheard-restore-is-dropped.md) | A restore that reached no witness was dropped if the other coordinators started first |
+| [unreadable-input-stages-the-rest](unreadable-input-stages-the-rest.md) | A task with an unreadable input had all its other inputs staged |
 | [unreadable-program-commits-cut-output](unreadable-program-commits-cut-output.md) | A program that the worker may not read committed a cut output after a TERM |
 | [unseen-ends-commit](unseen-ends-commit.md) | A failed `zcat` passed under a parent that ignores CHLD, or after an earlier `>(head)` |
 | [unshared-folder-takes-last-copies](unshared-folder-takes-last-copies.md) | With `drop`, outputs went to a folder on one node's own disk |
 | [up-after-restore-stops-the-nodes-again](up-after-restore-stops-the-nodes-again.md) | `up` of some nodes waited 120 s for one that it had not started, and stopped them again |
 | [up-on-full-disk-loses-a-node](up-on-full-disk-loses-a-node.md) | `up` on a full disk left a node running that `down` could not find |
 | [up-waits-at-half-of-the-witnesses](up-waits-at-half-of-the-witnesses.md) | `up` waited for a leader with just half of the witnesses |
+| [up-waits-for-former-witnesses](up-waits-for-former-witnesses.md) | `up c1` waited two minutes for former witnesses that did not run, and then stopped c1 |
 | [upgrade-reopens-old-deliveries](upgrade-reopens-old-deliveries.md) | An upgrade reopened ended campaigns of a cluster that 0.3.0 had restored |
 | [upgrade-shifts-shared-inputs](upgrade-shifts-shared-inputs.md) | After the upgrade, a running `with_raw` step got another file as `{input3}` |
 | [upgraded-group-is-split](upgraded-group-is-split.md) | A group that 0.4.0 had formed was split by a retry, or stayed split through a redo |
 | [upgraded-manifests-omit-standing-outputs](upgraded-manifests-omit-standing-outputs.md) | After an upgrade and a change of `path`, the manifests left out most standing outputs |
 | [verify-stops-at-a-bad-sector](verify-stops-at-a-bad-sector.md) | `library verify` ended at the first read error, and named no cartridge |
 | [wait-ends-as-a-stranger-frees-room](wait-ends-as-a-stranger-frees-room.md) | `wait` ended early, just as an unrelated campaign freed room |
+| [wait-ends-before-deliveries-if-a-task-is-held](wait-ends-before-deliveries-if-a-task-is-held.md) | One held task ended `wait` before the deliveries |
+| [wait-ends-before-half-read-tasks](wait-ends-before-half-read-tasks.md) | `wait` ended behind held tasks, though tasks with some of their inputs then ran |
 | [wait-ends-before-owed-sequel](wait-ends-before-owed-sequel.md) | `wait` exited with 3 just before a new leader finished a redo of shared files |
+| [wait-gives-up-before-workers-return](wait-gives-up-before-workers-return.md) | After a restart, `wait` gave up on a failing campaign before its workers were back |
+| [wait-gives-up-during-a-sound-probe](wait-gives-up-during-a-sound-probe.md) | `wait` gave up while a sound probe was running |
+| [wait-hangs-behind-a-failing-redo](wait-hangs-behind-a-failing-redo.md) | `wait` hung behind a failing redo that it did not name |
 | [wait-hangs-behind-failing-step](wait-hangs-behind-failing-step.md) | `wait` never ended for a parent whose step was failing |
 | [wait-hangs-behind-held-tasks](wait-hangs-behind-held-tasks.md) | `wait` never ended once held tasks had stopped all reads |
-| [wait-hangs-on-a-busy-site](wait-hangs-on-a-busy-site.md) | `wait` goes on behind held tasks, beside a barred sharer on a busy site |
+| [wait-hangs-behind-refused-outputs](wait-hangs-behind-refused-outputs.md) | `wait` hung for the sharer of a campaign that refused outputs had stopped |
+| [wait-hangs-beside-an-idle-production](wait-hangs-beside-an-idle-production.md) | `wait` hung on a paced parent, beside an unrelated idle production |
+| [wait-hangs-beside-an-urgent-production](wait-hangs-beside-an-urgent-production.md) | `wait` for a bad release went on for as long as an urgent production |
+| [wait-hangs-for-a-host-that-never-fails](wait-hangs-for-a-host-that-never-fails.md) | One host that handed probes back kept `wait` going for a bad release |
+| [wait-hangs-on-a-busy-site](wait-hangs-on-a-busy-site.md) | `wait` went on behind held tasks, beside a barred sharer on a busy site |
+| [wait-hangs-when-one-of-two-steps-fails](wait-hangs-when-one-of-two-steps-fails.md) | `wait` hung if one of two steps failed |
+| [wait-hangs-when-parents-attempts-cannot-store](wait-hangs-when-parents-attempts-cannot-store.md) | `wait` hung while attempts waited for room that only the owner could free |
 | [wait-hangs-when-step-bars-the-sharer](wait-hangs-when-step-bars-the-sharer.md) | `wait` never ended beside a sharer that a third campaign barred |
+| [why-advises-yielding-for-a-healthy-chain](why-advises-yielding-for-a-healthy-chain.md) | `why` advised yielding, or more workers, to a request behind half-read tasks |
 | [worker-cut-off-from-a-rack-swallows-tasks](worker-cut-off-from-a-rack-swallows-tasks.md) | A worker that missed one of two racks got tasks that it could never store |
 | [workerless-requests-take-the-last-room](workerless-requests-take-the-last-room.md) | Requests with no workers took the last room beside a stalled production |
 | [wrapper-before-head-commits-cut](wrapper-before-head-commits-cut.md) | A wrapper before `\| head` hid its child's cut file |
+| [xrootd-lost-release-is-repeated](xrootd-lost-release-is-repeated.md) | After a broken connection, XRootD got a release or a stage twice |
 | [xrootd-redirect-takes-the-token](xrootd-redirect-takes-the-token.md) | Delivery by `root://` took the token wherever it was redirected |
+| [xrootd-scan-drops-the-true-file](xrootd-scan-drops-the-true-file.md) | A scan at XRootD left out a file beside its link `latest.dat` |
+| [xrootd-scan-follows-links](xrootd-scan-follows-links.md) | A scan at XRootD added a file again under each link to it |
+| [xrootd-scan-invents-names](xrootd-scan-invents-names.md) | One name with `?` and `%` made a scan respell all others |
+| [xrootd-scan-needs-the-root-door](xrootd-scan-needs-the-root-door.md) | A scan at XRootD added nothing while `root://` was out of reach |
+| [xrootd-slow-take-up-leaks-unlisted-pins](xrootd-slow-take-up-leaks-unlisted-pins.md) | A `prepare` that XRootD began on late left pins that nothing listed |
 | [xrootd-takes-no-file-of-authorities](xrootd-takes-no-file-of-authorities.md) | XRootD refused a proxy if `authorities` was a PEM file |
