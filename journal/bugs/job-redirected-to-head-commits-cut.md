@@ -12,4 +12,4 @@ Found by a model tester, on real processes.
 
 **Cost, and what else was considered.** More subshells pay for their redirections, such as those under `make -j`.
 
-**The same mistake again.** A job that made a named pipe itself was not watched either. Now the shells above a `mkfifo` are. And a shell that loses its reader without having been watched has no excuse, so a further gap of this kind fails the attempt.
+**The same mistake again.** A job that made a named pipe itself was not watched either. Now the shells above a `mkfifo` are. And a shell, or a shell's child, that loses its reader without having been watched has no excuse, so a further gap of this kind fails the attempt.

@@ -9,3 +9,5 @@ Found by a model tester, on real processes.
 **Fix.** That holds only if a program has locked the file for itself, and its name does not end in `.lock`.
 
 **Test.** The sound script with two `flock` in `tests/worker/test_roles.py`.
+
+**Left.** `( flock 9; seq ...; echo >&9 ) 9> {output}/sum | head` commits an empty file. Up to the `PIPE` it is the sound script: a stage that has yet to write. `tests/worker/test_bash_rules.py` has it as an expected failure.

@@ -6,8 +6,8 @@ Found by a model tester, on real processes.
 
 **Cause.** One pattern searched the whole text, and only for a loop's first redirection.
 
-**Fix.** Quotes, comments and here-documents are left out, each end is paired with its beginning, and further redirections are read.
+**Fix.** Each end is paired with its beginning, and further redirections are read.
 
 **Test.** Those for an old Bash in `tests/worker/test_bash_rules.py`.
 
-**Cost, and what else was considered.** This is no full parser. A loop in quoted text, as for `eval`, is passed over as one in a sourced file is.
+**Cost, and what else was considered.** Leaving out quotes, comments and here-documents was undone. Another model tester hid a real loop from it with nested quotes, and inside `"$(...)"`, and that committed. So `; done < x` in such text is refused too, which is loud.

@@ -36,6 +36,7 @@ def old_env(tmp_path):
         'echo "$(zcat {input})"',
         "(trap 'rm t' EXIT; echo > t; seq 500000; mv t {output}) | head -n 1",
         "{ seq 500000; echo > {output}/o; } | head -n 1",
+        "( flock 9; seq 500000; echo >&9 ) 9> {output}/o | head -n 1",
         "echo 'f() { set +'e'; }' > s; source ./s; eval :; f; zcat {input}",
         OCTAL + "source ./s",
         OCTAL + 'eval "$(cat s)"',
@@ -54,6 +55,7 @@ async def test_a_script_stops_at_any_failure(bench, lines):
         f"cat <<E\nit's\nE\n{LOOP} # it's",
         f": | {{ {LOOP}; :; }}",
         "{ :; }>absent/o",
+        f'x="$({LOOP}; :)"',
         "if :; then :\nfi \\\n 2>&1 < absent",
         "{\n:\n} &>> absent/o",
     ],
@@ -74,8 +76,7 @@ async def test_it_runs_others_and_stops_at_what_the_refusal_advises(bench, old_e
 @pytest.mark.parametrize(
     "lines",
     [
-        "echo '{f(x)}</td>; done < x' ${N:-$(nproc)} > o # ; done < x",
-        "cat <<E\ndone < x\nE",
+        "echo '{f(x)}</td>' ${N:-$(nproc)} > o; awk '{ print; }' o > p",
         "{ cat; } < <(\necho\n)",
         "echo |\n while read -r x; do if :; then :; fi; done > o",
     ],

@@ -359,6 +359,11 @@ async def test_nor_can_it_if_the_script_has_its_own_ways_with_errors(bench, tmp_
     assert why.cause == "exit 127" and "script: line 3: absent" in why.log_tail
 
 
+async def test_nor_can_it_beside_a_here_document_with_its_own(bench, tmp_path):
+    lines = "sh <<E\nset +e\nE\n( source $SET_UP; sh -c 'exit 3'; echo )"
+    assert (await after_set_up(bench.fail, tmp_path, lines)).cause == "exit 3"
+
+
 async def test_nor_can_it_make_a_sourced_function_go_on(bench, tmp_path):
     lines = "echo 'f() { (exit 3); echo; }' > library; . ./library; f"
     assert (await after_set_up(bench.fail, tmp_path, lines)).cause == "exit 3"

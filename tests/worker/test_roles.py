@@ -124,6 +124,8 @@ BROKEN = [
     "w() { while echo a >> all; do echo; done; }; ( until [ -p f ]; do :; done; w > f ) &"
     " mkfifo f; head -n 1 f; wait",
     "{ echo a > $CAROUSEL_OUTPUT/a.pyc; yes; } | head -n 1",
+    "perl -e 'open STDOUT, q(|head); open F, q(>a); print F 1; close F; print qq(1\\n) while 1'"
+    " & wait",
     "yes 3<> $CAROUSEL_OUTPUT/o | head -n 1",
     'cd $CAROUSEL_OUTPUT; "$PYTHON" -c "$SELECTS" | head -n 1',
     '"$PYTHON" -c "from signal import *; signal(13, SIG_DFL); $LOCKS" $CAROUSEL_OUTPUT/o | :',
@@ -193,6 +195,7 @@ SOUND = [
     "seq 500000 | sort -S 100k | head -n 1",
     "g() { yes; }; f() { g 2> /dev/null; }; f 2> err | head -n 1",
     "( flock 9; yes ) 9> lock | head -n 1",
+    "exec 3> a 4> b; { exec 3>&- 4>&-; find .; yes; } | { head -n 99; mkdir d; }",
     "w() { while echo; do :; done; }; ( mkfifo f; head -n 1 f & w > f ) & wait",
     "cd $CAROUSEL_OUTPUT; ( flock 9; yes ) 9> a | head -n 1; flock b yes | head -n 1",
     '"$PYTHON" -c "$SELECTS" | head -n 1',

@@ -60,8 +60,7 @@ _LIFTS_STRICTNESS = re.compile(
 _EVALUATES = re.compile(r"\beval\s")
 _BYPASSES_ALIAS = re.compile(r"""(?:[\\'"]|\b(?:builtin|command)\s+)eval\s""")
 _QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*+"|(?<!\S)#[^\n]*""", re.DOTALL)
-_HERE_DOCUMENT = re.compile(r"""(?<!<)<<-? *['"\\]?([A-Za-z_]\w*)""")
-# The rest are for `_bare` lines.
+# The rest are for lines without what is quoted.
 _TRAPS_STEPS = re.compile(r"\btrap\s[^;\n]{0,200}\s(?:RETURN|DEBUG)\b")
 _PLAIN_SET = re.compile(_AT_COMMAND + r"(set\s[^;&|\n]*)")
 _TOKEN = re.compile(r"\|\||\|&|\)\}*|[;&|(\n]|[^\s;&|()<>]+")
@@ -126,7 +125,9 @@ def script_file(lines: str) -> str:
     After an error in an expansion, as in `$((08))`, even `bash -e` goes on with the next command.
     Here there is none. A here-document that is never closed becomes a syntax error, too.
     """
-    start = _REFUSE_OLD_BASH * _redirects_compound(_bare(lines))
+    joined = lines.replace("\\\n", " ")
+    readings = _QUOTED.sub("_", joined), joined  # what seems to be quoted may be code
+    start = _REFUSE_OLD_BASH * any(map(_redirects_compound, readings))
     on_error, on_return, aliases = _guards(lines)
     start += f"_carousel_script=$0; trap '(($?)) && {{ {on_error}{_SAY_WHERE}}}' ERR; "
     start += f"trap '{on_return}' RETURN; " * bool(on_return)
@@ -135,20 +136,6 @@ def script_file(lines: str) -> str:
     # An alias works only in what is read later. All stays on one line, to keep the lines' numbers.
     text = f"{{ {_FORGET_ALIASES}{lines}\n\n}}".translate(_ESCAPES)
     return f"{start}{aliases}_carousel_had=$BASHOPTS; shopt -s expand_aliases; eval $'{text}'\n"
-
-
-def _bare(lines: str) -> str:
-    """Leave out here-documents, comments and whatever is quoted."""
-    rows, kept, skipped_to = lines.split("\n"), [], ""
-    last = {row.lstrip("\t"): place for place, row in enumerate(rows)}
-    for place, row in enumerate(rows):
-        if skipped_to:
-            skipped_to *= row.lstrip("\t") != skipped_to
-            continue
-        kept.append(row)
-        if (found := _HERE_DOCUMENT.search(row)) and last.get(found[1], 0) > place:
-            skipped_to = found[1]
-    return _QUOTED.sub(lambda text: " " if text[0] == "\\\n" else "_", "\n".join(kept))
 
 
 def _redirects_compound(bare: str) -> bool:
@@ -168,7 +155,7 @@ def _redirects_compound(bare: str) -> bool:
 
 def _guards(lines: str) -> tuple[str, str, str]:
     """Give what undoes a sourced `set +e` at a failure and after the file, and their aliases."""
-    bare, lifts = _bare(lines), len(_LIFTS_STRICTNESS.findall(lines))
+    bare, lifts = _QUOTED.sub("_", lines), len(_LIFTS_STRICTNESS.findall(lines))
     may_alias = not (_TRAPS_STEPS.search(bare) or _DEFINES_ALIASED.search(lines))
     on_error, on_return, aliases = _BE_STRICT, _BE_STRICT * bool(_SOURCES.search(lines)), ""
     if lifts or _EVALUATES.search(lines):

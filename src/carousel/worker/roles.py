@@ -120,7 +120,7 @@ class Process:
 
     def writes_to(self, descriptor: int) -> None:
         """It is about to write straight there, which a shell does only for `set -x`."""
-        if not self._is_shell:
+        if not self._is_shell and proc.may_write(self.pid, descriptor):
             self.writes.takes(descriptor)
 
     def names(self, path: str) -> None:
@@ -167,7 +167,8 @@ class Process:
 
     def _report_end(self, end: End) -> None:
         written = self.writes.written(self._given) if self._lost_reader else ""
-        if self._lost_reader and self._is_shell and self._can_be_watched and not self._watched:
+        of_shell = self._is_shell or (self.parent and self.parent._is_shell)
+        if self._lost_reader and of_shell and self._can_be_watched and not self._watched:
             written = written or "files, for all that is known"
         cut_file = os.fsencode(written).decode(errors="replace")
         self._end = end._replace(lost_reader=self._lost_reader, cut_file=cut_file)
