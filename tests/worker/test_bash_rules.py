@@ -38,6 +38,8 @@ def old_env(tmp_path):
         "{ seq 500000; echo > {output}/o; } | head -n 1",
         "( flock 9; seq 500000; echo >&9 ) 9> {output}/o | head -n 1",
         "echo 'f() { set +'e'; }' > s; source ./s; eval :; f; zcat {input}",
+        'python3 -c \'import os, subprocess as s; p = s.Popen(["false"]);'
+        " os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)'",
         OCTAL + "source ./s",
         OCTAL + 'eval "$(cat s)"',
     ],
