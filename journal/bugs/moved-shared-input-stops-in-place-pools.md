@@ -6,7 +6,7 @@ Found by a model tester, on real processes.
 
 **Cause.** `Blame._set_back` had an input moved whoever else was reading it, and the old copy is then deleted.
 
-**Fix.** An input stays while an `in_place` campaign that names it has attempts on workers that reach it, unless only one task claims it. All 36 commit in 132 s, with none void.
+**Fix.** An input stays while a task of an `in_place` campaign that names it runs on a worker that reaches it. All 36 commit in 132 s, with none void.
 
 **Test.** `test_a_shared_input_is_not_moved_from_under_attempts_that_read_it_in_place`, in `tests/core/tasks/test_silence.py`.
 

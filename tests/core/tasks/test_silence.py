@@ -165,6 +165,16 @@ def test_a_shared_input_is_not_moved_from_under_attempts_that_read_it_in_place()
     assert set(site.reads.values()) == {1}
 
 
+def test_it_is_moved_once_its_reader_in_place_has_committed():
+    site = Site(tidy(40), shares=(10, 10, 10), pools={"small": (1, 2), "grid": (4, 2)})
+    site.submit("other", [[0]], seconds=FOR_EVER, pools=["grid"])
+    site.submit("long", [[0], [1]], seconds=[300, FOR_EVER], pools=["grid"], in_place=True)
+    site.until(lambda: len(site.runs) == 3)
+    hand_back_from(site, site.nodes.workers[0], holder(site, 0).name)
+    site.submit("cut", [[0]], pools=["small"])
+    site.until(lambda: "cut" in site.ends, 1_000)
+
+
 @known("no file is moved away to make room for a wanted one")
 def test_it_does_so_even_if_the_others_are_full():
     site = Site(tidy(120), shares=(13, 4, 3), pools={"small": (1, 2), "grid": (4, 2)})

@@ -42,6 +42,7 @@ from carousel.core.tasks.attempts import (
 )
 from carousel.core.tasks.breaker import Strike
 from carousel.core.tasks.queues import TaskQueues
+from carousel.core.tasks.readers import WIDE_READERS
 from carousel.core.tasks.retries import Retries
 from carousel.core.tasks.suspects import SUSPECT_DEATHS
 from carousel.core.tasks.workforce import MOST_HOSTS_TRIED, Workforce
@@ -374,24 +375,20 @@ class Blame:
         missed = self._mover.out_of_reach(files, worker)
         self.retries.after_setback(run, cause, for_input=for_input or bool(missed))
         if missed and run.task in queue.resting and not (worker.cut_off or worker.cannot_store):
-            self._mover.bring_within_reach(self._movable(missed), worker)
+            movable = [file for file in missed if not self._is_read_in_place(file)]
+            self._mover.bring_within_reach(movable, worker)
 
-    def _movable(self, files: list[int]) -> list[int]:
-        """Leave out the files that another attempt may be reading in place: a move voids that."""
-        claims, readers, in_use = (
-            self._context.catalog.files.claims_at,
-            self._queues.readers,
-            set[int](),
-        )
-        shared = np.array([file for file in files if claims[file] > 1], np.int32)
-        for campaign, its, _ in readers.of(shared, 1) if readers else ():
-            if (queue := self._queues.all[campaign]).campaign.spec.in_place:
-                in_use |= {file for file in its.tolist() if self._runs_in_reach(queue, file)}
-        return [file for file in files if file not in in_use]
-
-    def _runs_in_reach(self, queue: TaskQueue, file: int) -> bool:
-        workers = (run.worker.presence for runs in queue.runs.values() for run in runs)
-        return not all(self._mover.out_of_reach([file], worker) for worker in workers)
+    def _is_read_in_place(self, file: int) -> bool:
+        """Say whether a move of the file may void an attempt."""
+        readers, files = self._queues.readers, np.array([file], np.int32)
+        for campaign, _, tasks in readers.of(files, WIDE_READERS) if readers else ():
+            queue = self._queues.all[campaign]
+            its = tasks.tolist() if len(tasks) < WIDE_READERS else queue.runs
+            workers = (run.worker.presence for task in its for run in queue.runs.get(task, ()))
+            missing = (self._mover.out_of_reach([file], worker) for worker in workers)
+            if queue.campaign.spec.in_place and not all(missing):
+                return True
+        return False
 
     def _returned(self, run: Run, ended: Ended) -> None:
         queue, worker, seconds = run.queue, run.worker, ended.seconds
