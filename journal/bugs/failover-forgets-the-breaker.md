@@ -21,6 +21,6 @@ Its sharers ran on those files. Once the breaker had tripped again, the campaign
 
 On 2 of 600 fresh seeds (3140 and 3333), a new leader reads one more input of a task with several inputs that sick campaigns leave no room for, and a sharer with one input a task commits on it.
 That happens under its first plan. It then finds the blockage, plans again, and stops as the old leader had. On 3333 each of four failovers took one file, and on 3140 only the first did. The guard grants each, so the cap and the proof hold.
-On a third, 3540, the old leader's filters shut a campaign with several inputs a task out, and the new one's did not. That was not traced further.
+On a third, 3540, the old leader's filters shut a campaign with several inputs a task out, and the new one's did not. That was not traced further, and nor was 4167, the only one of 400 more.
 
 Forgetting the cramp at every standstill, and not only behind a bar, cured 3140 no better. Ordering nothing until the second plan was not built: with 200 million files that would idle the drives for minutes after a failover, to save one read.

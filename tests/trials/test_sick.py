@@ -36,7 +36,7 @@ def test_no_work_waits_for_a_failover_because_the_buffer_was_once_full():
 
 
 @known("journal/bugs/failover-forgets-the-breaker.md")
-@pytest.mark.parametrize("seed", [3140, 3333, 3540])
+@pytest.mark.parametrize("seed", [3140, 3333, 3540, 4167])
 def test_a_new_leader_reads_no_further_file_of_half_read_tasks_that_cannot_go_on(seed):
     SickSite(seed).run()
 

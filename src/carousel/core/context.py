@@ -127,6 +127,8 @@ class Context:
         self.look_at_folders: Callable[[Campaign, Heard], bool] = lambda *_: False
         # Says whether more of a campaign's outputs may reach its destination unasked.
         self.is_delivering: Callable[[Campaign], bool] = lambda _: False
+        # Says whether it owes some, and each has a file in its way.
+        self.is_refused: Callable[[Campaign], bool] = lambda _: False
         self.timers = Timers()
 
     def new_id(self) -> int:

@@ -120,3 +120,15 @@ def test_a_parents_held_task_does_not_end_it_before_the_steps_deliveries():
     site.step("skim", "other", BY_INPUT, destination=destination)
     site.until(lambda: site.status("skim").state == "held")
     assert site.status("skim").undelivered and not site.status("skim").ending
+
+
+def test_a_campaign_that_was_held_back_for_its_destination_is_not_held_once_all_has_arrived():
+    site = Delivering(settle=False, tasks=100, drop=True)
+    with_little_room_for_outputs(site).down = True
+    site.wait(600)
+    production = site.engine.scheduler.production
+    assert production.holds_back(site.catalog.campaign("reco"))
+    production._hold_back = lambda: None  # it hears of the deliveries a step later
+    site.down = False
+    site.until(lambda: not site.status("reco").undelivered)
+    assert site.status("reco").open and not site.status("reco").ending

@@ -55,7 +55,7 @@ class Deliveries:
         self._review_at = context.now
         self._sealed: dict[Campaign, None] = {}  # their parts go once those have nothing in hand
         catalog, context.look_at_folders = context.catalog, self._look_at_folders
-        context.is_delivering = self._is_delivering
+        context.is_delivering, context.is_refused = self._is_delivering, self._is_refused
         catalog.sealing.listen(Deliveries, self._sealed.setdefault)
         used = [c for c in catalog.unsealed() if c.facts.folder_mark]
         self._unknown_mounts = {c.place for c in used if not c.root.facts.mount_known}
@@ -240,6 +240,9 @@ class Deliveries:
             return False
         left, held = self._left(self._couriers[campaign.id])
         return bool(left) and not held
+
+    def _is_refused(self, campaign: Campaign) -> bool:
+        return self.owed(campaign) > 0 and self._left(self._couriers[campaign.id])[1]
 
     def is_behind(self, campaign: Campaign) -> bool:
         """Tell whether something has yet to happen at the campaign's destination."""

@@ -109,7 +109,8 @@ class Awaited:
         """Say whether outputs with files in their way at the destination have stopped it."""
         if not self._of.production.holds_back(queue.campaign.root) or self._stalls.working(queue):
             return False
-        return self._is_whole() and not self._may_gain_output_room(queue)
+        is_refused = any(map(self._context.is_refused, queue.campaign.root.family))
+        return is_refused and self._is_whole() and not self._may_gain_output_room(queue)
 
     def _may_gain_output_room(self, queue: TaskQueue) -> bool:
         """Say whether outputs may yet leave the output area unasked, so that it could make more."""
