@@ -202,11 +202,13 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [pages-that-disagreed](pages-that-disagreed.md) | Eighteen places where the manual's pages disagreed |
 | [racks-at-the-gate](racks-at-the-gate.md) | Racks at the start gate, and a generation for every start |
 | [resuming-cut-calls](resuming-cut-calls.md) | The tracer finishes a system call that it has cut short |
+| [review-of-later-test-changes](review-of-later-test-changes.md) | Review of the tests changed between d1300c77 and 447dbe4b |
 | [review-of-loosened-tests](review-of-loosened-tests.md) | Which tests and promises are looser than in 0.3.0 and 0.4.0 |
 | [sick-requests-and-healthy-ones](sick-requests-and-healthy-ones.md) | Why sick requests can stop some healthy ones |
 | [stalls-on-starved-cores](stalls-on-starved-cores.md) | The slow `status` and `submit`, and the other times that were missed |
 | [steps-behind](steps-behind.md) | A parent waits for its step's claims |
 | [testing-the-fixes-of-0.4.0](testing-the-fixes-of-0.4.0.md) | Testing 0.4.0 and its fixes: the rate of finds, and what the fixes cost |
+| [the-labs-pause](the-labs-pause.md) | Why the lab's `pause 1` runs out of time |
 | [the-lobby](the-lobby.md) | Sent files wait in a lobby until a campaign names them |
 | [waits-for-storage-nodes](waits-for-storage-nodes.md) | Which waits for storage nodes the promises force |
 | [whom-a-campaign-waits-for](whom-a-campaign-waits-for.md) | Whom a campaign waits for |

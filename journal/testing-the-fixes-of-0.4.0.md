@@ -20,9 +20,17 @@ Each tester is a model that wrote none of the code. The kinds are model-labelled
 | the second fixes | verdicts, folders, `on_tape`, groups | 32 | 3 | 0 | 7 | 4 | 1 | 6 |
 | the second fixes | `wait`, alarms, requests, the page | 32 | 0 | 0 | 0 | 4 | 3 | at least 2 |
 | the second fixes | scans, inventories, libraries, caches, leases | 31 | 0 | 0 | 8 | 7 | 4 | 2 |
+| d1300c77 | clients' records against the promises: about 280 faults, with power cuts | 63 | 0 | 0 | 0 | 5 | 5 | not judged |
+| d1300c77 | workers and `map` | 60 | 0 | 0 | 12 | 3 | 4 | at least 1 |
+| d1300c77 | operators' tools, connectors | 62 | 5 | 0 | 1 | 4 | 7 | at least 2 |
+| the third fixes | tape, scans, the scheduler | 32 | 0 | 0 | 4 | 4 | 4 | 7 |
+| the third fixes | deliveries, `collect`, restore | 37, most of them lost | 6 | 0 | 0 | 3 | 1 | 4 |
+| the third fixes | workers and `map` | 34 | 0 | 0 | 7 | 0 | 5 | 11 |
+| the third fixes | `wait`, the breaker, forecasts | 29 | 0 | 0 | 0 | 3 | 3 | 4 |
+| ad5e1b6e | the fixes of those finds in workers and tape | 29 | 0 | 0 | 4 | 2 | 4 | 9 |
 
-So 19 of the 30 finds in the first fixes were made by those, each of which had passed its test and its script. In the second fixes it was at least 11 of 45. The rate has not fallen in any part but the core's record.
-Nobody has yet attacked the fixes of those 45.
+So 19 of the 30 finds in the first fixes were made by those, each of which had passed its test and its script. In the second fixes it was at least 11 of 45. In the third and those after it, it was 35 of 50. The rate has not fallen, though no clients' record has shown a loss.
+Many regressions came from guesses about others' programs: the text of scripts, stages' files, `xrdfs`, and which name is a link.
 
 The 208 scripts of the known bugs, without the long scrub, were run once at 89b57a47, with their triggers: 197 hold, 6 show their bug, and 5 cannot set up.
 The six are Bash's four rules, `dead-rack-bars-restart-with-five-witnesses` and `restore-repeats-alarm-under-new-id`. The five are those at the end, and `paused-campaigns-room-stops-another-unseen`, which had too little staged at a load of 100.
@@ -64,6 +72,16 @@ So small changes move this site by days either way, and the cure must lie in the
 The lab's `pause 1` was run once, at a load of 80. It now came to rest, but the sharer then took about 165 s to end, where 120 are allowed. It has not been run on a quiet machine.
 Site 10021 did not end within 38 CPU-minutes, and 0.4.0 was as slow over its first five days. The 100 random sites were not run again.
 
+The third fixes were measured at b6b7d2c5. All 22 workloads meet their targets, `helix` takes 67.38 days, and the 100 random sites 1.157 times their bound. Their rivals were not run again.
+Shortly before it, site 10044 took 23.35 days, with waits of up to 15 h. Site 10021 did not end within 25 CPU-minutes. [The lab's `pause 1`](the-labs-pause.md) still fails.
+
+| sites 10100 to 10199 | d1300c77 | with [the two leaks mended](bugs/new-plan-lifts-the-ceiling.md) |
+| --- | --- | --- |
+| over 600 CPU-seconds | 5 | 2 |
+| requests queued too long, each site with a pool that is down for days | 4 | 4 |
+| of the 95 that both ended: mean days | 21.42 | 21.39 |
+| of those, with a wait of over a day | 18 | 16 |
+
 ## Older tests that changed
 
 The testers read each change to an older test in their part, and so did [a reviewer](review-of-loosened-tests.md). These ask for less, or for something else:
@@ -74,6 +92,7 @@ The testers read each change to an older test in their part, and so did [a revie
 | the gate model's liveness | asks for no start with just half of the witnesses, which was the bug |
 | a drain in `cli/test_nodes.py` | changes the witnesses first, as the product now demands |
 | the twin that takes over in `test_roster.py` | was expected to fail, asked for the bug, and is replaced by its opposite |
+| requests behind half-read tasks, in `test_awaited.py` | has six files a request, since with four none now stands at the ceiling |
 | a long notice | runs in one process, since its URL is now refused |
 | grouped digits in `test_document_everyday.py` | its table ends in a newline |
 | the scratch in `test_function.py` | ignores files at its top |

@@ -595,6 +595,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [bad-hosts-hold-a-lone-task](bad-hosts-hold-a-lone-task.md) | Slow or many bad hosts got a sound task held, beside a host that worked |
 | [bad-sector-in-seed-loses-whole-catalog](bad-sector-in-seed-loses-whole-catalog.md) | One bad sector near the end of a single coordinator's log, and `backup --from-disk` saved nothing |
 | [bare-mount-below-destination](bare-mount-below-destination.md) | Outputs went into a bare mount point below the destination, and were dropped |
+| [busy-answer-behind-redirector-leaks-pin](busy-answer-behind-redirector-leaks-pin.md) | One error in answer to a release, behind a redirector, leaves the file pinned |
 | [cache-keeps-lost-write](cache-keeps-lost-write.md) | A write that the worker's disk lost got into its cache |
 | [cache-serves-a-replaced-calibration](cache-serves-a-replaced-calibration.md) | Workers gave a redo the old calibration, though tape and the buffer had the new one |
 | [call-hangs-on-dead-connection](call-hangs-on-dead-connection.md) | A call hung for ever if its connection died in silence |
@@ -678,7 +679,10 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [fetch-misses-lost-write-and-deletes](fetch-misses-lost-write-and-deletes.md) | `--fetch --delete` deleted outputs whose fetched files the disk had refused |
 | [fetch-takes-links-for-copies](fetch-takes-links-for-copies.md) | `--fetch --delete` into a tree of links copied nothing, and deleted |
 | [fetch-to-fuse-is-never-flushed](fetch-to-fuse-is-never-flushed.md) | `--fetch --delete` flushed nothing on a FUSE file system |
+| [find-fails-after-closed-descriptors](find-fails-after-closed-descriptors.md) | `find \| head` failed once a stage had closed its inherited descriptors |
+| [finished-in-place-reader-blocks-moves](finished-in-place-reader-blocks-moves.md) | An input was not moved for a pool though its reader in place had committed |
 | [flipped-epoch-keeps-node-out](flipped-epoch-keeps-node-out.md) | One flipped bit of its `epoch` file kept a node out, and nothing said why |
+| [flocked-output-commits-empty](flocked-output-commits-empty.md) | A stage is excused for an output that `flock` holds and that it has yet to write |
 | [flood-bars-others-requests](flood-bars-others-requests.md) | Requests waited for days behind a flood that claimed their files |
 | [folder-left-under-04-collects-last-version](folder-left-under-04-collects-last-version.md) | `collect` took last versions for a dead route that had been left under 0.4.0 |
 | [forked-client-hangs-in-submit](forked-client-hangs-in-submit.md) | A forked process with a client of its own hung in `submit` |
@@ -705,6 +709,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [held-cartridge-stops-pairs-unseen](held-cartridge-stops-pairs-unseen.md) | A held cartridge stopped tasks with several inputs, with no alarm |
 | [held-requests-fill-the-buffer](held-requests-fill-the-buffer.md) | One owner's failed requests took the whole buffer |
 | [held-task-keeps-step-deferred](held-task-keeps-step-deferred.md) | After `resume`, one held task of the parent kept a whole group without claims |
+| [here-document-ends-strictness](here-document-ends-strictness.md) | A `set +e` in a here-document let a sourced one hold in a subshell |
 | [hold-hides-the-second-copy](hold-hides-the-second-copy.md) | A hold hid a second copy in the same library |
 | [hold-turns-to-a-bad-second-copy](hold-turns-to-a-bad-second-copy.md) | Undoing a hold did not free files whose second copies had failed |
 | [hpss-drafts-of-a-bad-file-fill-scratch](hpss-drafts-of-a-bad-file-fill-scratch.md) | Each try at a bad HPSS file left a draft, until the scratch was full |
@@ -783,7 +788,9 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [no-slot-group-waits-behind-long-task](no-slot-group-waits-behind-long-task.md) | A group with no slot had its task parked behind another group's long one |
 | [nodes-trust-less-than-the-gateway](nodes-trust-less-than-the-gateway.md) | Storage nodes did not trust the system's folder of authorities |
 | [old-bash-goes-on-after-redirection](old-bash-goes-on-after-redirection.md) | Bash 4.4 goes on after a loop's redirection has failed |
+| [old-bash-misses-loop-after-nested-quotes](old-bash-misses-loop-after-nested-quotes.md) | An old Bash ran a redirected loop that passed for quoted text |
 | [old-bash-refuses-script-with-no-loop](old-bash-refuses-script-with-no-loop.md) | An old Bash refused scripts that were safe in it, and ran some that were not |
+| [old-bash-second-redirection-commits](old-bash-second-redirection-commits.md) | An old Bash ran a loop whose second redirection failed |
 | [old-campaigns-lost-outputs-fire-no-alert](old-campaigns-lost-outputs-fire-no-alert.md) | Lost outputs of a campaign with 200 later ones fired no alert |
 | [old-destination-has-no-manifests](old-destination-has-no-manifests.md) | A destination that 0.3.0 had filled could not be linked |
 | [on-tape-damage-before-eviction](on-tape-damage-before-eviction.md) | Damage between the last look and the eviction passed for a copy on tape |
@@ -828,6 +835,8 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [plan-promises-what-cannot-run](plan-promises-what-cannot-run.md) | `plan` promised a deadline to a campaign that could not run |
 | [pool-cut-off-from-one-node-never-ends](pool-cut-off-from-one-node-never-ends.md) | A small pool that missed one storage node never ended its campaign |
 | [pycache-prefix-fails-stage](pycache-prefix-fails-stage.md) | Python before `\| head` failed if its cache lay in the working folder |
+| [python-pipeline-commits-cut](python-pipeline-commits-cut.md) | A Python pipeline commits though its first program has failed |
+| [python-set-ends-strictness](python-set-ends-strictness.md) | Python's `set()` in a script let a sourced `set +e` hold |
 | [queued-behind-paused-has-no-alarm](queued-behind-paused-has-no-alarm.md) | A campaign that was queued behind a paused one had no alarm |
 | [quorum-alert-ends-after-a-day](quorum-alert-ends-after-a-day.md) | With two clusters in one Prometheus, `CarouselQuorumLost` ended after a day without a leader |
 | [raw-step-gets-shared-file-twice](raw-step-gets-shared-file-twice.md) | A `with_raw` step got a file twice if it was both a raw file and a shared one |
@@ -893,6 +902,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [retry-passes-group-campaigns](retry-passes-group-campaigns.md) | `retry` brought ended campaigns back past a group's `--campaigns` |
 | [retry-supersedes-cancelled-steps-delivery](retry-supersedes-cancelled-steps-delivery.md) | A `retry` superseded a cancelled step's delivered output, which nothing could make again |
 | [retry-supersedes-what-cannot-be-remade](retry-supersedes-what-cannot-be-remade.md) | A `retry` superseded a good sum that could never be made again |
+| [retry-waits-beside-idle-hosts](retry-waits-beside-idle-hosts.md) | After two setbacks a task waited for a busy host, beside idle ones |
 | [rolled-back-rack-loses-accepted-changes](rolled-back-rack-loses-accepted-changes.md) | A rack came back on old disks, and accepted changes were lost |
 | [rolled-back-rack-passes-the-cap](rolled-back-rack-passes-the-cap.md) | After a restore, a rack on old disks could be given an absent node's share |
 | [root-agent-aborts-and-never-delivers](root-agent-aborts-and-never-delivers.md) | The agent for `root://` aborted every few hundred calls |
@@ -944,6 +954,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [sourced-file-ends-strict-mode](sourced-file-ends-strict-mode.md) | A sourced file's `set +e` let every later failure of a script pass |
 | [sourced-file-goes-on-after-error](sourced-file-goes-on-after-error.md) | A script goes on after an error in arithmetic under `source` or `eval` |
 | [sourced-function-goes-on-after-error](sourced-function-goes-on-after-error.md) | A sourced function went on after a failure, once a set-up file had said `set +e` |
+| [sqlite-before-head-commits-cut](sqlite-before-head-commits-cut.md) | A stage was excused for an SQLite output that it had changed |
 | [staged-files-take-the-last-inode](staged-files-take-the-last-inode.md) | Staged files took every inode, so no output could be stored and none of them was released |
 | [stale-scratch-copy-passes-for-corrected](stale-scratch-copy-passes-for-corrected.md) | The HPSS script served a copy from before a correction |
 | [stalled-productions-fill-the-buffer](stalled-productions-fill-the-buffer.md) | Productions that stalled one after another filled the buffer |
@@ -1003,6 +1014,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [upgraded-manifests-omit-standing-outputs](upgraded-manifests-omit-standing-outputs.md) | After an upgrade and a change of `path`, the manifests left out most standing outputs |
 | [verify-stops-at-a-bad-sector](verify-stops-at-a-bad-sector.md) | `library verify` ended at the first read error, and named no cartridge |
 | [wait-ends-as-a-stranger-frees-room](wait-ends-as-a-stranger-frees-room.md) | `wait` ended early, just as an unrelated campaign freed room |
+| [wait-ends-as-the-destination-returns](wait-ends-as-the-destination-returns.md) | A healthy campaign was `held` for a moment as its destination returned |
 | [wait-ends-before-deliveries-if-a-task-is-held](wait-ends-before-deliveries-if-a-task-is-held.md) | One held task ended `wait` before the deliveries |
 | [wait-ends-before-half-read-tasks](wait-ends-before-half-read-tasks.md) | `wait` ended behind held tasks, though tasks with some of their inputs then ran |
 | [wait-ends-before-owed-sequel](wait-ends-before-owed-sequel.md) | `wait` exited with 3 just before a new leader finished a redo of shared files |
@@ -1020,6 +1032,8 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [wait-hangs-when-parents-attempts-cannot-store](wait-hangs-when-parents-attempts-cannot-store.md) | `wait` hung while attempts waited for room that only the owner could free |
 | [wait-hangs-when-step-bars-the-sharer](wait-hangs-when-step-bars-the-sharer.md) | `wait` never ended beside a sharer that a third campaign barred |
 | [why-advises-yielding-for-a-healthy-chain](why-advises-yielding-for-a-healthy-chain.md) | `why` advised yielding, or more workers, to a request behind half-read tasks |
+| [word-debug-ends-strictness](word-debug-ends-strictness.md) | The word DEBUG after a `trap` let a sourced `set +e` hold |
+| [word-eval-keeps-functions-set-plus-e](word-eval-keeps-functions-set-plus-e.md) | The word eval in a comment let a sourced function's `set +e` hold |
 | [worker-cut-off-from-a-rack-swallows-tasks](worker-cut-off-from-a-rack-swallows-tasks.md) | A worker that missed one of two racks got tasks that it could never store |
 | [workerless-requests-take-the-last-room](workerless-requests-take-the-last-room.md) | Requests with no workers took the last room beside a stalled production |
 | [wrapper-before-head-commits-cut](wrapper-before-head-commits-cut.md) | A wrapper before `\| head` hid its child's cut file |

@@ -9,4 +9,4 @@
 **Fix.** A task avoids the last 16 hosts that set it back, but never all. The script's tasks end in 15 s. Each `Dispatcher.rebalance` still lets a waiting retry go anywhere, so that none waits for ever.
 In virtual time, 24 tasks on five hosts of four slots, one of them good, take 363 s and up to 9 tries, where they took 1,418 s and 20.
 
-**Test.** The last in `tests/core/tasks/test_blame.py` has both cases. Its first form was landed as an expected failure, though it passed: the tasks came from tape one by one.
+**Test.** `test_a_temporary_code_on_bad_hosts_soon_brings_a_task_to_the_sound_one` has both cases. Its first form was landed as an expected failure, though it passed: the tasks came from tape one by one.

@@ -9,6 +9,7 @@ import pytest
 
 from carousel.protocol import template
 from carousel.protocol.shell import SCRIPT
+from carousel.worker.job import NoResult
 from tests.support.bench import (
     line_to_add,
 )
@@ -358,6 +359,13 @@ async def test_a_stage_or_job_that_breaks_off_fails_the_attempt(bench, env, shel
 @pytest.mark.parametrize("script", SOUND + SET_UPS + OWN_DECISION)
 async def test_a_sound_script_commits(bench, env, shell, script):
     assert await bench.run(*command_for(shell, script), env=env)
+
+
+@pytest.mark.xfail(strict=True, raises=NoResult, reason="an empty output may have a buffer")
+async def test_a_stage_that_only_reads_a_new_database_among_the_outputs_is_excused(bench, env):
+    program = "import sqlite3\nbase = sqlite3.connect('new.db')\nwhile True: print(1)"
+    script = f'cd $CAROUSEL_OUTPUT; "$PYTHON" -c "{program}" | head -n 1'
+    assert await bench.run(*command_for("bash", script), env=env)
 
 
 @pytest.mark.parametrize("script", SET_UPS)

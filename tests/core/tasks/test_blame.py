@@ -194,3 +194,13 @@ def test_a_temporary_code_on_bad_hosts_soon_brings_a_task_to_the_sound_one(monke
     site.submit("all", each([0] * tasks), seconds=1, temporary_exit_codes=[75], retries=0)
     site.finish()
     assert max(starts(site).values()) <= 5
+
+
+def test_the_free_setbacks_of_a_task_do_not_make_it_wait_for_a_busy_host(monkeypatch):
+    ended = workers.Ended
+    monkeypatch.setattr(workers, "Ended", lambda *fields: ended(*fields, exit_code=75))
+    site = Site(tidy(20), pools={"grid": (3, 1)})
+    site.submit("long", each([0]), seconds=10**6)
+    site.until(lambda: site.runs)
+    site.submit("late", each([0]), seconds=1, fails={0: 2}, temporary_exit_codes=[75])
+    site.until(lambda: "late" in site.ends, 8)

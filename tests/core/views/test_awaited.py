@@ -344,7 +344,7 @@ def reasons_beside_a_healthy_chain(requests: int, files: int, width: int):
     return [row.why for row in site.status().campaigns if row.why.blockers]
 
 
-@pytest.mark.parametrize("crowd", [(150, 1, 1), (80, 4, 2)], ids=str)
+@pytest.mark.parametrize("crowd", [(150, 1, 1), (80, 6, 2)], ids=str)
 def test_requests_behind_half_read_tasks_are_advised_neither_yielding_nor_workers(crowd):
     reasons = reasons_beside_a_healthy_chain(*crowd)
     assert reasons and not any("--yield-after" in why.message for why in reasons)

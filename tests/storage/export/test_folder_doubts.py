@@ -10,6 +10,7 @@ from carousel.protocol import delivery as m
 from carousel.protocol import destination
 from carousel.protocol.worker import Tree
 from carousel.storage.export import folder
+from tests.support.expected_failures import known, need
 from tests.support.exports import SMALL, arrived, deliver, parcel
 from tests.support.exports import rig as rig
 
@@ -111,3 +112,11 @@ async def test_an_empty_folder_that_may_not_be_made_holds_up_no_file(rig, tmp_pa
     )
     assert arrived(await deliver(rig, tmp_path / "out", its)) == [1]
     assert (tmp_path / "out/other").is_dir()
+
+
+@known("the empty folder is made at the destination")
+async def test_an_empty_folder_is_not_in_the_way_of_another_tasks_file(rig, tmp_path):
+    (first := await parcel(rig, 1, {"a": SMALL}, "{file}")).tree = Tree(["log"])
+    need(arrived(await deliver(rig, tmp_path / "out", first)) == [1])
+    second = await parcel(rig, 2, {"log": SMALL}, "{file}")
+    assert arrived(await deliver(rig, tmp_path / "out", second)) == [2]

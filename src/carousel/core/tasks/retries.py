@@ -65,7 +65,7 @@ class Retries:
             seconds = self._pause_s(run.queue, setbacks.count - FREE_SETBACKS - 1)
             self._pause(run, seconds, *setbacks.hosts, for_input=for_input)
         else:
-            self._pause(run, 0, *setbacks.hosts)
+            self._pause(run, 0, run.worker.host.name)
 
     def after_outlasting(self, run: Run, seconds: float) -> int:
         """Keep the task for a worker with more time. Return how many it has outlasted."""
