@@ -988,6 +988,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [token-is-logged-with-a-bad-header](token-is-logged-with-a-bad-header.md) | A header that could not be parsed was logged, with its token |
 | [total-row-becomes-a-file](total-row-becomes-a-file.md) | The total under a listing became a file |
 | [tracing-cuts-pipe-writes](tracing-cuts-pipe-writes.md) | Tracing cut a write to a pipe short, and the output committed |
+| [transfers-over-tls-hang-once](transfers-over-tls-hang-once.md) | A test of transfers over TLS hung once |
 | [trials-misread-right-answers](trials-misread-right-answers.md) | Four tests failed on answers that were right |
 | [tstp-commits-untraced-cut-output](tstp-commits-untraced-cut-output.md) | An untraced command committed a cut output after a batch system's `TSTP` |
 | [twin-fills-a-second-share](twin-fills-a-second-share.md) | A refused twin got its node's whole share whenever the node had no link |
