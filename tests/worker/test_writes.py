@@ -13,6 +13,8 @@ from carousel.worker import proc, resuming, roles, writes
 from carousel.worker.job import NoResult
 from tests.support.expected_failures import known
 
+# In one read, since the file changes in length between two.
+OWN_STATUS = "read -r pid rest < /proc/self/stat; cat /proc/$pid/status"
 # The name lies in a page of a file that nothing has touched. Another is at no valid address.
 OPENS = """
 import ctypes, mmap, os
@@ -42,8 +44,7 @@ async def test_it_is_read_after_the_call(bench):
 @pytest.mark.skipif(not resuming.WORKS_HERE, reason="all processes are watched on this machine")
 @pytest.mark.parametrize("place", ["LOOP", "( LOOP )", "echo | { LOOP; }", "sh -c 'LOOP'"])
 async def test_redirections_stop_no_process_that_cannot_lose_a_reader(bench, place):
-    loop = "for n in $(seq 2000); do echo > /dev/null; done"
-    loop += "; while read -r a b; do echo $a $b; done < /proc/self/status"
+    loop = f"for n in $(seq 2000); do echo > /dev/null; done; {OWN_STATUS}"
     status = (await bench.run("bash", "-c", place.replace("LOOP", loop), ">", "x"))["x"]
     assert int(status.partition(b"\nvoluntary_ctxt_switches:")[2].split()[0]) < 1_000
 
@@ -87,6 +88,44 @@ async def test_a_stage_of_32_bits_fails_if_it_cuts_an_inherited_file(bench, tmp_
 @known("each PIPE is a stop")
 async def test_a_program_that_prints_on_with_no_reader_runs_at_full_speed(bench):
     loop = "trap '' PIPE; for n in $(seq 2000); do echo; done 2>&-"
-    status = "while read -r a b; do echo $a $b; done < /proc/self/status > $CAROUSEL_OUTPUT/x"
+    status = f"{OWN_STATUS} > $CAROUSEL_OUTPUT/x"
     found = (await bench.run("bash", "-c", f"( yes; {loop}; {status} ) | :"))["x"]
     assert int(found.partition(b"\nvoluntary_ctxt_switches:")[2].split()[0]) < 1_000
+
+
+# It has a file of its own while its parent loses its reader and ends, as `sort` and `tac` may.
+OUTLIVES = """
+import os, sys, time
+def write():
+    global file
+    os.write(file := os.open("t", os.O_WRONLY | os.O_CREAT), b"part")
+def outlive(parent=os.getppid()):
+    os.write(1, b"a\\n"), os.close(1)
+    while os.getppid() == parent:
+        time.sleep(0.01)
+exec(sys.argv[1])
+"""
+
+
+@pytest.mark.parametrize(
+    ("steps", "is_sound"),
+    [
+        ("write(); os.unlink('t'); outlive()", True),
+        ("write(); os.close(file); outlive(); os.unlink('t')", True),
+        ("write(); outlive(); os.unlink('t')", True),
+        ("outlive(); write(); os.unlink('t')", True),
+        ("write(); outlive()", False),
+        ("write(); os.close(file); outlive()", False),
+        ("write(); outlive(); os.link('t', 'u'); os.unlink('t')", False),
+        ("outlive(); write(); os.unlink('t'); write()", False),
+        ("outlive(); write(); os.system('for n in $(seq 1100); do (:); done')", False),
+    ],
+)
+async def test_a_child_that_outlives_a_stage_may_still_remove_its_own_file(bench, steps, is_sound):
+    """It does not help that the script removes the file, since it may have read it by then."""
+    lines = '{ cat <(exec "$0" -c "$OUTLIVES" "$1") /dev/zero | head -n 1; } 2>&1 | cat; rm -f t u'
+    command = "bash", "-c", lines, sys.executable, steps, ">", "x"
+    if is_sound:
+        assert await bench.run(*command, env={"OUTLIVES": OUTLIVES}) == {"x": b"a\n"}
+    else:
+        assert "also wrote to" in (await bench.fail(*command, env={"OUTLIVES": OUTLIVES})).log_tail
