@@ -2,10 +2,10 @@
 
 import pytest
 
-from carousel.worker import endings
+from carousel.worker import endings, processes
 from tests.support.bench import Bench
 from tests.support.pilot import flags, pilot, wrapper  # noqa: F401
-from tests.support.sites import until
+from tests.support.sites import PATIENCE_S, until
 
 
 @pytest.fixture
@@ -13,7 +13,9 @@ async def bench(tmp_path):
     made = Bench(tmp_path)
     yield made
     await until(lambda: not list(made.scratch.glob("*/[0-9]*")))
-    await made.runner.close()
+    with pytest.MonkeyPatch.context() as patch:  # a slow warden would be left to finish alone
+        patch.setattr(processes, "CLOSE_S", PATIENCE_S)
+        await made.runner.close()
     assert not list(made.scratch.iterdir())
 
 

@@ -11,6 +11,7 @@ import pytest
 from carousel.errors import NotFound
 from carousel.worker import processes, spares
 from carousel.worker.job import NoResult
+from tests.support.bench import AS_ROOT, Bench, needs_namespaces, state_and_parent
 from tests.support.payloads import alive
 from tests.support.sites import until
 
@@ -142,6 +143,23 @@ async def test_a_signal_to_an_idle_shepherd_is_nothing_to_the_next_command(bench
         await until(lambda: not os.path.exists(f"/proc/{shepherd}"))
     await asyncio.sleep(0.2)
     assert await bench.run("echo", ">", "x") == {"x": b"\n"}
+
+
+@needs_namespaces
+async def test_a_mount_retires_no_shepherd_that_shares_the_workers(tmp_path, lasting, monkeypatch):
+    monkeypatch.setattr(processes, "WARDEN", (*AS_ROOT, "--mount", *processes.WARDEN))
+    bench = Bench(tmp_path)
+    shepherds = {await shepherd_of(bench, "mount -t tmpfs x /dev/shm || exit") for _ in range(2)}
+    await bench.runner.close()
+    assert len(shepherds) == 1
+
+
+async def test_a_slow_warden_removes_the_scratch_once_its_worker_has_left(bench, monkeypatch):
+    monkeypatch.setattr(processes, "CLOSE_S", 0)
+    os.kill(warden := state_and_parent(await shepherd_of(bench))[1], signal.SIGSTOP)
+    await bench.runner.close()
+    os.kill(warden, signal.SIGCONT)
+    await until(lambda: not list(bench.scratch.iterdir()))
 
 
 @as_root

@@ -15,15 +15,16 @@ _libc = ctypes.CDLL(None)
 
 
 class Heritage:
-    """This process's mounts, limits and priorities, and the files that it is to hide."""
+    """This process's limits and priorities, its own mounts, and the files that it is to hide."""
 
-    def __init__(self, hidden: list[str]) -> None:
+    def __init__(self, hidden: list[str], has_own_mounts: bool) -> None:
         self._hidden, self._files = hidden, list[int]()
         for name in PROC_FILES:
             with contextlib.suppress(OSError):
                 self._files.append(os.open(f"/proc/self/{name}", os.O_RDONLY))
         self._mounts = select.poll()
-        self._mounts.register(os.open("/proc/self/mounts", os.O_RDONLY), select.POLLPRI)
+        if has_own_mounts:  # otherwise its successor would have the same
+            self._mounts.register(os.open("/proc/self/mounts", os.O_RDONLY), select.POLLPRI)
         self._at_first = self._look()
 
     def has_changed(self) -> bool:

@@ -79,8 +79,8 @@ class Shepherd:
                 hiding.cover(hidden, setup.label)
         except OSError as error:
             self._cannot_hide = str(error)
-        self._heritage = heritage.Heritage(hidden)
         has_own_mounts = bool(hidden) and not (setup.landlock or self._cannot_hide)
+        self._heritage = heritage.Heritage(hidden, has_own_mounts)
         self._in_place = InPlace(self._heritage, has_own_mounts)
         self._signals = select.poll()
         self._signals.register(self._woken, select.POLLIN)
