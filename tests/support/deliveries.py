@@ -130,6 +130,10 @@ class Moving(Restorable):
 
     def carry_out(self, order):
         self.place, self.down = self.places[order.url], order.url in self.dead
+        for route in order.routes if isinstance(order, m.FindOutputs) else ():
+            at_route = m.FindOutputs(order.token, route.url, route.mark, [])
+            if route.url in self.places and (refusal := self.places[route.url].refusal(at_route)):
+                return refusal
         return self.place.refusal(order) or super().carry_out(order)
 
     def amend(self, name="reco", **change):

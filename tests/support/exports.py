@@ -55,6 +55,10 @@ async def deliver(rig, url, *parcels: m.Parcel, first: bool = True) -> m.Outputs
     return await rig.ask(lambda token: m.DeliverOutputs(token, str(url), opened.mark, [*parcels]))
 
 
+async def find(rig, url, *parcels: m.Parcel, mark: str = "", **more) -> m.OrderDone:
+    return await rig.ask(lambda token: m.FindOutputs(token, str(url), mark, [*parcels], **more))
+
+
 def arrived(answer: m.OutputsDelivered) -> list[int]:
     return sorted(arrival.attempt for arrival in answer.arrived)
 

@@ -70,6 +70,17 @@ class Place:
         else:
             answer.absent.append(attempt)
 
+    def shows(self, order: m.FindOutputs, parcel: m.Parcel) -> bool:
+        """As a node does, it takes any output's file at the path for this one's."""
+        tapes = {route.url: route.on_tape for route in order.routes} | {"": order.on_tape}
+
+        def has(url: str, path: str) -> bool:
+            return _at(url, path) in self.files and (_at(url, path) in self.taped or not tapes[url])
+
+        ways = product(replace(parcel, files=ONE_FILE).namings(), parcel.templates)
+        urls = paths.shares(["out"], order.routes)
+        return any(all(has(url, *paths.paths_of(*way)) for url in urls) for way in ways)
+
     def archive(self, rng: Random, lossy: bool = True) -> None:
         """Put some of the files that wait on tape, and lose others from the site's disk."""
         for path in sorted(self.waiting):
@@ -112,6 +123,8 @@ class Place:
             answer.entries = folder.get(answer.through, [])
             answer.numbers = [answer.through] * len(answer.entries)
             answer.intent = answer.through in folder.keys() - written.keys()
+        elif isinstance(order, m.FindOutputs):
+            answer.found = [self.shows(order, parcel) for parcel in order.parcels]
         elif isinstance(order, m.RemoveFiles):
             ids = {entry.output_id for entry in order.entries if not entry.files}  # see ONE_FILE
             self.files = {p: it for p, it in self.files.items() if ids.isdisjoint(p.split("/"))}

@@ -120,8 +120,8 @@ class Destinations:
         place = self.places[order.url]
         if refusal := place.refusal(order):
             return refusal
-        if isinstance(order, m.OpenDestination):
-            self._seen |= place.standing() & set(place.files.values())
+        if isinstance(order, m.FindOutputs):
+            self._seen |= {it.key.attempt for it in order.parcels} & set(place.files.values())
         for entry in order.entries if isinstance(order, m.RemoveFiles) else ():
             require(entry.output_id in place.tombstones, "removed with no tombstone", entry.task)
             require((entry.attempt, order.url) in self._doomed, "removed without leave", entry.task)

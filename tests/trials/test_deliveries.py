@@ -7,6 +7,7 @@ from random import Random
 import pytest
 
 from carousel.core.catalog.records import FolderReplaced
+from carousel.core.context import Sighting
 from carousel.core.outputs import clerk, courier, outlet, redirect, senders
 from carousel.protocol import commands as c
 from tests.trials.checks import Violation
@@ -173,7 +174,10 @@ def test_a_replaced_folder_that_is_not_filled_again_is_caught(monkeypatch):
 
 
 def test_a_drop_with_no_look_at_a_replaced_folder_is_caught(monkeypatch):
-    monkeypatch.setattr("carousel.core.outputs.lookout.Lookout.folders", lambda _: [])
+    def believing(self, tasks, then, anywhere):
+        then(Sighting(tasks >= 0))
+
+    monkeypatch.setattr("carousel.core.outputs.lookout.Lookout.look", believing)
     with pytest.raises(Violation, match="dropped unseen"):
         for seed in range(100):
             replacing_folders(

@@ -53,6 +53,9 @@ UnreplacedOption = Annotated[
 SupersededOption = Annotated[
     bool, typer.Option("--superseded", help="Delete only those that a redo has superseded.")
 ]
+UncheckedOption = Annotated[
+    bool, typer.Option("--unchecked", help="Delete them even if their delivered files are gone.")
+]
 
 
 def submit(
@@ -192,12 +195,15 @@ def outputs(
     unreplaced: UnreplacedOption = False,
     delete: DeleteOption = False,
     superseded: SupersededOption = False,
+    unchecked: UncheckedOption = False,
     yes: common.YesOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
     """Show a campaign's books; write its manifest or remainder; fetch, link or delete outputs."""
     _check_options(fetch, link, delete, superseded, unreplaced)
+    if unchecked and not delete:
+        raise BadInput("--unchecked goes with --delete")
     if since is not None and not manifest:
         raise BadInput("--since goes with --manifest FILE.jsonl")
     if manifest and remainder and manifest.resolve() == remainder.resolve():
@@ -227,7 +233,8 @@ def outputs(
             answer["linked"] = client.link(campaign, link, path)
             lines.append(views.linked(answer["linked"], link))
         if doomed:
-            answer["deleted"] = _delete(client, campaign, superseded, doomed, answer.get("fetched"))
+            fetched = answer.get("fetched")
+            answer["deleted"] = _delete(client, campaign, superseded, unchecked, doomed, fetched)
             lines.append(answer["deleted"].message)
         if not (manifest or remainder or fetch or link or delete):
             lines.append("--manifest FILE lists them with checksums; --fetch DIR copies them here.")
@@ -285,7 +292,12 @@ def _agree_to_delete(
 
 
 def _delete(
-    client: "Client", campaign: str, superseded: bool, agreed: Outcome, fetched: "Fetched | None"
+    client: "Client",
+    campaign: str,
+    superseded: bool,
+    unchecked: bool,
+    agreed: Outcome,
+    fetched: "Fetched | None",
 ) -> Outcome:
     if not agreed.changed:
         return agreed
@@ -298,6 +310,7 @@ def _delete(
         through=agreed.through,
         at_most=at_most,
         keep_unreplaced=fetched is not None,
+        unchecked=unchecked,
     )
 
 

@@ -64,7 +64,10 @@ def _conclude(
         more = f". {left:,} have NOT left yet: `carousel wait {command.campaign}` waits for them"
         outcome.message += more * bool(left)
         staying = max(client.campaign(command.campaign).collects_stopped - stopped, 0)
-        more = f". {staying:,} do NOT leave, since a place has changed meanwhile: `collect` again"
+        more = (
+            f". {staying:,} do NOT leave, since their successors' files were not found, or a place "
+            "has changed meanwhile: `collect` again, with --unreplaced if you have moved those"
+        )
         outcome.message += more * bool(staying)
     common.emit(outcome, as_json, outcome.message)
     if left or staying:

@@ -194,15 +194,21 @@ class AsyncClient:
         through: int | None = None,
         at_most: int | None = None,
         keep_unreplaced: bool = False,
+        unchecked: bool = False,
     ) -> Outcome:
         """Remove outputs from the storage nodes for good: all, or only the `superseded` ones.
 
         To delete no more than was fetched, make a dry run before the fetch, and pass its `through`.
         A fetch leaves out superseded outputs that have no successor: `keep_unreplaced` spares them.
-        It is refused if it would take more than `at_most`.
+        It is refused if it would take more than `at_most`, or a delivered output whose files are
+        not at the destination. `unchecked` and `keep_unreplaced` skip the look for those.
         """
         ask = partial(
-            DeleteOutputs, campaign=campaign, superseded=superseded, keep_unreplaced=keep_unreplaced
+            DeleteOutputs,
+            campaign=campaign,
+            superseded=superseded,
+            keep_unreplaced=keep_unreplaced,
+            unchecked=unchecked,
         )
         if through is None and not dry_run:
             through = (await self.command(ask(dry_run=True))).through

@@ -332,12 +332,14 @@ async def delete(leading: LeaderContext, command: DeleteOutputs, caller: Caller)
         leading.offload.run(pages.rows, _outputs, pages, ids, through - floor)
     )
 
-    def check_folders(now: float, request: int) -> None:
-        deletion.check_folders(leading.engine.at(now).context, request, members)
+    def check_files(now: float, request: int, number: int, tasks: deletion.Tasks) -> None:
+        deletion.check_files(leading.engine.at(now).context, request, number, tasks)
 
-    is_fetched_or_old = command.keep_unreplaced or command.superseded
-    if not (is_fetched_or_old or command.dry_run or key in leading.catalog.site.people.deletes):
-        await leader.ask(check_folders)
+    unchecked = command.unchecked or command.keep_unreplaced or command.superseded
+    if not (unchecked or command.dry_run or key in leading.catalog.site.people.deletes):
+        for part in deletion.delivered_parts(leading.catalog, outputs):
+            await leader.ask(check_files, *part)
+            caller.require_present()
     async with leading.redo_lock:  # a redo counts on the inputs that it has found
         first = calls.first_answer(leading, Outcome)
         if key in leading.catalog.site.people.deletes:

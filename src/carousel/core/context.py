@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Collection, Iterator
 from contextlib import AbstractContextManager
-from typing import Any, Protocol, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,7 +23,24 @@ from carousel.protocol.worker import Report, Result
 
 T = TypeVar("T")
 
-Heard = Callable[[str], None]  # hears why a look has failed, or else ""
+
+class Sighting(NamedTuple):
+    """The outcome of a look for the files of some tasks' delivered outputs."""
+
+    seen: NDArray[np.bool_]  # for each of those tasks
+    trouble: str = ""  # why nothing is known of the others. With none, their files are not there
+
+
+Heard = Callable[[Sighting], None]
+
+
+class Looker(Protocol):
+    def __call__(
+        self, campaign: Campaign, tasks: NDArray[Any], then: Heard, anywhere: bool = False
+    ) -> None:
+        """Have a node look for these outputs at the destination that their campaign must have, or
+        `anywhere` that it has delivered to. `then` is called later, and should only take a note.
+        """
 
 
 class Part(Protocol):
@@ -123,8 +140,7 @@ class Context:
         self.forgotten: dict[
             int, int
         ] = {}  # by node id: outputs that a restore left, as last listed
-        # Has a node look at the folders that a campaign has delivered to. False if there are none.
-        self.look_at_folders: Callable[[Campaign, Heard], bool] = lambda *_: False
+        self.look_for_files: Looker
         # Says whether more of a campaign's outputs may reach its destination unasked.
         self.is_delivering: Callable[[Campaign], bool] = lambda _: False
         # Says whether it owes some, and each has a file in its way.

@@ -261,6 +261,7 @@ class DeleteOutputs(Command, frozen=True, kw_only=True):
     through: Count | None = None
     at_most: Count | None = None  # refuse it if it would take more outputs than its dry run did
     keep_unreplaced: bool = False  # the last superseded output of each task with no valid one
+    unchecked: bool = False  # do not look for delivered outputs' files at the destination first
 
 
 class Collect(Command, frozen=True, kw_only=True):

@@ -147,8 +147,8 @@ class OutputsDelivered(Message):
     archiving: list[int] = []  # those whose files are there, but not yet on tape
     elsewhere: list[int] = []  # those that were found at an earlier destination
     mounts: list[str] = []  # the mount points below a folder into which paths have led
-    replaced: str = ""  # these two are as in OrderDone
-    bare: bool = False
+    replaced: str = ""  # as in OrderDone
+    bare: bool = False  # with an outage: a share that has no mark of its own is gone
 
 
 class OpenDestination(Message):
@@ -164,7 +164,6 @@ class OpenDestination(Message):
     may_be_empty: bool = True  # False if others have delivered there, to an unknown mount
     folder: str = ""  # under MANIFESTS: it claims its campaign's name here
     seen_by: str = ""  # the node that has found the mark, if this one is only to confirm that
-    below: list[str] | None = None  # if it is only to look: mount points that paths have led into
 
 
 class WriteManifest(Message):
@@ -206,7 +205,19 @@ class RemoveFiles(Message):
     on_tape: bool = False  # the site can say what it has archived
 
 
-Order = DeliverOutputs | OpenDestination | WriteManifest | ReadManifests | RemoveFiles
+class FindOutputs(Message):
+    """Look for the files of the first few of these outputs, each at its path and with its size."""
+
+    token: int
+    url: str
+    mark: str
+    parcels: list[Parcel]
+    on_tape: bool = False  # a file counts only if the site has it on tape
+    routes: list[Target] = []
+    mounts: list[str] = []  # as in OpenDestination
+
+
+Order = DeliverOutputs | OpenDestination | WriteManifest | ReadManifests | RemoveFiles | FindOutputs
 
 
 class OrderDone(Message):
@@ -225,4 +236,4 @@ class OrderDone(Message):
     latest: int = 0  # the number of the folder's last manifest, read or not
     lost: list[int] = []  # the numbers of manifests that an operator has declared lost
     replaced: str = ""  # with an outage: the URL of a folder that its operator has replaced
-    bare: bool = False  # with an outage: a share that has no mark of its own is gone
+    found: list[bool] = []  # for FindOutputs: of its first outputs, and of at least one

@@ -43,6 +43,13 @@ def may_clash(parcel: Parcel, template: str) -> bool:
     return True
 
 
+def has_task(template: str) -> bool:
+    """Tell whether it gives each task its own paths. If not, one's empty folder could be in the way
+    of another's file.
+    """
+    return not {"task", "attempt", "output_id"}.isdisjoint(PLACEHOLDER.findall(template))
+
+
 def render(template: str, **values: object) -> str:
     """Fill the template in. A slash in a name makes a folder, and a part that could lead elsewhere
     is percent-encoded.

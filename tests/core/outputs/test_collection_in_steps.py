@@ -102,3 +102,17 @@ def test_a_whole_stays_until_all_its_heirs_have_committed(delivered):
     delivered("retry", "merge")
     delivered("wait", "merge")
     assert there(delivered) == ["1\n2\n", "1\n2\n", "a0", "a1"]
+
+
+def test_a_whole_stays_while_the_file_of_one_of_its_heirs_is_gone(delivered):
+    redo_without_an_input(delivered)
+    delivered("retry", "again", 1)
+    delivered("wait", "merge")
+    (part,) = (
+        it for it in delivered.folder.glob("to/merge/*/merged") if it.read_text() == PARTS[1]
+    )
+    part.unlink()
+    assert "1 do NOT leave" in delivered("collect", "merge", "--yes", status=1)
+    assert len(list(delivered.folder.glob("to/merge/*/merged"))) == 2
+    part.write_text(PARTS[1])
+    assert there(delivered) == PARTS

@@ -1,4 +1,4 @@
-"""No delivered output leaves the nodes unless its folder is still the one that it went to."""
+"""Nothing is removed on the strength of a delivery unless its files have just been seen."""
 
 import numpy as np
 import pytest
@@ -22,11 +22,24 @@ def site_with_a_folder() -> Moving:
     return site
 
 
-def check_folders(site: Moving):
-    members = [site.catalog.campaign("calib")]
+def check_files(site: Moving):
+    its = site.catalog.campaign("calib").id, np.arange(4)
     return site._answer(
-        site._ask(lambda now, n: deletion.check_folders(site.engine.at(now).context, n, members))
+        site._ask(lambda now, n: deletion.check_files(site.engine.at(now).context, n, *its))
     )
+
+
+def lose_successors(site: Moving, url: str) -> None:
+    """A place's `files` include those at its routes."""
+    place, standing = site.places[url], site.winners()
+    place.files = {path: it for path, it in place.files.items() if it not in standing}
+
+
+def collected(site: Moving, name: str, url: str, **how) -> int:
+    """Give `collect`, and count the outputs that get tombstones."""
+    before = len(site.places[url].tombstones)
+    site.collect(name, **how)
+    return len(site.places[url].tombstones) - before
 
 
 @pytest.mark.parametrize("drop", [True, False], ids=["drop", "intermediate"])
@@ -53,11 +66,11 @@ def test_a_delete_is_refused_while_the_folder_is_another():
     site.head("calib", destination=Destination(url=FOLDER))
     site.settle()
     site.restart()
-    assert isinstance(check_folders(site), Outcome)
+    assert isinstance(check_files(site), Outcome)
     site.places[FOLDER] = Place("new")
-    assert isinstance(check_folders(site), Conflict)
+    assert isinstance(check_files(site), Conflict)
     site.places[FOLDER] = Place(BLESSED)
-    assert isinstance(check_folders(site), Outcome)
+    assert isinstance(check_files(site), Outcome)
     site.settle()
     assert len(site.places[FOLDER].files) == 4
 
@@ -107,13 +120,14 @@ def test_no_output_is_collected_whose_successor_went_only_to_the_dead_folder(rou
     (manifests,) = site.places[url].manifests.values()
     for number in [n for n in manifests if manifests[n][0].campaign == "fix" and not routed]:
         del manifests[number]  # the new folder is a copy from before the redo
+    lose_successors(site, url)
     site.places[FOLDER].mark = BLESSED
     replacement.Replacement(site.engine.context, f"{FOLDER}/", BLESSED).begin(
         site.catalog.campaign("calib")
     )
     site.redo("calib", [3], "more")
     site.settle()
-    assert site.collect("calib").tasks == 1
+    assert collected(site, "calib", url) == 1 and site.status("calib").collects_stopped == 3
 
 
 @pytest.mark.parametrize("routed", [False, True])
@@ -132,6 +146,8 @@ def test_a_collect_that_is_the_first_to_meet_a_dead_folder_spares_last_versions(
     site.wait(100)
     assert site.engine.outputs.deliveries.alarms()
     site.places[FOLDER].mark = cure
+    if cure == BLESSED:
+        lose_successors(site, url)
     site.wait(200)
     assert len(old & set(site.places[url].files)) == 4 * (cure == BLESSED)
     row = site.status("calib")
@@ -148,7 +164,7 @@ def test_files_at_a_route_are_collected_though_the_manifests_folder_was_replaced
     site.settle()
     (place := site.places[FOLDER]).manifests.clear()
     place.mark = BLESSED
-    check_folders(site)
+    check_files(site)
     site.settle()
     assert site.collect("calib").tasks == 4 == len(place.files)
 
@@ -177,28 +193,29 @@ def redone_at_a_route(drop=True):
 )
 def test_no_last_version_goes_for_a_successor_in_a_folder_that_was_left(change):
     site = redone_at_a_route()
+    lose_successors(site, "s3://main")
     before, site.places[FOLDER].mark = set(site.places["s3://main"].files), "new"
     assert site.collect("calib").tasks == 4
     site.amend(site.catalog.campaigns[-1].name, **change)
     site.wait(200)
     assert site.status("calib").collects_stopped == 4
-    assert "4 stay until their successors" in site.collect("calib").message
+    assert not collected(site, "calib", "s3://main") and site.status("calib").collects_stopped == 8
     assert set(site.places["s3://main"].files) == before
-    assert site.collect("calib", unreplaced=True).tasks == 4
+    assert collected(site, "calib", "s3://main", unreplaced=True) == 4
 
 
 def test_a_successor_counts_again_once_its_campaign_is_back_at_the_folder():
     site = redone_at_a_route()
     site.amend("calib", remove=True)
     site.amend("calib", url="s3://main")
-    assert site.collect("calib").tasks == 4
+    assert collected(site, "calib", "s3://main") == 4
 
 
 def test_a_successor_counts_if_it_was_delivered_anew_before_it_was_dropped():
     site = redone_at_a_route(drop=False)
     site.amend("calib", routes=(), drop=True)
     site.wait(200)
-    assert not site.kept("calib") and site.collect("calib").tasks == 4
+    assert not site.kept("calib") and collected(site, "calib", "s3://main") == 4
 
 
 @pytest.mark.parametrize("change", [{"remove": True}, {"url": "s3://other"}])
@@ -214,10 +231,10 @@ def test_a_collect_that_a_move_stops_is_counted(change):
 @pytest.mark.parametrize("mark", ["", "old"], ids=["no mark", "a share below"])
 def test_outputs_are_delivered_again_once_a_share_with_no_mark_was_seen_to_be_gone(mark):
     def carry_out(order):
-        if gone and (not mark or getattr(order, "below", True)):
+        if gone and (not mark or not isinstance(order, m.OpenDestination)):
             if isinstance(order, m.DeliverOutputs):
                 return m.OutputsDelivered(order.token, [], outage="it is bare")
-            return m.OrderDone(order.token, "it is bare", bare=True)
+            return m.OrderDone(order.token, "it is bare")
         answer = Moving.carry_out(site, order)
         if mark and isinstance(order, m.DeliverOutputs):
             answer.mounts = [f"{FOLDER}/share"]
@@ -262,13 +279,15 @@ def test_an_output_whose_tombstone_finds_no_room_gets_a_short_one_first():
     assert [it.weight for it in lasts.values() if it.event == "collected"] == [200] * 4
 
 
-def test_a_route_that_an_earlier_release_left_may_have_any_dropped_successor():
+@pytest.mark.parametrize("sound", [False, True])
+def test_successors_are_looked_for_at_a_route_that_an_earlier_release_left(sound):
     site = redone_at_a_route()
     site.amend("calib", routes=())
     for member in site.catalog.campaign("calib").family:
         member.flags[:] &= ~np.uint16(TaskFlag.ONCE_DELIVERED)
-        member.facts.dropped_in.clear()
-    assert not site.collect("calib").tasks
+    if not sound:
+        lose_successors(site, "s3://main")
+    assert collected(site, "calib", "s3://main") == 4 * sound
 
 
 def test_a_folder_that_was_left_before_the_successors_came_keeps_nothing():
@@ -281,7 +300,7 @@ def test_a_folder_that_was_left_before_the_successors_came_keeps_nothing():
     site.settle()
     site.wait(200)
     site.catalog.campaign("skim").flags[:] |= np.uint16(TaskFlag.ONCE_DELIVERED)
-    assert not site.kept("skim") and site.collect("skim").tasks == 4
+    assert not site.kept("skim") and collected(site, "skim", "s3://later") == 4
 
 
 @pytest.mark.parametrize("drop", [False, True])
@@ -303,7 +322,7 @@ def test_a_delivery_that_finds_a_share_gone_puts_the_earlier_ones_in_doubt(drop)
     del site.carry_out
     site.wait(500)
     assert len(site.places[FOLDER].files) == (1 if drop else 4)
-    assert site.collect("skim").tasks == (1 if drop else 2)
+    assert collected(site, "skim", FOLDER) == (1 if drop else 2)
 
 
 def test_nodes_are_told_that_an_intermediate_campaign_drops_its_copies_too():
@@ -314,15 +333,83 @@ def test_nodes_are_told_that_an_intermediate_campaign_drops_its_copies_too():
     assert told == {(URL, False), ("s3://other", True)}
 
 
-@known("journal/bugs/dead-unmarked-folder-costs-last-copies.md")
-def test_a_share_with_no_mark_that_is_replaced_unseen_costs_no_last_copy():
+@pytest.mark.parametrize("url", [FOLDER, "s3://other"])
+def test_a_share_with_no_mark_that_is_replaced_unseen_costs_no_last_copy(url):
     site = Moving()
-    site.head("calib", destination=Destination(url=FOLDER, drop=True))
+    site.head("calib", destination=Destination(url=url, drop=True))
     site.step("skim", "calib", seconds=1_000)
     site.until(lambda: site.status("calib").delivered == 4)
-    site.places[FOLDER] = Place()
+    site.places[url] = Place()
     site.wait(5_000)
-    assert len(site.kept("calib") or site.places[FOLDER].files) == 4
+    assert len(site.places[url].files) == 4 and not site.kept("calib")
+
+
+def test_a_delete_is_refused_while_one_file_is_gone():
+    site = site_with_a_folder()
+    site.head("calib", destination=Destination(url=FOLDER))
+    site.settle()
+    attempt = (files := site.places[FOLDER].files).pop("calib/t2/out")
+    assert "a file of task t2 is missing" in str(check_files(site))
+    site.wait(200)
+    assert len(files) == 3  # its owner may have moved it
+    files["calib/t2/out"] = attempt
+    assert isinstance(check_files(site), Outcome)
+
+
+def test_a_program_that_takes_each_file_away_gets_it_twice_at_most():
+    def carry_out(order):
+        answer = Moving.carry_out(site, order)
+        taken.extend(files := site.places[FOLDER].files)
+        files.clear()
+        return answer
+
+    site, taken = site_with_a_folder(), []
+    site.carry_out = carry_out
+    site.head("calib", destination=Destination(url=FOLDER, drop=True))
+    site.step("skim", "calib", seconds=1_000)
+    site.wait(5_000)
+    assert len(taken) == 8 and not site.kept("calib") and site.status("calib").ending == "complete"
+
+
+def test_a_first_version_at_its_plain_path_does_not_pass_for_a_lost_third():
+    site = Moving(path="{task}/{file}", drop=True)
+    for name in ("fix", "again"):
+        site.redo("reco", [0], name)
+        site.settle()
+    lose_successors(site, URL)
+    assert not collected(site, "reco", URL) and len(site.places[URL].files) == 2
+
+
+def test_unreplaced_outlasts_its_leader_and_holds_for_no_later_collect():
+    site = Moving(path=OWN, drop=True)
+    for name, unreplaced in ("fix", True), ("again", False):
+        site.redo("reco", [0], name)
+        site.settle()
+        lose_successors(site, URL)
+        site.dead.add(URL)
+        site.collect()
+        site.collect(unreplaced=unreplaced)
+        site.restart()
+        site.dead.clear()
+        site.wait(200)
+        assert len(site.places[URL].tombstones) == 1
+
+
+def test_a_look_takes_many_orders_if_each_gets_only_to_its_first_output(monkeypatch):
+    def carry_out(order):
+        answer = Moving.carry_out(site, order)
+        if isinstance(order, m.FindOutputs):
+            del answer.found[1:]
+        return answer
+
+    monkeypatch.setattr("carousel.core.outputs.lookout.ORDER_OUTPUTS", 2)
+    site = site_with_a_folder()
+    site.head("calib", destination=Destination(url=FOLDER))
+    site.settle()
+    site.carry_out = carry_out
+    assert isinstance(check_files(site), Outcome)
+    del site.places[FOLDER].files["calib/t3/out"]
+    assert "task t3" in str(check_files(site))
 
 
 def test_files_on_tape_are_checked_again_when_their_campaign_becomes_intermediate():

@@ -15,7 +15,7 @@ from carousel.storage.export import archive
 from carousel.storage.export.dav import Dav
 from tests.support.clusters import Shell, write_files
 from tests.support.expected_failures import known, need
-from tests.support.exports import SMALL, packed, parcel, standing, tree
+from tests.support.exports import SMALL, find, packed, parcel, standing, tree
 from tests.support.exports import rig as rig
 from tests.support.sites import eventually
 from tests.support.xrootd_server import CHECKSUMS, needs_xrootd
@@ -354,3 +354,10 @@ def test_copies_stay_through_a_restart_until_the_site_has_them_on_tape(tmp_path,
         said |= dict.fromkeys(names, BOTH)
         shell("wait", "copy")
     assert sorted(standing(grid.out).values()) == sorted(raw.values())
+
+
+async def test_a_look_goes_by_the_sites_word_for_a_file_that_is_offline(rig, url, evicted):
+    its = await evicted()
+    assert (await find(rig, url, its, on_tape=True)).found == [True]
+    evicted.said["a"] = {"locality": "LOST"}
+    assert (await find(rig, url, its, on_tape=True)).found == [False]

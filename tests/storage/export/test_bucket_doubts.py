@@ -69,7 +69,9 @@ async def test_an_upload_whose_order_lapses_during_its_last_look_is_not_complete
     store = s3.store(URL)
     async with bucket.up():
         with pytest.raises(Unavailable, match="lapsed"):
-            await asyncio.to_thread(store.upload, write, PART_BYTES, lambda: not store.has("x"))
+            await asyncio.to_thread(
+                store.upload, write, PART_BYTES, lambda: store.size("x") is None
+            )
     assert not bucket.objects
 
 

@@ -181,7 +181,7 @@ async def test_azure_drops_an_upload_that_is_overtaken_after_its_last_look(monke
 
     def upload():
         write = write_of(LARGE[: PART_BYTES + 1])
-        return asyncio.to_thread(store.upload, write, PART_BYTES, lambda: not store.has("x"))
+        return asyncio.to_thread(store.upload, write, PART_BYTES, lambda: store.size("x") is None)
 
     blobs.before_block, store = slow_block, Azure("az://results")
     async with blobs.up():

@@ -217,15 +217,20 @@ def test_a_collect_that_a_replacement_stops_says_so_and_can_be_given_again(carou
     redo(carousel, "stopped", "echo 2 > out")
     carousel("wait", "stopped")
     shutil.rmtree(folder / ".carousel-folder")
+    for path in (new := [path for path, data in tree(folder).items() if data == b"2\n"]):
+        (folder / path).unlink()
     with ThreadPoolExecutor() as threads:
         said = threads.submit(carousel, "collect", "stopped", "--yes", status=1)
         eventually(lambda: carousel.client.campaign("stopped").uncollected)
         cure = re.search("`(mkdir [^`]*)`", outage(carousel, "stopped"))
         subprocess.run(cure[1], shell=True, check=True)
-    assert "3 do NOT leave" in " ".join(said.result().split()) and len(tree(folder)) == 2 * FILES
+    assert "3 do NOT leave" in " ".join(said.result().split()) and len(tree(folder)) == FILES
     carousel("wait", "stopped")
-    assert "3 stay until their successors" in carousel("collect", "stopped", "--yes")
-    carousel("collect", "stopped", "--unreplaced", "--yes")
+    assert "3 do NOT leave" in carousel("collect", "stopped", "--yes", status=1)
+    assert len(tree(folder)) == FILES
+    for path in new:
+        (folder / path).write_bytes(b"2\n")
+    carousel("collect", "stopped", "--yes")
     assert list(tree(folder).values()) == [b"2\n"] * FILES
 
 

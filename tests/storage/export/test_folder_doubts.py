@@ -10,8 +10,8 @@ from carousel.protocol import delivery as m
 from carousel.protocol import destination
 from carousel.protocol.worker import Tree
 from carousel.storage.export import folder
-from tests.support.expected_failures import known, need
-from tests.support.exports import SMALL, arrived, deliver, parcel
+from tests.support.expected_failures import need
+from tests.support.exports import SMALL, arrived, deliver, find, packed, parcel
 from tests.support.exports import rig as rig
 
 
@@ -78,20 +78,29 @@ async def test_the_reserve_is_written_through_no_link(rig, tmp_path, kind):
     assert theirs.read_bytes() == SMALL
 
 
+async def test_a_look_counts_only_whole_files(rig, tmp_path):
+    its = [await parcel(rig, n, {"a": SMALL, "b": SMALL}, "{attempt}/{file}") for n in range(1, 5)]
+    await deliver(rig, out := tmp_path / "out", *its)
+    (out / "1/b").unlink()
+    (out / "2/b").write_bytes(SMALL[1:])
+    (out / "3/b").unlink()
+    (out / "3/b").symlink_to(out / "3/a")
+    assert (await find(rig, out, *its)).found == [False, False, False, True]
+
+
 async def test_a_look_finds_a_share_with_no_mark_gone(rig, tmp_path):
-    async def is_bare(mark, *below):
-        order = str(out), mark, False
-        answer = await rig.ask(lambda n: m.OpenDestination(n, *order, below=list(map(str, below))))
-        assert bool(answer.outage) == answer.bare
-        return answer.bare
+    async def is_bare(mark, *mounts):
+        its = packed(1, {"a": SMALL}, "share/{file}")
+        return bool((await find(rig, out, its, mark=mark, mounts=list(map(str, mounts)))).outage)
 
     (out := tmp_path / "out").mkdir()
     assert await is_bare("")
-    (out / "share").mkdir()
-    assert not await is_bare("") and list(out.iterdir()) == [out / "share"]
+    (share := out / "share").mkdir()
+    assert not await is_bare("") and list(out.iterdir()) == [share]
     (out / m.MARKS / "old").mkdir(parents=True)
-    assert await is_bare("old", out / "share") and await is_bare("old", tmp_path / "behind-a-link")
-    assert not await is_bare("old")
+    assert await is_bare("old", share) and await is_bare("other") and not await is_bare("old")
+    share.symlink_to(behind := share.rename(tmp_path / "behind-a-link"))
+    assert await is_bare("old", behind)
 
 
 async def test_a_delivery_says_so_too(rig, tmp_path):
@@ -107,14 +116,13 @@ async def test_an_empty_folder_that_may_not_be_made_holds_up_no_file(rig, tmp_pa
         make(path, *more, **named)
 
     monkeypatch.setattr(Path, "mkdir", mkdir)
-    (its := await parcel(rig, 1, {"a": SMALL}, "{file}")).tree = Tree(
+    (its := await parcel(rig, 1, {"a": SMALL}, "{task}/{file}")).tree = Tree(
         ["left-over", "a/b", m.MARKS, "other"]
     )
     assert arrived(await deliver(rig, tmp_path / "out", its)) == [1]
-    assert (tmp_path / "out/other").is_dir()
+    assert (tmp_path / "out/task/other").is_dir()
 
 
-@known("the empty folder is made at the destination")
 async def test_an_empty_folder_is_not_in_the_way_of_another_tasks_file(rig, tmp_path):
     (first := await parcel(rig, 1, {"a": SMALL}, "{file}")).tree = Tree(["log"])
     need(arrived(await deliver(rig, tmp_path / "out", first)) == [1])

@@ -18,7 +18,17 @@ from carousel.storage.export.dav import Dav
 from carousel.storage.export.xrootd import Xrootd
 from tests.support.clusters import Shell, write_files
 from tests.support.expected_failures import known, need
-from tests.support.exports import LARGE, SMALL, arrived, deliver, packed, parcel, standing, tree
+from tests.support.exports import (
+    LARGE,
+    SMALL,
+    arrived,
+    deliver,
+    find,
+    packed,
+    parcel,
+    standing,
+    tree,
+)
 from tests.support.exports import rig as rig
 from tests.support.s3_servers import Valve
 from tests.support.sites import until
@@ -325,3 +335,12 @@ async def test_a_late_move_at_a_redirector_leaves_the_delivered_file_alone(rig, 
     url, its = grid.add_endpoint(rig.site.folder, port), await parcel(rig, 1, {"a": SMALL}, OWN)
     need(arrived(await rig.ask(lambda token: m.DeliverOutputs(token, url, "", [its]))) and inodes)
     assert inodes == [delivered.stat().st_ino]
+
+
+@both
+async def test_a_look_counts_only_whole_files(rig, grid):
+    url, its = serve(grid, rig), [await parcel(rig, n, {"a": SMALL}, OWN) for n in (1, 2, 3)]
+    await deliver(rig, url, *its)
+    (grid.out / "1-id/a").unlink()
+    (grid.out / "2-id/a").write_bytes(b"")
+    assert (await find(rig, url, *its)).found == [False, False, True]

@@ -138,3 +138,17 @@ async def test_a_slow_place_gives_a_shorter_page(rig, bucket, monkeypatch):
         await rig.ask(lambda token: m.WriteManifest(token, *where, 2, entries, previous=1))
         page = await rig.ask(lambda token: m.ReadManifests(token, *where, 0, True))
     assert (page.through, page.latest, page.entries) == (1, 2, entries)
+
+
+async def test_a_look_needs_the_files_at_each_route_and_takes_no_outage_for_a_loss(
+    rig, bucket, tmp_path
+):
+    (out := tmp_path / "out" / "some").mkdir(parents=True)
+    url, routes = str(out.parent), [m.Target("s3://results", "", False, ["b"])]
+    its = [await exports.parcel(rig, n, {"a": b"1", "b": b"2"}, "{attempt}/{file}") for n in (1, 2)]
+    async with bucket.up():
+        await rig.ask(lambda token: m.DeliverOutputs(token, url, "", its, routes=routes))
+        del bucket.objects[next(key for key in bucket.objects if key.endswith("1/b"))]
+        assert (await exports.find(rig, url, *its, routes=routes)).found == [False, True]
+        bucket.forbidden = {"HEAD", "GET", "PUT"}
+        assert (await exports.find(rig, url, *its, routes=routes)).outage

@@ -256,7 +256,7 @@ class Controls:
             changes.append(self._amend_work(self._live(amend.campaign), amend))
         if amend.destination is not None:
             campaign, now = self._catalog.campaign(amend.campaign), self._context.now
-            moved = change_destination(now, self._catalog, campaign, amend.destination)
+            moved = change_destination(now, campaign, amend.destination)
             changes.append(_Change(*moved))
         records = [record for change in changes for record in change.records]
         what = [change.what for change in changes]

@@ -29,7 +29,6 @@ from carousel.protocol.commands import CampaignSpec, Destination, Redo, Sent
 from carousel.protocol.location import manifest_folder, place_of
 from carousel.protocol.storage import ROW_BYTES
 
-GONE_SHARE = ""  # among places: any share with no mark that was seen to be gone
 NO_NODE = -1
 PAGE_SHIFT = 20  # a checkpoint writes only those pages of 2**20 tasks that have changed
 LAST_CLAIMING = int(TaskState.UNREADABLE)
@@ -117,9 +116,7 @@ class Facts(msgspec.Struct, weakref=True):
     # Of a root, from a restore until OutputsAccepted: intermediate outputs of lower attempts stay.
     spared_floor: int = 0
     collects_stopped: int = 0  # listed outputs whose removal was called off, in all
-    mounts_below: list[str] = []  # mount points under its folders, into which its paths have led
-    # By a route that it has left, or GONE_SHARE: a bit for each output that was dropped by then.
-    dropped_in: dict[str, bytes] = {}
+    collects_unreplaced: bool = False  # as in the latest CollectGiven
 
 
 class Campaign:

@@ -7,7 +7,7 @@ import numpy as np
 
 from carousel.core.catalog import history
 from carousel.core.catalog import records as r
-from carousel.core.catalog.campaign import GONE_SHARE, NO_NODE, Campaign, Decision
+from carousel.core.catalog.campaign import NO_NODE, Campaign, Decision
 from carousel.core.catalog.records import TaskFlag
 from carousel.protocol.commands import Destination
 from carousel.protocol.location import place_of
@@ -19,16 +19,7 @@ def change_destination(campaign: Campaign, new: Destination | None) -> None:
     if new and [place := place_of(new.url)] != left:
         _remember_place(campaign)
         facts.destination_untried, facts.folder_mark = True, facts.earlier_marks.get(place, "")
-    for old in campaign.destinations[-1:]:
-        for route in old.routes:
-            if new and place_of(route.url) not in map(place_of, new.urls):
-                _note_dropped(campaign, place_of(route.url))
     facts.later_destinations.append(new)
-
-
-def _note_dropped(campaign: Campaign, place: str) -> None:
-    dropped = campaign.flags & np.uint16(TaskFlag.DROPPED) > 0
-    campaign.facts.dropped_in[place] = np.packbits(dropped).tobytes().rstrip(b"\0")
 
 
 def doubt(campaign: Campaign, restore: r.RestoredFromBackup) -> None:
@@ -60,10 +51,15 @@ def _flagged(campaign: Campaign, record: r.OutputsFlagged) -> None:
 
 
 def _unflagged(campaign: Campaign, record: r.OutputsUnflagged) -> None:
-    tasks, going = r.unpack(record.tasks), TaskFlag.DOOMED | TaskFlag.LISTED
+    tasks = r.unpack(record.tasks)
+
+    def has(flag: TaskFlag) -> Any:
+        return campaign.flags[tasks] & np.uint16(flag) > 0
+
     if record.flags & TaskFlag.DOOMED:
-        flags = campaign.flags[tasks] & np.uint16(going | TaskFlag.COLLECTED)
-        campaign.facts.collects_stopped += int(np.count_nonzero(flags == going))
+        here = has(TaskFlag.LISTED) | has(TaskFlag.ONCE_DELIVERED) & ~has(TaskFlag.DELIVERED)
+        stopped = here & has(TaskFlag.DOOMED) & ~has(TaskFlag.COLLECTED)
+        campaign.facts.collects_stopped += int(np.count_nonzero(stopped))
     _unflag(campaign, tasks, record.flags)
 
 
@@ -80,10 +76,6 @@ def _deliveries_undone(campaign: Campaign, record: r.DeliveriesUndone) -> None:
     _remember_place(campaign)
     campaign.facts.delivered -= _delivered_among(campaign, tasks := r.unpack(record.tasks))
     _unflag(campaign, tasks, TaskFlag.DELIVERED | TaskFlag.LISTED | TaskFlag.ONCE_DELIVERED)
-    if len(tasks):  # the new deliveries tell which are still in use
-        campaign.facts.mounts_below = []
-    else:
-        _note_dropped(campaign, GONE_SHARE)
 
 
 def _drops_undone(campaign: Campaign, record: r.DropsUndone) -> None:
@@ -93,6 +85,10 @@ def _drops_undone(campaign: Campaign, record: r.DropsUndone) -> None:
     campaign.facts.undropped = np.packbits(bits).tobytes()
     campaign.holders[tasks] = NO_NODE
     _unflag(campaign, tasks, TaskFlag.DROPPED)
+
+
+def _collect_given(campaign: Campaign, record: r.CollectGiven) -> None:
+    campaign.facts.collects_unreplaced = record.unreplaced
 
 
 def _folder_marked(campaign: Campaign, record: r.FolderMarked) -> None:
@@ -145,6 +141,7 @@ APPLIERS: dict[type, Callable[[Campaign, Any], None]] = {
     r.OutputsUnflagged: _unflagged,
     r.DeliveriesUndone: _deliveries_undone,
     r.DropsUndone: _drops_undone,
+    r.CollectGiven: _collect_given,
     r.FolderMarked: _folder_marked,
     r.RouteMarked: _route_marked,
     r.FolderReplaced: _folder_replaced,

@@ -493,7 +493,6 @@ class MountSeen(Record):
 
     campaign: int  # its root
     mount: str
-    below: bool = False  # the paths of `campaign`, which may then be a redo, have led into it
 
 
 class Manifested(Record):
@@ -519,8 +518,15 @@ class RedoForgotten(Record):
     campaign: int  # its root
 
 
+class CollectGiven(Record):
+    """Says whether the outputs that have yet to be collected go even if they have no successor."""
+
+    campaign: int
+    unreplaced: bool
+
+
 class DeliveriesUndone(Record):
-    """The destination may lack these outputs, which are owed again. With none: its dropped ones."""
+    """The destination may lack these outputs, which are owed again."""
 
     campaign: int
     tasks: bytes  # no repeats
@@ -751,7 +757,7 @@ AnyRecord = (
     | OutputsGone | InputsResized
     | NodeTidied | AttemptsVoided | SupersededCounted | SharesKnown | OutputsAccepted
     | WithdrawnCounted | GroupSet | GroupRemoved | DropsUndone
-    | OutputsUnflagged | MountSeen | Manifested | ManifestsRead | RedoForgotten
+    | OutputsUnflagged | MountSeen | Manifested | ManifestsRead | RedoForgotten | CollectGiven
     | YieldAfter | HeldUp | Yielded | SequelOwed | Suspected
 )  # fmt: skip
 

@@ -693,9 +693,7 @@ class Catalog:
 
     def _mount_seen(self, record: r.MountSeen) -> None:
         self.site.mounts = sorted({*self.site.mounts, record.mount})
-        facts = self.campaigns[record.campaign].facts
-        facts.mount_known = True
-        facts.mounts_below = facts.mounts_below + [record.mount] * record.below
+        self.campaigns[record.campaign].facts.mount_known = True
 
     def _limited(self, record: r.Limited) -> None:
         self.site.drive_limit, self.site.buffer_limit_bytes = record.drives, record.buffer_bytes

@@ -5,19 +5,20 @@ have the only copy, is *replaced* only once each task at the head of the product
 from has got through the step again.
 """
 
+from collections.abc import Callable
+
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.core.catalog.campaign import GONE_SHARE, Campaign, Step, bits_at
+from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.claims import unreadable
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import NONE, Ints, any_in_runs
-from carousel.protocol.commands import Destination
 from carousel.protocol.delivery import REPLACES
-from carousel.protocol.location import is_folder, place_of
 
 Flags = NDArray[np.bool_]
+Counts = Callable[[Campaign, Ints], Flags]  # tells which of these outputs count as successors
 Chain = list[tuple[Campaign, Step]]
 DELIVERED = np.uint8(TaskFlag.DELIVERED)
 
@@ -32,73 +33,49 @@ def has_lost_a_folder(member: Campaign) -> bool:
 
 
 def is_delivered(member: Campaign, rows: Ints) -> Flags:
-    """Say which of these outputs were delivered, and not just to a folder that may have died."""
-    flags = member.flags[rows]
-    proof = np.uint16(TaskFlag.DELIVERED | TaskFlag.LISTED * has_lost_a_folder(member))
-    unseen = (flags & np.uint16(TaskFlag.DROPPED) > 0) & _out_of_sight(member, rows)
-    return np.asarray((flags & proof == proof) & ~unseen)
-
-
-def _out_of_sight(member: Campaign, rows: Ints) -> Flags:
-    """Say which of these outputs went to a folder that was left, or to a share that was gone."""
-    found, dropped_in = np.zeros(len(rows), np.bool_), member.facts.dropped_in
-    left = folders_left(member, member.destination)
-    for place in dropped_in.keys() & {*left, GONE_SHARE}:
-        found |= bits_at(dropped_in[place], rows)
-    for there in member.destinations if left else ():
-        if place_of(there.url) in left:
-            found |= member.flags[rows] & np.uint16(TaskFlag.LISTED) == 0
-        # A release before format 3 did not note which outputs a route had got.
-        routes = {place_of(it.url) for it in there.routes} & member.root.facts.earlier_marks.keys()
-        found |= bool((routes & left) - dropped_in.keys())
-    is_removed = left and not left.isdisjoint(map(place_of, member.destinations[-1].urls))
-    return np.asarray(found | bool(is_removed))
-
-
-def folders_left(member: Campaign, present: Destination | None) -> set[str]:
-    """Give the folders that it has had, and at which no node looks under this destination."""
-    ever = {place_of(url) for there in member.destinations for url in there.urls if is_folder(url)}
-    return ever.difference(map(place_of, present.urls if present else ()))
+    return np.asarray(member.flags[rows] & DELIVERED > 0)
 
 
 def through(
-    catalog: Catalog, chain: Chain, keys: Ints, delivered: bool = False
+    catalog: Catalog, chain: Chain, keys: Ints, counts: Counts | None = None
 ) -> tuple[Flags, Flags]:
     """Of these tasks of the first step's parent: which have got through the last step, and which
     have any part in its outputs.
 
-    An output that no task reads is through only if its step has taken all that it will. With
-    `delivered`, the last step's outputs count only once they are.
+    An output that no task reads is through only if its step has taken all that it will. `counts`
+    judges the last step's outputs, which otherwise need only be within reach.
     """
     (campaign, step), rest = chain[0], chain[1:]
-    read, tasks, counts = step.readers_of(keys)
+    read, tasks, runs = step.readers_of(keys)
     done = campaign.versions.states(tasks) == TaskState.COMMITTED
     if rest:  # an earlier step's output may be lost once it has been read
-        further, used = through(catalog, rest, tasks, delivered)
+        further, used = through(catalog, rest, tasks, counts)
         done &= further
     else:
         rows = step.row.values[tasks]
-        done &= is_delivered(campaign, rows) if delivered else ~unreadable(catalog, campaign, rows)
+        done &= counts(campaign, rows) if counts else ~unreadable(catalog, campaign, rows)
         used = done
     complete = not campaign.facts.growing and campaign.facts.phase != Phase.CANCELLED
     passed = np.full(len(keys), complete)
     passed &= step.parent.versions.states(keys) == TaskState.COMMITTED
-    passed[read] = ~any_in_runs(~done, counts)
-    read[read] = any_in_runs(used, counts)
+    passed[read] = ~any_in_runs(~done, runs)
+    read[read] = any_in_runs(used, runs)
     return passed, read
 
 
-def replaced(catalog: Catalog, campaign: Campaign, rows: Ints, delivered: bool = False) -> Flags:
+def replaced(
+    catalog: Catalog, campaign: Campaign, rows: Ints, counts: Counts | None = None
+) -> Flags:
     """Which of these superseded outputs of dissolved tasks nothing would be lost with. An input
     that now has no file for the step is such a loss, unless the output was condemned.
     """
     chain = chain_of(campaign)
     keys, places = chain[-1][1].key.values[rows], np.arange(len(rows))
     for _, step in reversed(chain):
-        keys, counts = step.sources_of(keys)
-        places = np.repeat(places, counts)
+        keys, runs = step.sources_of(keys)
+        places = np.repeat(places, runs)
     keys, at = np.unique(keys, return_inverse=True)
-    passed, used = through(catalog, chain, keys, delivered)
+    passed, used = through(catalog, chain, keys, counts)
     condemned = campaign.flags[rows] & np.uint8(TaskFlag.CONDEMNED) > 0
     whole = np.ones(len(rows), np.bool_)
     whole[places[~(passed[at] & (used[at] | condemned[places]))]] = False

@@ -1,7 +1,7 @@
 """Tells the manifests what became of a campaign's outputs, and removes those that are collected.
 
-It takes one batch at a time: it looks the outputs up, posts their entries, and only once their
-tombstones are at the destination orders the removal of any files.
+It takes one batch at a time: it looks the outputs up, has their successors seen, posts their
+entries, and only once their tombstones are at the destination orders the removal of any files.
 
 A path with `{dataset}` may have changed since its delivery. For those, each `collect` begins with a
 pass over the manifests, which removes the files that they list at any other path. A campaign that
@@ -23,8 +23,9 @@ from carousel.core.catalog.succession import unvouched
 from carousel.core.context import Context
 from carousel.core.interface import Commit, Lookup
 from carousel.core.outputs import parcels
+from carousel.core.outputs.heirs import HeirSearch
 from carousel.core.outputs.listings import record_listed
-from carousel.core.outputs.needs import PAGE_TASKS, pages
+from carousel.core.outputs.needs import PAGE_TASKS, Tasks, pages
 from carousel.core.outputs.order_runner import Listeners, OrderRunner
 from carousel.core.outputs.outlet import MANIFEST_FILES, Outlet, Posting
 from carousel.core.outputs.owed import (
@@ -47,7 +48,6 @@ from carousel.protocol.delivery import (
     ReadManifests,
     RemoveFiles,
 )
-from carousel.protocol.location import place_of
 
 REMOVED_FILES = 1_000  # an order ends with the output that passes this
 # A `collect` begins with a batch whose tombstones fit a full folder's reserve. Each makes room
@@ -81,8 +81,14 @@ class Clerk:
         self._pass: int | None = None  # the manifest that the present pass has come to
         self._past_gaps = False  # that pass only learns what is there
         self._of_the_pass = False  # whether the tombstones are
+        self._heirs: HeirSearch | None = None  # for which the batch waits
         self.ledger_trouble = ""
         self.look_again()
+
+    @property
+    def outage(self) -> str:
+        of_heirs = self._heirs.outage if self._heirs else ""
+        return self.runner.outage or self.ledger_trouble or of_heirs
 
     def changed(self, record: r.Record) -> None:
         """Look again if the manifests may have to hear of this record."""
@@ -199,39 +205,35 @@ class Clerk:
             self._sought = [replace(it, templates=self._early, detour="") for it in sought]
             self._rested()
         else:
-            self._post_once_seen(self._heirs_elsewhere(entries), entries)
+            self._spare_last_versions(entries, self._post)
 
-    def _heirs_elsewhere(self, entries: list[Entry]) -> list[Campaign]:
-        """Give the campaigns whose outputs take the place of the collected ones, and may lie in a
-        folder that the posting does not check.
-        """
-        versions = self._campaign.root.versions
+    def _spare_last_versions(
+        self, entries: list[Entry], then: Callable[[list[Entry]], None]
+    ) -> None:
+        """Call off the tombstones whose successors are not seen, and go on with the rest."""
+
+        def spare(tasks: Tasks) -> None:
+            lasts, self._heirs = set(tasks.tolist()), None
+            spared = {it.task_id: it for it in entries if it.task_id in lasts}
+            self._record(r.OutputsUnflagged, TaskFlag.DOOMED, [*spared.values()], "collected")
+            if rest := [it for it in entries if it.task_id not in lasts]:
+                then(rest)
+            else:
+                self._batch_files = min(2 * self._batch_files, MANIFEST_FILES)
+                self._rested()
+
         rows = np.array([it.task_id for it in filter(_is_tombstone, entries)], np.int64)
-        return [
-            heir
-            for heir, _, its in versions.locate(versions.keys(self._campaign, rows))
-            if len(its) and heir.destination
-            if set(map(place_of, heir.destination.urls)) != {self._outlet.place}
-            or heir.facts.mounts_below
-        ]
+        self._heirs = HeirSearch(
+            self._context, self._campaign, rows, lambda: not self._closed, spare
+        )
+        self._heirs.advance()
 
-    def _post_once_seen(self, heirs: list[Campaign], entries: list[Entry]) -> None:
-        """Post once the folders of these campaigns have been seen. A new one closes this clerk."""
-        context = self._context
-
-        def heard(trouble: str) -> None:
-            rest = heirs if trouble else heirs[1:]
-            context.timers.set(context.now, partial(self._post_once_seen, rest, entries))
-
-        if self._closed:
-            return
-        if not heirs and self._is_cramped and entries and _is_long_tombstone(first := entries[0]):
+    def _post(self, entries: list[Entry]) -> None:
+        if self._is_cramped and _is_long_tombstone(first := entries[0]):
             short = replace(first, files=first.files[:FIRST_FILES], empty_folders=[])
             self._outlet.post(Posting([short], self._holds, partial(self._posted_short, first)))
-        elif not heirs:
+        else:
             self._outlet.post(Posting(entries, self._holds, self._posted))
-        elif not context.look_at_folders(heirs[0], heard):
-            heard("")
 
     def _is_to_seek(self, parcel: Parcel) -> bool:
         flags = int(self._campaign.flags[task := parcel.key.task])
@@ -270,9 +272,12 @@ class Clerk:
         due = to_collect(campaign, rows) & untold(campaign, rows)
         if moved := parcels.moved(self._context.catalog, campaign, list(compress(own, due))):
             self._busy, tombstones = True, [parcels.tombstone(campaign, it) for it in moved]
-            self._outlet.post(
-                Posting(tombstones, self._holds, self._posted_for_the_pass, perishable=False)
-            )
+            self._spare_last_versions(tombstones, self._post_for_the_pass)
+
+    def _post_for_the_pass(self, tombstones: list[Entry]) -> None:
+        self._outlet.post(
+            Posting(tombstones, self._holds, self._posted_for_the_pass, perishable=False)
+        )
 
     def _posted_short(self, whole: Entry, written: list[Entry]) -> None:
         """Remove all its files, which makes room for the tombstone that lists them."""

@@ -2,13 +2,13 @@
 
 import numpy as np
 
-from carousel.core.catalog import claims
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import NONE
 from carousel.core.catalog.succession import (
+    Counts,
     forgotten_redo,
     has_lost_a_folder,
     is_delivered,
@@ -45,9 +45,12 @@ def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r
         away += int(np.count_nonzero(going & unlisted))
         going &= ~unlisted
         if not command.unreplaced and going.any():
-            safe = _succeeded(catalog, member, rows)
+            safe = succeeded(catalog, member, rows, is_delivered)
             waiting += int(np.count_nonzero(going & delivered & ~safe))
             going &= safe
+        goes_on = command.unreplaced and to_collect(member, slice(None)).any()
+        if (going.any() or goes_on) and command.unreplaced != member.facts.collects_unreplaced:
+            records.append(r.CollectGiven(now, member.id, command.unreplaced))
         if len(again := rows[going & flagged(member, rows, TaskFlag.COLLECTED)]):
             records.append(r.OutputsUnflagged(now, member.id, r.pack(again), TaskFlag.COLLECTED))
         if len(its := rows[going & relisted]):
@@ -74,21 +77,6 @@ def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r
         "stay where they went before this destination had manifests of them": away,
     }
     return words + "".join(f"; {n:,} {why}" for why, n in kept.items() if n), records, total
-
-
-def spare_last_versions(now: float, catalog: Catalog, root: Campaign) -> list[r.Record]:
-    """Give the records that stop a `collect`, as a folder is replaced or left, for the outputs
-    whose delivered successors the nodes may be unable to deliver again.
-    """
-    records: list[r.Record] = []
-    for member in root.family:
-        if not len(rows := np.flatnonzero(to_collect(member, slice(None)))):
-            continue
-        keys = root.versions.keys(member, rows)
-        kept = (root.versions.states(keys) == TaskState.COMMITTED) & ~claims.gone(root, keys)
-        if len(spared := rows[_succeeded(catalog, member, rows) & ~kept]):
-            records.append(r.OutputsUnflagged(now, member.id, r.pack(spared), TaskFlag.DOOMED))
-    return records
 
 
 def _has_lost_only_manifests(member: Campaign) -> bool:
@@ -119,15 +107,15 @@ def _candidates(member: Campaign) -> Tasks:
     return np.extract(~(gone | flagged(member, rows, TaskFlag.DOOMED)), rows)
 
 
-def _succeeded(catalog: Catalog, member: Campaign, rows: Tasks) -> Mask:
-    """Tell which of these superseded outputs have standing, delivered ones in their place."""
+def succeeded(catalog: Catalog, member: Campaign, rows: Tasks, counts: Counts) -> Mask:
+    """Tell which of these superseded outputs have in their place standing ones that count."""
     versions, found = member.root.versions, np.zeros(len(rows), np.bool_)
     keys = versions.keys(member, rows)
     for heir, at, its in versions.locate(keys):
         stands = heir.state[its] == TaskState.COMMITTED
-        found[at] = stands & is_delivered(heir, its)
+        found[at] = stands & counts(heir, its)
     if (step := member.step) and step.dissolved:
         lasts = step.previous.values[step.row.values[keys]]
         gone = step.is_dissolved.values[keys] & (lasts != NONE)
-        found[gone] = replaced(catalog, member, lasts[gone], delivered=True)
+        found[gone] = replaced(catalog, member, lasts[gone], counts)
     return found

@@ -25,7 +25,7 @@ from carousel.core.outputs.needs import PAGE_TASKS, Need, Needs, Tasks, pages
 from carousel.core.outputs.order_runner import Listeners
 from carousel.core.outputs.outlet import Outlet, Posting
 from carousel.core.outputs.owed import SETTLED, flagged, owed
-from carousel.core.outputs.redirect import doubt_deliveries
+from carousel.core.outputs.redirect import deliver_again
 from carousel.core.outputs.retention import may_go_unasked
 from carousel.core.outputs.senders import LOOKUP_FILES, Senders
 from carousel.core.peers.node import LiveNode
@@ -207,15 +207,15 @@ class Courier:
     def answered(self, node: LiveNode, order: DeliverOutputs, answer: OutputsDelivered) -> None:
         self.outlet.learn_mark(answer.replaced)
         for mount in answer.mounts:
-            if mount not in self.campaign.facts.mounts_below:
-                self._context.record(r.MountSeen(self._context.now, self.campaign.id, mount, True))
+            if mount not in self._context.catalog.site.mounts:
+                self._context.record(r.MountSeen(self._context.now, self.campaign.root.id, mount))
         self._outages += bool(answer.outage and order.routes and node.facts.id not in self._failing)
         (self._failing.add if answer.outage else self._failing.discard)(node.facts.id)
         is_news = answer.bare and not self._closed and node.facts.id not in self._bare
         if is_news:
             self._bare.add(node.facts.id)
             self._outages, context = self._outages + 1, self._context
-            for record in doubt_deliveries(context.now, context.catalog, self.campaign):
+            for record in deliver_again(context.now, self.campaign):
                 context.record(record)
         elif answer.arrived and not answer.outage:
             self._bare.discard(node.facts.id)

@@ -8,10 +8,12 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.claims import unreadable
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
-from carousel.core.context import Context
+from carousel.core.context import Context, Sighting
 from carousel.core.outputs import retention
+from carousel.core.outputs.lookout import LOOK_OUTPUTS
 from carousel.core.outputs.needs import count_removed
 from carousel.core.outputs.owed import SETTLED, owed
 from carousel.errors import Conflict
@@ -23,7 +25,7 @@ Outputs = tuple[int, Tasks, NDArray[np.int64]]  # a campaign, some of its tasks,
 
 DROPPED = np.uint8(TaskFlag.DROPPED)
 MAX_NAMED = 3
-LOOKS = 3  # at a folder, each by the next node
+LOOKS = 3  # that fail, each by the next node
 PART_OUTPUTS = 1 << 19
 
 
@@ -32,36 +34,47 @@ def scope(campaign: Campaign) -> list[Campaign]:
     return campaign.family if campaign is campaign.root else [campaign]
 
 
-def check_folders(
-    context: Context, request: int, members: list[Campaign], tries: int = LOOKS
+def delivered_parts(catalog: Catalog, outputs: Sequence[Outputs]) -> Iterator[tuple[int, Tasks]]:
+    """Give those that were delivered and are still on the nodes, a look's worth at a time."""
+    for number, tasks, _ in in_parts(outputs):
+        if (member := catalog.campaigns[number]).destination:
+            kept = tasks[member.flags[tasks] & int(SETTLED) == TaskFlag.DELIVERED]
+            for at in range(0, len(kept), LOOK_OUTPUTS):
+                yield number, kept[at : at + LOOK_OUTPUTS]
+
+
+def check_files(
+    context: Context, request: int, number: int, tasks: Tasks, tries: int = LOOKS
 ) -> None:
-    """Answer once the folders have been seen to which the outputs on the nodes were delivered."""
+    """Refuse a delete unless the files are seen of each of these outputs that it would take."""
+    member = context.catalog.campaigns[number]
+    going = retention.against_command(context.catalog, member, tasks, False).free
+    going &= (member.state[tasks] == TaskState.COMMITTED) & (member.flags[tasks] & DROPPED == 0)
+    tasks = tasks[going & ~unreadable(context.catalog, member, tasks)]
 
-    def heard(trouble: str) -> None:
-        if not trouble:
-            check_folders(context, request, members[1:])
-        elif tries > 1:
-            context.timers.set(
-                context.now, partial(check_folders, context, request, members, tries - 1)
-            )
+    def heard(sighting: Sighting) -> None:
+        unseen = tasks[~sighting.seen]
+        if not len(unseen) or (sighting.trouble and tries > 1):
+            again = partial(check_files, context, request, number, unseen, tries - 1)
+            context.timers.set(context.now, again)
         else:
-            refusal = Conflict(
-                f"nothing is deleted, since the nodes may have the last copies of what "
-                f"{members[0].name} delivered ({trouble}). If you have moved or removed those "
-                f"files, first `carousel amend {members[0].name} --no-destination`"
-            )
-            context.ready.replies.append((request, refusal))
+            context.ready.replies.append((request, _refusal(member, unseen, sighting.trouble)))
 
-    while members:
-        if _keeps_delivered(members[0]) and context.look_at_folders(members[0], heard):
-            return
-        members = members[1:]
-    context.ready.replies.append((request, Outcome(changed=False, message="")))
+    if member.destination and len(tasks):
+        context.look_for_files(member, tasks, heard)
+    else:
+        context.ready.replies.append((request, Outcome(changed=False, message="")))
 
 
-def _keeps_delivered(member: Campaign) -> bool:
-    kept = member.flags & int(SETTLED) == TaskFlag.DELIVERED
-    return bool((kept & (member.state == TaskState.COMMITTED)).any())
+def _refusal(member: Campaign, unseen: Tasks, trouble: str) -> Conflict:
+    there, task = member.destinations[-1], member.tasks.names[int(unseen[0])]
+    cause = trouble or f"a file of task {task} is missing at {' or '.join(there.urls)}, or changed"
+    return Conflict(
+        f"nothing is deleted, since the nodes may have the last copies of what {member.name} "
+        f"delivered ({cause}). If you have moved or removed those files, add --unchecked. To "
+        f"deliver them again, `carousel amend {member.name} --no-destination`, and then give "
+        "--destination again"
+    )
 
 
 def delete(context: Context, command: DeleteOutputs, outputs: Sequence[Outputs]) -> Outcome:

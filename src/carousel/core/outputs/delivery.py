@@ -6,7 +6,7 @@ derived from the catalog, so a new leader needs nothing from the old one.
 
 Each campaign with a destination has a `Courier`, for its files, and a `Clerk`, for what becomes of
 them later. Both write to the manifests through the `Outlet` of the campaign's family there.
-A `Lookout` looks at its folders before delivered outputs leave the nodes.
+A `Lookout` looks for its files before anything is removed on the strength of their delivery.
 """
 
 import shlex
@@ -21,7 +21,7 @@ from carousel.core.outputs import replacement
 from carousel.core.outputs.clerk import Clerk
 from carousel.core.outputs.courier import COLLECTED, Courier
 from carousel.core.outputs.lookout import Lookout
-from carousel.core.outputs.needs import Need, Needs
+from carousel.core.outputs.needs import Need, Needs, Tasks
 from carousel.core.outputs.order_runner import Listeners
 from carousel.core.outputs.outlet import Outlet
 from carousel.core.outputs.readings import Reading
@@ -54,7 +54,7 @@ class Deliveries:
         self._owing: set[Campaign] = set()  # roots with `drop` whose outputs wait to be delivered
         self._review_at = context.now
         self._sealed: dict[Campaign, None] = {}  # their parts go once those have nothing in hand
-        catalog, context.look_at_folders = context.catalog, self._look_at_folders
+        catalog, context.look_for_files = context.catalog, self._look_for_files
         context.is_delivering, context.is_refused = self._is_delivering, self._is_refused
         catalog.sealing.listen(Deliveries, self._sealed.setdefault)
         used = [c for c in catalog.unsealed() if c.facts.folder_mark]
@@ -111,14 +111,13 @@ class Deliveries:
     def _stir(self, part: _Part) -> None:
         self._stirred[part] = None
 
-    def _look_at_folders(self, campaign: Campaign, then: Heard) -> bool:
+    def _look_for_files(
+        self, campaign: Campaign, tasks: Tasks, then: Heard, anywhere: bool = False
+    ) -> None:
         self._reopen(campaign)
         self._sealed[campaign] = None
-        if not ((lookout := self._lookouts.get(campaign.id)) and lookout.folders()):
-            return False
-        lookout.look(then)
+        self._lookouts[campaign.id].look(tasks, then, anywhere)
         self._context.wake(self._context.now)
-        return True
 
     def applied(self, record: r.Record) -> None:
         couriers, campaigns = self._couriers, self._context.catalog.campaigns
@@ -344,7 +343,7 @@ class Deliveries:
             alarms.append(Alarm("delivery_failing", name, message, ways_out))
         elif outage := self._lookouts[courier.campaign.id].outage:
             message = (
-                f"the nodes keep what {name} has delivered, until its folder is seen ({outage})"
+                f"the nodes keep what {name} has delivered, until its files are seen ({outage})"
             )
             alarms.append(Alarm("delivery_failing", name, message, (f"{amend} --no-destination",)))
         if overdue := courier.archiving.overdue():
@@ -363,7 +362,7 @@ class Deliveries:
             return own
         if shared and courier.campaign.manifests_unread:
             return shared
-        outage = clerk.runner.outage or clerk.ledger_trouble or shared
+        outage = clerk.outage or shared
         return outage if outage and clerk.left() else ""
 
 

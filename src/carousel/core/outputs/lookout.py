@@ -1,24 +1,42 @@
-"""Checks that a campaign's folders are still those that it delivered to, before a last copy goes.
+"""Looks for a campaign's delivered files, before anything is removed on the strength of them.
 
-An output may leave the nodes weeks after its delivery: once a step has read it, or by a delete. If
-its folder has been replaced meanwhile, and no work has led there, nothing else would tell.
-A share with no mark cannot be told from its replacement. Once that is seen to be gone, its outputs
-are owed again.
+That may be weeks after their delivery: once a step has read an output, by a delete, or by a
+`collect` of its predecessor. The catalog cannot know what has become of the files since, so each
+such removal first has a node see them. See journal/seen-before-removal.md.
 """
 
+from collections import deque
 from collections.abc import Callable
 from functools import partial
+from itertools import chain, compress
+from typing import NamedTuple
+
+import numpy as np
 
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.context import Context, Heard
+from carousel.core.context import Context, Heard, Sighting
+from carousel.core.interface import Commit, Lookup
+from carousel.core.outputs import parcels
+from carousel.core.outputs.needs import Tasks
 from carousel.core.outputs.order_runner import Listeners, OrderRunner
 from carousel.core.outputs.outlet import Outlet
-from carousel.core.outputs.redirect import doubt_deliveries
-from carousel.protocol.delivery import OpenDestination, OrderDone, Target
-from carousel.protocol.location import is_folder, place_of
+from carousel.protocol.commands import Destination
+from carousel.protocol.delivery import FindOutputs, OrderDone
+
+LOOK_OUTPUTS = 2_000  # ask for no more in one look, so that what it has seen is still so at its end
+ORDER_OUTPUTS, ORDER_FILES = 500, 2_000  # an order ends with the output that passes either
+SLOWEST_FILE_S = 0.2  # adds to an order's time limit
+
+
+class _Look(NamedTuple):
+    tasks: Tasks
+    then: Heard
+    anywhere: bool
 
 
 class Lookout:
+    """It takes the looks that wait together, as one round, with one order at a time."""
+
     def __init__(
         self,
         context: Context,
@@ -29,68 +47,112 @@ class Lookout:
     ) -> None:
         self._context = context
         self._campaign, self._outlet, self._stir = campaign, outlet, partial(stir, self)
+        self._present = campaign.destinations[-1]
         self.runner = OrderRunner(context, listeners, self._stir, campaign.id, self._failed)
-        self._waiting: list[Heard] = []  # for the next look
-        self._hearing: list[Heard] = []  # of the look that is under way
-        self._unseen: list[Target] = []  # by that look
+        self._waiting: deque[_Look] = deque()
+        self._round: list[_Look] = []
+        self._places: list[Destination] = []  # that it has yet to finish with, from the last
+        self._unseen: set[int] = set()  # its tasks
+        self._untried: list[int] = []  # of those, at the place that it has come to; ascending
+        self._reading = False  # the ledger, or resting since that failed
+        self._trouble = self._last_trouble = ""  # of this round, and of the one before
 
     @property
     def idle(self) -> bool:
-        return self.runner.free and not (self._waiting or self._hearing)
+        return self.runner.free and not (self._waiting or self._round)
 
     @property
     def outage(self) -> str:
-        """Give the cause of the last failure, while somebody waits for another look."""
-        return self.runner.outage if self._waiting or self._hearing else ""
+        """Give the cause of the last failure, while copies on the nodes wait for another look."""
+        waits = any(not look.anywhere for look in chain(self._round, self._waiting))
+        return self._last_trouble * waits
 
-    def folders(self) -> list[Target]:
-        """Give those that have marks, or have got outputs without one."""
-        campaign, facts = self._campaign, self._campaign.facts
-        has_some = facts.delivered and not facts.destination_untried
-        own = [Target(self._outlet.url, facts.folder_mark, False)]
-        routes = self._outlet.routes(campaign.destinations[-1])
-        opened = [
-            it for it in routes if it.mark or place_of(it.url) in campaign.root.facts.earlier_marks
-        ]
-        return [
-            it for it in own * bool(facts.folder_mark or has_some) + opened if is_folder(it.url)
-        ]
-
-    def look(self, then: Heard) -> None:
-        self._waiting.append(then)
+    def look(self, tasks: Tasks, then: Heard, anywhere: bool) -> None:
+        self._waiting.append(_Look(tasks, then, anywhere))
         self._stir()
 
     def close(self) -> None:
-        self._hearing, self._waiting = self._hearing + self._waiting, []
-        self._end("its destination has just changed")
+        looks, self._round, self._waiting = [*self._round, *self._waiting], [], deque()
+        for tasks, then, _ in looks:
+            then(Sighting(np.zeros(len(tasks), np.bool_), "its destination has just changed"))
 
     def advance(self) -> None:
-        if not self.runner.free:
+        if self._round and not self._untried:
+            self._leave_place()
+        if self._reading or not self.runner.free:
             return
-        if self._waiting and not self._hearing:
-            self._hearing, self._waiting, self._unseen = self._waiting, [], self.folders()
-        if self._unseen:
-            url, mark = self._unseen[-1].url, self._unseen[-1].mark
-            then = partial(self._seen, url)
-            below = self._campaign.facts.mounts_below
-            self.runner.send(lambda n: OpenDestination(n, url, mark, False, below=below), then)
-        elif self._hearing:
-            self._end("")
+        if self._waiting and not self._round:
+            self._begin()
+        if self._round:
+            self._reading, tasks = True, np.array(self._untried[:ORDER_OUTPUTS])
+            self._context.ready.lookups.append(
+                Lookup(self._campaign.id, tasks, self._read, ORDER_FILES)
+            )
 
-    def _seen(self, url: str, answer: OrderDone) -> None:
-        if self._hearing:
-            self._unseen.pop()
-            self._outlet.note_replacement(place_of(url), answer.mark)
+    def _begin(self) -> None:
+        waiting, anywhere = self._waiting, self._waiting[0].anywhere
+        self._unseen, self._trouble = set(), ""
+        while waiting and waiting[0].anywhere == anywhere and len(self._unseen) < LOOK_OUTPUTS:
+            self._round.append(look := waiting.popleft())
+            self._unseen.update(look.tasks.tolist())
+        places = self._campaign.destinations if anywhere else [self._present]
+        ways = {(it.url, it.path, it.routes): it for it in places}.values()
+        self._places = sorted(ways, key=self._present.__eq__)
+        self._untried = sorted(self._unseen)
 
-    def _failed(self, _: str) -> None:
-        if self.runner.bare and self._hearing:
-            context = self._context
-            for record in doubt_deliveries(context.now, context.catalog, self._campaign):
-                context.record(record)
-        self._end(self.runner.outage or "no storage node answers")
+    def _leave_place(self) -> None:
+        self._places.pop()
+        if self._places and self._unseen:
+            self._untried = sorted(self._unseen)
+            return
+        looks, self._round, unseen = self._round, [], np.array(list(self._unseen))
+        self._last_trouble = self._trouble * bool(self._unseen)
+        for tasks, then, _ in looks:
+            seen = ~np.isin(tasks, unseen)
+            then(Sighting(seen, "" if seen.all() else self._trouble))
 
-    def _end(self, trouble: str) -> None:
-        hearing, self._hearing, self._unseen = self._hearing, [], []
-        for then in hearing:
-            then(trouble)
+    def _read(self, commits: list[Commit] | str) -> None:
+        context = self._context
+        if isinstance(commits, str):
+            self._trouble, self._untried = commits, []
+            context.timers.set(context.now + context.durations.delivery_outage.last_s, self._rested)
+            self._stir()
+            return
+        self._rested()
+        if self._round:
+            self._order(commits)
+
+    def _rested(self) -> None:
+        self._reading = False
+        self._stir()
+
+    def _order(self, commits: list[Commit]) -> None:
+        catalog, there = self._context.catalog, self._places[-1]
+        sought = parcels.as_delivered(catalog, self._campaign, commits, there.path)
+        mark = self._outlet.mark * (there == self._present)
+        how = there.until == "on_tape", self._outlet.routes(there), catalog.site.mounts
+        self.runner.send(
+            lambda token: FindOutputs(token, there.url, mark, sought, *how),
+            partial(self._answered, [commit.task for commit in commits]),
+            SLOWEST_FILE_S * max(len(commit.files) for commit in commits),
+        )
+
+    def _answered(self, tasks: list[int], answer: OrderDone) -> None:
+        self._unseen.difference_update(compress(tasks, answer.found))
+        self._untried = sorted(set(self._untried).difference(tasks[: len(answer.found)]))
+
+    def _failed(self, replaced: str) -> None:
+        """Only the present place is waited for, if it has got anything: others may be given up."""
+        campaign, outlet = self._campaign, self._outlet
+        if not self._round:
+            return
+        if not (outage := self.runner.outage):
+            self._trouble = "no storage node answers"
+        elif self._places[-1] == self._present:
+            if replaced:  # once the outlet has taken that up, this lookout is closed
+                outlet.get_ready(campaign)
+                outlet.learn_mark(replaced)
+            if len(self._places) == 1 or not campaign.facts.destination_untried:
+                self._trouble = outage
+        self._untried = []
         self._stir()

@@ -43,7 +43,6 @@ class OrderRunner:
         self._failed = failed
         self._context, self._listeners, self._stir = context, listeners, stir
         self.outage = ""  # of the last order, with its node's name
-        self.bare = False  # as in the latest answer
         self._under_way: _UnderWay | None = None
         self._turn = turn
         self._failures, self._resting = 0, False
@@ -53,8 +52,12 @@ class OrderRunner:
     def free(self) -> bool:
         return not (self._under_way or self._resting)
 
-    def send(self, make: Callable[[int], Order], then: Callable[[Any], None]) -> None:
-        """`make` gets the order's token, and `then` its answer, unless it fails."""
+    def send(
+        self, make: Callable[[int], Order], then: Callable[[Any], None], extra_s: float = 0
+    ) -> None:
+        """`make` gets the order's token, and `then` its answer, unless it fails. `extra_s` adds to
+        its time limit.
+        """
         context = self._context
         nodes = [node for node in context.nodes if node.peer is not None]
         nodes = [node for node in nodes if node.up and node.presence.answers] or nodes
@@ -62,14 +65,14 @@ class OrderRunner:
         if node is None:
             self._rest("")
         else:
-            self._give(_UnderWay(make(token), node, then, []))
+            self._give(_UnderWay(make(token), node, then, []), extra_s)
 
-    def _give(self, it: _UnderWay) -> None:
+    def _give(self, it: _UnderWay, extra_s: float = 0) -> None:
         context = self._context
         self._under_way, self._listeners[it.order.token] = it, partial(self._answered, it)
         if it.node.peer is not None:
             context.send(it.node.peer, it.order)
-        context.timers.set(context.now + self._limit_s, self._overdue)
+        context.timers.set(context.now + self._limit_s + extra_s, self._overdue)
 
     def gone(self, node: LiveNode) -> None:
         if self._under_way and self._under_way.node is node:
@@ -84,7 +87,7 @@ class OrderRunner:
 
     def _answered(self, under_way: _UnderWay, answer: OrderDone | OutputsDelivered) -> None:
         order, node, then, seconds = under_way
-        outage, self.bare = answer.outage, isinstance(answer, OrderDone) and answer.bare
+        outage = answer.outage
         if isinstance(order, OpenDestination) and isinstance(answer, OrderDone) and not outage:
             seconds = self._seconds(node) if answer.mark != order.mark else []
             order = replace(order, mark=answer.mark, seen_by=node.facts.name)

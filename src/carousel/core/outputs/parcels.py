@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from carousel.core.catalog.campaign import NO_NODE, Campaign
+from carousel.core.catalog.records import TaskFlag
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import NONE
 from carousel.core.interface import Commit
@@ -90,9 +91,11 @@ def moved(catalog: Catalog, campaign: Campaign, entries: list[Entry]) -> list[En
     return [it for it, dataset in zip(entries, datasets, strict=True) if has_moved(it, dataset)]
 
 
-def parcels(catalog: Catalog, campaign: Campaign, commits: Sequence[Commit]) -> list[Parcel]:
+def parcels(
+    catalog: Catalog, campaign: Campaign, commits: Sequence[Commit], template: str = ""
+) -> list[Parcel]:
     """Pack these outputs, with no holders. Releases before 0.4.0 used the bare template."""
-    tasks, template = [commit.task for commit in commits], campaign.destinations[-1].path
+    tasks, template = [it.task for it in commits], template or campaign.destinations[-1].path
     names = campaign.tasks.names.take(tasks) if tasks else []
     remade = _remade(campaign, np.array(tasks, np.int64), template).tolist()
     wanted = tasks and may_move(campaign)
@@ -115,14 +118,35 @@ def parcels(catalog: Catalog, campaign: Campaign, commits: Sequence[Commit]) -> 
     ]
 
 
+def as_delivered(
+    catalog: Catalog, campaign: Campaign, commits: Sequence[Commit], template: str
+) -> list[Parcel]:
+    """Pack these outputs with the paths that a delivery under the template may have given them.
+    One that went under REDONE gets no plain path, since another's file may be there.
+    """
+    for parcel in (packed := parcels(catalog, campaign, commits, template)):
+        _add_former_datasets(catalog, campaign, parcel)
+        parcel.templates += filter(None, [parcel.detour])
+        flags = int(campaign.flags[parcel.key.task])
+        aside = flags & (TaskFlag.AT_OWN_PATH | TaskFlag.ONCE_DELIVERED)
+        if len(parcel.templates) > 1 and aside and not flags & TaskFlag.AT_PLAIN_PATH:
+            parcel.templates.remove(template)
+    return packed
+
+
+def _add_former_datasets(catalog: Catalog, campaign: Campaign, parcel: Parcel) -> None:
+    if may_move(campaign) and "dataset" not in (root := campaign.root).tasks.columns:
+        keys = root.versions.keys(campaign, np.array([parcel.key.task]))
+        (first,) = root.versions.first_files(keys).tolist()
+        parcel.former_datasets = catalog.files.datasets.former(first)
+
+
 def seek_everywhere(catalog: Catalog, campaign: Campaign, parcel: Parcel) -> None:
     """Have the output looked for under each template and dataset that it has had. An earlier place
     will do only for one that was dropped, and so is not owed to the present one.
     """
-    task, root = np.array([parcel.key.task]), campaign.root
-    if may_move(campaign) and "dataset" not in root.tasks.columns:
-        (first,) = root.versions.first_files(root.versions.keys(campaign, task)).tolist()
-        parcel.former_datasets = catalog.files.datasets.former(first)
+    task = np.array([parcel.key.task])
+    _add_former_datasets(catalog, campaign, parcel)
     for there in campaign.destinations:
         if place_of(there.url) == campaign.place:
             known = parcel.templates

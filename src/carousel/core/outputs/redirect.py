@@ -6,9 +6,8 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.state import COMMITTED, Catalog
-from carousel.core.catalog.succession import folders_left, forgotten_redo
-from carousel.core.outputs.collection import spare_last_versions
+from carousel.core.catalog.state import COMMITTED
+from carousel.core.catalog.succession import forgotten_redo
 from carousel.core.outputs.listings import OF_THE_PLACE
 from carousel.core.outputs.needs import Tasks
 from carousel.core.outputs.owed import SETTLED, Mask, elsewhere, flagged, owed, to_collect
@@ -50,7 +49,7 @@ def _refuse_written_routes(destination: Destination) -> None:
 
 
 def change_destination(
-    now: float, catalog: Catalog, campaign: Campaign, change: DestinationChange
+    now: float, campaign: Campaign, change: DestinationChange
 ) -> tuple[str, list[r.Record]]:
     """Give the words and the records that the change comes to."""
     records: list[r.Record] = []
@@ -66,8 +65,6 @@ def change_destination(
         if member.destinations and not (new and _places(new) <= _places(member.destinations[-1])):
             spared += int(np.count_nonzero(going := to_collect(member, slice(None))))
             records += _end_collection(now, member, bool(new) | going)
-        if folders_left(member, new) - folders_left(member, member.destination):
-            records += spare_last_versions(now, catalog, member.root)
         if new and member.destinations and _asks_more(member.destination, new):
             flags = _settled(member)
             records += _owe_anew(now, member, kept := np.flatnonzero(flags == DELIVERED), new)
@@ -118,10 +115,9 @@ def deliver_again(now: float, member: Campaign) -> list[r.Record]:
     return _taken_back(now, member, np.flatnonzero(_settled(member) == DELIVERED))
 
 
-def doubt_deliveries(now: float, catalog: Catalog, member: Campaign) -> list[r.Record]:
-    """Give the records for a share with no mark that was seen to be gone."""
-    gone = r.DeliveriesUndone(now, member.id, b"")
-    return [*spare_last_versions(now, catalog, member.root), gone, *deliver_again(now, member)]
+def deliver_missing(now: float, member: Campaign, tasks: Tasks) -> list[r.Record]:
+    """Give the records by which these outputs, whose files have gone, are delivered again."""
+    return _owe_anew(now, member, tasks, member.destinations[-1])
 
 
 def _places(destination: Destination) -> set[str]:

@@ -5,7 +5,6 @@ from dataclasses import dataclass
 
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
-from carousel.core.outputs.collection import spare_last_versions
 from carousel.core.outputs.redirect import replace_folder
 from carousel.protocol.delivery import REPLACES, replacing
 from carousel.protocol.location import place_of
@@ -52,8 +51,6 @@ class Replacement:
         return campaign.root.facts.earlier_marks.get(self.place, "") if routed else ""
 
     def _record(self, root: Campaign) -> None:
-        for record in spare_last_versions(self.context.now, self.context.catalog, root):
-            self.context.record(record)
         for record in replace_folder(self.context.now, root, self.place, self.new_mark):
             self.context.record(record)
 

@@ -149,7 +149,9 @@ class Production:
         turnovers = list(self._turnovers.values())
         paced = [t for t in turnovers if not all(member.ended for member in t.root.family)]
         for turnover in turnovers:
-            if not self._is_halted(turnover.root):
+            if self._is_halted(turnover.root):
+                turnover.forget_sightings()
+            else:
                 turnover.remove()
         for turnover in paced:
             if not self._is_halted(turnover.root):
@@ -354,7 +356,7 @@ class Production:
     def _flagged(self, campaign: Campaign, record: r.OutputsFlagged) -> None:
         if record.flags & TaskFlag.DELIVERED and campaign.root.id in self._turnovers:
             tasks = r.unpack(record.tasks)
-            self._consider(campaign.root, campaign.root.versions.keys(campaign, tasks))
+            self._turnovers[campaign.root.id].arrived(campaign.root.versions.keys(campaign, tasks))
 
     def _parent_changed(self, root: Campaign) -> None:
         for reader in self._readers_of(root):

@@ -8,6 +8,7 @@ past a somewhat larger share, and the attempts that are left waiting give their 
 """
 
 import math
+from collections import defaultdict
 from functools import partial
 
 import numpy as np
@@ -18,8 +19,10 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import claimed_by, consumed_by, consumers, live_readers
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.steps import Column, Ints
-from carousel.core.context import Context
+from carousel.core.context import Context, Sighting
 from carousel.core.interface import Commit
+from carousel.core.outputs.lookout import LOOK_OUTPUTS
+from carousel.core.outputs.redirect import deliver_missing
 from carousel.core.outputs.retention import may_go_unasked
 from carousel.core.outputs.room import capacity_bytes
 from carousel.core.peers import domains
@@ -61,8 +64,10 @@ class Turnover:
     ) -> None:
         self._context, self._queues, self.root, self._readers = context, queues, root, readers
         self._due: list[Ints] = []  # keys of outputs that may no longer be needed
-        self._safe: list[Ints] = []  # keys of outputs whose folders have just been seen
-        self._looks = 0  # at those folders, for which others wait
+        # Keys of delivered outputs, by whether their files have just been seen or been missed.
+        self._sighted: defaultdict[bool, list[Ints]] = defaultdict(list)
+        self._looks = 0  # for such files, that are under way
+        self._sought = Column(np.bool_)  # by key: it is in one of those
         self._cursor: int | None = 0
         self._kept: int | None = None  # valid outputs on the nodes; None until counted again
         self._unwanted = 0  # of those: those that no step claimed when none could go on
@@ -100,6 +105,15 @@ class Turnover:
     def consider(self, keys: Ints) -> None:
         self._due.append(keys)
 
+    def arrived(self, keys: Ints) -> None:
+        """These outputs have just been read back at their destination, and so need no look."""
+        self._sighted[True].append(keys)
+
+    def forget_sightings(self) -> None:
+        """Nothing may be removed for now, and by then it will take another look."""
+        self._due += [keys for its in self._sighted.values() for keys in its]
+        self._sighted.clear()
+
     def search(self) -> None:
         """Any output may have lost its last claim, or have gone."""
         self._cursor, self._kept, self._superseded = 0, None, True
@@ -110,6 +124,7 @@ class Turnover:
     def remove(self) -> None:
         context, root = self._context, self.root
         if context.now < self.spared_until:
+            self.forget_sightings()
             context.wake(self.spared_until)
             return
         if context.now >= self._look_again_at:
@@ -122,12 +137,12 @@ class Turnover:
             context.wake(context.now if self._cursor else math.inf)
         elif self._superseded and root.spec.intermediate:
             self._remove_superseded()
+        for seen in (True, False):
+            if sighted := self._sighted.pop(seen, None):
+                self._remove_unclaimed(np.unique(np.concatenate(sighted)), seen=seen)
         if self._due:
             keys, self._due = np.unique(np.concatenate(self._due)), []
             self._remove_unclaimed(keys)
-        if self._safe:
-            keys, self._safe = np.unique(np.concatenate(self._safe)), []
-            self._remove_unclaimed(keys, safe=True)
         if self._doubtful and not self._reading:
             self._remove_if_all_read()
 
@@ -141,9 +156,11 @@ class Turnover:
         steps = consumers(self.root, self.root.facts.onlookers)
         return [(self._readers[c.id], consumed_by(c, step, keys)) for c, step in steps]
 
-    def _remove_unclaimed(self, keys: Ints, all_read: bool = False, safe: bool = False) -> None:
+    def _remove_unclaimed(
+        self, keys: Ints, all_read: bool = False, seen: bool | None = None
+    ) -> None:
         """`all_read`: none of these has a file that the steps which read it have left out.
-        `safe`: the folders to which they were delivered have just been seen.
+        `seen`: whether their files are at the destination, if a node has just looked.
         """
         context, root = self._context, self.root
         read, whole = np.zeros(len(keys), np.bool_), np.full(len(keys), all_read)
@@ -152,19 +169,23 @@ class Turnover:
             whole |= its & reader.takes_every_file
         for member, at, rows in list(root.versions.locate(keys)):
             flags, destination = member.flags[rows], member.destination
-            intermediate, delivered = is_intermediate(member), flags & DELIVERED > 0
+            intermediate = is_intermediate(member)
             if not (intermediate or (destination and destination.drop)):
                 continue
             going = (member.state[rows] == TaskState.COMMITTED) & (flags & DROPPED == 0)
             going &= read[at] | (not intermediate)
             going &= may_go_unasked(context.catalog, member, rows, passed=self._passed(keys[at]))
-            doubtful = going & ~(delivered | whole[at] | member.spec.discard_unread)
+            doubtful = going & ~(whole[at] | bool(destination or member.spec.discard_unread))
             if doubtful.any():
                 self._doubtful.append(keys[at][doubtful])
             if not (going := going & ~doubtful).any():
                 continue
-            if not safe and context.look_at_folders(member, partial(self._seen, keys[at][going])):
-                self._looks += 1
+            if destination and seen is None:
+                self._look_for(member, keys[at][going], rows[going])
+                continue
+            if destination and not seen:
+                for record in deliver_missing(context.now, member, rows[going]):
+                    context.record(record)
                 continue
             tasks, kept = r.pack(rows[going]), self._kept
             if destination:
@@ -173,9 +194,25 @@ class Turnover:
                 context.record(r.OutputsDeleted(context.now, member.id, tasks, intermediate=True))
             self._kept = None if kept is None else kept - int(going.sum())
 
-    def _seen(self, keys: Ints, trouble: str) -> None:
+    def _look_for(self, member: Campaign, keys: Ints, rows: Ints) -> None:
+        sought = self._sought.reach(self.root.versions.count)
+        keys, rows = keys[~sought[keys]], rows[~sought[keys]]
+        sought[keys] = True
+        for start in range(0, len(keys), LOOK_OUTPUTS):
+            part, self._looks = slice(start, start + LOOK_OUTPUTS), self._looks + 1
+            heard = partial(self._heard, member, keys[part], rows[part])
+            self._context.look_for_files(member, rows[part], heard)
+
+    def _heard(self, member: Campaign, keys: Ints, rows: Ints, sighting: Sighting) -> None:
         self._looks -= 1
-        (self._due if trouble else self._safe).append(keys)
+        self._sought.reach(self.root.versions.count)[keys] = False
+        # After a redo, a key may stand for another output than the one that was looked for.
+        known = member.state[rows] == TaskState.COMMITTED
+        known &= sighting.seen | (not sighting.trouble)
+        self._due.append(keys[~known])
+        for seen in (True, False):
+            if len(its := keys[known & (sighting.seen == seen)]):
+                self._sighted[seen].append(its)
         self._context.wake(self._context.now)
 
     def _remove_if_all_read(self) -> None:

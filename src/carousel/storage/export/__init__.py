@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import threading
+import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property, partial
@@ -40,8 +41,10 @@ from carousel.threads import Threads
 log = logging.getLogger(__name__)
 
 T = TypeVar("T")
+_Routed = m.DeliverOutputs | m.RemoveFiles | m.FindOutputs
 
 PARCELS_AT_ONCE = 4  # of one order
+LOOKS_AT_ONCE = 16  # likewise, where no bytes move
 MOUNT_PATIENCE_S = 5
 TIDY_EVERY_S = 10
 
@@ -50,14 +53,15 @@ class _Work:
     """One order, with its threads, and its job at each place. The route "" is the destination."""
 
     def __init__(self, order: m.Order, opener: Callable[[m.Target], Job]) -> None:
-        on_tape = isinstance(order, m.DeliverOutputs | m.RemoveFiles) and order.on_tape
-        self.routes = order.routes if isinstance(order, m.DeliverOutputs | m.RemoveFiles) else []
+        on_tape = isinstance(order, _Routed) and order.on_tape
+        self.routes = order.routes if isinstance(order, _Routed) else []
         self.targets = {"": m.Target(order.url, order.mark, on_tape)}
         self.targets |= {route.url: route for route in self.routes}
         self.jobs: dict[str, Job] = {}  # by route
         self.replaced = ""  # the URL of a folder that was found to be
         self.bare = False
-        self.threads = Threads(PARCELS_AT_ONCE, "export").started()
+        at_once = LOOKS_AT_ONCE if isinstance(order, m.FindOutputs) else PARCELS_AT_ONCE
+        self.threads = Threads(at_once, "export").started()
         self._opener = opener
 
     async def at(self, route: str, call: Callable[[Job], T]) -> T:
@@ -125,6 +129,8 @@ class Exporter:
                 await work.at("", Job.begin_deliveries)
                 await self._deliver_all(work, order.parcels[::-1], delivery)
                 delivery.mounts = work.other_mounts()
+            elif isinstance(order, m.FindOutputs):
+                answer = m.OrderDone(order.token, found=await _find(work, order.parcels))
             elif isinstance(order, m.RemoveFiles):
                 for route in {it.route for entry in order.entries for it in entry.listed}:
                     await work.at(route, partial(Job.remove, tombstones=order.entries, route=route))
@@ -135,7 +141,7 @@ class Exporter:
             answer.outage, delivery.refused = _cause(error), []
         finally:
             work.threads.shutdown(wait=False)
-        answer.replaced, answer.bare = work.replaced, work.bare
+        answer.replaced, delivery.bare = work.replaced, work.bare
         for target in work.targets.values() if answer.outage else ():
             self._probed.pop(target.url, None)  # the next probe says what is wrong
         return answer
@@ -146,8 +152,6 @@ class Exporter:
         if isinstance(order, m.OpenDestination) and isinstance(place, Folder):
             if order.seen_by:
                 place.confirm(order.mark, order.seen_by)
-            elif order.below is not None:
-                answer.mark = place.look(order.mark, order.below)
             elif order.mark:
                 answer.mark = place.present_mark(order.mark)
             else:
@@ -284,13 +288,14 @@ class Exporter:
                 sums[file] = adler32
         if not final:
             raise NotOnTapeYet("a site has yet to archive it")
-        folders = paths.empty_folders(parcel, parcel.templates[0], work.routes)
+        (template,) = parcel.templates
+        folders = paths.empty_folders(parcel, template, work.routes) * paths.has_task(template)
         for route in {it.route for it in folders if it.path}:
             if is_folder(work.targets[route].url):
                 wanted = [it.path for it in folders if it.route == route]
                 await work.at(route, partial(Job.add_empty_folders, wanted=wanted))
         known = any(adler32 != NO_CHECKSUM for adler32 in sums)
-        return m.Arrival(parcel.key.attempt, parcel.templates[0], sums * known)
+        return m.Arrival(parcel.key.attempt, template, sums * known)
 
     async def _deliver_share(
         self, work: _Work, route: str, parcel: m.Parcel, share: list[int], final: bool
@@ -396,6 +401,31 @@ class Exporter:
                     yield os.pread(file.fileno(), min(piece_bytes, end - offset), offset)
         except OSError as error:  # this disk's fault, and not the destination's
             raise Corrupt(f"the output of attempt {output.attempt}: {error.strerror}") from None
+
+
+async def _find(work: _Work, parcels: list[m.Parcel]) -> list[bool]:
+    """Tell which outputs are whole at their places, for as many of the first as there is time."""
+
+    async def is_whole(parcel: m.Parcel, template: str) -> bool:
+        for route, share in paths.shares([it.name for it in parcel.files], work.routes).items():
+            its = replace(parcel, files=[parcel.files[file] for file in share])
+            if not await work.at(route, partial(Job.shows, parcel=its, template=template)):
+                return False
+        return True
+
+    async def is_there(parcel: m.Parcel) -> bool:
+        for named, template in product(parcel.namings(), parcel.templates):
+            if await is_whole(named, template):
+                return True
+        return False
+
+    found: list[bool] = []
+    end_at = time.monotonic() + manifests.READ_S
+    while len(found) < len(parcels) and not (found and time.monotonic() > end_at):
+        found += await asyncio.gather(*map(is_there, parcels[len(found) :][:LOOKS_AT_ONCE]))
+    for route in list(work.jobs):
+        await work.at(route, Job.check if all(found) else Job.prove)
+    return found
 
 
 def _write_manifest(place: Place, order: m.WriteManifest, write: Callable[[], None]) -> None:

@@ -30,11 +30,8 @@ class Azure:
                 url, retry_config={"max_retries": 2, "retry_timeout": timedelta(seconds=10)}
             )
 
-    def has(self, path: str) -> bool:
-        return self._size(path) is not None
-
     def get(self, path: str) -> Iterator[bytes] | None:
-        size = self._size(path)
+        size = self.size(path)
         return None if size is None else self._ranges(path, size)
 
     def put(self, path: str, data: bytes) -> bool:
@@ -80,7 +77,7 @@ class Azure:
         with _outages(), contextlib.suppress(FileNotFoundError):
             self._store.delete(path)
 
-    def _size(self, path: str) -> int | None:
+    def size(self, path: str) -> int | None:
         with _outages(), contextlib.suppress(FileNotFoundError):
             return self._store.head(path)["size"]
         return None

@@ -69,7 +69,7 @@ class Bucket:
     def keep_reserve(self) -> None:
         """Raise if it is gone and cannot be made, so that nothing else takes its room."""
         with contextlib.suppress(BadName):
-            if not self._store.has(_RESERVE):
+            if not self._has(_RESERVE):
                 self._store.put(_RESERVE, os.urandom(RESERVE_BYTES))
 
     def give_up_reserve(self) -> bool:
@@ -77,7 +77,7 @@ class Bucket:
         of a write that must find room leads here.
         """
         with contextlib.suppress(Unavailable, BadName):
-            if self._store.has(_RESERVE):
+            if self._has(_RESERVE):
                 self._store.delete(_RESERVE)
                 return True
         return False
@@ -86,7 +86,7 @@ class Bucket:
         """A bucket that is away takes no write."""
 
     def prove(self, mark: str) -> None:
-        if not (self._written and self._store.has(self._written)):
+        if not (self._written and self._has(self._written)):
             with self._probing, self._test_object():
                 pass
 
@@ -110,9 +110,9 @@ class Bucket:
         """A store that writes in place may die meanwhile, and leave the start of a file. At a path
         that only this output can have, that is completed. At any other, it takes the write's sign.
         """
-        if not self._store.has(path := write.draft.path):
+        if not self._has(path := write.draft.path):
             return True
-        if self._guards_puts or (write.plain and not self._store.has(_sign(write))):
+        if self._guards_puts or (write.plain and not self._has(_sign(write))):
             return False
         same_bytes = _same_bytes(write.pieces(COMPARED_BYTES), self._get(path))
         return same_bytes is not None and same_bytes < write.size
@@ -121,7 +121,7 @@ class Bucket:
         return write.plain and not self._guards_puts
 
     def _take_if_free(self, write: Write) -> bool:
-        if self._needs_a_sign(write) and not self._store.has(write.draft.path):
+        if self._needs_a_sign(write) and not self._has(write.draft.path):
             self._store.put(_sign(write), b"")
         return self._is_free(write)
 
@@ -142,6 +142,12 @@ class Bucket:
             part_bytes = max(PART_BYTES, -(-write.size // MAX_PARTS))
             return self._store.upload(checked, part_bytes, partial(self._take_if_free, write))
         return self._store.put(write.draft.path, b"".join(checked.pieces(PART_BYTES)))
+
+    def shows(self, path: str, size: int) -> bool:
+        return self._store.size(path) == size
+
+    def _has(self, path: str) -> bool:
+        return self._store.size(path) is not None
 
     def sha256(self, path: str) -> bytes | None:
         try:

@@ -9,6 +9,7 @@ import os
 import secrets
 import shlex
 import shutil
+import stat
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 from io import FileIO
@@ -101,12 +102,6 @@ class Folder:
             raise self._strange("is not the folder that earlier outputs went to", new)
         for point in list(self.other_mounts):
             self._require_mounted(point)
-
-    def look(self, mark: str, below: Sequence[str]) -> str:
-        """Check it, and the mount points into which paths have led. Give its present mark."""
-        self.other_mounts.update(map(Path, below))
-        self.check(mark := mark and self.present_mark(mark))
-        return mark
 
     def present_mark(self, mark: str) -> str:
         """Give this mark, unless it is gone, and an operator has made one that replaces it."""
@@ -247,6 +242,12 @@ class Folder:
         finally:
             part.unlink(missing_ok=True)
         return True
+
+    def shows(self, path: str, size: int) -> bool:
+        with _absence():
+            found = self._target(path).lstat()
+            return stat.S_ISREG(found.st_mode) and found.st_size == size
+        return False
 
     def sha256(self, path: str) -> bytes | None:
         with _absence():

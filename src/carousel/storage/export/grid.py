@@ -188,6 +188,10 @@ class GridFolder:
         change = self._server.make_folder if damaged else self._server.remove_empty
         change(self._beside(path, "damaged"))
 
+    def shows(self, path: str, size: int) -> bool:
+        facts = self.is_file(path) and self._server.facts(self._whole(path), False)
+        return bool(facts and facts.size == size)
+
     def sha256(self, path: str) -> bytes | None:
         return self._sha256(self._whole(path)) if self.is_file(path) else None
 

@@ -101,8 +101,22 @@ class Job:
                 if sums is not None:
                     self.check()
                     return m.Arrival(parcel.key.attempt, template, sums)
-            self.place.prove(self.target.mark)
+            self.prove()
         return None
+
+    def shows(self, parcel: m.Parcel, template: str) -> bool:
+        """Tell whether each of the parcel's files is at its path under this template."""
+        place = self._tape or self.place
+        for path, file in zip(paths.paths_of(parcel, template), parcel.files, strict=True):
+            self.check_wanted()
+            with contextlib.suppress(Conflict):  # no file can be there
+                if place.shows(path, file.size):
+                    continue
+            return False
+        return True
+
+    def prove(self) -> None:
+        self.place.prove(self.target.mark)
 
     def remove(self, tombstones: list[m.Entry], route: str) -> None:
         self.check()
@@ -115,7 +129,7 @@ class Job:
                 with contextlib.suppress(Conflict, UnicodeEncodeError):  # it was never written
                     paths.check_path(path)
                     (self._tape or self.place).remove(path, entry.output_id)
-        self.place.prove(self.target.mark)
+        self.prove()
         self.check()
 
 

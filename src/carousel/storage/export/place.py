@@ -76,6 +76,9 @@ class Place(Protocol):
         and the answer is False. Corrupt pieces never come to be the file.
         """
 
+    def shows(self, path: str, size: int) -> bool:
+        """Tell whether a file of this size is at the path, without reading it."""
+
     def sha256(self, path: str) -> bytes | None:
         """Read a file through. The answer is None if there is none."""
 

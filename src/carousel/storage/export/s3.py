@@ -69,9 +69,10 @@ class S3:
         self._turns = threading.Semaphore(PARTS_AT_ONCE)
         client.meta.events.register_first("needs-retry.s3", _pause_if_throttled)
 
-    def has(self, path: str) -> bool:
+    def size(self, path: str) -> int | None:
         """The answer to a HEAD has no cause in it. The call that follows will get one."""
-        return self._call("head_object", path, (*_ABSENT, _BAD_REQUEST)) is not None
+        found = self._call("head_object", path, (*_ABSENT, _BAD_REQUEST))
+        return None if found is None else int(found.get("ContentLength", 0))
 
     def get(self, path: str) -> Iterator[bytes] | None:
         found = self._call("get_object", path, (404,))

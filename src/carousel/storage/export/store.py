@@ -18,8 +18,8 @@ class BadName(Conflict):
 class Store(Protocol):
     """One vendor's calls. They block, and raise Unavailable with the store's own cause."""
 
-    def has(self, path: str) -> bool:
-        """Tell whether an object is to be seen there."""
+    def size(self, path: str) -> int | None:
+        """None if no object is to be seen there."""
 
     def get(self, path: str) -> Iterator[bytes] | None:
         """None only if the store says that there is no such object."""

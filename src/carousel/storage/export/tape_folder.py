@@ -95,6 +95,10 @@ class TapeFolder:
         self._folder.release(paths)
         return [it.shown.adler32 if it.shown else NO_CHECKSUM for it, _ in files]
 
+    def shows(self, path: str, size: int) -> bool:
+        """Go by the site's word, since its server may hide a file that is offline."""
+        return self._folder.locate([path])[0].is_safe(size)
+
     def _await_recall(self, paths: list[str]) -> None:
         if paths and self._folder.recall(paths):
             raise NotOnTapeYet("the site has yet to recall it, so that it can be checked")
