@@ -11,3 +11,5 @@ Found by a model tester, on real processes.
 **Test.** `tests/core/outputs/test_lookout.py`, `test_no_last_version_goes_for_a_successor_in_a_folder_that_was_left` and the two after it.
 
 **Cost, and what else was considered.** After a sound folder is left, such outputs need `--unreplaced`. To go on looking at folders that were left would make a `collect` wait for good, with no cure.
+
+**Since then** [one look for the files](../seen-before-removal.md) has taken the place of this fix.

@@ -14,3 +14,5 @@ The command says so and exits with 1, which took a counter in the catalog and in
 
 **Cost, and what else was considered.** With routes, one small order for each folder and batch, and a `collect` waits while one is away. After a whole copy of a folder with `drop`, `collect` must be given again, with `--unreplaced`: the copy is not searched for the dropped successors.
 One look as the command is given, as for a delete, was rejected: it would refuse a `collect` during an outage, and miss a disk that dies during a long one.
+
+**Since then** [one look for the files](../seen-before-removal.md) has taken the place of this fix.

@@ -11,3 +11,5 @@ Found by a model tester, on real processes.
 **Test.** `tests/core/outputs/test_lookout.py`, `test_a_folder_that_was_left_before_the_successors_came_keeps_nothing`.
 
 **Cost, and what else was considered.** Reusing that flag saved a stored field, and was wrong both ways.
+
+**Since then** [one look for the files](../seen-before-removal.md) has taken the place of this fix.

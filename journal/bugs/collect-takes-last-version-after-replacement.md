@@ -11,3 +11,5 @@ Found by a model tester, on real processes.
 **Test.** tests/core/outputs/test_lookout.py, `test_no_output_is_collected_whose_successor_went_only_to_the_dead_folder`.
 
 **Cost, and what else was considered.** None.
+
+**Since then** [one look for the files](../seen-before-removal.md) has taken the place of this fix.

@@ -11,3 +11,5 @@ Found by a model tester, on real processes.
 **Test.** `tests/core/outputs/test_lookout.py`, `test_a_delivery_that_finds_a_share_gone_puts_the_earlier_ones_in_doubt`.
 
 **Cost, and what else was considered.** After a mere outage of such a share, their predecessors need `--unreplaced`.
+
+**Since then** [one look for the files](../seen-before-removal.md) has taken the place of this fix.

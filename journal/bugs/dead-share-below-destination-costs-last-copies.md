@@ -11,3 +11,5 @@ Found by a model tester, on real processes.
 **Test.** The same two.
 
 **Cost, and what else was considered.** One stored field. To check all the site's mount points under the folder would let another campaign's dead share hold these outputs for good.
+
+**Since then** [one look for the files](../seen-before-removal.md) has taken the place of this fix.

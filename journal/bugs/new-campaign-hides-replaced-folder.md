@@ -11,3 +11,6 @@ Found by a model tester, on real processes.
 **Test.** tests/core/outputs/test_lookout.py, and `test_two_nodes_that_mark_a_folder_at_once_give_it_one_mark`.
 
 **Cost, and what else was considered.** Such a removal waits for one small order. An owner who has removed the folder must say so before a delete, since that looks just like a dead disk. A periodic look at all folders was rejected: it leaves a window, and would raise alarms for ever about results that were moved on purpose. So an ended campaign is still called `done` until something is to be removed.
+
+**Since then** each removal [looks for the files](../seen-before-removal.md). **Open:** with nothing to remove, an ended campaign raises no alarm. That look gives the same answer for a lost file and for one that its owner has moved on, so it cannot support one.
+`test_an_ended_campaign_learns_that_its_folder_is_another` is expected to fail.

@@ -9,3 +9,5 @@ Found by a model tester, on real processes.
 **Fix.** As for [the share that was given up](cure-of-share-below-collects-last-version.md).
 
 **Test.** That entry's.
+
+**Since then** [one look for the files](../seen-before-removal.md) has taken the place of this fix.

@@ -7,7 +7,7 @@ from carousel.core.catalog.records import TaskFlag
 from carousel.core.outputs import deletion, replacement
 from carousel.errors import Conflict
 from carousel.protocol import delivery as m
-from carousel.protocol.commands import Amend, Destination, Outcome, Route, SettingsChange
+from carousel.protocol.commands import Amend, Destination, Outcome, Route, SetHook, SettingsChange
 from carousel.protocol.worker import OutputFile
 from tests.support.deliveries import OWN, URL, Moving
 from tests.support.expected_failures import known
@@ -423,3 +423,21 @@ def test_files_on_tape_are_checked_again_when_their_campaign_becomes_intermediat
     site.wait(200)
     assert sum(len(it.parcels) for it in site.orders_of("DeliverOutputs") if it.drops) == 4
     assert site.status("calib").delivered == 4
+
+
+def test_hooks_hear_of_no_new_end_for_each_missing_file_that_is_delivered_again():
+    def review(state):
+        site.until(lambda: site.status("calib").state == state)
+        site.engine.notices.review(site.status())
+        return [it.campaign for it in site.engine.notices.hook("shift").queue].count("calib")
+
+    site = site_with_a_folder()
+    site.command(SetHook(name="shift", program=["true"]))
+    site.head("calib", destination=Destination(url=FOLDER, drop=True))
+    site.step("skim", "calib", seconds=1_000)
+    assert review("done") == 1
+    site.places[FOLDER].files.clear()
+    site.holds = lambda order: isinstance(order, m.DeliverOutputs)
+    review("delivering")
+    site.holds = lambda order: False
+    assert review("done") == 1

@@ -29,6 +29,16 @@ def owed(campaign: Campaign, rows: Rows) -> Mask:
     return np.asarray((campaign.state[rows] == COMMITTED) & ~flagged(campaign, rows, SETTLED))
 
 
+def only_refills(campaign: Campaign) -> bool:
+    """Tell whether steps read it, and it owes only outputs that its manifests list already. Such
+    files may be missed, and delivered again, each time that a step has read some.
+    """
+    if not (campaign.root.readers or campaign.root.supplies):
+        return False
+    due = np.flatnonzero(owed(campaign, slice(None)))
+    return bool(flagged(campaign, due, TaskFlag.LISTED).all())
+
+
 def elsewhere(campaign: Campaign, rows: Rows) -> Mask:
     """Tell which of these were delivered, though no manifest at the present destination says so.
     They went to an earlier one, or before there were manifests.

@@ -15,6 +15,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.hooks import Hook
 from carousel.core.context import Context
+from carousel.core.outputs.owed import only_refills
 from carousel.core.people.tokens import Change
 from carousel.errors import BadInput, NotFound, TooLarge
 from carousel.protocol import commands as c
@@ -157,7 +158,7 @@ class Notices:
             scope = self._scope(hook.spec)
             rows = [row for row in status.campaigns if scope is None or row.name in scope]
             ended = hook.ended
-            reopened = [row.name for row in rows if row.name in ended and not row.ended]
+            reopened = [row.name for row in rows if row.name in ended and self._reopens(row)]
             news = self._news(
                 hook,
                 listed if scope is None else alarms,
@@ -196,6 +197,12 @@ class Notices:
             if row.ended and not row.seeking:
                 ended = partial(self._notice, event="campaign_ended", campaign=row.name)
                 yield ended(text=_ending(row), state=row.state, complete=row.ending == "complete")
+
+    def _reopens(self, row: CampaignStatus) -> bool:
+        """Tell whether its next end is news."""
+        if row.state == "delivering" and row.undelivered:
+            return not all(map(only_refills, _account(self._context.catalog.campaign(row.name))))
+        return not row.ended
 
     def _clear_at(self, alarm: Alarm) -> float:
         if alarm.key in self._last_seen:
