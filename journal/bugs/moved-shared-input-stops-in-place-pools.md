@@ -11,3 +11,5 @@ Found by a model tester, on real processes.
 **Test.** `test_a_shared_input_is_not_moved_from_under_attempts_that_read_it_in_place`, in `tests/core/tasks/test_silence.py`.
 
 **Cost, and what else was considered.** The pool that is cut off waits, with an alarm, as in 0.4.0. Moving the file once, to a node that all reach, would still void every running attempt of a production for one small pool's sake. An attempt that starts during a move can still be voided.
+
+**Open.** The pool that misses the node waits meanwhile. `a_pool_that_misses_a_node_does_not_wait_for_a_reader_in_place` is expected to fail.

@@ -49,4 +49,4 @@ For the second, the older campaign would have to drain almost wholly on an estim
 
 **The other half.** Half-read tasks once filled 95% of the buffer on site 2382, so that one ran at a time. That site ends in 28.4 days. Site 2338 ends in 33.2, in about 200 CPU-seconds. Overtaking fires on neither.
 
-**Test.** `tests/core/recall/test_overtaking.py`. Eight cases failed without the fix. The last, with tasks of 35 files, is expected to fail.
+**Test.** `tests/core/recall/test_overtaking.py`. Eight cases failed without the fix. Two are expected to fail: one with tasks of 35 files, and one that shares 80 files with a chain, and ends after 358 of its 399 tasks.

@@ -5,6 +5,7 @@ import pytest
 from carousel.protocol.commands import Limit
 from carousel.protocol.room import DiskRoom
 from carousel.protocol.storage import Restarting
+from tests.support.expected_failures import need
 from tests.support.node_faults import given_up_with_the_leader, holder, staged
 from tests.support.scheduler import Site, each, groups, tidy
 from tests.support.tight_sites import COLUMNS, ROWS, roll_back, unheard_beside, wide_tasks_waiting
@@ -99,3 +100,17 @@ def test_a_paused_campaign_does_not_stop_one_that_shares_its_inputs():
     site.submit("healthy", each(range(200)))
     site.wait(20_000)
     assert site.status("healthy").committed == 200
+
+
+def test_requests_for_a_stalled_productions_files_are_served_while_a_quarter_is_free():
+    site = Site(tidy(6_000, 600), (128,), 2, {"grid": (1, 40)})
+    site.submit("stalled", each(range(3_000)))
+    site.tell("stalled", "pause")
+    site.wait(1_000)
+    site.submit("healthy", each(range(3_000, 6_000)), 100)
+    for number in range(30):
+        site.submit(f"new{number}", [[2_999 - number]])
+        site.wait(200)
+    site.wait(1_500)
+    need(site.status("healthy").open and site.used_bytes < 3 / 4 * site.cap_bytes)
+    assert site.status("new29").committed

@@ -137,9 +137,10 @@ def rows_named(campaign: Campaign, step: Step, names: list[str]) -> NDArray[np.i
 async def remainder(catalog: Catalog, step: Campaign) -> NDArray[np.bool_]:
     """Which tasks at the head of its production have outputs that have not got through a step."""
     chain, left = chain_of(step), np.zeros(head_of(step).versions.count, np.bool_)
+    lost = step.lost()
     for start in range(0, len(left), SLICE):
         keys = np.arange(start, min(start + SLICE, len(left)), dtype=np.int32)
-        left[keys] = ~through(catalog, chain, keys)[0]
+        left[keys] = ~through(catalog, chain, keys, lambda _, rows: ~np.isin(rows, lost))[0]
         await asyncio.sleep(0)
     return left
 

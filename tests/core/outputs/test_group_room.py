@@ -165,6 +165,37 @@ def test_what_a_cancelled_sum_had_gathered_is_within_the_limit():
     assert len(site.kept("reco")) <= 6
 
 
+@pytest.mark.parametrize("reading", [{"group_by": "all"}, {"with_raw": True}])
+def test_a_group_that_a_cancelled_sum_left_past_its_limit_begins_no_further_production(reading):
+    site = Works(20)
+    site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))
+    site.head("reco", group="students", intermediate=True)
+    site.step("merge", "reco", {"group_by": "all"}, seconds=10_000, group="students")
+    site.wait(5_000)
+    site.tell("merge", "cancel")
+    site.head("reco2", group="students", intermediate=True)
+    site.step("merge2", "reco2", reading, group="students")
+    site.wait(2_000)
+    site.fail_over()
+    site.wait(2_000)
+    second = site.status("reco2")
+    assert (second.committed, len(site.kept("reco"))) == (0, 20)
+    assert second.why.blocked and "outputs reco " in second.why.commands[0]
+    assert "may keep" in second.why.message
+    site.command(SetGroup(name="students", output_bytes=40 * OUTPUT_BYTES))
+    site.until(lambda: site.status("merge2").ending == "complete")
+
+
+def test_an_intermediate_step_still_reads_the_outputs_that_fill_its_groups_room():
+    site = Works(5)
+    site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))
+    site.head("reco", group="students")
+    site.finish("reco")
+    site.step("skim", "reco", group="students", intermediate=True)
+    site.step("sum", "skim", {"group_by": "all"}, group="students")
+    site.until(lambda: site.status("skim").committed == 5)  # so they can be deleted
+
+
 def test_a_failing_step_does_not_let_a_group_pass_its_limit():
     site = Works(40)
     site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))

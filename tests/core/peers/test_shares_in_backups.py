@@ -69,3 +69,17 @@ def test_only_the_share_of_the_node_that_is_away_stays_unused(forgetful):
             hello.last_share_bytes = None if hello.name == forgetful else hello.share_bytes
     site.wait(1_000)
     assert sum(shares(site)[:3]) == 30
+
+
+@known("journal/restores-and-rosters.md")
+def test_a_node_that_has_only_restarted_keeps_its_share_while_another_is_away():
+    site = roomy_site()
+    site.nodes.storage["s4"].kill(site.now)
+    site.catalog.apply(RestoredFromBackup(site.now, first_id(3)))
+    site.fail_over()
+    for _, hello in site.nodes.wire.sent:
+        if isinstance(hello, StorageHello):
+            hello.last_share_bytes = hello.share_bytes
+            hello.share_bytes *= hello.name != "s1"  # as after a restart
+    site.wait(1_000)
+    assert sum(shares(site)[:3]) == 30

@@ -4,6 +4,7 @@ from random import Random
 
 import pytest
 
+from tests.support.expected_failures import known
 from tests.support.scheduler import Site, groups, tidy
 
 FILES = 1_200
@@ -99,3 +100,13 @@ def test_an_urgent_newcomer_overtakes_a_campaign_that_its_slots_hold_back():
     site.submit("new", groups(range(FILES, FILES + 300), 2), priority=100)
     site.until(lambda: site.fates["new", "committed"] == 150)
     assert site.fates["old", "committed"] < 200  # of 400
+
+
+@known("journal/bugs/r21-newcomer-waits.md")
+def test_a_newcomer_that_shares_many_files_with_the_older_tasks_does_not_wait_for_most_of_those():
+    site = Site(tidy(FILES, 40), drives=4)
+    site.submit("old", [list(range(n, n + 4)) for n in range(0, FILES - 3, 3)], seconds=100)
+    site.wait(300)
+    site.submit("new", groups(Random(1).sample(range(FILES), 80), 2), priority=100)
+    site.until(lambda: site.fates["new", "committed"] == 40)
+    assert site.fates["old", "committed"] < 200  # of 399

@@ -175,6 +175,18 @@ def test_it_is_moved_once_its_reader_in_place_has_committed():
     site.until(lambda: "cut" in site.ends, 1_000)
 
 
+@known("journal/bugs/moved-shared-input-stops-in-place-pools.md")
+def test_a_pool_that_misses_a_node_does_not_wait_for_a_reader_in_place():
+    site = Site(tidy(40), shares=(10, 10, 10), pools={"small": (1, 2), "grid": (4, 2)})
+    site.submit("long", [[0]], seconds=FOR_EVER, pools=["grid"], in_place=True)
+    site.wait(300)
+    need(site.runs)
+    hand_back_from(site, site.nodes.workers[0], holder(site, 0).name)
+    site.submit("cut", [[0]], pools=["small"])
+    site.wait(4_000)
+    assert "cut" in site.ends
+
+
 @known("no file is moved away to make room for a wanted one")
 def test_it_does_so_even_if_the_others_are_full():
     site = Site(tidy(120), shares=(13, 4, 3), pools={"small": (1, 2), "grid": (4, 2)})

@@ -148,16 +148,20 @@ class GroupRoom:
 
     def quota_left(self, campaign: Campaign) -> float:
         """Return how many more bytes of its outputs its group's own limit allows. Those that wait
-        for a step are free of it, but only once that step is under way.
+        for a step are free of it, but only once that step is under way. A group that is at its
+        limit begins no further production, since the step could be cancelled.
         """
         groups = self._catalog.site.groups.by_name
         group = groups.get(self._catalog.group_of(campaign)) if groups else None
         if not group or group.output_bytes is None:
             return math.inf
-        if (passes := will_pass(root := campaign.root)) and _has_a_working_step(root):
+        root, left_bytes = campaign.root, group.output_bytes - self.kept_by_group()[group.name]
+        if not will_pass(root):
+            return left_bytes
+        has_begun = root.step or any(root.facts.counts[COMMITTED:])
+        if (left_bytes > 0 or has_begun) and _has_a_working_step(root):
             return math.inf
-        waiting_bytes = sum(map(self.kept_bytes, root.family)) if passes else 0
-        return group.output_bytes - self.kept_by_group()[group.name] - waiting_bytes
+        return left_bytes - sum(map(self.kept_bytes, root.family))
 
 
 def _has_a_working_step(root: Campaign) -> bool:

@@ -57,15 +57,16 @@ def for_its_group(context: Context, of: Observed, queue: TaskQueue) -> Why:
     kept_bytes, most_bytes = of.group_room.kept_by_group()[name], of.group_room.limits_bytes()[name]
     who = f"the group {name} keeps" if name else "the campaigns with no group keep"
     commands = ways_to_room(of.group_room.largest(name))
-    if will_pass(root := queue.campaign.root) and of.group_room.quota_left(root) <= 0:
+    root = queue.campaign.root
+    passes, has_quota = will_pass(root), of.group_room.quota_left(root) > 0
+    if passes and not has_quota and kept_bytes < most_bytes:  # or else no step can run either
         steps = [it.name for it in root.readers if not it.ended]
         message = (
             f"its outputs count towards the limit of the group {name} until a step has read one "
             f"of them: it waits for {', '.join(steps[:MAX_RIVALS])}"
         )
-        is_full = kept_bytes >= most_bytes  # so the step cannot run either
-        return Why(limit="outputs", message=message, commands=commands, blocked=is_full)
-    if will_pass(root):
+        return Why(limit="outputs", message=message, commands=commands)
+    if passes and has_quota:
         message = (
             f"{who} {size(of.group_room.passing[name])} of outputs that wait for steps, so it "
             "starts only once some have been read or deleted"
