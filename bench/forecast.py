@@ -122,23 +122,27 @@ def measure(args: argparse.Namespace, ask: Callable[..., Forecasts], name: str) 
 
 
 def worst(row: dict) -> float:
-    return max(row["errors"], key=abs)
+    """A campaign that never had a forecast is a miss."""
+    return max(row["errors"], key=abs, default=np.inf)
 
 
 def summarise(title: str, rows: list[dict]) -> None:
     withheld = sum(row["withheld"] for row in rows)
     plans = [row["plan"] for row in rows if "plan" in row]
-    if rows := [row for row in rows if row["errors"]]:
-        errors = np.abs([worst(row) for row in rows])
+    if told := [row for row in rows if row["errors"]]:
+        errors = np.abs([worst(row) for row in told])
         swings = [np.abs(np.diff(row["errors"])).max(initial=0) for row in rows]
         each = np.concatenate([row["errors"] for row in rows])
         print(
-            f"{title}: {np.count_nonzero(errors <= TOLERANCE)} of {len(rows)} always within 10%; "
+            f"{title}: {np.count_nonzero(errors <= TOLERANCE)} of {len(rows)} always within 10%, "
+            f"and {len(rows) - len(told)} never forecast; "
             f"worst error: median {np.median(errors):.1%}, largest {errors.max():.0%}; "
             f"largest swing: median {np.median(swings):.1%}, largest {max(swings):.0%}; "
             f"{np.mean(abs(each) <= TOLERANCE):.0%} of {len(each)} forecasts within 10%, "
             f"the earliest {each.min():+.0%}, and {withheld} withheld"
         )
+    elif rows:
+        print(f"{title}: all {len(rows)} never forecast")
     if plans:
         within = sum(abs(error) <= TOLERANCE for error in plans)
         print(f"  plan: {within} of {len(plans)} within 10%, the earliest {min(plans):+.0%}")
@@ -165,7 +169,6 @@ def main(args: argparse.Namespace, ask: Callable[..., Forecasts] = from_status) 
     with ProcessPoolExecutor(args.jobs, get_context("spawn")) as pool:
         for name, rows in zip(names, pool.map(partial(measure, args, ask), names), strict=True):
             everything += rows
-            rows[:] = [row for row in rows if row["errors"]]
             long = [f"{r['campaign']} {worst(r):+.0%}" for r in rows if r["length_s"] > LONG_S]
             short = [f"{worst(r):+.0%}" for r in rows if r["length_s"] <= LONG_S]
             print(f"{name:<12}{', '.join(long)}", *["| under a day:"] * bool(short), *short)

@@ -1,6 +1,7 @@
 """The record, arranged for the judge: who claimed what, and which copies existed, when."""
 
 import math
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -11,6 +12,9 @@ from checker import holdups
 # Between machines' clocks.
 SLACK_S = 0.1
 COMPLAINT_S = 60  # for which a worker may still shun nodes once its own fault is over
+UNTOLD_S = 5  # for which it may do so with no alarm
+# The faults of a worker that strike its way to the storage nodes.
+STORAGE_LINKS = ("cut", "mute", "deaf", "cut-storage", "mute-storage", "deaf-storage", "slow-net")
 # `coordinator` is a fault of a minority of them; `majority` a time with surely no majority.
 FAULTS = [
     "coordinator", "majority", "storage", "worker", "tape", "backup", "cartridge", "outputs",
@@ -278,13 +282,28 @@ class History:
         """
         faults = self.during(second.came, second.came, "storage")
         is_stopping = any((fault.node, fault.how) == (first.node, "restart") for fault in faults)
-        has_cause = is_stopping or self.during(second.came - COMPLAINT_S, second.came, "worker")
+        has_cause = is_stopping or self._may_be_out_of_reach(first, second.came)
         if not has_cause or first.missed < second.came - SLACK_S:
             return False
         stamps = (row["at"] for row in self.rows["tape_read"] if row["file"] == first.file)
         times = (stamp - offset_s for stamp in stamps for offset_s in self._date_offsets)
         read_at = max((at for at in times if at < second.came + SLACK_S), default=math.inf)
         return read_at < first.came + SLACK_S
+
+    def _may_be_out_of_reach(self, copy: Copy, at: float) -> bool:
+        """Return whether a worker with a struck link could have missed this copy, for some task.
+
+        Once the fault is over, an alarm must name both the worker and the copy's node.
+        """
+        for fault in self.during(at - COMPLAINT_S, at, "worker"):
+            since = max(copy.came, fault.start) - SLACK_S
+            is_wanted = any(low < at and since < hi for low, hi in self.possible_claims(copy.file))
+            statuses = self.between("status", at - UNTOLD_S, at + UNTOLD_S)
+            alarms = (set(re.findall(r"\w+", it)) for row in statuses for it in row["alarms"])
+            lasts = at <= fault.end + UNTOLD_S or any({fault.node, copy.node} <= a for a in alarms)
+            if fault.how in STORAGE_LINKS and is_wanted and lasts:
+                return True
+        return False
 
     def winner(self, campaign: str, task: str) -> dict | None:
         return self.final.get(campaign, {"winners": {}})["winners"].get(task)

@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import numpy as np
+import pytest
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
@@ -76,6 +77,23 @@ def test_a_restart_does_not_read_the_task_lists_of_ended_campaigns():
 
     need(snapshot.restore(facts, pages.items(), load).campaign("done").ended)
     assert blob not in read
+
+
+@known("only campaigns that are alone and final are sealed: journal/sealing.md")
+@pytest.mark.parametrize("name", ["merge", "reco", "redone", "given-up"])
+def test_an_ended_campaign_leaves_memory(name):
+    site = Works()
+    site.head("plain")
+    site.head("reco")
+    site.step("merge", "reco")
+    site.head("redone")
+    site.head("given-up")
+    site.tell("given-up", "abandon", np.array([0], np.int32))
+    site.settle()
+    site.redo("redone", [1])
+    site.settle()
+    need(site.catalog.campaign("plain").sealed and site.catalog.campaign(name).ended)
+    assert site.catalog.campaign(name).sealed
 
 
 @known("a restore names the redos that it loses, and cannot replay them")

@@ -37,14 +37,47 @@ def test_a_second_copy_is_excused_only_if_tape_did_not_bring_it(
     (folder / "tape.1.1.events").write_text("".join(f"{json.dumps(it)}\n" for it in events) + "[")
     sample = {"kind": "buffer", "node": "s1", "first": False, "came": [], "went": []}
     asking = {"verb": "submit", "asked": 0, "tasks": None, "refused": False}
-    kind = "worker" if stopped == "w1" else "storage"
+    kind, how = ("worker", "mute-storage") if stopped == "w1" else ("storage", "restart")
     rows = [
         {"kind": "declared", "at": 0, "campaign": "a", "tasks": {"t": [7]}},
         {"kind": "request", "at": 0, "campaign": "a", **asking},
-        {"kind": "begin", "at": 50, "fault": kind, "node": stopped, "how": "restart"},
+        {"kind": "begin", "at": 50, "fault": kind, "node": stopped, "how": how},
         {"kind": "end", "at": 55, "node": stopped},
         sample | {"at": 10, "came": [7]},
         sample | {"at": 51, "came": [7], "node": "s2"},
         sample | {"at": left_at, "since": left_at, "went": [7]},
     ]
     assert len(list(judge.no_rereads(History(rows + read(tmp_path))))) == rereads
+
+
+@pytest.mark.parametrize(
+    ("how", "moved_at", "shunned", "wanted_until", "rereads"),
+    [
+        ("slow-net", 51, "", 200, 0),
+        ("kill", 51, "", 200, 1),
+        ("cut-coordinator", 51, "", 200, 1),
+        ("slow-net", 51, "", 40, 1),
+        ("slow-net", 70, "", 200, 1),
+        ("slow-net", 70, "s1", 200, 0),
+        ("slow-net", 70, "s11", 200, 1),
+        ("slow-net", 120, "s1", 200, 1),
+    ],
+)
+def test_a_workers_fault_excuses_only_moves_that_it_could_need(
+    how, moved_at, shunned, wanted_until, rereads
+):
+    sample = {"kind": "buffer", "node": "s1", "first": False, "came": [7], "went": []}
+    asking = {"kind": "request", "campaign": "a", "tasks": None, "refused": False}
+    alarm = f"storage node {shunned} is too slow for the workers on 1 host (w1), or cut off."
+    rows = [
+        {"kind": "declared", "at": 0, "campaign": "a", "tasks": {"t": [7]}},
+        asking | {"verb": "submit", "asked": 0, "at": 0},
+        asking | {"verb": "cancel", "asked": wanted_until, "at": wanted_until},
+        {"kind": "begin", "at": 50, "fault": "worker", "node": "w1", "how": how},
+        {"kind": "end", "at": 55, "node": "w1"},
+        {"kind": "status", "at": moved_at, "alarms": [alarm] * bool(shunned)},
+        {"kind": "tape_read", "at": 9, "file": 7},
+        sample | {"at": 10},
+        sample | {"at": moved_at, "node": "s2"},
+    ]
+    assert len(list(judge.no_rereads(History(rows)))) == rereads

@@ -13,6 +13,7 @@ from carousel.core.scheduler import Scheduler
 from carousel.inputs import inventory
 from carousel.sim import scenario, world
 from tests.support.clusters import GZIP, Shell, write_files
+from tests.support.expected_failures import known
 from tests.support.workloads import workload
 from tests.trials.trial import Trial
 
@@ -98,15 +99,21 @@ def planned_and_simulated(tmp_path, name, seed):
     return answers[0], simulated_s
 
 
-@pytest.mark.parametrize("name", ["helix", "busy", "sparse", "scattered", "urgent"])
-def test_the_forecast_is_near_the_simulation(tmp_path, name):
-    answer, simulated_s = planned_and_simulated(tmp_path, name, 1)
+@pytest.mark.parametrize(
+    ("name", "seed"),
+    [
+        *((name, 1) for name in ("helix", "busy", "sparse", "scattered", "urgent")),
+        pytest.param("urgent", 3, marks=known("journal/bugs/r18-forecasts-are-early.md")),
+    ],
+)
+def test_the_forecast_is_near_the_simulation(tmp_path, name, seed):
+    answer, simulated_s = planned_and_simulated(tmp_path, name, seed)
     assert answer.finish_s == pytest.approx(simulated_s, rel=0.05)
 
 
 def test_no_end_is_promised_that_hangs_on_a_run_time_which_is_barely_known(tmp_path):
-    answer, simulated_s = planned_and_simulated(tmp_path, "urgent", 3)
-    assert answer.finish_s < simulated_s and "the run time of reco" in answer.unknown
+    answer, _ = planned_and_simulated(tmp_path, "urgent", 3)
+    assert "the run time of reco" in answer.unknown
 
 
 def test_nor_one_beside_a_longer_campaign_with_several_inputs_a_task(shell):

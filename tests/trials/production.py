@@ -80,7 +80,8 @@ class Lineages(Checker):
         self.peak_bytes: Counter[str] = Counter()  # of each campaign's outputs that are kept
         self._read: dict[int, list[OutputPart]] = {}  # by attempt
         self._intermediate: dict[str, bool] = {}
-        self._undelivered: set[int] = set()  # attempts that were owed to a destination as it went
+        self._delivered: set[int] = set()  # attempts, as the log has them now
+        self._stranded: set[int] = set()  # attempts that were owed to a destination as it went
         self._discards: dict[str, bool] = {}
         self._cut: set[int] = set()  # steps in which some group has outgrown its limits
         self._paced: set[str] = set()  # at any time, so that groups may have been cut for room
@@ -88,6 +89,7 @@ class Lineages(Checker):
         self._yielded: set[tuple[int, int]] = set()  # likewise
         self.turned_away: dict[int, set[int]] = {}  # by attempt: the campaigns, as it was judged
         self.followers.append(self._note_causes)
+        self.followers.append(self._note_deliveries)
         self.followers.append(self._follow)
         self.overseers.append(self._oversee)
 
@@ -113,6 +115,20 @@ class Lineages(Checker):
             follow = record.cause == r.Cause.PARENT and record.state != TaskState.OPEN
             self.following = self.following | tasks if follow else self.following - tasks
             self._yielded -= tasks
+
+    def _note_deliveries(self, record: r.Record) -> None:
+        def attempts(of: r.OutputsFlagged | r.DeliveriesUndone) -> set[int]:
+            winners = self.books.accounts[of.campaign].winners
+            return {winners[task] for task in r.unpack(of.tasks).tolist()}
+
+        match record:
+            case r.OutputsFlagged() if record.flags & TaskFlag.DELIVERED:
+                self._delivered |= attempts(record)
+            case r.DeliveriesUndone():
+                self._delivered -= attempts(record)
+            case r.DestinationChanged(destination=None):
+                winners = self.books.accounts[record.campaign].winners
+                self._stranded |= set(winners.values()) - self._delivered
 
     def _check_steps_keep_up(self, account: Account, task: int, attempt: int) -> None:
         """A step's task that follows this one has its claims, unless it can have none."""
@@ -176,9 +192,6 @@ class Lineages(Checker):
                     self._check_steps_keep_up(account, result.task, result.attempt)
             case r.OutputsDeleted():
                 self._removed(accounts[record.campaign], record.tasks, record.intermediate)
-            case r.OutputsFlagged(flags=r.TaskFlag.KEPT):
-                winners = accounts[record.campaign].winners
-                self._undelivered.update(winners[it] for it in r.unpack(record.tasks).tolist())
             case r.OutputsFlagged() if record.flags & TaskFlag.DROPPED:
                 self._removed(accounts[record.campaign], record.tasks, False)
 
@@ -340,7 +353,7 @@ class Lineages(Checker):
                 done = {TaskState.COMMITTED} in states and TaskState.DEFERRED not in set.union(
                     *states
                 )
-                done &= attempt not in self._undelivered
+                done &= attempt in self._delivered or attempt not in self._stranded
                 if done and self._may_go_whole(root, key, attempt) and self.holders(attempt):
                     return True
         return False

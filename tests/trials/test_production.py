@@ -1,19 +1,22 @@
 """Seeded trials of productions. `bench/trials.py 1 --steps --first SEED` runs one again."""
 
 from collections import Counter
+from functools import partial
 
 import numpy as np
 import pytest
 
 from carousel.core.catalog.datasets import Datasets
-from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.durations import Durations
 from carousel.core.outputs import retention
 from carousel.core.steps import cascade
 from carousel.core.steps.former import Former
 from carousel.core.steps.production import Production
+from carousel.protocol.commands import Amend, DestinationChange
 from tests.trials.checks import Violation
 from tests.trials.production import ProductionTrial
+from tests.trials.sites import URLS
 from tests.trials.slow_plans import SlowPlanTrial
 from tests.trials.whole_groups import GroupTrial
 
@@ -174,3 +177,36 @@ def test_the_owner_redoes_what_a_cancelled_redo_left_and_no_task_that_was_abando
     _, *redos = trial.checker.family("c0")
     assert any(redo.phase == Phase.CANCELLED and TaskState.OPEN in redo.states for redo in redos)
     assert left[0] and not trial.checker.left_by_cancelled_redos("c0")
+
+
+def with_stranded_outputs(*later):
+    """An intermediate campaign loses a destination that was never up, and is changed `later`."""
+    trial = ProductionTrial(12, ["delivered", "split"], [], redos=False)
+    name, span_s = trial.site.campaigns[0].spec.name, trial.site.span_s
+    down = trial.council.destinations.down
+    down |= {(url, node) for url in URLS for node in trial.nodes.storage}
+    for tenths, change in enumerate([DestinationChange(remove=True), *later], 7):
+        amend = Amend(campaign=name, destination=change)
+        trial.clock.at(tenths * span_s / 10, partial(trial.owners.command, trial.council, amend))
+    trial.clock.at(0.75 * span_s, down.clear)
+    return trial
+
+
+def test_outputs_that_were_owed_to_a_removed_destination_may_stay():
+    trial = with_stranded_outputs()
+    trial.run()
+    standing = trial.checker.standing(trial.site.campaigns[0].spec.name)
+    assert any(map(trial.checker.holders, standing.values()))
+
+
+def test_but_not_once_they_are_delivered_after_all(monkeypatch):
+    def free_unless_ever_kept(member, rows, *rest):
+        found = retained(member, rows, *rest)
+        found.undelivered[retention.flagged(member, rows, TaskFlag.KEPT)] = True
+        return found
+
+    anew, retained = DestinationChange(url=URLS[0]), retention._retained
+    assert with_stranded_outputs(anew).run()["deliveries"]
+    monkeypatch.setattr(retention, "_retained", free_unless_ever_kept)
+    with pytest.raises(Violation, match="intermediates kept"):
+        with_stranded_outputs(anew).run()

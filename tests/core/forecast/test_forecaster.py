@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.forecast import lengths, proposal
+from carousel.core.forecast.forecaster import Forecaster
 from carousel.protocol.commands import CampaignSpec, HoldCartridge
 from tests.support.expected_failures import known
 from tests.support.scheduler import Site, each, groups, task_table, tidy
@@ -156,11 +157,23 @@ def test_the_first_tasks_to_end_are_not_taken_for_typical():
     assert seconds[over].mean() < 50 and model.scale == pytest.approx(100, rel=0.25)
 
 
-def test_an_urgent_campaign_that_half_read_tasks_hold_back_is_not_forecast_early():
+def urgent_behind_half_read_tasks():
     site = Site(tidy(2_400, 40), (120,), 4)
     scattered = np.random.default_rng(1).permutation(2_400).tolist()
     site.submit("pass", groups(scattered, 3), estimate_s=20)
     site.submit("urgent", groups(range(0, 2_400, 6), 2), priority=1, estimate_s=20)
+    return site
+
+
+@known("journal/bugs/r18-forecasts-are-early.md")
+def test_an_urgent_campaign_that_half_read_tasks_hold_back_is_not_forecast_early(monkeypatch):
+    """The reason for withholding a forecast still gives its time, so that time is judged."""
+    monkeypatch.setattr(Forecaster, "doubt", lambda *_: "")
+    assert np.median(errors(urgent_behind_half_read_tasks(), 1_000)["urgent"]) > -0.1
+
+
+def test_no_early_end_is_promised_for_it():
+    site = urgent_behind_half_read_tasks()
     began, rows = site.now, []
     while site.catalog.campaign("urgent").unfinished:
         rows.append(site.status("urgent"))

@@ -10,6 +10,7 @@ from carousel.errors import TooLarge
 from carousel.protocol import commands as c
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.base import first_id
+from tests.support.expected_failures import known, need
 from tests.support.watched import Watched
 
 DOWN = Alarm("tape_down", "", "the tape service is away")
@@ -152,3 +153,13 @@ def test_an_alarm_that_was_cleared_after_the_backup_and_rises_again_passes_for_n
     restored = backup.successor()
     assert restored.look(10, DOWN) == ["alarm_raised"]
     assert restored.queue[0].id not in [notice.id for notice in core.queue]
+
+
+@known("journal/bugs/restore-repeats-alarm-under-new-id.md")
+def test_an_alarm_that_rose_after_the_backup_and_still_stands_keeps_its_id(core):
+    backup = core.successor()
+    need(core.look(10, DOWN) == ["alarm_raised"])
+    backup.catalog.apply(r.RestoredFromBackup(core.now, first_id(backup.context.epoch + 1)))
+    restored = backup.successor()
+    need(restored.look(10, DOWN) == ["alarm_raised"])
+    assert restored.queue[0].id == core.queue[0].id

@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from carousel.core.plan.progress import UNREAD
+from carousel.core.recall import course
 from tests.support.scheduler import FILE_BYTES, Site, each, groups, tidy
 
 FILES = 3_000
@@ -44,15 +45,26 @@ def test_requests_whose_files_would_all_fit_in_the_buffer_do_not_wait_for_the_ch
     assert all(site.fates[f"r{number}", "committed"] == 2 for number in range(22))
 
 
-def test_a_new_plan_is_under_the_ceiling_from_its_start():
+def stakes_through_new_plans():
+    """Give the files at stake, of the 100 that fit: at first, and after each of ten plans."""
     site = clogged_site(20)
     scheduler = site.engine.scheduler
-    before_bytes = scheduler.admission.course.starter.stakes_by_kind.sum()
+    found = [scheduler.admission.course.starter.stakes_by_kind.sum()]
     for _ in range(10):
         scheduler.replanner.replan()
         site.wait(150)
-        stakes_bytes = scheduler.admission.course.starter.stakes_by_kind.sum()
-        assert stakes_bytes <= before_bytes + 2 * FILE_BYTES  # the next task's shared inputs
+        found.append(scheduler.admission.course.starter.stakes_by_kind.sum())
+    return [stakes_bytes / FILE_BYTES for stakes_bytes in found]
+
+
+def test_a_new_plan_is_under_the_ceiling_from_its_start(monkeypatch):
+    monkeypatch.setattr(course, "PAST_FRACTION", 1 / 16)  # so that requests stay under it too
+    assert max(stakes_through_new_plans()) <= 60
+
+
+def test_past_the_ceiling_new_plans_add_only_the_next_tasks_shared_inputs():
+    before, *after = stakes_through_new_plans()
+    assert max(after) <= min(before + 2, 66)  # 60, and the further 16th that requests have
 
 
 def test_a_request_starts_no_task_of_the_chain_that_lacks_other_files():

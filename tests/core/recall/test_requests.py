@@ -5,6 +5,7 @@ import pytest
 from carousel.core.catalog.records import GroupSet, TaskState
 from carousel.core.seats import Seats
 from carousel.protocol.commands import HoldCartridge, Limit
+from tests.support.expected_failures import known, need
 from tests.support.scheduler import FILE_BYTES, FOR_GOOD, Site, each, groups, tidy
 
 FILES, PER_CARTRIDGE, BUFFER = 6_000, 600, 128  # so a campaign of up to two files is a request
@@ -91,6 +92,24 @@ def test_one_owners_failed_requests_leave_room_for_everybody_else(width, product
     why = site.status(site.catalog.campaigns[-1].name).why
     assert why.blocked and why.commands[0].startswith("carousel suspend old")
     assert is_served(site, "bob", [[5_000]])
+
+
+@known("journal/sick-requests-and-healthy-ones.md")
+def test_they_leave_room_for_their_owners_next_too():
+    site = with_failed_requests(1, production=False)
+    need(is_served(site, "bob", [[5_000]]))
+    assert is_served(site, "ann", [[5_001]])
+
+
+@known("journal/sick-requests-and-healthy-ones.md")
+def test_workerless_requests_stop_none_that_shares_their_files():
+    site = new_site(production=False, pilots=(1, 1))
+    site.set_pool("pilots", False)
+    for owner, pool in ("ann", "pilots"), ("bob", "grid"):
+        for number in range(BUFFER - 1):
+            site.submit_as(owner, f"{owner}{number}", [[number]], pools=[pool])
+    site.wait(20_000)
+    assert len(site.ends) == BUFFER - 1
 
 
 def test_failed_requests_yield_to_their_owners_next():

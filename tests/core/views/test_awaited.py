@@ -351,6 +351,15 @@ def test_requests_behind_half_read_tasks_are_advised_neither_yielding_nor_worker
     assert {command.split()[1] for why in reasons for command in why.commands} == {"suspend"}
 
 
+def test_nor_are_those_that_may_wait_only_for_the_chains_room():
+    reasons = reasons_beside_a_healthy_chain(80, 4, 2)
+    assert reasons and not any("--yield-after" in why.message for why in reasons)
+    for why in reasons:
+        advised = {command.split()[1] for command in why.commands}
+        assert advised == ({"suspend"} if "half read" in why.message else set())
+        assert advised or why.blockers == ["chain"]
+
+
 @known("journal/bugs/wait-hangs-on-a-busy-site.md")
 def test_a_wait_behind_held_pairs_ends_beside_a_barred_sharer_on_a_busy_site():
     site, bad = Works(700), dict.fromkeys(range(2, 200, 3), FOR_GOOD)
