@@ -45,6 +45,7 @@ A second model went through the six, for a way to keep each.
 
 - **Secrets.** A copy of a bundle is a file that the payload's user may read, at a path that the worker was never told. So is a calibration file, which payloads must read. Only a list of what *may* be read tells them apart, and that would break every campaign that reads from a shared disk.
 - **Promise 4.** The unlink is done by the file's node, so no majority elsewhere can do it. And the witnesses cannot be left out without breaking promise 1: two coordinators with old disks are a majority, and their catalog lacks later claims.
+  Nor can a leader that is already in office do without them. Only their seal tells [one that has been replaced](bugs/paused-single-coordinator-is-not-fenced.md) that its successor may have given new claims.
 - **Whole or not at all.** A delete could be logged as one intent, for any leader to finish. But each part is checked against the destination and the claims as they are then. A later leader would either delete last copies on old evidence, or check again and stop part-way, as now.
   For a redo, "not at all" would mean taking the withdrawal back, which lets a revision that is known to be bad commit again. It is made whole instead, by any leader.
 - **4 s under a new leader.** A `submit` needs a commit, and the failover alone may take 5 s. Nor can the new leader count the node's 4 s from before its own start: a healthy node has not yet had the time to find it, and may still hold the old leader's deletes.

@@ -35,3 +35,30 @@ None of these hides lost data.
 ## Not read
 
 Most tests that were only added, the new trials, and the product's changes. Nor the eleven deleted scripts of `tests/open_bugs` and their two kits: each script's journal entry names a test, which was not compared with it.
+
+## A second reading, and what was made strict again
+
+Another model, which had written none of these changes either, ran them.
+
+| Check | Now | What it showed |
+| --- | --- | --- |
+| `test_forecaster.py` | The old bound is back as an expected failure, on the time that is withheld. The test that nothing is promised stays beside it | The median is 33% early, and the first look 68% |
+| `test_plan.py`, `urgent` seed 3 | Expected to fail at 5% again. The test of the stated doubt no longer asks for a wrong time | 14.1 hours for 24.2 |
+| `bench/forecast.py` | A campaign that never had a forecast is a miss, and is listed. The medians are of the others | "35 of 35" was 35 of 38, and "31 of 40" was 31 of 70. [The manual's table](../docs/performance.md#forecasts) is measured anew |
+| `is_handed_over` | The worker's fault must strike its link to storage, and the file must be claimed meanwhile. From 5 s after the fault, an alarm must name both the worker and the holder | Five doctored records that passed now fail. Two runs of the lab's `partial`, with twelve faults of workers and 72 such moves, gave no false alarm |
+| "Intermediates kept" | The judge works out for itself what was owed when a destination went, and the excuse ends at delivery | A planted leak that passed is now caught. None of eleven seeds with `redirect` had reached the case, so two tests stage it |
+
+No product bug came of it but the early forecasts, which are back among the known issues. The last two checks still excuse more than in d1300c77, since the manual promises those moves and those outputs.
+The checker cannot tell whether the struck worker itself wanted a moved file, since an attempt that is handed back never starts its command.
+
+**`test_ceiling.py` was bent.** In 86511cf3 the stakes' bound of 60 files became a bound on their rise, so any level would have passed. The cause was sound: requests had got a further 16th of the buffer.
+The old bound is now held under the old allowance, and the new test also has a level, which is higher by just that 16th. Both fail if a plan does not inherit the ceiling:
+
+| most files at stake, of 100 | as it is | with that bug | bound |
+| --- | --- | --- | --- |
+| requests may pass by a 16th | 57 | 65 | 60 |
+| by an eighth, from 62 | 63 | 66 | 64, and never over 66 |
+
+**`test_awaited.py` lost a scene.** In fe21a8c4 a crowd of requests with four files each got six. With four, no request now waits behind another's half-read tasks, so none was advised `suspend`, and the test failed for lack of its case.
+With six, five are, so the new scene was needed. But the 75 requests of the old one still wait, and nobody checked their advice. That scene is back beside the new one.
+The file's other changes add tests, turn an expected failure into a stricter test, and put the file in the way at its task's real name.

@@ -20,4 +20,4 @@ Found by a model on site 10044 of `bench/compare.py`, by noting for each stake w
 
 The last leaves a task to the end of the sweep if requests have read all its leads, so the fix has that one exception. [The results on whole sites](../testing-the-fixes-of-0.4.0.md#what-the-schedulers-fixes-cost).
 
-**Tests.** The last two in `tests/core/recall/test_ceiling.py`. The first once bounded the stakes at 0.6. Since requests got more room, it bounds their rise, and still fails without the fix.
+**Tests.** The last three in `tests/core/recall/test_ceiling.py`. [A review](../review-of-later-test-changes.md) has their bounds.

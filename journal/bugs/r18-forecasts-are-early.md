@@ -26,7 +26,7 @@ Two more cases are withheld:
 
 At first a doubtful forecast was withheld even if it was past the deadline. That would have silenced `CarouselForecastPastDeadline`, so such a one is given.
 
-The tests are in `tests/cli/test_plan.py` and `tests/core/forecast/test_forecaster.py`. The two that were expected to fail asked for an accurate time, and now ask that none is promised.
+The tests are in `tests/cli/test_plan.py` and `tests/core/forecast/test_forecaster.py`. They ask that no early time is promised. The estimate itself is no better, so the two that ask for an accurate time are still expected to fail.
 
 ## What is left
 
