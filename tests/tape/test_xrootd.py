@@ -6,6 +6,7 @@ import json
 import os
 import shlex
 import shutil
+import struct
 import subprocess
 import sys
 
@@ -41,6 +42,7 @@ xrootd.chksum adler32
 ofs.preplib libXrdOfsPrepGPI.so -admit all -maxfiles 1024 -maxreq 64 -maxresp 1m -run {site}/prepare
 """
 PREPARE, CANCEL = (3021).to_bytes(2), 1  # the code of that request, and one of its options
+ERROR, SERVER_ERROR, OVERLOADED = 4003, 3012, 3024  # a kind of answer, and two of its codes
 
 
 def config_for(port, **keys):
@@ -212,13 +214,20 @@ async def test_a_listing_that_a_line_break_garbles_invents_no_name(site, port):
 
 
 @contextlib.asynccontextmanager
-async def breaking_once(port, sent, at=0):
-    """Give the port of a relay that notes each stage or release, and hangs up at the first."""
+async def breaking_once(port, sent, at=0, error=0, before=lambda: None):
+    """Give the port of a relay that notes each stage or release, and hangs up at the first. It
+    may first answer that with an `error`.
+    """
 
     async def relay(asking, answering):
         async def pump(source, sink):
             while (data := await source.read(2**16)) and not breaks(data):
                 sink.write(data)
+            if data:
+                before()
+            if data and error:
+                answering.write(data[:2] + struct.pack("!HII", ERROR, 7, error) + b"no\0")
+                await source.read()
             sink.close()
 
         answers, questions = await asyncio.open_connection("127.0.0.1", port)
@@ -252,6 +261,35 @@ async def test_a_redirected_release_is_not_sent_again(site, port, tmp_path_facto
             await it.release("1", ["/raw/a"])
         assert len(sent) == 1
         await it.release("1", ["/raw/a"])
+
+
+@pytest.mark.parametrize("hops", [0, 1, 2])
+@pytest.mark.parametrize(("error", "outcome"), [(OVERLOADED, NotDone), (SERVER_ERROR, Refused)])
+async def test_an_error_behind_redirectors_is_no_lost_reply(
+    site, port, tmp_path_factory, hops, error, outcome
+):
+    async with contextlib.AsyncExitStack() as stack:
+        front = await stack.enter_async_context(breaking_once(port, sent := [], error=error))
+        for _ in range(hops):
+            settings = MANAGER % (free_port(), front)
+            front = stack.enter_context(serving(tmp_path_factory.mktemp("m"), settings))
+        it = XrootdAdapter(config_for(front), site)
+        stack.push_async_callback(it.aclose)
+        paths = [f"/raw/{'a' * 200}{n}" for n in range(200)]
+        with pytest.raises(outcome):
+            await it.release("1", paths)
+        await it.release("1", paths)
+        assert len(sent) == 2
+
+
+async def test_a_reply_is_lost_though_the_redirector_has_gone_too(site, port, tmp_path_factory):
+    with contextlib.ExitStack() as manager:
+        async with breaking_once(port, [], before=manager.close) as back:
+            settings = MANAGER % (free_port(), back)
+            front = manager.enter_context(serving(tmp_path_factory.mktemp("m"), settings))
+            async with contextlib.aclosing(XrootdAdapter(config_for(front), site)) as it:
+                with pytest.raises(ReplyLost):
+                    await it.release("1", ["/raw/a"])
 
 
 @pytest.mark.parametrize("call", ["stage", "release"])

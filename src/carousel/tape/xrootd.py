@@ -5,10 +5,10 @@ lowers, so a release is never repeated.
 """
 
 import contextlib
-import os
 import re
 import shutil
-import signal
+import sys
+import tempfile
 import time
 import uuid
 from collections.abc import AsyncIterator, Iterator, Sequence
@@ -17,10 +17,10 @@ from typing import NamedTuple
 
 import msgspec
 
-from carousel import files
 from carousel.config import XrootdConfig
 from carousel.errors import BadInput, Forbidden, TooFast, Unavailable
 from carousel.storage.access import programs
+from carousel.tape import tripwire
 from carousel.tape.gateway import propfind
 from carousel.tape.gateway.adapter import News, NotDone, Page, Refused, ReplyLost
 from carousel.tape.gateway.door import Door, canonical
@@ -32,14 +32,23 @@ _INODE_SHIFT, _TELLING_BITS = 32, 28  # of an `Id`. Some stores leave 0 or 1 in 
 # Left alone, the client tries to connect for ten minutes.
 _ONE_TRY = {"XRD_CONNECTIONRETRY": "1", "XRD_CONNECTIONWINDOW": "30"}
 # It also sends a request again if its connection breaks, and no setting stops that. But it first
-# logs so, in its only line of this topic and level. A log that is past `ulimit -f` ends it there.
-_LOG_RESENDS = {"XRD_LOGLEVEL": "Info", "XRD_LOGMASK": "None", "XRD_LOGMASK_INFO": "XRootDMsg"}
-_FULL_LOG_BYTES = 2**26
-_LIMITED = ("sh", "-c", f'ulimit -c 0; ulimit -f {_FULL_LOG_BYTES // 1024}; exec "$@"', "sh")
+# logs so, or logs that it has no redirect left. No sound call has a line of this topic and level.
+_LOG_RESENDS = {
+    "XRD_LOGLEVEL": "Info",
+    "XRD_LOGMASK": "None",
+    "XRD_LOGMASK_INFO": "XRootDMsg",
+    "XRD_LOGMASK_WARNING": "XRootDMsg",
+}
+_OUT_OF_REDIRECTS = re.compile(
+    r"(?s)\[[^]]*\]\[Warning\].*Redirect limit .*, the last known error is: (\[.*)"
+)
+_NO_ERROR, _ERROR_ANSWER = "[SUCCESS]", "Error response"
+_MAX_REDIRECTS = 8
 _SERVER = re.compile(r"x?roots?://[^/?\s]+/*")
 _ANSWERED = 54  # the status of `xrdfs` after an error from the server
-_TOO_FAR, _MAX_HOPS = "Redirect limit", 8
-_OVERLOADED = "[3024]"
+_OVERLOADED = re.compile(
+    r"(?i)\[3024\]|Error response: too many users"
+)  # as printed, and as logged
 _NOT_LOGGED_IN = re.compile(r"\[FATAL\] (Auth|Login) failed")
 _NOT_SENT = re.compile(r"cannot start|\[FATAL\] (Connection error|Invalid address|TLS error|Hand)")
 
@@ -80,7 +89,6 @@ class XrootdAdapter(Door):
         self._folder, self.endpoint = folder, config.server
         self.name = self._root.host or ""
         self._gives_inodes = True  # as far as this scan has seen
-        self._hops = 0  # the redirects that a `prepare` may take, once they are counted
         self._made_s: dict[str, float] = {}  # by request
         self._unseen: dict[str, set[str]] = {}  # by request: paths that it has yet to begin on
 
@@ -158,36 +166,40 @@ class XrootdAdapter(Door):
         return found
 
     async def _once(self, verb: str, paths: Sequence[str]) -> bytes:
-        """After a break the client goes back to a redirector, so it gets no redirect to spare."""
-        hops = self._hops = self._hops or await self._count_hops(paths[0])
-        try:
-            return await self._xrdfs(verb, *paths, hops=hops)
-        except ReplyLost:
-            self._hops = 0
-            raise
+        """Make a call that no server may carry out twice. A break raises `ReplyLost`.
 
-    async def _count_hops(self, path: str) -> int:
-        """Count down from a number that works, since the server may come back in the middle."""
-        if await self._reaches(path, 1):
-            return 1
-        hops = _MAX_HOPS + 1
-        while hops > 1 and await self._reaches(path, hops - 1):
-            hops -= 1
-        if hops > _MAX_HOPS or not await self._reaches(path, hops):
-            raise NotDone(Unavailable(f"{self.endpoint} redirects to no server that answers"))
-        return hops
+        After any failure the client goes back to a redirector, so it gets no redirect to spare: one
+        more each time that it has run out of them before it has met a server.
+        """
+        for redirects in range(_MAX_REDIRECTS + 1):
+            with _new_log() as log:
+                try:
+                    return await self._xrdfs(verb, *paths, log=log, redirects=redirects)
+                except NotDone as failure:
+                    if redirects and not isinstance(failure.cause, TooFast):
+                        raise ReplyLost(str(failure)) from None  # it may have been on its way back
+                    raise
+                except ReplyLost:
+                    if not (line := log.read_text(errors="replace").strip()):
+                        raise
+            if not (found := _OUT_OF_REDIRECTS.fullmatch(line)):
+                raise ReplyLost(f"the connection to {self.endpoint} broke before its answer")
+            if found[1] != _NO_ERROR:
+                detail = f"xrdfs {self.endpoint} {verb} failed after a redirect: {found[1]}"
+                raise self._translated(detail, _ERROR_ANSWER in found[1])
+        raise NotDone(Unavailable(f"{self.endpoint} redirects to no server that answers"))
 
-    async def _reaches(self, path: str, hops: int) -> bool:
-        """Cancel a request that never was, and say whether so many redirects are enough."""
-        try:
-            await self._xrdfs("prepare -a", str(uuid.uuid4()), path, hops=hops)
-        except (ReplyLost, Refused) as failure:
-            return _TOO_FAR not in str(failure)
-        return True
-
-    async def _xrdfs(self, verb: str, *words: str, partly: bool = False, hops: int = 0) -> bytes:
+    async def _xrdfs(
+        self,
+        verb: str,
+        *words: str,
+        partly: bool = False,
+        log: Path | None = None,
+        redirects: int = 0,
+    ) -> bytes:
         """Return what it prints: if `partly`, also when the server refuses some of the paths.
-        With `hops`, the most redirects, it is sent once, and a break raises `ReplyLost`.
+        With a `log`, it takes so many `redirects`, and is killed as it logs that it needs more or
+        would send the request again.
         """
         if cut := [word for word in words if "?" in word]:
             raise Refused(f"XRootD would take {cut[0]} to end at its `?`")
@@ -196,23 +208,23 @@ class XrootdAdapter(Door):
         except BadInput as error:
             raise NotDone(error) from None
         what, command = f"xrdfs {self.endpoint} {verb}", ["xrdfs", self.endpoint, *verb.split()]
+        if log:
+            command = [sys.executable, "-I", "-S", tripwire.__file__, str(log.parent), *command]
+            env |= _LOG_RESENDS | {"XRD_LOGFILE": str(log), "XRD_REDIRECTLIMIT": str(redirects)}
         try:
-            with _no_resend(hops) if hops else contextlib.nullcontext(dict[str, str]()) as more:
-                command = [*_LIMITED * bool(hops), *command, *words]
-                printed = await programs.run(
-                    what, command, self._folder, CALL_TIMEOUT_S, env | more
-                )
+            printed = await programs.run(
+                what, [*command, *words], self._folder, CALL_TIMEOUT_S, env
+            )
         except programs.ProgramFailed as failure:
-            cause, printed = self._translated(str(failure), failure.status), failure.printed
+            cause = self._translated(str(failure), failure.status == _ANSWERED)
+            printed = failure.printed
             if not (partly and isinstance(cause, Refused)):
                 raise cause from None
         return printed.strip(b"\0 \n")
 
-    def _translated(self, detail: str, status: int | None) -> Exception:
-        if status == 128 + signal.SIGXFSZ:
-            return ReplyLost(f"the connection to {self.endpoint} broke before its answer")
-        if status == _ANSWERED:
-            return NotDone(TooFast(detail)) if _OVERLOADED in detail else Refused(detail)
+    def _translated(self, detail: str, is_answer: bool) -> Exception:
+        if is_answer:
+            return NotDone(TooFast(detail)) if _OVERLOADED.search(detail) else Refused(detail)
         if _NOT_LOGGED_IN.search(detail):
             self._credentials.refused()
             return NotDone(Forbidden(f"{detail}; check the token or the certificate in [tape]"))
@@ -220,12 +232,15 @@ class XrootdAdapter(Door):
 
 
 @contextlib.contextmanager
-def _no_resend(hops: int) -> Iterator[dict[str, str]]:
-    """Give the environment in which a `_LIMITED` client cannot send a request again."""
-    with open(files.in_memory("log"), "wb") as log:
-        log.truncate(_FULL_LOG_BYTES)
-        path = f"/proc/{os.getpid()}/fd/{log.fileno()}"
-        yield _LOG_RESENDS | {"XRD_LOGFILE": path, "XRD_REDIRECTLIMIT": str(hops)}
+def _new_log() -> Iterator[Path]:
+    """Give a file in a folder of its own. It has a block, so a full disk still takes a write."""
+    with contextlib.ExitStack() as stack:
+        try:
+            folder = tempfile.TemporaryDirectory(prefix="carousel-", ignore_cleanup_errors=True)
+            (log := Path(stack.enter_context(folder), "xrdfs.log")).write_text("\n")
+        except OSError as error:
+            raise NotDone(Unavailable(f"xrdfs needs a temporary file: {error}")) from None
+        yield log
 
 
 def _inode(said: dict[str, str]) -> Inode:
